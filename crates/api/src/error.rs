@@ -1,0 +1,89 @@
+//! How each error code is spelled in JSON, HTTP and gRPC.
+
+use std::fmt;
+
+use tonic::metadata::MetadataValue;
+use tonic::{Code, Status};
+
+use crate::{Error, ErrorCode};
+
+/// The gRPC trailer that names the error code of a failed single call.
+pub const ERROR_TRAILER: &str = "trellis-error";
+
+const SPELLINGS: [(ErrorCode, &str, u16, Code); 16] = [
+    (ErrorCode::Unknown, "unknown", 504, Code::DeadlineExceeded),
+    (ErrorCode::Invalid, "invalid", 400, Code::InvalidArgument),
+    (ErrorCode::Unauthenticated, "unauthenticated", 401, Code::Unauthenticated),
+    (ErrorCode::Forbidden, "forbidden", 403, Code::PermissionDenied),
+    (ErrorCode::NotFound, "not_found", 404, Code::NotFound),
+    (ErrorCode::IdReused, "id_reused", 409, Code::AlreadyExists),
+    (ErrorCode::IdExpired, "id_expired", 409, Code::FailedPrecondition),
+    (ErrorCode::TooLarge, "too_large", 413, Code::OutOfRange),
+    (ErrorCode::Overloaded, "overloaded", 429, Code::ResourceExhausted),
+    (ErrorCode::NoMajority, "no_majority", 503, Code::Unavailable),
+    (ErrorCode::NotAllHeard, "not_all_heard", 503, Code::Unavailable),
+    (ErrorCode::SessionUnreachable, "session_unreachable", 503, Code::Unavailable),
+    (ErrorCode::Behind, "behind", 503, Code::Unavailable),
+    (ErrorCode::NoReplica, "no_replica", 503, Code::Unavailable),
+    (ErrorCode::SessionLost, "session_lost", 410, Code::DataLoss),
+    (ErrorCode::DiskFull, "disk_full", 507, Code::ResourceExhausted),
+];
+
+impl ErrorCode {
+    /// The code as JSON spells it, such as `no_majority`.
+    pub fn name(self) -> &'static str {
+        SPELLINGS[self as usize].1
+    }
+
+    pub fn from_name(name: &str) -> Option<Self> {
+        SPELLINGS.iter().find(|spelling| spelling.1 == name).map(|spelling| spelling.0)
+    }
+
+    pub fn http_status(self) -> u16 {
+        SPELLINGS[self as usize].2
+    }
+
+    /// Whether the attempt is certain to have had no effect.
+    pub fn is_refusal(self) -> bool {
+        self != Self::Unknown
+    }
+}
+
+impl Error {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code: code.into(), message: message.into() }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.code().name(), self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<Error> for Status {
+    fn from(error: Error) -> Self {
+        let (_, name, _, code) = SPELLINGS[error.code() as usize];
+        let mut status = Status::new(code, error.message);
+        status.metadata_mut().insert(ERROR_TRAILER, MetadataValue::from_static(name));
+        status
+    }
+}
+
+impl From<Status> for Error {
+    /// A status without our trailer came from the transport, so the request's fate is unknown.
+    fn from(status: Status) -> Self {
+        let name = status.metadata().get(ERROR_TRAILER).and_then(|name| name.to_str().ok());
+        Self::new(name.and_then(ErrorCode::from_name).unwrap_or(ErrorCode::Unknown), status.message())
+    }
+}
+
+#[test]
+fn spellings_are_in_the_order_of_the_codes() {
+    for (number, (code, name, ..)) in SPELLINGS.into_iter().enumerate() {
+        assert_eq!(code as usize, number);
+        assert_eq!(code.as_str_name(), format!("ERROR_CODE_{}", name.to_uppercase()));
+    }
+}

@@ -1,0 +1,18 @@
+//! Trellis as clients see it: the messages and services of `proto/`, and the error codes.
+//!
+//! This crate knows nothing of how the store works, so clients and the history checker can share it.
+
+mod error;
+
+pub use error::ERROR_TRAILER;
+
+#[allow(clippy::large_enum_variant)]
+mod generated {
+    tonic::include_proto!("trellis.v1");
+}
+pub use generated::*;
+
+/// The shard that holds the object of this name.
+pub fn shard_of(name: &str, shards: u32) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64(name.as_bytes()) % u64::from(shards)) as u32
+}
