@@ -1,0 +1,192 @@
+//! Requests and answers as plain data, in the words of the HTTP API.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use trellis_api::ErrorCode;
+
+use super::{Text, is_default};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Call {
+    Add {
+        item: Text,
+        quantity: i64,
+    },
+    Change {
+        item: Text,
+        by: i64,
+    },
+    Set {
+        item: Text,
+        quantity: i64,
+    },
+    Remove {
+        item: Text,
+    },
+    Claim {
+        item: Text,
+        shopper: Text,
+        sync: SyncLevel,
+    },
+    Release {
+        item: Text,
+        shopper: Text,
+        sync: SyncLevel,
+    },
+    Checkout {
+        shopper: Text,
+        round: u64,
+        sync: SyncLevel,
+    },
+    /// A read, or one event of a watch: that was sent when the watch was, with the last event's token.
+    Read,
+    OrderedRead,
+    /// Asks for the outcome that is recorded under the attempt's id.
+    GetOutcome,
+}
+
+impl Call {
+    pub fn is_edit(&self) -> bool {
+        matches!(self, Self::Add { .. } | Self::Change { .. } | Self::Set { .. } | Self::Remove { .. })
+    }
+
+    pub fn is_ordered(&self) -> bool {
+        matches!(self, Self::Claim { .. } | Self::Release { .. } | Self::Checkout { .. })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SyncLevel {
+    Session,
+    #[default]
+    Reachable,
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Answer {
+    /// The client gave up or lost its connection. Judged like `unknown`.
+    None,
+    Error(Code),
+    Edited {
+        token: Text,
+    },
+    Decided {
+        token: Text,
+        outcome: Box<Outcome>,
+        #[serde(default, skip_serializing_if = "is_default")]
+        unheard: Vec<Text>,
+        #[serde(default, skip_serializing_if = "is_default")]
+        list: Option<List>,
+    },
+    Shown {
+        token: Text,
+        list: List,
+        #[serde(default, skip_serializing_if = "is_default")]
+        unverified: bool,
+        #[serde(default, skip_serializing_if = "is_default")]
+        unheard: Vec<Text>,
+    },
+    Recorded {
+        token: Text,
+        outcome: Box<Outcome>,
+    },
+    /// An answer that breaks the API's own rules, such as one with items out of order. Says how.
+    Malformed(String),
+}
+
+impl Answer {
+    /// Whether the attempt is promised to have had no effect.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Error(Code(code)) if code.is_refusal())
+    }
+
+    /// Every answer but an error has a token.
+    pub fn token(&self) -> Option<&Text> {
+        match self {
+            Self::Edited { token }
+            | Self::Decided { token, .. }
+            | Self::Shown { token, .. }
+            | Self::Recorded { token, .. } => Some(token),
+            Self::None | Self::Error(_) | Self::Malformed(_) => None,
+        }
+    }
+
+    pub fn outcome(&self) -> Option<&Outcome> {
+        match self {
+            Self::Decided { outcome, .. } | Self::Recorded { outcome, .. } => Some(outcome),
+            _ => None,
+        }
+    }
+
+    pub fn list(&self) -> Option<&List> {
+        match self {
+            Self::Decided { list, .. } => list.as_ref(),
+            Self::Shown { list, .. } => Some(list),
+            _ => None,
+        }
+    }
+}
+
+/// An error code, written by its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Code(pub ErrorCode);
+
+impl Serialize for Code {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.0.name())
+    }
+}
+
+impl<'de> Deserialize<'de> for Code {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let name = Text::deserialize(deserializer)?;
+        let code = ErrorCode::from_name(&name);
+        code.map(Self).ok_or_else(|| de::Error::custom(format!("no error code is called `{name}`")))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct List {
+    pub items: BTreeMap<Text, i64>,
+    pub claims: BTreeMap<Text, Text>,
+    pub round: u64,
+    pub position: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    pub items: BTreeMap<Text, i64>,
+    pub claims: BTreeMap<Text, Text>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Won,
+    Lost,
+    Absent,
+    Released,
+    NotHeld,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Outcome {
+    pub verdict: Verdict,
+    pub position: u64,
+    pub round: u64,
+    pub stamp: Text,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub holder: Option<Text>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub quantity: Option<i64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub receipt: Option<Receipt>,
+}

@@ -1,0 +1,151 @@
+//! What clients sent and got back, and the little else that a judge must know.
+//!
+//! A history is a bag of [`Record`]s in any order, so the files of several machines can simply be
+//! put together. A recorder owes the checker four things:
+//!
+//! 1. **Every attempt** on the lists that it records, from when they were empty. A retry is an
+//!    attempt of its own under the same id, and one that was never answered is recorded too.
+//! 2. **Honest times**: `sent_us` from before the request left, `answered_us` from after the answer came.
+//! 3. **A [`Fault`] for every disk that lost synced writes.** Nothing else excuses a missing edit.
+//! 4. **Final reads**: once all is healed and quiet, a read of each list at each replica,
+//!    marked [`Attempt::is_final`].
+
+mod api;
+mod file;
+mod message;
+
+pub use file::{Reader, Writer};
+pub use message::{Answer, Call, Code, List, Outcome, Receipt, SyncLevel, Verdict};
+use serde::{Deserialize, Serialize};
+
+/// Names, ids, tokens and stamps. Made from `&str` or `String` with `.into()`.
+pub type Text = compact_str::CompactString;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct History {
+    pub setup: Setup,
+    pub attempts: Vec<Attempt>,
+    pub faults: Vec<Fault>,
+}
+
+impl History {
+    pub fn push(&mut self, record: impl Into<Record>) {
+        match record.into() {
+            Record::Setup(setup) => self.setup.merge(&setup),
+            Record::Attempt(attempt) => self.attempts.push(attempt),
+            Record::Fault(fault) => self.faults.push(fault),
+        }
+    }
+}
+
+/// One line of a history file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant)] // Nearly every record is the large one.
+pub enum Record {
+    Setup(Setup),
+    Attempt(Attempt),
+    Fault(Fault),
+}
+
+impl From<Setup> for Record {
+    fn from(setup: Setup) -> Self {
+        Self::Setup(setup)
+    }
+}
+
+impl From<Attempt> for Record {
+    fn from(attempt: Attempt) -> Self {
+        Self::Attempt(attempt)
+    }
+}
+
+impl From<Fault> for Record {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+/// How the run was made. The default is the strictest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Setup {
+    /// The most that the clocks of two recorders may differ. Zero when one clock timed everything.
+    pub clock_uncertainty_us: u64,
+    /// The nodes' clocks may at some time have differed by more than half the shortest round trip,
+    /// so stamps need not follow real time across lists.
+    pub node_clocks_skewed: bool,
+    /// How long the cluster remembers an outcome, if not the default hour.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outcome_memory_us: Option<u64>,
+    /// How long the cluster knows a retried edit by its id, if not the default minute.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edit_memory_us: Option<u64>,
+}
+
+impl Setup {
+    /// Keeps only what both setups vouch for.
+    pub fn merge(&mut self, other: &Self) {
+        let shorter = |ours: Option<u64>, theirs: Option<u64>| ours.into_iter().chain(theirs).min();
+        self.clock_uncertainty_us = self.clock_uncertainty_us.max(other.clock_uncertainty_us);
+        self.node_clocks_skewed |= other.node_clocks_skewed;
+        self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);
+        self.edit_memory_us = shorter(self.edit_memory_us, other.edit_memory_us);
+    }
+}
+
+/// Who asked whom.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Route {
+    /// Only for whoever reads a violation: a session's past is known from its tokens.
+    pub session: u64,
+    pub node: Text,
+    /// The node's region, spelled as `unheard` spells it.
+    pub region: Text,
+    /// The node may hold no replica of the list, so that an unknown replica answered.
+    /// Less can be demanded of such an attempt.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub passed_on: bool,
+}
+
+/// One request to one node, and what came of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attempt {
+    pub route: Route,
+    pub sent_us: u64,
+    /// When the answer came. Ignored if none did.
+    pub answered_us: u64,
+    pub list: Text,
+    /// As sent, or else as the node made it. Empty for a read.
+    #[serde(default, skip_serializing_if = "Text::is_empty")]
+    pub id: Text,
+    /// As sent: empty, one token, or several joined by commas.
+    #[serde(default, skip_serializing_if = "Text::is_empty")]
+    pub token: Text,
+    pub call: Call,
+    pub answer: Answer,
+    /// A read made after every fault was healed, every other request was over, and the replicas had
+    /// been given time to meet. It must show everything.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_final: bool,
+}
+
+/// Something that was done to the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Fault {
+    /// What the node wrote between `since_us` and `at_us` is gone for good. `since_us` is 0 for a disk
+    /// that was destroyed or damaged, and when the copy was begun for one that was rolled back.
+    /// `at_us` is any moment after the node stopped using that disk and before it started again.
+    DiskLost { node: Text, since_us: u64, at_us: u64 },
+    /// The same, but the disk was put back before the final reads, which must show its edits.
+    DiskAway { node: Text, since_us: u64, at_us: u64 },
+    /// A crash, cut, pause or the like. It excuses nothing, and is only counted by its `kind`.
+    Other { kind: Text, detail: String, at_us: u64 },
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
