@@ -1,0 +1,45 @@
+//! The Rust client of Trellis.
+//!
+//! ```no_run
+//! # async fn shop() -> Result<(), trellis_client::Error> {
+//! use trellis_client::{Client, Options, api::Verdict};
+//!
+//! let client = Client::connect(&["127.0.0.1:7002"], Options::default()).await?;
+//! let groceries = client.session("groceries");
+//! groceries.add("milk", 2).await?;
+//! let claim = groceries.claim("milk", "ann").await?;
+//! if claim.outcome.is_some_and(|outcome| outcome.verdict() == Verdict::Won) {
+//!     println!("{:?}", groceries.read().await?.list);
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! There are two layers. A [`Pipeline`] does the work: it batches calls onto one stream for each node, sends
+//! them again under the same id, and leaves nodes that fall silent. One task owns it, and it spends no task,
+//! timer or lock on a call. [`Client`] runs a pipeline in the background and offers [`Session`]s on top of it.
+
+mod call;
+mod client;
+mod error;
+mod health;
+mod link;
+mod operation;
+mod options;
+mod pipeline;
+mod retry;
+mod routing;
+mod session;
+mod tokens;
+mod watch;
+
+pub use call::{CallExt, new_id};
+pub use client::Client;
+pub use error::Error;
+pub use operation::Operation;
+pub use options::{Attempt, Observer, Options};
+pub use pipeline::{Finished, Pipeline, Submission};
+pub use routing::{Route, fetch_map};
+pub use session::Session;
+pub use tokens::{Sent, Tokens};
+pub use trellis_api as api;
+pub use watch::Watch;

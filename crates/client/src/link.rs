@@ -1,0 +1,145 @@
+//! One pipelined stream to one node. A task dials it and passes on what comes back; all decisions are the pipeline's.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Status;
+use tonic::transport::{Channel, Endpoint};
+use trellis_api::lists_client::ListsClient;
+use trellis_api::{Map, Member, Request, Requests, Response};
+
+use crate::health::Health;
+
+/// A ping is a request without a call. The node refuses it at the door, which is all the answer we need.
+pub(crate) const PING_TAG: u64 = 0;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const DIAL_PAUSE: Duration = Duration::from_millis(250);
+const QUEUED_BATCHES: usize = 64;
+/// A batch of answers may hold several lists of 50,000 items.
+const MAX_ANSWER_BYTES: usize = 256 << 20;
+const WINDOW_BYTES: u32 = 16 << 20;
+
+pub(crate) enum Event {
+    Link { link: usize, dial: u32, news: News },
+    Map(Map),
+}
+
+pub(crate) enum News {
+    Connected(Stream),
+    Answers(Vec<Response>),
+    Broken(Status),
+}
+
+pub(crate) struct Stream {
+    pub channel: Channel,
+    pub batches: mpsc::Sender<Requests>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum State {
+    Unopened,
+    /// The first dial has neither failed nor brought an answer so far.
+    Opening,
+    Live,
+    Down,
+}
+
+pub(crate) struct Link {
+    pub member: Member,
+    pub health: Health,
+    pub stream: Option<Stream>,
+    /// Tags of attempts that are not yet handed to the stream.
+    pub outbox: VecDeque<u64>,
+    pub in_flight: usize,
+    /// Counts dials, so that news of an earlier connection is ignored.
+    pub dial: u32,
+    task: Option<AbortHandle>,
+}
+
+impl Link {
+    pub fn new(member: Member) -> Self {
+        let (health, outbox) = Default::default();
+        Self { member, health, stream: None, outbox, in_flight: 0, dial: 0, task: None }
+    }
+
+    pub fn state(&self) -> State {
+        let answered = self.stream.is_some() && self.health.round_trip().is_some();
+        match self.dial {
+            0 => State::Unopened,
+            _ if self.health.is_silent() => State::Down,
+            _ if answered => State::Live,
+            1 => State::Opening,
+            _ => State::Down,
+        }
+    }
+
+    /// Drops the connection, if there is one, and makes a new one.
+    pub fn redial(&mut self, link: usize, events: mpsc::Sender<Event>) {
+        self.close();
+        let pause = if self.dial == 1 { Duration::ZERO } else { DIAL_PAUSE };
+        let (dial, address) = (self.dial, self.member.grpc.clone());
+        let task = tokio::spawn(async move {
+            tokio::time::sleep(pause).await;
+            let events = &events;
+            let tell = |news| async move { drop(events.send(Event::Link { link, dial, news }).await) };
+            let Err(status) = relay(&address, &tell).await;
+            tell(News::Broken(status)).await;
+        });
+        self.task = Some(task.abort_handle());
+    }
+
+    pub fn close(&mut self) {
+        if let Some(task) = self.task.take() {
+            task.abort();
+        }
+        self.dial += 1;
+        self.stream = None;
+        self.outbox.clear();
+        self.health = Health::default();
+    }
+
+    pub fn ping(&mut self, now: Instant) {
+        if let Some(stream) = &self.stream {
+            // A stream too full to take the ping will either bring answers soon or deserves to count as silent.
+            let _ =
+                stream.batches.try_send(Requests { requests: vec![Request { tag: PING_TAG, call: None }] });
+            self.health.pinged(now);
+        }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+pub(crate) async fn dial(address: &str) -> Result<Channel, Status> {
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))
+        .map_err(|_| Status::unavailable(format!("{address} is not a host:port")))?
+        .connect_timeout(DIAL_TIMEOUT)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(2 * WINDOW_BYTES);
+    endpoint.connect().await.map_err(|_| Status::unavailable(format!("nothing answers at {address}")))
+}
+
+pub(crate) fn lists_client(channel: Channel) -> ListsClient<Channel> {
+    ListsClient::new(channel).max_decoding_message_size(MAX_ANSWER_BYTES)
+}
+
+async fn relay<F: Future<Output = ()>>(
+    address: &str,
+    tell: impl Fn(News) -> F,
+) -> Result<std::convert::Infallible, Status> {
+    let channel = dial(address).await?;
+    let (batches, outgoing) = mpsc::channel(QUEUED_BATCHES);
+    tell(News::Connected(Stream { channel: channel.clone(), batches })).await;
+    let mut answers = lists_client(channel).pipeline(ReceiverStream::new(outgoing)).await?.into_inner();
+    while let Some(batch) = answers.message().await? {
+        tell(News::Answers(batch.responses)).await;
+    }
+    Err(Status::unavailable("the node closed the stream"))
+}

@@ -1,0 +1,51 @@
+//! What a caller can choose about a client, and the hook that shows it every attempt.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use trellis_api::Member;
+use trellis_api::request::Call;
+use trellis_api::response::Answer;
+
+#[derive(Clone)]
+pub struct Options {
+    /// The region to send to while it answers. Left out, it is the one with the shortest measured round trip.
+    pub region: Option<String>,
+    /// How long a call may take, retries included. Keep it well under the minute for which edit ids are remembered.
+    pub deadline: Duration,
+    /// How long a node may leave a ping unanswered, beyond its usual round trip, before calls go elsewhere.
+    pub patience: Duration,
+    /// The most calls under way at once.
+    pub max_in_flight: usize,
+    pub observer: Option<Observer>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            region: None,
+            deadline: Duration::from_secs(10),
+            patience: Duration::from_millis(300),
+            max_in_flight: 1 << 16,
+            observer: None,
+        }
+    }
+}
+
+/// Called on the pipeline's task as each attempt ends, so it must be quick.
+pub type Observer = Arc<dyn Fn(&Attempt<'_>) + Send + Sync>;
+
+/// One request to one node. A call that is retried makes several.
+#[derive(Debug)]
+pub struct Attempt<'a> {
+    /// The number of the session that made the call.
+    pub session: u64,
+    pub node: &'a Member,
+    pub call: &'a Call,
+    /// An attempt that the client gave up on has the error `unknown`.
+    pub answer: &'a Answer,
+    /// No later than the request left.
+    pub sent: Instant,
+    /// No earlier than the answer came.
+    pub ended: Instant,
+}

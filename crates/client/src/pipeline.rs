@@ -1,0 +1,429 @@
+//! Many calls under way at once, for the price of a table entry each.
+//!
+//! The owner submits calls and awaits [`Pipeline::finished`], which sends what was submitted in batches, matches
+//! answers by tag, and on one shared tick pings quiet nodes, retries and expires. Nothing happens in between, so
+//! the owner must come back to it promptly.
+
+use std::time::{Duration, Instant};
+
+use slab::Slab;
+use smallvec::SmallVec;
+use tokio::sync::mpsc;
+use tokio::time::{Interval, MissedTickBehavior};
+use tonic::transport::Channel;
+use trellis_api::request::Call;
+use trellis_api::response::Answer;
+use trellis_api::{ErrorCode, Map, Request, Requests};
+
+use crate::health::{Advice, TICK};
+use crate::link::{Event, News, PING_TAG, State};
+use crate::retry::{self, Next, Standing};
+use crate::routing::Router;
+use crate::{Attempt, CallExt, Error, Options, Route, fetch_map, new_id};
+
+const QUEUED_EVENTS: usize = 1024;
+const BATCH_BYTES: usize = 64 << 10;
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// A node answers every request within five seconds, if only with `unknown`.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+const SETTLE_TIMEOUT: Duration = Duration::from_millis(700);
+const TICKS_PER_SWEEP: u64 = 8;
+const TICKS_PER_MAP: u64 = 400;
+
+pub struct Submission {
+    /// An empty `id` is filled in.
+    pub call: Call,
+    pub route: Route,
+    /// Shown to the observer, and nothing else.
+    pub session: u64,
+}
+
+pub struct Finished<T> {
+    pub context: T,
+    pub call: Call,
+    /// Never `Answer::Error`.
+    pub result: Result<Answer, Error>,
+    /// An attempt before the last may have taken effect.
+    pub repeated: bool,
+}
+
+struct Pending<T> {
+    context: T,
+    submission: Submission,
+    deadline: Instant,
+    place: Place,
+    attempts: u32,
+    /// The links on which an attempt failed.
+    avoid: SmallVec<[usize; 2]>,
+    /// The link that may hold a copy of this edit.
+    prefer: Option<usize>,
+    in_doubt: bool,
+    last_error: Option<Box<trellis_api::Error>>,
+}
+
+#[derive(Clone, Copy)]
+enum Place {
+    Waiting { until: Instant },
+    Sent { link: usize, tag: u64, at: Instant },
+}
+
+/// `T` is whatever the owner wants back with each result.
+pub struct Pipeline<T> {
+    options: Options,
+    router: Router,
+    events: mpsc::Receiver<Event>,
+    ticker: Interval,
+    ticks: u64,
+    /// A tag is an attempt's serial number above its call's key in this table.
+    pending: Slab<Pending<T>>,
+    serial: u32,
+    /// The keys of the calls that are `Place::Waiting`.
+    waiting: Vec<usize>,
+    finished: Vec<Finished<T>>,
+}
+
+impl<T> Pipeline<T> {
+    /// Learns the cluster from any of these gRPC addresses, and connects to its nodes.
+    pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
+        let (sender, events) = mpsc::channel(QUEUED_EVENTS);
+        let router = Router::new(fetch_map(addresses).await?, options.region.clone(), sender);
+        if let Some(region) = &options.region {
+            router.check(&Route::Near(region.as_str().into()))?;
+        }
+        let mut ticker = tokio::time::interval(TICK);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (pending, waiting, finished) = Default::default();
+        let mut pipeline =
+            Self { options, router, events, ticker, ticks: 0, pending, serial: 0, waiting, finished };
+        let started = Instant::now();
+        while !pipeline.router.is_settled() && started.elapsed() < SETTLE_TIMEOUT {
+            pipeline.turn().await;
+        }
+        pipeline.router.rank_regions();
+        Ok(pipeline)
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.router.map
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.pending.len() < self.options.max_in_flight
+    }
+
+    /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
+    pub fn submit(&mut self, mut submission: Submission, context: T) {
+        let asks_for_outcome = matches!(submission.call, Call::Outcome(_));
+        if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && !asks_for_outcome) {
+            *id = new_id();
+        }
+        if let Err(error) = self.admit(&submission) {
+            return self.finished.push(Finished {
+                context,
+                call: submission.call,
+                result: Err(error),
+                repeated: false,
+            });
+        }
+        let now = Instant::now();
+        let key = self.pending.insert(Pending {
+            context,
+            submission,
+            deadline: now + self.options.deadline,
+            place: Place::Waiting { until: now },
+            attempts: 0,
+            avoid: SmallVec::new(),
+            prefer: None,
+            in_doubt: false,
+            last_error: None,
+        });
+        self.dispatch(key, now);
+    }
+
+    /// Works until at least one call has finished, and appends all that have. Safe to cancel.
+    pub async fn finished(&mut self, into: &mut Vec<Finished<T>>) {
+        self.flush();
+        while self.finished.is_empty() {
+            self.turn().await;
+        }
+        into.append(&mut self.finished);
+    }
+
+    /// The node to which a call on `list` would go now, by name, and the connection to it.
+    pub(crate) fn locate(&mut self, list: &str, route: &Route) -> Result<Option<(String, Channel)>, Error> {
+        self.router.check(route)?;
+        let link = self.router.choose(list, route, &[]).map(|link| &self.router.links[link]);
+        Ok(link.and_then(|link| Some((link.member.name.clone(), link.stream.as_ref()?.channel.clone()))))
+    }
+
+    fn admit(&self, submission: &Submission) -> Result<(), Error> {
+        if !self.has_room() {
+            return Err(Error::refused(
+                ErrorCode::Overloaded,
+                "this client has too many calls under way; slow down",
+            ));
+        }
+        // The node would drop the whole stream, and everyone else's calls with it.
+        if submission.call.encoded_len() > MAX_REQUEST_BYTES {
+            return Err(Error::refused(ErrorCode::TooLarge, "the request is over 1 MiB; send a smaller one"));
+        }
+        self.router.check(&submission.route)
+    }
+
+    async fn turn(&mut self) {
+        let (first, ticked) = tokio::select! {
+            event = self.events.recv() => (event, false),
+            _ = self.ticker.tick() => (None, true),
+        };
+        // Whatever has come is heard before anyone is judged silent.
+        if let Some(event) = first {
+            self.handle(event);
+        }
+        while let Ok(event) = self.events.try_recv() {
+            self.handle(event);
+        }
+        if ticked {
+            self.tick(Instant::now());
+        }
+        self.flush();
+    }
+
+    fn handle(&mut self, event: Event) {
+        let now = Instant::now();
+        let (index, news) = match event {
+            Event::Link { link, dial, news } if self.router.links[link].dial == dial => (link, news),
+            Event::Map(map) if map.epoch > self.router.map.epoch => {
+                for link in self.router.adopt(map) {
+                    self.router.links[link].close();
+                    self.abandon(link, "the node left the cluster", now);
+                }
+                return;
+            }
+            _ => return,
+        };
+        let link = &mut self.router.links[index];
+        match news {
+            News::Connected(stream) => {
+                link.stream = Some(stream);
+                link.ping(now);
+            }
+            News::Broken(status) => {
+                self.router.redial(index);
+                self.abandon(index, status.message(), now);
+            }
+            News::Answers(responses) => {
+                link.health.heard();
+                for response in responses {
+                    if response.tag == PING_TAG {
+                        self.router.links[index].health.ping_answered(now);
+                    } else if let Some(key) = key_of(&self.pending, response.tag) {
+                        let answer = response.answer.unwrap_or_else(|| unknown("the answer was empty"));
+                        self.end_attempt(key, answer, now);
+                    }
+                }
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        self.ticks += 1;
+        for index in 0..self.router.links.len() {
+            let link = &mut self.router.links[index];
+            if link.stream.is_none() {
+                continue;
+            }
+            match link.health.tick(link.in_flight > 0, self.options.patience) {
+                Advice::Wait => {}
+                Advice::Ping => link.ping(now),
+                Advice::Leave => self.abandon(index, "the node has stopped answering", now),
+                Advice::Redial => {
+                    self.router.redial(index);
+                    self.abandon(index, "the node has stopped answering", now);
+                }
+            }
+        }
+        for key in std::mem::take(&mut self.waiting) {
+            let pending = &self.pending[key];
+            match pending.place {
+                _ if pending.deadline <= now => self.fail(key),
+                Place::Waiting { until } if until > now => self.waiting.push(key),
+                _ => self.dispatch(key, now),
+            }
+        }
+        if self.ticks.is_multiple_of(TICKS_PER_SWEEP) {
+            self.expire_attempts(now);
+            self.router.rank_regions();
+        }
+        if self.ticks.is_multiple_of(TICKS_PER_MAP) {
+            self.router.refresh_map((self.ticks / TICKS_PER_MAP) as usize);
+        }
+    }
+
+    fn expire_attempts(&mut self, now: Instant) {
+        let overdue = self.pending.iter().filter(|(_, pending)| match pending.place {
+            Place::Sent { at, .. } => pending.deadline.min(at + ATTEMPT_TIMEOUT) <= now,
+            Place::Waiting { .. } => false,
+        });
+        for key in overdue.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.end_attempt(key, unknown("no answer came in time"), now);
+        }
+    }
+
+    /// Ends the attempts on a link that is down. While its connection stands, those with nowhere else to go stay.
+    fn abandon(&mut self, index: usize, why: &str, now: Instant) {
+        let link = &self.router.links[index];
+        if link.in_flight == 0 {
+            return;
+        }
+        let (may_answer, why) = (link.stream.is_some(), format!("{}: {why}", link.member.name));
+        let on_link = self
+            .pending
+            .iter()
+            .filter(|(_, call)| matches!(call.place, Place::Sent { link, .. } if link == index));
+        for key in on_link.map(|(key, _)| key).collect::<Vec<_>>() {
+            if !may_answer || self.has_alternative(key, index) {
+                self.end_attempt(key, unknown(&why), now);
+            }
+        }
+    }
+
+    fn has_alternative(&self, key: usize, failed: usize) -> bool {
+        let Pending { submission, avoid, .. } = &self.pending[key];
+        let candidates = self.router.candidates(submission.call.list(), &submission.route);
+        candidates.iter().any(|&link| {
+            link != failed && !avoid.contains(&link) && self.router.links[link].state() != State::Down
+        })
+    }
+
+    /// Starts an attempt, or leaves the call for the next tick if no node can take it.
+    fn dispatch(&mut self, key: usize, now: Instant) {
+        let pending = &mut self.pending[key];
+        let Submission { call, route, .. } = &pending.submission;
+        let preferred = pending.prefer.filter(|&link| self.router.links[link].state() == State::Live);
+        let Some(link) = preferred.or_else(|| self.router.choose(call.list(), route, &pending.avoid)) else {
+            // Those that refused are worth asking again once all the others have gone down.
+            let untried = self
+                .router
+                .candidates(call.list(), route)
+                .into_iter()
+                .filter(|link| !pending.avoid.contains(link));
+            if untried.map(|link| self.router.links[link].state()).all(|state| state == State::Down) {
+                pending.avoid.clear();
+            }
+            pending.place = Place::Waiting { until: now };
+            return self.waiting.push(key);
+        };
+        self.serial = self.serial.checked_add(1).unwrap_or(1);
+        let tag = u64::from(self.serial) << 32 | key as u64;
+        pending.place = Place::Sent { link, tag, at: now };
+        pending.attempts += 1;
+        let link = &mut self.router.links[link];
+        link.in_flight += 1;
+        link.outbox.push_back(tag);
+    }
+
+    fn flush(&mut self) {
+        for link in self.router.links.iter_mut().filter(|link| !link.outbox.is_empty()) {
+            let Some(stream) = &link.stream else { continue };
+            while !link.outbox.is_empty() {
+                let Ok(permit) = stream.batches.try_reserve() else {
+                    // Attempts that ended while the stream was full must not pile up here.
+                    if link.outbox.len() > 2 * link.in_flight {
+                        link.outbox.retain(|&tag| key_of(&self.pending, tag).is_some());
+                    }
+                    break;
+                };
+                let (mut requests, mut bytes) = (Vec::with_capacity(link.outbox.len().min(512)), 0);
+                while bytes < BATCH_BYTES
+                    && let Some(tag) = link.outbox.pop_front()
+                {
+                    let Some(key) = key_of(&self.pending, tag) else { continue };
+                    let call = self.pending[key].submission.call.clone();
+                    bytes += call.encoded_len();
+                    requests.push(Request { tag, call: Some(call) });
+                }
+                permit.send(Requests { requests });
+            }
+        }
+    }
+
+    fn end_attempt(&mut self, key: usize, answer: Answer, now: Instant) {
+        let pending = &self.pending[key];
+        let Place::Sent { link, at, .. } = pending.place else { return };
+        self.router.links[link].in_flight -= 1;
+        if let Some(observer) = &self.options.observer {
+            let (Submission { call, session, .. }, node) =
+                (&pending.submission, &self.router.links[link].member);
+            observer(&Attempt { session: *session, node, call, answer: &answer, sent: at, ended: now });
+        }
+        match answer {
+            Answer::Error(error) => self.retry(key, link, error, now),
+            answer => {
+                let Pending { context, submission, in_doubt, .. } = self.pending.remove(key);
+                self.finished.push(Finished {
+                    context,
+                    call: submission.call,
+                    result: Ok(answer),
+                    repeated: in_doubt,
+                });
+            }
+        }
+    }
+
+    fn retry(&mut self, key: usize, link: usize, error: trellis_api::Error, now: Instant) {
+        let has_alternative = self.has_alternative(key, link);
+        let node_is_down = self.router.links[link].state() == State::Down;
+        let pending = &mut self.pending[key];
+        let (code, call) = (error.code(), &pending.submission.call);
+        let is_edit = call.is_edit();
+        pending.in_doubt |= !code.is_refusal() && !matches!(call, Call::Read(_) | Call::Outcome(_));
+        pending.last_error = Some(Box::new(error));
+        let standing =
+            Standing { is_edit, attempts: pending.attempts, in_doubt: pending.in_doubt, has_alternative };
+        match retry::after(code, &standing) {
+            _ if pending.deadline <= now => self.fail(key),
+            Next::GiveUp => self.fail(key),
+            Next::Again if !(node_is_down && has_alternative) => {
+                pending.avoid.clear();
+                pending.prefer = (is_edit && !code.is_refusal()).then_some(link).or(pending.prefer);
+                pending.place = Place::Waiting { until: now + retry::pause(pending.attempts) };
+                self.waiting.push(key);
+            }
+            Next::Again | Next::Elsewhere => {
+                pending.avoid.push(link);
+                pending.prefer = None;
+                self.dispatch(key, now);
+            }
+        }
+    }
+
+    fn fail(&mut self, key: usize) {
+        let Pending { context, submission: Submission { call, .. }, in_doubt, last_error, .. } =
+            self.pending.remove(key);
+        let error = match last_error.map(|error| *error) {
+            Some(last) if in_doubt => Error::Unknown { id: call.id().unwrap_or_default().to_owned(), last },
+            Some(refusal) if refusal.code().is_refusal() => Error::Refused(refusal),
+            // A read has no effect to be in doubt about.
+            Some(silence) => Error::refused(ErrorCode::NoReplica, silence.message),
+            None => Error::refused(
+                ErrorCode::NoReplica,
+                "no node for this call could be reached; try again later",
+            ),
+        };
+        self.finished.push(Finished { context, call, result: Err(error), repeated: in_doubt });
+    }
+}
+
+/// The call whose current attempt has this tag. A late answer to an earlier attempt finds none.
+fn key_of<T>(pending: &Slab<Pending<T>>, tag: u64) -> Option<usize> {
+    let key = tag as u32 as usize;
+    matches!(pending.get(key)?.place, Place::Sent { tag: current, .. } if current == tag).then_some(key)
+}
+
+fn unknown(why: &str) -> Answer {
+    Answer::Error(trellis_api::Error::new(ErrorCode::Unknown, why))
+}

@@ -1,0 +1,76 @@
+//! What to do after a failed attempt. Every retry goes under the same id, so none can count twice.
+
+use std::time::Duration;
+
+use trellis_api::ErrorCode;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// More would turn an overload into a storm of retries.
+const ATTEMPTS_WHEN_OVERLOADED: u32 = 3;
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Next {
+    GiveUp,
+    /// After a pause, at the same node if it still lives.
+    Again,
+    /// At once, at a replica that has not failed this call yet.
+    Elsewhere,
+}
+
+/// What the attempts so far amount to.
+pub(crate) struct Standing {
+    pub is_edit: bool,
+    pub attempts: u32,
+    /// Some attempt may have taken effect, so only an answer can settle the call.
+    pub in_doubt: bool,
+    /// The route allows another replica that has not failed this call.
+    pub has_alternative: bool,
+}
+
+pub(crate) fn after(code: ErrorCode, standing: &Standing) -> Next {
+    use ErrorCode::*;
+    match code {
+        Invalid | Unauthenticated | Forbidden | NotFound | IdReused | IdExpired | TooLarge | SessionLost => {
+            Next::GiveUp
+        }
+        // Only the node that has the first copy of a `remove` or a `set` is sure to recognise the second.
+        Unknown if standing.is_edit => Next::Again,
+        Unknown | NoMajority | Behind | NoReplica | DiskFull if standing.has_alternative => Next::Elsewhere,
+        Unknown => Next::Again,
+        Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED => Next::Again,
+        _ if standing.in_doubt => Next::Again,
+        Overloaded | NoMajority | NotAllHeard | SessionUnreachable | Behind | NoReplica | DiskFull => {
+            Next::GiveUp
+        }
+    }
+}
+
+pub(crate) fn pause(attempts: u32) -> Duration {
+    let longest = FIRST_PAUSE.saturating_mul(1 << attempts.min(16)).min(LONGEST_PAUSE);
+    longest.mul_f64(rand::random_range(0.5..1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: Standing = Standing { is_edit: false, attempts: 1, in_doubt: false, has_alternative: true };
+
+    #[test]
+    fn an_edit_in_doubt_stays_with_its_node_and_a_claim_moves_on() {
+        assert_eq!(
+            after(ErrorCode::Unknown, &Standing { is_edit: true, in_doubt: true, ..FIRST }),
+            Next::Again
+        );
+        assert_eq!(after(ErrorCode::Unknown, &Standing { in_doubt: true, ..FIRST }), Next::Elsewhere);
+    }
+
+    #[test]
+    fn the_last_refusal_is_final_unless_an_earlier_attempt_is_in_doubt() {
+        let last = Standing { has_alternative: false, ..FIRST };
+        assert_eq!(after(ErrorCode::NoMajority, &FIRST), Next::Elsewhere);
+        assert_eq!(after(ErrorCode::NoMajority, &last), Next::GiveUp);
+        assert_eq!(after(ErrorCode::NoMajority, &Standing { in_doubt: true, ..last }), Next::Again);
+    }
+}

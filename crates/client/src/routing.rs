@@ -1,0 +1,239 @@
+//! Which node gets a call: the list's replica in the preferred region, or else its nearest replica that is alive.
+//!
+//! Any node takes any request, so a stale map or a poor choice costs a hop and never an answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tonic::transport::Channel;
+use trellis_api::cluster_client::ClusterClient;
+use trellis_api::{ErrorCode, Map, MapRequest, shard_of};
+
+use crate::Error;
+use crate::link::{Event, Link, State, dial};
+
+const MAP_TIMEOUT: Duration = Duration::from_secs(5);
+/// In a larger cluster, only one node in each region is dialled before a call needs it.
+const DIAL_ALL_UP_TO: usize = 32;
+/// A region must be nearer by this much to displace another, or sessions would roam on noise.
+const NEARER_BY: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Route {
+    /// The client's own region, and the next nearest when that one fails.
+    #[default]
+    Nearest,
+    /// The same, for a caller who stands in this region.
+    Near(Arc<str>),
+    /// This region's replica and no other.
+    Region(Arc<str>),
+    /// The node of this name and no other.
+    Node(Arc<str>),
+}
+
+/// The map as told by whichever of these gRPC addresses answers first.
+pub async fn fetch_map(addresses: &[impl AsRef<str>]) -> Result<Map, Error> {
+    let mut asked = JoinSet::new();
+    for address in addresses {
+        let address = address.as_ref().to_owned();
+        asked.spawn(async move { ask_for_map(dial(&address).await?).await });
+    }
+    let mut last = tonic::Status::unavailable("no address was given");
+    while let Some(Ok(answer)) = asked.join_next().await {
+        match answer {
+            Ok(map) => return Ok(map),
+            Err(status) => last = status,
+        }
+    }
+    Err(match trellis_api::Error::from(last) {
+        error if error.code().is_refusal() => Error::Refused(error),
+        error => Error::refused(ErrorCode::NoReplica, format!("{}; is the cluster running?", error.message)),
+    })
+}
+
+async fn ask_for_map(channel: Channel) -> Result<Map, tonic::Status> {
+    let answer = tokio::time::timeout(MAP_TIMEOUT, ClusterClient::new(channel).get_map(MapRequest {})).await;
+    Ok(answer.map_err(|_| tonic::Status::unavailable("no node answered in time"))??.into_inner())
+}
+
+pub(crate) struct Router {
+    /// Every node ever named by a map, so that an index stays valid.
+    pub links: Vec<Link>,
+    pub map: Map,
+    /// The link of each member of `map`.
+    member_links: Vec<usize>,
+    /// The links of each shard's replicas, nearest first.
+    shard_links: Vec<SmallVec<[usize; 5]>>,
+    /// Nearest first.
+    regions: Vec<String>,
+    home: Option<String>,
+    events: mpsc::Sender<Event>,
+}
+
+impl Router {
+    pub fn new(map: Map, home: Option<String>, events: mpsc::Sender<Event>) -> Self {
+        let (links, member_links, shard_links, regions) = Default::default();
+        let mut router =
+            Self { links, map: Map::default(), member_links, shard_links, regions, home, events };
+        router.adopt(map);
+        router
+    }
+
+    /// Takes a new map, and returns the links of the members that have left.
+    pub fn adopt(&mut self, map: Map) -> Vec<usize> {
+        // Until round trips say otherwise, the region that we were pointed at is the nearest.
+        let pointed_at = map.members.get(map.answered_by as usize);
+        for member in pointed_at.into_iter().chain(&map.members) {
+            if !self.regions.contains(&member.region) {
+                self.regions.push(member.region.clone());
+            }
+        }
+        let mut left = std::mem::take(&mut self.member_links);
+        for (index, member) in map.members.iter().enumerate() {
+            let link =
+                left.iter().copied().find(|&link| self.links[link].member == *member).unwrap_or_else(|| {
+                    self.links.push(Link::new(member.clone()));
+                    self.links.len() - 1
+                });
+            self.member_links.push(link);
+            let first_of_region = map.members[..index].iter().all(|other| other.region != member.region);
+            if first_of_region || map.members.len() <= DIAL_ALL_UP_TO {
+                self.open(link);
+            }
+        }
+        left.retain(|link| !self.member_links.contains(link));
+        self.map = map;
+        self.sort_replicas();
+        left
+    }
+
+    /// Asks a live node for the map in the background.
+    pub fn refresh_map(&self, turn: usize) {
+        let live: Vec<_> = self.links.iter().filter(|link| link.state() == State::Live).collect();
+        let Some(stream) = live.get(turn % live.len().max(1)).and_then(|link| link.stream.as_ref()) else {
+            return;
+        };
+        let (channel, events) = (stream.channel.clone(), self.events.clone());
+        tokio::spawn(async move {
+            if let Ok(map) = ask_for_map(channel).await {
+                let _ = events.send(Event::Map(map)).await;
+            }
+        });
+    }
+
+    pub fn rank_regions(&mut self) {
+        let distance = |region: &str| {
+            let links = self.links.iter().filter(|link| link.member.region == region);
+            let measured = links.filter_map(|link| link.health.round_trip()).min();
+            if self.home.as_deref() == Some(region) { None } else { Some(measured.unwrap_or(Duration::MAX)) }
+        };
+        let mut ranked: Vec<_> =
+            self.regions.iter().map(|region| (distance(region), region.clone())).collect();
+        for sorted in 1..ranked.len() {
+            for at in (1..=sorted).rev() {
+                if ranked[at].0.map(|distance| distance.saturating_add(NEARER_BY)) < ranked[at - 1].0 {
+                    ranked.swap(at, at - 1);
+                }
+            }
+        }
+        if !ranked.iter().map(|(_, region)| region).eq(&self.regions) {
+            self.regions = ranked.into_iter().map(|(_, region)| region).collect();
+            self.sort_replicas();
+        }
+    }
+
+    fn sort_replicas(&mut self) {
+        let rank =
+            |link: &usize| self.regions.iter().position(|region| *region == self.links[*link].member.region);
+        let sorted = self.map.shards.iter().map(|shard| {
+            let links =
+                shard.replicas.iter().filter_map(|&member| self.member_links.get(member as usize).copied());
+            let mut links: SmallVec<_> = links.collect();
+            links.sort_by_key(rank);
+            links
+        });
+        self.shard_links = sorted.collect();
+    }
+
+    /// Whether the nodes that most calls will go to have been tried.
+    pub fn is_settled(&self) -> bool {
+        let mut needed = self
+            .links
+            .iter()
+            .filter(|link| self.home.as_ref().is_none_or(|home| link.member.region == *home));
+        needed.all(|link| link.state() != State::Opening)
+    }
+
+    pub fn redial(&mut self, link: usize) {
+        self.links[link].redial(link, self.events.clone());
+    }
+
+    fn open(&mut self, link: usize) {
+        if self.links[link].state() == State::Unopened {
+            self.redial(link);
+        }
+    }
+
+    /// Refuses a route that names no member of the cluster.
+    pub fn check(&self, route: &Route) -> Result<(), Error> {
+        let (known, kind, name) = match route {
+            Route::Nearest => return Ok(()),
+            Route::Near(name) | Route::Region(name) => {
+                (self.regions.iter().any(|known| **known == **name), "region", name)
+            }
+            Route::Node(name) => (self.map.members.iter().any(|member| *member.name == **name), "node", name),
+        };
+        if known {
+            return Ok(());
+        }
+        let names: Vec<_> =
+            self.map.members.iter().map(|member| format!("{} ({})", member.name, member.region)).collect();
+        Err(Error::refused(
+            ErrorCode::Invalid,
+            format!("there is no {kind} {name}; the nodes are {}", names.join(", ")),
+        ))
+    }
+
+    /// The links that `route` allows for `list`, best first.
+    pub fn candidates(&self, list: &str, route: &Route) -> SmallVec<[usize; 5]> {
+        let in_region = |link: &usize, region: &str| self.links[*link].member.region == region;
+        let mut links = match self.shard_links.len() as u32 {
+            0 => self.member_links.iter().copied().collect(),
+            shards => self.shard_links[shard_of(list, shards) as usize].clone(),
+        };
+        match route {
+            Route::Nearest => {}
+            Route::Near(region) => {
+                if let Some(at) = links.iter().position(|link| in_region(link, region)) {
+                    links[..=at].rotate_right(1);
+                }
+            }
+            Route::Region(region) => links.retain(|link| in_region(link, region)),
+            Route::Node(name) => {
+                let named =
+                    self.member_links.iter().copied().filter(|&link| *self.links[link].member.name == **name);
+                links = named.collect();
+            }
+        }
+        links
+    }
+
+    /// The best live link that is not in `avoid`. `None` means that the call has to wait.
+    pub fn choose(&mut self, list: &str, route: &Route, avoid: &[usize]) -> Option<usize> {
+        for link in self.candidates(list, route).into_iter().filter(|link| !avoid.contains(link)) {
+            match self.links[link].state() {
+                State::Live => return Some(link),
+                State::Down => {}
+                // The first dial ends in moments, and is a smaller price than a trip to another region.
+                State::Unopened | State::Opening => {
+                    self.open(link);
+                    return None;
+                }
+            }
+        }
+        None
+    }
+}
