@@ -1,0 +1,128 @@
+//! The shape of a local cluster, and the files that tell its nodes about it.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::distr::{Alphanumeric, SampleString};
+use toml::{Table, Value};
+
+use super::Node;
+use super::ports::Ports;
+use crate::{NetworkConfig, REGIONS};
+
+const MOST_NODES_PER_REGION: usize = 200;
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// The `trellis` binary.
+    pub binary: PathBuf,
+    /// `None` is a temporary folder that goes when the cluster does.
+    pub dir: Option<PathBuf>,
+    pub regions: Vec<String>,
+    pub nodes_per_region: usize,
+    /// Three ports for each node from here up, and two more. `None` finds free ones.
+    pub first_port: Option<u16>,
+    /// Goes into each node's config file, over anything that would be there otherwise.
+    pub settings: Table,
+    /// Added to each node's environment.
+    pub env: Vec<(String, String)>,
+    pub network: NetworkConfig,
+    /// The longest that any `wait_until_…` waits.
+    pub ready_timeout: Duration,
+}
+
+impl ClusterConfig {
+    /// Five regions of one node with two threads, in a temporary folder and on free ports.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        let config = Self {
+            binary: binary.into(),
+            dir: None,
+            regions: REGIONS.map(String::from).into(),
+            nodes_per_region: 1,
+            first_port: None,
+            settings: Table::new(),
+            env: Vec::new(),
+            network: NetworkConfig::default(),
+            ready_timeout: Duration::from_secs(120),
+        };
+        config.with("threads", 2)
+    }
+
+    /// Sets one key of each node's config file, such as `threads`, `memory_mib` or `shards`.
+    pub fn with(mut self, key: &str, value: impl Into<Value>) -> Self {
+        self.settings.insert(key.to_owned(), value.into());
+        self
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        ensure!(!self.regions.is_empty(), "a cluster needs at least one region");
+        ensure!(
+            (1..=MOST_NODES_PER_REGION).contains(&self.nodes_per_region),
+            "a region has 1 to {MOST_NODES_PER_REGION} nodes, not {}",
+            self.nodes_per_region
+        );
+        Ok(())
+    }
+
+    pub(super) fn nodes(&self, dir: &Path, ports: &Ports) -> Vec<Node> {
+        let places = self.regions.iter().flat_map(|r| (1..=self.nodes_per_region).map(move |n| (r, n)));
+        let node = |(index, (region, number)): (usize, (&String, usize))| {
+            let name = format!("{region}-{number}");
+            Node {
+                region: region.clone(),
+                http: ports.address(3 * index),
+                grpc: ports.address(3 * index + 1),
+                peer: ports.address(3 * index + 2),
+                data: dir.join(&name),
+                config: dir.join(format!("config/{name}.toml")),
+                log: dir.join(format!("logs/{name}.log")),
+                name,
+            }
+        };
+        places.enumerate().map(node).collect()
+    }
+
+    pub(super) fn write_files(&self, dir: &Path, nodes: &[Node], proxy: SocketAddr) -> Result<()> {
+        fs::create_dir_all(dir.join("config"))?;
+        fs::create_dir_all(dir.join("logs"))?;
+        let secret = dir.join("secret");
+        if !secret.exists() {
+            let mut file = File::options().write(true).create_new(true).mode(0o600).open(&secret)?;
+            file.write_all(Alphanumeric.sample_string(&mut rand::rng(), 48).as_bytes())?;
+            file.sync_all()?;
+        }
+        let members: Vec<Table> = nodes.iter().map(member).collect();
+        let members = toml::to_string(&Table::from_iter([("members".to_owned(), members.into())]))?;
+        for node in nodes {
+            let mut own = table([
+                ("name", node.name.clone()),
+                ("data", node.data.display().to_string()),
+                ("cluster", "demo".to_owned()),
+                ("secret_file", secret.display().to_string()),
+                ("peer_proxy", proxy.to_string()),
+            ]);
+            own.extend(self.settings.clone());
+            fs::write(&node.config, format!("{}\n{members}", toml::to_string(&own)?))?;
+        }
+        Ok(())
+    }
+}
+
+fn member(node: &Node) -> Table {
+    table([
+        ("name", node.name.clone()),
+        ("region", node.region.clone()),
+        ("http", node.http.to_string()),
+        ("grpc", node.grpc.to_string()),
+        ("peer", node.peer.to_string()),
+    ])
+}
+
+fn table<const N: usize>(entries: [(&str, String); N]) -> Table {
+    entries.into_iter().map(|(key, value)| (key.to_owned(), value.into())).collect()
+}

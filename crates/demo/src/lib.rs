@@ -1,0 +1,12 @@
+//! Five regions on one machine.
+//!
+//! [`LocalCluster`] runs real `trellis serve` processes, and [`Network`] carries their traffic with
+//! the delays, cuts and narrow links of a wide-area network. Every fault comes from outside the
+//! nodes, so what the demo, the benchmarks and the tests exercise is the program that ships.
+
+mod cluster;
+mod http;
+mod network;
+
+pub use cluster::{ClusterConfig, LocalCluster, Manifest, ManifestNode, Node, Usage};
+pub use network::{Network, NetworkConfig, REGIONS, RoundTrips, Traffic};
