@@ -2,6 +2,7 @@
 
 pub mod history;
 mod report;
+pub mod workload;
 
 use std::collections::HashMap;
 
