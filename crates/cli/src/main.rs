@@ -1,6 +1,9 @@
 //! The `trellis` binary. It only parses the command line and turns results into exit codes; each
 //! subcommand lives in the crate or module that knows its subject.
 
+mod target;
+mod verbs;
+
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -10,7 +13,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated store in which edits merge freely and claims take one agreed order.
 #[derive(Parser)]
-#[command(name = "trellis", version)]
+#[command(name = "trellis", version, after_help = verbs::EXIT_CODES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -18,12 +21,18 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run five regions on this machine, or disturb the ones that are running
+    Demo(trellis_demo::DemoArgs),
+    #[command(flatten)]
+    Verb(verbs::Verb),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo(args) => trellis_demo::demo(args)?,
+        Command::Verb(verb) => return verb.run(),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "trellis", &mut std::io::stdout());
         }
@@ -36,4 +45,9 @@ fn main() -> ExitCode {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+#[test]
+fn the_command_line_is_consistent() {
+    Cli::command().debug_assert();
 }

@@ -5,8 +5,10 @@
 //! nodes, so what the demo, the benchmarks and the tests exercise is the program that ships.
 
 mod cluster;
+mod command;
 mod http;
 mod network;
 
 pub use cluster::{ClusterConfig, LocalCluster, Manifest, ManifestNode, Node, Usage};
+pub use command::{DEFAULT_DIR, DemoArgs, demo};
 pub use network::{Network, NetworkConfig, REGIONS, RoundTrips, Traffic};

@@ -116,6 +116,11 @@ impl LocalCluster {
         })
     }
 
+    /// Whether some process, perhaps another, has a cluster in this folder.
+    pub fn is_running_in(dir: &Path) -> bool {
+        File::open(dir.join("lock")).is_ok_and(|lock| lock.try_lock_shared().is_err())
+    }
+
     pub fn dir(&self) -> &Path {
         &self.dir
     }
@@ -233,16 +238,21 @@ impl LocalCluster {
 
     /// Waits until a node answers at all.
     pub fn wait_until_live(&self, name: &str) -> Result<()> {
-        self.await_probe(self.node(name)?, "/livez", Instant::now() + self.config.ready_timeout)
+        self.wait_for(name, "/livez", self.config.ready_timeout)
     }
 
     /// Waits until a node takes edits, which it also does when it is cut off.
     pub fn wait_until_takes_edits(&self, name: &str) -> Result<()> {
-        self.await_probe(self.node(name)?, "/readyz", Instant::now() + self.config.ready_timeout)
+        self.wait_for(name, "/readyz", self.config.ready_timeout)
     }
 
     pub fn wait_until_takes_claims(&self, name: &str) -> Result<()> {
-        self.await_probe(self.node(name)?, "/readyz/ordered", Instant::now() + self.config.ready_timeout)
+        self.wait_for(name, "/readyz/ordered", self.config.ready_timeout)
+    }
+
+    /// Waits until a `GET` of this path succeeds. Fails at once if the node ends.
+    pub fn wait_for(&self, name: &str, path: &str, timeout: Duration) -> Result<()> {
+        self.await_probe(self.node(name)?, path, Instant::now() + timeout)
     }
 
     pub fn manifest(&self) -> Manifest {
@@ -270,9 +280,8 @@ impl LocalCluster {
             }
             ensure!(
                 Instant::now() < deadline,
-                "{} did not pass {path} within {:?}; the last line of {} is: {}",
+                "{} did not pass {path} in time; the last line of {} is: {}",
                 node.name,
-                self.config.ready_timeout,
                 node.log.display(),
                 node.last_log_line()
             );

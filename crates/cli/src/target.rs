@@ -1,0 +1,59 @@
+//! Which cluster a command talks to, and through which of its nodes.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow};
+use trellis_client::{Client, Error, Observer, Options, Route, Session};
+use trellis_demo::{DEFAULT_DIR, Manifest};
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// Ask this region and no other. Without it, a request moves on when a region cannot serve it
+    #[arg(long, env = "TRELLIS_REGION", help_heading = "Cluster")]
+    region: Option<String>,
+    /// Ask the node of this name and no other
+    #[arg(long, help_heading = "Cluster")]
+    node: Option<String>,
+    /// The gRPC addresses of some of the cluster's nodes [default: those of the demo]
+    #[arg(long, env = "TRELLIS_NODES", value_name = "HOST:PORT,…", value_delimiter = ',')]
+    #[arg(help_heading = "Cluster")]
+    nodes: Vec<String>,
+    /// The folder of the demo
+    #[arg(long, env = "TRELLIS_DIR", default_value = DEFAULT_DIR, help_heading = "Cluster")]
+    dir: PathBuf,
+}
+
+impl Target {
+    /// The gRPC addresses from which to learn the cluster. Never empty.
+    pub fn addresses(&self) -> Result<Vec<String>> {
+        if !self.nodes.is_empty() {
+            return Ok(self.nodes.clone());
+        }
+        let manifest = Manifest::read(&self.dir)
+            .map_err(|error| anyhow!("{error:#}, or name a cluster with --nodes"))?;
+        let mut running: Vec<_> = manifest.nodes.iter().filter(|node| node.pid.is_some()).collect();
+        running.dedup_by_key(|node| &node.region);
+        anyhow::ensure!(!running.is_empty(), "every node is down; start one with `trellis demo start NODE`");
+        Ok(running.iter().map(|node| node.grpc.to_string()).collect())
+    }
+
+    pub async fn session(
+        &self,
+        addresses: &[String],
+        list: &str,
+        observer: Observer,
+    ) -> Result<Session, Error> {
+        let client =
+            Client::connect(addresses, Options { observer: Some(observer), ..Options::default() }).await?;
+        let route = match (&self.node, &self.region) {
+            (Some(node), _) => Route::Node(node.as_str().into()),
+            (None, Some(region)) => Route::Region(region.as_str().into()),
+            // On one machine every region is equally near. Keeping to one lets a run see the last one's edit.
+            (None, None) => {
+                let first = client.map().await?.members.into_iter().find(|node| node.grpc == addresses[0]);
+                first.map_or(Route::Nearest, |node| Route::Near(node.region.into()))
+            }
+        };
+        Ok(client.session(list).via(route))
+    }
+}

@@ -1,0 +1,79 @@
+//! Answers in the shapes of the HTTP API, for `--json`.
+
+use serde_json::{Value, json};
+use trellis_client::Error;
+use trellis_client::api::response::Answer;
+use trellis_client::api::{Claim, Item, List, Outcome, Verdict};
+
+pub fn answer(answer: &Answer) -> Value {
+    without_nulls(match answer {
+        Answer::Edited(edited) => json!({"id": edited.id, "token": edited.token}),
+        Answer::Decided(decided) => json!({
+            "id": decided.id,
+            "token": decided.token,
+            "outcome": decided.outcome.as_ref().map(outcome),
+            "unheard": decided.unheard,
+            "list": decided.list.as_ref().map(list),
+        }),
+        Answer::Shown(shown) => json!({
+            "token": shown.token,
+            "list": shown.list.as_ref().map(list),
+            "unverified": shown.unverified.then_some(true),
+            "unheard": (!shown.unheard.is_empty()).then_some(&shown.unheard),
+        }),
+        Answer::Recorded(recorded) => {
+            json!({"token": recorded.token, "outcome": recorded.outcome.as_ref().map(outcome)})
+        }
+        Answer::Error(error) => failure(&Error::Refused(error.clone())),
+    })
+}
+
+pub fn failure(error: &Error) -> Value {
+    match error {
+        Error::Refused(error) => json!({"error": {"code": error.code().name(), "message": error.message}}),
+        Error::Unknown { id, .. } => {
+            json!({"id": id, "error": {"code": "unknown", "message": error.to_string()}})
+        }
+    }
+}
+
+pub fn verdict_name(verdict: Verdict) -> String {
+    verdict.as_str_name().trim_start_matches("VERDICT_").to_lowercase()
+}
+
+fn list(list: &List) -> Value {
+    json!({
+        "items": items(&list.items),
+        "claims": claims(&list.claims),
+        "round": list.round,
+        "position": list.position,
+    })
+}
+
+fn outcome(outcome: &Outcome) -> Value {
+    let receipt = outcome.receipt.as_ref();
+    without_nulls(json!({
+        "verdict": verdict_name(outcome.verdict()),
+        "position": outcome.position,
+        "round": outcome.round,
+        "stamp": outcome.stamp,
+        "holder": outcome.holder,
+        "quantity": outcome.quantity,
+        "receipt": receipt.map(|receipt| json!({"items": items(&receipt.items), "claims": claims(&receipt.claims)})),
+    }))
+}
+
+fn items(items: &[Item]) -> Value {
+    items.iter().map(|item| (item.name.as_str(), item.quantity)).collect()
+}
+
+fn claims(claims: &[Claim]) -> Value {
+    claims.iter().map(|claim| (claim.item.as_str(), claim.shopper.as_str())).collect()
+}
+
+fn without_nulls(mut object: Value) -> Value {
+    if let Some(fields) = object.as_object_mut() {
+        fields.retain(|_, value| !value.is_null());
+    }
+    object
+}

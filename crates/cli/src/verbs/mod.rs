@@ -1,0 +1,228 @@
+//! The verbs that edit, read and order a list. Each run is one session, made through the client
+//! library; `--token` carries a session from one run to the next.
+
+mod json;
+mod output;
+mod text;
+
+use std::process::ExitCode;
+
+use clap::{Args, Subcommand, ValueEnum};
+use trellis_client::api::response::Answer;
+use trellis_client::api::{self, Decided};
+use trellis_client::{Error, Operation, Session};
+
+use crate::target::Target;
+pub use output::EXIT_CODES;
+use output::Output;
+
+#[derive(Subcommand)]
+pub enum Verb {
+    /// Add to an item's quantity
+    Add {
+        #[command(flatten)]
+        edit: Edit,
+        #[arg(default_value_t = 1, allow_negative_numbers = true)]
+        quantity: i64,
+    },
+    /// Raise or lower an item's quantity
+    Change {
+        #[command(flatten)]
+        edit: Edit,
+        #[arg(allow_negative_numbers = true)]
+        by: i64,
+    },
+    /// Replace an item's quantity
+    Set {
+        #[command(flatten)]
+        edit: Edit,
+        #[arg(allow_negative_numbers = true)]
+        quantity: i64,
+    },
+    /// Take an item off a list
+    Remove {
+        #[command(flatten)]
+        edit: Edit,
+    },
+    /// Show a list
+    Show {
+        #[command(flatten)]
+        on: OnList,
+        /// Show what a claim sent now would see. Needs a majority
+        #[arg(long)]
+        ordered: bool,
+    },
+    /// Show a list, and again whenever it changes
+    Watch {
+        #[command(flatten)]
+        on: OnList,
+    },
+    /// Claim an item for a shopper. Exactly one claimant wins
+    #[command(after_help = EXIT_CODES)]
+    Claim {
+        #[command(flatten)]
+        ordered: Ordered,
+        item: String,
+        shopper: String,
+    },
+    /// Give up a shopper's claim
+    #[command(after_help = EXIT_CODES)]
+    Release {
+        #[command(flatten)]
+        ordered: Ordered,
+        item: String,
+        shopper: String,
+    },
+    /// Buy all that is on a list, and open its next round
+    #[command(after_help = EXIT_CODES, mut_arg("id", |id| id.requires("round")))]
+    Checkout {
+        #[command(flatten)]
+        ordered: Ordered,
+        shopper: String,
+        /// Win only if this round is still open [default: the round that the list shows now]
+        #[arg(long)]
+        round: Option<u64>,
+    },
+    /// Look up how a claim, release or checkout ended
+    #[command(after_help = EXIT_CODES)]
+    Outcome {
+        #[command(flatten)]
+        on: OnList,
+        id: String,
+    },
+}
+
+#[derive(Args)]
+pub struct OnList {
+    list: String,
+    /// Carry on a session: see at least what this token, from an earlier --json answer, covers
+    #[arg(long, allow_hyphen_values = true)]
+    token: Option<String>,
+    /// Print the answer as the HTTP API gives it
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Args)]
+pub struct Edit {
+    #[command(flatten)]
+    on: OnList,
+    item: String,
+    /// A UUIDv7. Sent again under the same id within a minute, the edit counts once
+    #[arg(long)]
+    id: Option<String>,
+}
+
+#[derive(Args)]
+pub struct Ordered {
+    #[command(flatten)]
+    on: OnList,
+    /// A UUIDv7. Sent again under the same id, the operation gives its first outcome
+    #[arg(long)]
+    id: Option<String>,
+    /// Whose edits it must see, beyond the session's own
+    #[arg(long, value_enum, default_value_t = SyncLevel::Reachable)]
+    sync: SyncLevel,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum SyncLevel {
+    /// Those of every region that answers in time
+    Reachable,
+    /// Those of every region, or else be refused
+    All,
+    /// No one else's: the shortest wait
+    Session,
+}
+
+impl Ordered {
+    async fn send(&self, operation: Operation<Decided>) -> Result<Answer, Error> {
+        let sync = match self.sync {
+            SyncLevel::Reachable => api::Sync::Reachable,
+            SyncLevel::All => api::Sync::All,
+            SyncLevel::Session => api::Sync::Session,
+        };
+        under(&self.id, operation.sync(sync)).await.map(Answer::Decided)
+    }
+}
+
+impl Verb {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let on = self.on();
+        let addresses = on.target.addresses()?;
+        let output = Output::new(&self, on.json);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let ended = runtime.block_on(async {
+            let session = on.target.session(&addresses, &on.list, output.observer()).await?;
+            let session = session.resume(on.token.as_deref().unwrap_or_default());
+            self.perform(&session, &output).await
+        });
+        Ok(ended.unwrap_or_else(|error| output.failure(&error)))
+    }
+
+    fn on(&self) -> &OnList {
+        match self {
+            Self::Add { edit, .. }
+            | Self::Change { edit, .. }
+            | Self::Set { edit, .. }
+            | Self::Remove { edit } => &edit.on,
+            Self::Show { on, .. } | Self::Watch { on } | Self::Outcome { on, .. } => on,
+            Self::Claim { ordered, .. } | Self::Release { ordered, .. } | Self::Checkout { ordered, .. } => {
+                &ordered.on
+            }
+        }
+    }
+
+    async fn perform(&self, session: &Session, output: &Output<'_>) -> Result<ExitCode, Error> {
+        let answer = match self {
+            Self::Add { edit, quantity } => {
+                Answer::Edited(under(&edit.id, session.add(&edit.item, *quantity)).await?)
+            }
+            Self::Change { edit, by } => {
+                Answer::Edited(under(&edit.id, session.change(&edit.item, *by)).await?)
+            }
+            Self::Set { edit, quantity } => {
+                Answer::Edited(under(&edit.id, session.set(&edit.item, *quantity)).await?)
+            }
+            Self::Remove { edit } => Answer::Edited(under(&edit.id, session.remove(&edit.item)).await?),
+            Self::Show { ordered: false, .. } => Answer::Shown(session.read().await?),
+            Self::Show { ordered: true, .. } => Answer::Shown(session.read_ordered().await?),
+            Self::Watch { .. } => return watch(session, output).await,
+            Self::Claim { ordered, item, shopper } => ordered.send(session.claim(item, shopper)).await?,
+            Self::Release { ordered, item, shopper } => ordered.send(session.release(item, shopper)).await?,
+            Self::Checkout { ordered, shopper, round } => {
+                let round = match round {
+                    Some(round) => *round,
+                    None => session.read().await?.list.unwrap_or_default().round,
+                };
+                ordered.send(session.checkout(shopper, round)).await?
+            }
+            Self::Outcome { id, .. } => Answer::Recorded(session.outcome(id).await?),
+        };
+        // The operation has happened, whether or not anyone reads about it.
+        let _ = output.print(&answer);
+        Ok(output::exit_code(&answer))
+    }
+}
+
+/// Goes on until whoever reads the output stops.
+async fn watch(session: &Session, output: &Output<'_>) -> Result<ExitCode, Error> {
+    let mut watch = session.watch();
+    let mut last = None;
+    loop {
+        let shown = watch.next().await?;
+        let changed = std::mem::replace(&mut last, shown.list.clone()) != shown.list;
+        if changed && output.print(&Answer::Shown(shown)).is_err() {
+            return Ok(ExitCode::SUCCESS);
+        }
+    }
+}
+
+fn under<A>(id: &Option<String>, operation: Operation<A>) -> Operation<A> {
+    match id {
+        Some(id) => operation.id(id),
+        None => operation,
+    }
+}

@@ -1,0 +1,74 @@
+//! Where an answer or a failure is printed, and which exit code it gives.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use trellis_client::api::response::Answer;
+use trellis_client::api::{Decided, ErrorCode, Recorded, Verdict};
+use trellis_client::{Error, Observer};
+
+use super::text::{self, Served};
+use super::{Verb, json};
+
+pub const EXIT_CODES: &str = "\
+Exit codes:
+  0  done, won or released
+  1  could not be tried
+  2  invalid
+  3  decided against: lost, absent or not held
+  4  refused: it had no effect, and never will
+  5  unknown: it may take effect, so send it again with the same --id";
+
+pub struct Output<'a> {
+    verb: &'a Verb,
+    as_json: bool,
+    last_attempt: Arc<Mutex<Option<Served>>>,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(verb: &'a Verb, as_json: bool) -> Self {
+        Self { verb, as_json, last_attempt: Arc::default() }
+    }
+
+    /// Notes which node answered, and how soon.
+    pub fn observer(&self) -> Observer {
+        let last_attempt = self.last_attempt.clone();
+        Arc::new(move |attempt| {
+            let served = Served { node: attempt.node.name.clone(), wait: attempt.ended - attempt.sent };
+            *last_attempt.lock().unwrap_or_else(PoisonError::into_inner) = Some(served);
+        })
+    }
+
+    pub fn print(&self, answer: &Answer) -> io::Result<()> {
+        if self.as_json {
+            return writeln!(io::stdout(), "{}", json::answer(answer));
+        }
+        let served = self.last_attempt.lock().unwrap_or_else(PoisonError::into_inner).take();
+        text::write(&mut anstream::stdout().lock(), self.verb, answer, served)
+    }
+
+    pub fn failure(&self, error: &Error) -> ExitCode {
+        eprintln!("error: {error}");
+        if self.as_json {
+            let _ = writeln!(io::stdout(), "{}", json::failure(error));
+        }
+        ExitCode::from(match error.code() {
+            ErrorCode::Invalid => 2,
+            ErrorCode::Unknown => 5,
+            _ => 4,
+        })
+    }
+}
+
+pub fn exit_code(answer: &Answer) -> ExitCode {
+    match answer {
+        Answer::Decided(Decided { outcome: Some(outcome), .. })
+        | Answer::Recorded(Recorded { outcome: Some(outcome), .. })
+            if !matches!(outcome.verdict(), Verdict::Won | Verdict::Released) =>
+        {
+            ExitCode::from(3)
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}

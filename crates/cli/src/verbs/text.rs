@@ -1,0 +1,120 @@
+//! Answers for people: a headline that says what happened, then any items as a table.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anstyle::{AnsiColor, Style};
+use trellis_client::api::response::Answer;
+use trellis_client::api::{Claim, Item, Outcome, Shown, Verdict};
+
+use super::Verb;
+use super::json::verdict_name;
+
+const BOLD: Style = Style::new().bold();
+const DIM: Style = Style::new().dimmed();
+const GOOD: Style = AnsiColor::Green.on_default().bold();
+const BEWARE: Style = AnsiColor::Yellow.on_default().bold();
+
+pub struct Served {
+    pub node: String,
+    pub wait: Duration,
+}
+
+pub fn write(out: &mut impl Write, verb: &Verb, answer: &Answer, served: Option<Served>) -> io::Result<()> {
+    let served = served.map_or(String::new(), |Served { node, wait }| {
+        format!("  {DIM}({node}, {:.1} ms){DIM:#}", wait.as_secs_f64() * 1e3)
+    });
+    match answer {
+        Answer::Edited(_) => writeln!(out, "{}{served}", edit_summary(verb)),
+        Answer::Shown(shown) => {
+            write_list(out, &verb.on().list, shown, &served)?;
+            if matches!(verb, Verb::Watch { .. }) { writeln!(out) } else { Ok(()) }
+        }
+        Answer::Decided(decided) => {
+            decided.outcome.iter().try_for_each(|outcome| write_outcome(out, verb, outcome, &served))?;
+            write_unheard(out, &decided.unheard)?;
+            writeln!(out, "  {DIM}id {}{DIM:#}", decided.id)
+        }
+        Answer::Recorded(recorded) => {
+            recorded.outcome.iter().try_for_each(|outcome| write_outcome(out, verb, outcome, &served))
+        }
+        Answer::Error(error) => writeln!(out, "{error}"),
+    }
+}
+
+fn edit_summary(verb: &Verb) -> String {
+    match verb {
+        Verb::Add { edit, quantity } => format!("added {quantity} {}", printable(&edit.item)),
+        Verb::Change { edit, by } => format!("changed {} by {by:+}", printable(&edit.item)),
+        Verb::Set { edit, quantity } => format!("set {} to {quantity}", printable(&edit.item)),
+        Verb::Remove { edit } => format!("removed {}", printable(&edit.item)),
+        _ => "done".to_owned(),
+    }
+}
+
+fn write_list(out: &mut impl Write, name: &str, shown: &Shown, served: &str) -> io::Result<()> {
+    let Some(list) = &shown.list else { return Ok(()) };
+    let name = printable(name);
+    writeln!(out, "{BOLD}{name}{BOLD:#}: round {}, position {}{served}", list.round, list.position)?;
+    write_table(out, &list.items, &list.claims)?;
+    if shown.unverified {
+        writeln!(out, "  {BEWARE}unverified:{BEWARE:#} this node has reached no peer since it restarted")?;
+    }
+    write_unheard(out, &shown.unheard)
+}
+
+fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &str) -> io::Result<()> {
+    let (item, shopper) = match verb {
+        Verb::Claim { item, shopper, .. } | Verb::Release { item, shopper, .. } => {
+            (printable(item), printable(shopper))
+        }
+        _ => ("the item".to_owned(), "the shopper".to_owned()),
+    };
+    let round = outcome.round;
+    let (style, story) = match (outcome.verdict(), outcome.holder.as_deref().map(printable)) {
+        (Verdict::Won, Some(holder)) => (GOOD, format!("{holder} holds {item} ({})", outcome.quantity())),
+        (Verdict::Won, None) => (GOOD, format!("round {round} is bought")),
+        (Verdict::Lost, Some(holder)) => (BEWARE, format!("{holder} already holds {item}")),
+        (Verdict::Lost, None) => (BEWARE, format!("the list is in round {round}")),
+        (Verdict::Absent, _) => (BEWARE, format!("{item} is not on the list")),
+        (Verdict::Released, _) => (GOOD, format!("{item} is free again")),
+        (Verdict::NotHeld, _) => (BEWARE, format!("{shopper} does not hold {item}")),
+        (Verdict::Unspecified, _) => (BEWARE, "this program is too old to know the verdict".to_owned()),
+    };
+    let verdict = verdict_name(outcome.verdict()).replace('_', " ");
+    writeln!(out, "{style}{verdict}{style:#} at position {}: {story}{served}", outcome.position)?;
+    outcome.receipt.iter().try_for_each(|receipt| write_table(out, &receipt.items, &receipt.claims))
+}
+
+/// A claim outlives the removal of its item, so a row may have a holder and no quantity.
+fn write_table(out: &mut impl Write, items: &[Item], claims: &[Claim]) -> io::Result<()> {
+    let mut rows: BTreeMap<&str, (String, String)> = BTreeMap::new();
+    for claim in claims {
+        rows.insert(&claim.item, ("-".to_owned(), format!("  claimed by {}", printable(&claim.shopper))));
+    }
+    for item in items {
+        rows.entry(&item.name).or_default().0 = item.quantity.to_string();
+    }
+    if rows.is_empty() {
+        return writeln!(out, "  {DIM}no items{DIM:#}");
+    }
+    let names = rows.keys().map(|name| printable(name).chars().count()).max().unwrap_or(0);
+    let digits = rows.values().map(|(quantity, _)| quantity.len()).max().unwrap_or(0);
+    for (name, (quantity, holder)) in rows {
+        writeln!(out, "  {:<names$}  {quantity:>digits$}{holder}", printable(name))?;
+    }
+    Ok(())
+}
+
+fn write_unheard(out: &mut impl Write, regions: &[String]) -> io::Result<()> {
+    if regions.is_empty() {
+        return Ok(());
+    }
+    writeln!(out, "  {BEWARE}unheard:{BEWARE:#} it may have missed edits made in {}", regions.join(", "))
+}
+
+/// Names come from other users, who must not be able to send commands to this terminal.
+fn printable(name: &str) -> String {
+    name.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
+}

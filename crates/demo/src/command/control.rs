@@ -1,0 +1,122 @@
+//! Orders to a running demo. Each is one JSON object, posted to the `control` address of
+//! `cluster.json`, and is answered with a line of text once it has taken effect:
+//!
+//! ```text
+//! POST /orders  {"order": "cut", "regions": ["east"], "one_way": false}
+//! ```
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Json, Router, routing};
+use serde::{Deserialize, Serialize};
+
+use super::foreground::Demo;
+use crate::{LocalCluster, Manifest, http};
+
+/// Long enough for a node to replay its log.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(150);
+/// A node with an empty disk may need its peers first, so `start` does not insist on readiness.
+const READY_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a node that someone else has just killed may take to disappear.
+const DYING: Duration = Duration::from_millis(200);
+
+#[derive(clap::Subcommand, Debug, Serialize, Deserialize)]
+#[serde(tag = "order", rename_all = "snake_case")]
+pub enum Order {
+    /// Silently cut these regions off from the rest, in place of any earlier cut
+    Cut {
+        /// Names of regions, or of single nodes
+        #[arg(required = true, value_name = "REGION")]
+        regions: Vec<String>,
+        /// Hold only what they send: they still hear the rest
+        #[arg(long)]
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// End the cut
+    Heal,
+    /// End a node with SIGKILL
+    Kill { node: String },
+    /// Start a node on whatever is in its folder
+    Start { node: String },
+    /// Cap each direction between two regions, or lift the cap if none is given
+    Bandwidth { mbit: Option<f64> },
+}
+
+pub fn send(dir: &Path, order: &Order) -> Result<String> {
+    let gone = || format!("the demo in {} is not running; start it with `trellis demo`", dir.display());
+    let control = Manifest::read(dir)?.control.with_context(gone)?;
+    // A demo that was killed leaves its cluster.json behind, and another may have its ports by now.
+    ensure!(LocalCluster::is_running_in(dir), gone());
+    let url = format!("http://{control}/orders");
+    let mut answer = http::client(ORDER_TIMEOUT).post(url).send_json(order).with_context(gone)?;
+    let report = answer.body_mut().read_to_string()?;
+    if !answer.status().is_success() {
+        bail!(report);
+    }
+    Ok(report)
+}
+
+pub fn router(demo: Arc<Demo>) -> Router {
+    Router::new().route("/orders", routing::post(take)).with_state(demo)
+}
+
+async fn take(State(demo): State<Arc<Demo>>, Json(order): Json<Order>) -> (StatusCode, String) {
+    let obeyed = tokio::task::spawn_blocking(move || {
+        let report = obey(&demo.cluster, order);
+        demo.publish().and(report)
+    });
+    match obeyed.await.unwrap_or_else(|error| Err(error.into())) {
+        Ok(report) => (StatusCode::OK, report),
+        Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
+    }
+}
+
+fn obey(cluster: &LocalCluster, order: Order) -> Result<String> {
+    let network = cluster.network();
+    match order {
+        Order::Cut { regions, one_way: false } => {
+            network.partition(&regions)?;
+            Ok(format!("cut off from the rest: {}", regions.join(", ")))
+        }
+        Order::Cut { regions, one_way: true } => {
+            network.partition_one_way(&regions)?;
+            Ok(format!("hearing the rest, but not heard: {}", regions.join(", ")))
+        }
+        Order::Heal => {
+            network.heal();
+            Ok("healed: all regions reach each other".to_owned())
+        }
+        Order::Kill { node } => {
+            let was_running = cluster.pid(&node)?.is_some();
+            cluster.kill(&node)?;
+            Ok(if was_running { format!("killed {node}") } else { format!("{node} is already down") })
+        }
+        Order::Start { node } => start(cluster, &node),
+        Order::Bandwidth { mbit } => {
+            network.set_bandwidth(mbit)?;
+            Ok(mbit.map_or("no cap between regions".to_owned(), |m| format!("{m} Mbit/s between regions")))
+        }
+    }
+}
+
+fn start(cluster: &LocalCluster, node: &str) -> Result<String> {
+    if cluster.pid(node)?.is_some() {
+        std::thread::sleep(DYING);
+    }
+    if cluster.pid(node)?.is_some() {
+        return Ok(format!("{node} is already running"));
+    }
+    cluster.start(node)?;
+    cluster.wait_until_live(node)?;
+    match cluster.wait_for(node, "/readyz", READY_PATIENCE) {
+        Ok(()) => Ok(format!("started {node}")),
+        Err(_) if cluster.pid(node)?.is_some() => Ok(format!("started {node}; it takes no edits yet")),
+        Err(error) => Err(error),
+    }
+}
