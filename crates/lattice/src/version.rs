@@ -1,0 +1,88 @@
+//! Dots name edits, and a version vector names all the edits that a state has seen.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// One life of one replica. It is never used again after that life, so no dot is ever reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Origin(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// One edit. An origin numbers its edits from 1 across all the objects of a shard,
+/// so the numbers that one object sees rise, with jumps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Dot {
+    pub origin: Origin,
+    pub number: u64,
+}
+
+/// For each origin, the last edit that is included along with all that origin's earlier ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize)]
+pub struct Seen(SmallVec<[Dot; 2]>);
+
+impl Seen {
+    pub fn get(&self, origin: Origin) -> u64 {
+        self.0.iter().find(|dot| dot.origin == origin).map_or(0, |dot| dot.number)
+    }
+
+    pub fn has(&self, dot: Dot) -> bool {
+        self.get(dot.origin) >= dot.number
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        other.iter().all(|dot| self.has(dot))
+    }
+
+    /// Includes `dot`, and says whether it was new.
+    pub fn add(&mut self, dot: Dot) -> bool {
+        match self.0.binary_search_by_key(&dot.origin, |known| known.origin) {
+            Ok(at) if self.0[at].number < dot.number => self.0[at] = dot,
+            Err(at) if dot.number > 0 => self.0.insert(at, dot),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Includes all of `other`, and says whether anything was new.
+    pub fn join(&mut self, other: &Self) -> bool {
+        other.iter().fold(false, |changed, dot| self.add(dot) | changed)
+    }
+
+    /// What both have seen.
+    pub fn meet(&self, other: &Self) -> Self {
+        self.iter().map(|dot| Dot { number: dot.number.min(other.get(dot.origin)), ..dot }).collect()
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(Dot) -> bool) {
+        self.0.retain(|dot| keep(*dot));
+    }
+
+    /// The last dot of each origin, in the order of the origins.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Dot> + '_ {
+        self.0.iter().copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl FromIterator<Dot> for Seen {
+    fn from_iter<I: IntoIterator<Item = Dot>>(dots: I) -> Self {
+        let mut seen = Self::default();
+        for dot in dots {
+            seen.add(dot);
+        }
+        seen
+    }
+}
+
+impl<'de> Deserialize<'de> for Seen {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let dots = SmallVec::<[Dot; 2]>::deserialize(deserializer)?;
+        if dots.is_sorted_by(|a, b| a.origin < b.origin) && dots.iter().all(|dot| dot.number > 0) {
+            Ok(Self(dots))
+        } else {
+            Err(serde::de::Error::custom("a version vector out of order"))
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! What the mesh tells the rest of a node.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A member's number in the cluster map. Numbers are small, and never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+/// Traffic of one urgency. Each lane has its own connection, so bulk never queues ahead of a claim.
+///
+/// A frame may be lost, delayed or overtaken, but is never damaged or delivered twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    Order,
+    Live,
+    Bulk,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    /// No route, in one direction or both.
+    #[default]
+    Down,
+    /// In reach, but not to be waited for while a majority can be had without it: its disk is slow or
+    /// full, it keeps pausing, or it is about to stop.
+    Ailing,
+    Well,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Link {
+    pub health: Health,
+    /// By the route in use.
+    pub round_trip: Duration,
+}
+
+/// How each node looks from this one, itself included.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Peers(Vec<Link>);
+
+impl Peers {
+    pub fn link(&self, node: NodeId) -> Link {
+        self.0.get(usize::from(node.0)).copied().unwrap_or_default()
+    }
+
+    pub fn set(&mut self, node: NodeId, link: Link) {
+        let at = usize::from(node.0);
+        if self.0.len() <= at {
+            self.0.resize(at + 1, Link::default());
+        }
+        self.0[at] = link;
+    }
+}
+
+/// One reading of the clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Clock {
+    /// Since this process started. Never goes back.
+    pub uptime: Duration,
+    /// Unix microseconds: this machine's own, unless the regions' median says that it is wrong.
+    pub wall_micros: u64,
+    /// Unix microseconds that the clocks of a majority of regions have passed, or 0 if too few are known.
+    /// Only this may expire anything.
+    pub passed_micros: u64,
+}

@@ -1,0 +1,149 @@
+//! What a client can ask of a replica, and what it gets back.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use trellis_lattice::{Key, Seen};
+
+use crate::{Seats, ShardId};
+
+/// Chosen by the caller, and returned with the answer. Every request is answered once, within five seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket(pub u64);
+
+/// A UUIDv7, whose first 48 bits are the time at which it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub [u8; 16]);
+
+impl RequestId {
+    pub fn unix_millis(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 80) as u64
+    }
+}
+
+/// How far one object has come: the content of a session's token.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frontier {
+    /// How many entries `agreed` has taken. An entry holds any number of ordered operations.
+    pub turn: u64,
+    pub seen: Seen,
+}
+
+impl Frontier {
+    pub fn covers(&self, other: &Self) -> bool {
+        self.turn >= other.turn && self.seen.covers(&other.seen)
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        self.turn = self.turn.max(other.turn);
+        self.seen.join(&other.seen);
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub ticket: Ticket,
+    pub shard: ShardId,
+    pub key: Key,
+    pub session: Frontier,
+    pub action: Action,
+}
+
+/// An edit as its object's type encodes it. Most fit inline.
+pub type EditBytes = SmallVec<[u8; 40]>;
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    Edit {
+        id: RequestId,
+        edit: EditBytes,
+    },
+    Read,
+    /// `operation` must be one that the object's `step` accepts.
+    Order {
+        id: RequestId,
+        operation: Bytes,
+        sync: SyncLevel,
+        brief: bool,
+    },
+    OrderedRead,
+    Outcome {
+        id: RequestId,
+    },
+}
+
+/// Whose edits an ordered operation sees, beyond its session's and those of earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SyncLevel {
+    Reachable,
+    All,
+    Session,
+}
+
+/// Every `token` covers the request's session.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Edited {
+        token: Frontier,
+    },
+    Shown {
+        token: Frontier,
+        view: View,
+        unverified: bool,
+        unheard: Seats,
+    },
+    Decided {
+        token: Frontier,
+        outcome: Outcome,
+        view: Option<View>,
+    },
+    Recorded {
+        token: Frontier,
+        outcome: Outcome,
+    },
+    /// This attempt has no effect, and never will.
+    Refused(Refusal),
+    /// It may or may not take effect.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// How many ordered operations the object has taken.
+    pub position: u64,
+    pub bytes: Bytes,
+}
+
+/// The record of one ordered operation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub id: RequestId,
+    /// Of the operation, to tell a retry from a reused id.
+    #[serde(with = "postcard::fixint::le")]
+    pub fingerprint: u32,
+    pub position: u64,
+    /// Unix microseconds, rising along the object. A hash of the key makes it unique.
+    pub stamp: u64,
+    /// Not part of what replicas agree on: one may know of more regions that were heard than another.
+    pub unheard: Seats,
+    /// As the object's `step` wrote it.
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// This node does not hold the shard (any more). Pass the request on.
+    NotHere,
+    Invalid,
+    NotFound,
+    IdReused,
+    IdExpired,
+    TooLarge,
+    Overloaded,
+    NoMajority,
+    NotAllHeard,
+    SessionUnreachable,
+    SessionLost,
+    Behind,
+    DiskFull,
+}
