@@ -1,11 +1,22 @@
 //! The objects of Trellis. Each is two points in one lattice; see [`Object`].
 //!
-//! This crate does no I/O and knows nothing of replicas.
+//! This crate does no I/O and knows nothing of replicas. Each type's module also has what the outside
+//! needs to speak to it: an `Edit` and an `Operation` to encode, an `Outcome` and a `View` to decode.
 
+pub mod counter;
 mod key;
+pub mod list;
 mod object;
+pub mod register;
 mod version;
+mod wire;
 
 pub use key::Key;
 pub use object::{Malformed, Object, Point, Rejected};
 pub use version::{Dot, Origin, Seen};
+
+/// An edit as its object's type encodes it. Most fit inline.
+pub type EditBytes = smallvec::SmallVec<[u8; 40]>;
+
+/// The largest amount, up or down, that one edit may carry.
+pub const MAX_AMOUNT: i64 = 1_000_000_000;

@@ -1,0 +1,117 @@
+//! A list as a reader sees it, borrowed from the bytes that `view` wrote.
+//!
+//! The bytes are the round, the items, an empty name, and the claims. Numbers are written six bits to
+//! an ASCII byte, so the whole is valid UTF-8: it is checked once, not once for each name.
+
+use crate::Malformed;
+
+const MORE: u8 = 0x40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct View<'a> {
+    pub round: u64,
+    items: Items<'a>,
+    claims: Claims<'a>,
+}
+
+impl<'a> View<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        std::str::from_utf8(bytes).ok().and_then(|text| Self::parse(Text(text))).ok_or(Malformed)
+    }
+
+    fn parse(mut text: Text<'a>) -> Option<Self> {
+        let round = text.number()?;
+        let mut items = Items { text, left: 0 };
+        while !text.name()?.is_empty() {
+            text.number()?;
+            items.left += 1;
+        }
+        let mut claims = Claims { text, left: 0 };
+        while !text.0.is_empty() {
+            text.name()?;
+            text.name()?;
+            claims.left += 1;
+        }
+        Some(Self { round, items, claims })
+    }
+
+    /// Names and quantities, in the byte order of the names.
+    pub fn items(&self) -> Items<'a> {
+        self.items
+    }
+
+    /// Items and their holders, in the byte order of the items.
+    pub fn claims(&self) -> Claims<'a> {
+        self.claims
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Items<'a> {
+    text: Text<'a>,
+    left: usize,
+}
+
+impl<'a> Iterator for Items<'a> {
+    type Item = (&'a str, i64);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.left = self.left.checked_sub(1)?;
+        Some((self.text.name()?, self.text.number()? as i64))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.left, Some(self.left))
+    }
+}
+
+impl ExactSizeIterator for Items<'_> {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claims<'a> {
+    text: Text<'a>,
+    left: usize,
+}
+
+impl<'a> Iterator for Claims<'a> {
+    type Item = (&'a str, &'a str);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.left = self.left.checked_sub(1)?;
+        Some((self.text.name()?, self.text.name()?))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.left, Some(self.left))
+    }
+}
+
+impl ExactSizeIterator for Claims<'_> {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Text<'a>(&'a str);
+
+impl<'a> Text<'a> {
+    #[inline]
+    fn number(&mut self) -> Option<u64> {
+        let mut number = 0;
+        for (at, &byte) in self.0.as_bytes().iter().take(11).enumerate() {
+            number |= u64::from(byte & (MORE - 1)) << (6 * at);
+            if byte < MORE {
+                self.0 = self.0.get(at + 1..)?;
+                return Some(number);
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn name(&mut self) -> Option<&'a str> {
+        let length = usize::try_from(self.number()?).ok()?;
+        let (name, rest) = self.0.split_at_checked(length)?;
+        self.0 = rest;
+        Some(name)
+    }
+}
