@@ -2,6 +2,7 @@
 
 mod placement;
 mod request;
+pub mod store;
 
 pub use placement::{Seat, Seats, ShardId, Tenant};
 pub use request::{
