@@ -226,11 +226,13 @@ impl LocalCluster {
     /// Waits until every node that was started takes edits and claims.
     pub fn wait_until_ready(&self) -> Result<()> {
         let deadline = Instant::now() + self.config.ready_timeout;
-        for node in &self.nodes {
-            let meant_to_run = self.process(&node.name)?.is_meant_to_run();
-            if meant_to_run {
-                self.await_probe(node, "/readyz", deadline)?;
-                self.await_probe(node, "/readyz/ordered", deadline)?;
+        // Edits first, so that a node that fails to start is named, not those that wait for it.
+        for path in ["/readyz", "/readyz/ordered"] {
+            for node in &self.nodes {
+                let meant_to_run = self.process(&node.name)?.is_meant_to_run();
+                if meant_to_run {
+                    self.await_probe(node, path, deadline)?;
+                }
             }
         }
         Ok(())
