@@ -166,6 +166,22 @@ fn a_cut_holds_bytes_closes_and_dials_until_it_heals() {
 }
 
 #[test]
+fn what_a_cut_held_from_a_node_that_died_never_arrives() {
+    let world = World::new();
+    let (a, mut b) = world.connect("a-1", "b-1");
+    let (survivor, b_too) = world.connect("a-2", "b-1");
+    world.network.partition(&["b"]).unwrap();
+    assert_held(&a, &b);
+    assert_held(&survivor, &b_too);
+    drop(a);
+    world.network.drop_held_from("a-1");
+    assert_silent(&b);
+    world.network.heal();
+    assert_eq!(b.read(&mut [0]).unwrap(), 0);
+    assert_eq!(receive(&b_too, 4), b"held");
+}
+
+#[test]
 fn a_dial_that_was_given_up_during_a_cut_never_arrives() {
     let world = World::new();
     world.network.partition(&["b"]).unwrap();

@@ -151,6 +151,8 @@ impl LocalCluster {
         if process.pid().is_some() {
             return Ok(());
         }
+        // Its last life may have ended in some other way than by `kill`.
+        self.network.drop_held_from(name);
         let log = File::options().create(true).append(true).open(&node.log)?;
         let mut command = Command::new(&self.config.binary);
         command.arg("serve").arg("--config").arg(&node.config).envs(self.config.env.iter().cloned());
@@ -163,9 +165,10 @@ impl LocalCluster {
         self.nodes.iter().try_for_each(|node| self.start(&node.name))
     }
 
-    /// SIGKILL. Returns once the process is gone.
+    /// SIGKILL. Returns once the process is gone. What it had sent into a cut never arrives.
     pub fn kill(&self, name: &str) -> Result<()> {
         self.process(name)?.kill();
+        self.network.drop_held_from(name);
         Ok(())
     }
 
@@ -173,6 +176,7 @@ impl LocalCluster {
     pub fn kill_all(&self) {
         self.processes().for_each(|mut process| process.signal(Signal::KILL));
         self.processes().for_each(|mut process| process.kill());
+        self.nodes.iter().for_each(|node| self.network.drop_held_from(&node.name));
     }
 
     /// SIGTERM, and SIGKILL if that is not enough. Returns once the process is gone.

@@ -115,7 +115,7 @@ fn welcome(cluster: &LocalCluster, dir: &Path) {
     let lists = samples::SAMPLES.map(|(list, _)| list).join(", ");
     say(format_args!("\nReady, with the sample lists {lists}."));
     say(format_args!("{} names every node and its log.", Manifest::path(dir).display()));
-    say(format_args!("\nTry this in another terminal:\n"));
+    say(format_args!("\nTry this from the same folder, in another terminal:\n"));
     let binary = std::env::args().next().unwrap_or_default();
     if binary != "trellis" {
         say(format_args!("  alias trellis={binary}"));

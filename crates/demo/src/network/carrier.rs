@@ -29,6 +29,7 @@ const TICK: Duration = Duration::from_micros(100);
 enum Order {
     Carry(Arrival),
     Impose(Arc<Conditions>, SyncSender<()>),
+    DropHeldFrom(String),
     Stop,
 }
 
@@ -68,6 +69,10 @@ impl Carrier {
         let (confirm, confirmed) = sync_channel(1);
         self.order(Order::Impose(conditions, confirm));
         let _ = confirmed.recv();
+    }
+
+    pub fn drop_held_from(&self, node: &str) {
+        self.order(Order::DropHeldFrom(node.to_owned()));
     }
 
     fn order(&self, order: Order) {
@@ -122,6 +127,9 @@ impl EventLoop {
                     Order::Impose(conditions, confirm) => {
                         self.impose(conditions, Instant::now());
                         let _ = confirm.send(());
+                    }
+                    Order::DropHeldFrom(node) => {
+                        self.connections.values_mut().for_each(|each| each.drop_held_from(&node, now));
                     }
                     Order::Stop => return,
                 }

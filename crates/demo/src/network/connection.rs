@@ -110,6 +110,15 @@ impl Connection {
         }
     }
 
+    pub fn drop_held_from(&mut self, node: &str, now: Instant) {
+        for (end, endpoint) in self.ends.iter_mut().zip(&self.path.ends) {
+            if end.cut && endpoint.name == node && self.phase == Phase::Open && !end.pipe.is_finished() {
+                end.pipe = Pipe::default();
+                end.pipe.push_end(now);
+            }
+        }
+    }
+
     pub fn notice(&mut self, side: usize, event: &Event) {
         let end = &mut self.ends[side];
         end.hung_up |= event.is_read_closed() || event.is_error();

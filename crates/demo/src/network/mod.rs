@@ -143,6 +143,14 @@ impl Network {
         self.change(|conditions| conditions.cuts.clear());
     }
 
+    /// Drops what cuts are holding from a node that has died, and ends those connections there.
+    /// Otherwise a heal would deliver edits that should have needed the node's disk to survive.
+    pub fn drop_held_from(&self, node: &str) {
+        for carrier in self.carriers.iter() {
+            carrier.drop_held_from(node);
+        }
+    }
+
     /// Caps each direction between every two regions, in place of earlier caps. `None` lifts them.
     pub fn set_bandwidth(&self, mbit: Option<f64>) -> Result<()> {
         let cap = bytes_per_second(mbit)?;
