@@ -1,25 +1,82 @@
 //! Holds what clients sent and got back against the promises of Trellis.
+//!
+//! The checker was written from the promises alone, and links nothing of the store but its API.
+//! It never raises a false alarm on purpose: where the promises allow two things, so does it.
+//! Record a [`history`], then call [`check`] on it in memory or [`check_files`] on files of any size.
+//! The [`workload`] makes traffic that leaves the least doubt.
+//!
+//! # The promises, and how each is checked
+//!
+//! "Claim" stands for any ordered operation or ordered read. "Before" means by more than the
+//! history's clock uncertainty.
+//!
+//! | [`Promise`] | Check |
+//! |---|---|
+//! | `OneOrder` | No two ids share a position. Porcupine holds the order of the positions against real time, with ordered reads and the first sight of each position. No operation is ordered before its own token. |
+//! | `OneWinner` | The operations are replayed in that order, and each verdict must be the replay's: a free item is won, a held one lost to its holder, one checkout wins each round. `absent` is judged with the items, so rivals for an item that they must see cannot all go without. |
+//! | `ExactlyOnce` | An id has one position, and serves one request. A position without a known outcome needs an unanswered operation of its own, sent in time. |
+//! | `OutcomesNeverChange` | Every answer under an id has the same outcome. Every list shown has the claims and round of the replay at its position. The final reads are at the last position that anyone saw. |
+//! | `RefusedMeansNever` | Refused attempts are left out of all explanations, so any trace of one is a violation. |
+//! | `Stamps` | They rise along each list and are unique across all. Unless the nodes' clocks were skewed, an operation sent after another's answer has the higher one. |
+//! | `ClaimsSeeSession`, `ReadsCoverToken` | The items include every edit made or shown along the chain of tokens. |
+//! | `ClaimsSeeEarlier`, `ReadsAfterResults` | The items at a position include all that the operations up to it saw or had to see. A read is at or past the position that its token covers. |
+//! | `ClaimsSeeSynced` | The items include every edit acknowledged before the request, outside the `unheard` regions; with `sync = all`, anywhere. |
+//! | `EditsSurvive` | A read includes what its own replica acknowledged before. The final reads include all that was acknowledged. |
+//! | `EditsCountOnce` | No quantity counts an edit twice, and what a receipt counts never shows again. |
+//! | `RemovalsHold` | A set or remove takes what its session knew and what its replica had acknowledged. What a session or an ordered operation found gone does not come back. |
+//! | `NothingInvented` | Every quantity is a sum of edits that had been sent. |
+//! | `ReplicasConverge` | The final reads of a list are equal. |
+//! | `ErrorsJustified` | No edit fails for want of a majority or a token. `session_lost` needs a lost disk, `invalid` a flaw, `id_reused` another request, `id_expired` an old id, `too_large` 50,000 items, and `not_found` a token that does not cover the outcome. |
+//! | `WellFormed` | Answers fit their requests, names are in order, quantities positive and tokens URL-safe. Invalid requests fail. |
+//!
+//! To "include" an edit is to count it, unless a receipt may have it or a set or remove may have
+//! seen it. So every acknowledged edit ends in one receipt, on the list, or removed.
+//!
+//! # What is excused
+//!
+//! - An attempt without an answer, or with `unknown`, may take effect at any later time or never.
+//! - An edit that only a lost disk acknowledged need not show, unless a token or an ordered
+//!   operation covers it. An `unverified` read from such a disk need not honour its token.
+//! - A retried edit counts once in any one quantity, but each retry to a replica that had not
+//!   acknowledged it may be bought or removed by itself. After a minute it may count again.
+//! - An add or change may clear edits that can sum to zero or less.
+//! - A claim on an item that is held but removed may be `lost` or `absent`.
+//! - A repeated answer's `unheard` may not be the first run's, so a retried claim is held only to
+//!   its session and to earlier operations, unless `sync` was `all`.
+//!
+//! # What it cannot see
+//!
+//! - What a replica had received. A remove is allowed to take any edit that was sent before the
+//!   remove was answered, although it may have been made on the other side of a cut.
+//! - Who could reach whom, and so whether `no_majority`, `behind` or `unheard` was needed, or how
+//!   long an answer should have taken.
+//! - That a negative remainder *must* be cleared by the next add, or that a forged token is refused.
+//!
+//! # Traffic that is checked exactly
+//!
+//! Any traffic is checked soundly, but `add 1` twenty times over says little about which adds
+//! count. [`Coverage`] tells how much doubt was left. To leave none:
+//!
+//! - give each edit of an item an amount that no sum of the others equals (large and random will do);
+//! - keep decreases small beside increases, and keep fewer than a dozen edits of an item in doubt;
+//! - make each id when its request is first sent, use it on one list only, and retry until it has an answer;
+//! - ask nodes that hold the list, send tokens, and leave `brief` off;
+//! - record with one clock, and end with a final read at every replica.
 
+mod circumstances;
+mod command;
 pub mod history;
+mod in_memory;
+mod list;
+mod on_disk;
+mod promise;
 mod report;
+mod spill;
+mod stamps;
 pub mod workload;
 
-use std::collections::HashMap;
-
-use history::{Answer, History};
-pub use report::{Promise, Report, Tally, Violation};
-
-pub fn check(history: &History) -> Report {
-    let mut report = Report { attempts: history.attempts.len() as u64, ..Report::default() };
-    let mut finals = HashMap::new();
-    for attempt in &history.attempts {
-        let sound = !matches!(attempt.answer, Answer::Malformed(_));
-        report.demand(Promise::WellFormed, sound, "a malformed answer", &[attempt]);
-        if attempt.is_final && attempt.answer.list().is_some() {
-            let first = *finals.entry(&attempt.list).or_insert(attempt);
-            let same = first.answer.list() == attempt.answer.list();
-            report.demand(Promise::ReplicasConverge, same, "final reads differ", &[first, attempt]);
-        }
-    }
-    report
-}
+pub use command::{Args, run};
+pub use in_memory::check;
+pub use on_disk::check_files;
+pub use promise::Promise;
+pub use report::{Coverage, Report, Tally, Violation};

@@ -1,39 +1,59 @@
-//! What a check found.
+//! What a check found, and how much it had to go on.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::Attempt;
+use crate::Promise;
+use crate::history::{Answer, Attempt, Text};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Promise {
-    WellFormed,
-    ReplicasConverge,
+const VIOLATIONS_KEPT_FOR_EACH_PROMISE: usize = 5;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Report {
+    pub lists: u64,
+    pub attempts: u64,
+    /// Attempts by operation.
+    pub calls: BTreeMap<&'static str, u64>,
+    /// Attempts that failed, by error code or as `no_answer`.
+    pub failures: BTreeMap<&'static str, u64>,
+    pub faults: BTreeMap<Text, u64>,
+    pub promises: BTreeMap<Promise, Tally>,
+    pub coverage: Coverage,
+    /// The first few violations of each promise.
+    pub violations: Vec<Violation>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Tally {
+    /// How often an answer could have broken the promise.
     pub checked: u64,
     pub violated: u64,
+}
+
+/// Where a clean report says less than it seems to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Coverage {
+    /// Quantities that betrayed exactly which edits they sum.
+    pub quantities_exact: u64,
+    /// Quantities that more than one choice of edits could explain.
+    pub quantities_ambiguous: u64,
+    /// Attempts with a token that no recorded answer gave, whose past is therefore not known.
+    pub untraced_tokens: u64,
+    /// Positions taken by an operation whose outcome no client learned.
+    pub unexplained_positions: u64,
+    /// Acknowledged edits that a lost disk may have taken with it.
+    pub edits_excused: u64,
+    pub lists_without_final_reads: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Violation {
     pub promise: Promise,
     pub what: String,
-    /// The few attempts that prove it.
+    /// The few attempts that prove it, in the order of their sending.
     pub proof: Vec<Attempt>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct Report {
-    pub attempts: u64,
-    pub promises: BTreeMap<Promise, Tally>,
-    /// The first few violations of each promise.
-    pub violations: Vec<Violation>,
 }
 
 impl Report {
@@ -45,22 +65,150 @@ impl Report {
         self.promises.values().map(|tally| tally.violated).sum()
     }
 
-    pub(crate) fn demand(&mut self, promise: Promise, kept: bool, what: &str, proof: &[&Attempt]) {
-        let tally = self.promises.entry(promise).or_default();
-        tally.checked += 1;
-        if !kept {
-            tally.violated += 1;
-            if tally.violated <= 5 {
-                let proof = proof.iter().copied().cloned().collect();
-                self.violations.push(Violation { promise, what: what.into(), proof });
+    /// The promises that were violated.
+    pub fn broken(&self) -> Vec<Promise> {
+        self.promises.iter().filter(|(_, tally)| tally.violated > 0).map(|(promise, _)| *promise).collect()
+    }
+
+    /// Adds up the reports of separate histories.
+    pub fn merge(&mut self, other: Self) {
+        self.lists += other.lists;
+        self.attempts += other.attempts;
+        add_counts(&mut self.calls, other.calls);
+        add_counts(&mut self.failures, other.failures);
+        add_counts(&mut self.faults, other.faults);
+        for (promise, theirs) in other.promises {
+            let ours = self.promises.entry(promise).or_default();
+            ours.checked += theirs.checked;
+            ours.violated += theirs.violated;
+        }
+        let (ours, theirs) = (&mut self.coverage, other.coverage);
+        ours.quantities_exact += theirs.quantities_exact;
+        ours.quantities_ambiguous += theirs.quantities_ambiguous;
+        ours.untraced_tokens += theirs.untraced_tokens;
+        ours.unexplained_positions += theirs.unexplained_positions;
+        ours.edits_excused += theirs.edits_excused;
+        ours.lists_without_final_reads += theirs.lists_without_final_reads;
+        for violation in other.violations {
+            if self.has_room_for(violation.promise) {
+                self.violations.push(violation);
             }
         }
+    }
+
+    /// Counts a check. `evidence` says what went wrong and which attempts show it.
+    pub(crate) fn demand<'a, What: Into<String>, Proof: IntoIterator<Item = &'a Attempt>>(
+        &mut self,
+        promise: Promise,
+        kept: bool,
+        evidence: impl FnOnce() -> (What, Proof),
+    ) {
+        if kept {
+            self.kept(promise, 1);
+        } else {
+            let (what, proof) = evidence();
+            self.violated(promise, what, proof.into_iter().cloned());
+        }
+    }
+
+    pub(crate) fn kept(&mut self, promise: Promise, times: u64) {
+        self.promises.entry(promise).or_default().checked += times;
+    }
+
+    pub(crate) fn violated(
+        &mut self,
+        promise: Promise,
+        what: impl Into<String>,
+        proof: impl IntoIterator<Item = Attempt>,
+    ) {
+        let tally = self.promises.entry(promise).or_default();
+        tally.checked += 1;
+        tally.violated += 1;
+        if self.has_room_for(promise) {
+            let mut distinct = Vec::new();
+            for attempt in proof {
+                if !distinct.contains(&attempt) {
+                    distinct.push(attempt);
+                }
+            }
+            distinct.sort_by_key(|attempt| attempt.sent_us);
+            self.violations.push(Violation { promise, what: what.into(), proof: distinct });
+        }
+    }
+
+    fn has_room_for(&self, promise: Promise) -> bool {
+        let kept = self.violations.iter().filter(|violation| violation.promise == promise);
+        kept.count() < VIOLATIONS_KEPT_FOR_EACH_PROMISE
+    }
+}
+
+fn add_counts<Key: Ord>(ours: &mut BTreeMap<Key, u64>, theirs: BTreeMap<Key, u64>) {
+    for (key, count) in theirs {
+        *ours.entry(key).or_default() += count;
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{} attempts, {} violations", self.attempts, self.violation_count())?;
-        self.violations.iter().try_for_each(|violation| writeln!(f, "{violation:?}"))
+        for violation in &self.violations {
+            writeln!(f, "{violation}")?;
+        }
+        writeln!(f, "{:>12} {:>9}  promise", "checked", "violated")?;
+        for (promise, tally) in &self.promises {
+            writeln!(f, "{:>12} {:>9}  {}", tally.checked, tally.violated, promise.statement())?;
+        }
+        writeln!(f)?;
+        write_counts(f, "calls", &self.calls)?;
+        write_counts(f, "failures", &self.failures)?;
+        write_counts(f, "faults", &self.faults)?;
+        let coverage = &self.coverage;
+        let (exact, ambiguous) = (coverage.quantities_exact, coverage.quantities_ambiguous);
+        writeln!(f, "quantities: {exact} traced to their edits, {ambiguous} ambiguous")?;
+        let blind_spots = [
+            (coverage.untraced_tokens, "attempts with a token that no recorded answer gave"),
+            (coverage.unexplained_positions, "positions whose outcome no client learned"),
+            (coverage.edits_excused, "edits that a lost disk may have taken"),
+            (coverage.lists_without_final_reads, "lists without final reads"),
+        ];
+        for (count, what) in blind_spots.into_iter().filter(|(count, _)| *count > 0) {
+            writeln!(f, "not fully checked: {count} {what}")?;
+        }
+        writeln!(
+            f,
+            "{} attempts on {} lists: {} violations",
+            self.attempts,
+            self.lists,
+            self.violation_count()
+        )
     }
+}
+
+fn write_counts(
+    f: &mut fmt::Formatter<'_>,
+    title: &str,
+    counts: &BTreeMap<impl fmt::Display, u64>,
+) -> fmt::Result {
+    let counts: Vec<_> = counts.iter().map(|(name, count)| format!("{count} {name}")).collect();
+    writeln!(f, "{title}: {}", if counts.is_empty() { "none".into() } else { counts.join(", ") })
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "VIOLATED: {}\n  {}", self.promise.statement(), self.what)?;
+        for attempt in &self.proof {
+            let Attempt { route, list, id, token, call, answer, .. } = attempt;
+            let seconds = |us: u64| format!("{}.{:06}", us / 1_000_000, us % 1_000_000);
+            let until = if *answer == Answer::None { String::new() } else { seconds(attempt.answered_us) };
+            let last = if attempt.is_final { " (final)" } else { "" };
+            let (sent, session, node) = (seconds(attempt.sent_us), route.session, &route.node);
+            writeln!(f, "  {sent}..{until} session {session} at {node}, list {list}{last}")?;
+            writeln!(f, "      sent {} id={id} token={token}", json(call)?)?;
+            writeln!(f, "      got  {}", json(answer)?)?;
+        }
+        Ok(())
+    }
+}
+
+fn json(value: &impl Serialize) -> Result<String, fmt::Error> {
+    serde_json::to_string(value).map_err(|_| fmt::Error)
 }

@@ -1,4 +1,4 @@
-//! A history as JSON lines, one record to a line.
+//! A history as JSON lines, one record to a line. A file whose name ends in `.zst` is compressed.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Lines, Write};
@@ -6,56 +6,80 @@ use std::path::Path;
 
 use super::{History, Record};
 
-pub struct Writer<W: Write = BufWriter<File>> {
-    out: W,
+const BUFFER_BYTES: usize = 1 << 20;
+const FASTEST_LEVEL: i32 = 1;
+
+pub struct Writer {
+    out: BufWriter<Sink>,
+}
+
+/// Compresses each buffer as a frame of its own, so that a file needs no closing to be whole.
+struct Sink {
+    file: File,
+    compressed: bool,
+}
+
+impl Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.compressed {
+            self.file.write_all(&zstd::bulk::compress(bytes, FASTEST_LEVEL)?)?;
+            return Ok(bytes.len());
+        }
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
 }
 
 impl Writer {
     pub fn create(path: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(Self::new(BufWriter::with_capacity(1 << 20, File::create(path)?)))
-    }
-}
-
-impl<W: Write> Writer<W> {
-    pub fn new(out: W) -> Self {
-        Self { out }
+        let sink = Sink { file: File::create(&path)?, compressed: is_compressed(path.as_ref()) };
+        Ok(Self { out: BufWriter::with_capacity(BUFFER_BYTES, sink) })
     }
 
     /// Takes a `Setup`, an `Attempt` or a `Fault`.
     pub fn write(&mut self, record: impl Into<Record>) -> io::Result<()> {
-        serde_json::to_writer(&mut self.out, &record.into())?;
-        self.out.write_all(b"\n")
+        let mut line = serde_json::to_vec(&record.into())?;
+        line.push(b'\n');
+        self.out.write_all(&line)
     }
 
-    /// Flushes, and hands back what was written to.
-    pub fn finish(mut self) -> io::Result<W> {
-        self.out.flush()?;
-        Ok(self.out)
+    /// Writes out what is buffered. Dropping the writer does too, but hides a failure.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.out.flush()
     }
 }
 
-pub struct Reader<R: BufRead = BufReader<File>> {
-    lines: Lines<R>,
+pub struct Reader {
+    lines: Lines<Box<dyn BufRead + Send>>,
 }
 
 impl Reader {
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(Self::new(BufReader::new(File::open(path)?)))
+        Ok(Self { lines: open(path.as_ref())?.lines() })
     }
 }
 
-impl<R: BufRead> Reader<R> {
-    pub fn new(input: R) -> Self {
-        Self { lines: input.lines() }
-    }
-}
-
-impl<R: BufRead> Iterator for Reader<R> {
+impl Iterator for Reader {
     type Item = io::Result<Record>;
 
     fn next(&mut self) -> Option<Self::Item> {
         Some(self.lines.next()?.and_then(|line| Ok(serde_json::from_str(&line)?)))
     }
+}
+
+pub fn is_compressed(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "zst")
+}
+
+pub fn open(path: &Path) -> io::Result<Box<dyn BufRead + Send>> {
+    let file = File::open(path)?;
+    Ok(match is_compressed(path) {
+        true => Box::new(BufReader::new(zstd::Decoder::new(file)?)),
+        false => Box::new(BufReader::new(file)),
+    })
 }
 
 impl History {
@@ -72,6 +96,6 @@ impl History {
         writer.write(self.setup.clone())?;
         self.faults.iter().try_for_each(|fault| writer.write(fault.clone()))?;
         self.attempts.iter().try_for_each(|attempt| writer.write(attempt.clone()))?;
-        writer.finish().map(drop)
+        writer.finish()
     }
 }

@@ -40,7 +40,7 @@ pub enum Call {
         round: u64,
         sync: SyncLevel,
     },
-    /// A read, or one event of a watch: that was sent when the watch was, with the last event's token.
+    /// A read, or one event of a watch, which has the watch's `sent_us` and token.
     Read,
     OrderedRead,
     /// Asks for the outcome that is recorded under the attempt's id.
@@ -48,6 +48,42 @@ pub enum Call {
 }
 
 impl Call {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Add { .. } => "add",
+            Self::Change { .. } => "change",
+            Self::Set { .. } => "set",
+            Self::Remove { .. } => "remove",
+            Self::Claim { .. } => "claim",
+            Self::Release { .. } => "release",
+            Self::Checkout { .. } => "checkout",
+            Self::Read => "read",
+            Self::OrderedRead => "ordered_read",
+            Self::GetOutcome => "get_outcome",
+        }
+    }
+
+    pub fn item(&self) -> Option<&Text> {
+        match self {
+            Self::Add { item, .. }
+            | Self::Change { item, .. }
+            | Self::Set { item, .. }
+            | Self::Remove { item }
+            | Self::Claim { item, .. }
+            | Self::Release { item, .. } => Some(item),
+            _ => None,
+        }
+    }
+
+    pub fn sync(&self) -> Option<SyncLevel> {
+        match self {
+            Self::Claim { sync, .. } | Self::Release { sync, .. } | Self::Checkout { sync, .. } => {
+                Some(*sync)
+            }
+            _ => None,
+        }
+    }
+
     pub fn is_edit(&self) -> bool {
         matches!(self, Self::Add { .. } | Self::Change { .. } | Self::Set { .. } | Self::Remove { .. })
     }
@@ -120,6 +156,13 @@ impl Answer {
         match self {
             Self::Decided { outcome, .. } | Self::Recorded { outcome, .. } => Some(outcome),
             _ => None,
+        }
+    }
+
+    pub fn unheard(&self) -> &[Text] {
+        match self {
+            Self::Decided { unheard, .. } | Self::Shown { unheard, .. } => unheard,
+            _ => &[],
         }
     }
 

@@ -15,6 +15,7 @@ mod file;
 mod message;
 
 pub use file::{Reader, Writer};
+pub(crate) use file::{is_compressed, open};
 pub use message::{Answer, Call, Code, List, Outcome, Receipt, SyncLevel, Verdict};
 use serde::{Deserialize, Serialize};
 
@@ -141,6 +142,7 @@ pub enum Fault {
     /// `at_us` is any moment after the node stopped using that disk and before it started again.
     DiskLost { node: Text, since_us: u64, at_us: u64 },
     /// The same, but the disk was put back before the final reads, which must show its edits.
+    /// The disk that stood in for it meanwhile needs a `DiskLost` of its own.
     DiskAway { node: Text, since_us: u64, at_us: u64 },
     /// A crash, cut, pause or the like. It excuses nothing, and is only counted by its `kind`.
     Other { kind: Text, detail: String, at_us: u64 },

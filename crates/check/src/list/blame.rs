@@ -1,0 +1,180 @@
+//! Names the promise and the attempts behind a quantity that cannot be explained.
+//!
+//! That the quantity is wrong is already certain. This looks for the simplest mistake that would
+//! produce it, which is a guess when amounts are not distinct.
+
+use super::edits::Kind;
+use super::knowledge::Knowledge;
+use super::quantity::{Part, Role, explain};
+use super::view::{Judge, Sight};
+use crate::history::{Answer, Attempt, Call, Text};
+use crate::{Promise, Report};
+
+const MOST_SUSPECTS: usize = 500;
+const MOST_SHOWN: usize = 6;
+
+struct Case<'a> {
+    judge: &'a Judge<'a>,
+    sight: &'a Sight<'a>,
+    past: &'a Knowledge,
+    item: &'a Text,
+    quantity: Option<i64>,
+    candidates: &'a [(usize, Part)],
+    /// The item's edits that had been sent, latest first.
+    edits: Vec<usize>,
+}
+
+/// The promise, what the item does wrong, and the attempts that show it.
+type Finding = (Promise, &'static str, Vec<usize>);
+
+pub fn blame(
+    judge: &Judge,
+    sight: &Sight,
+    past: &Knowledge,
+    item: &Text,
+    quantity: Option<i64>,
+    candidates: &[(usize, Part)],
+    report: &mut Report,
+) {
+    let of_item = judge.edits.item_named.get(item).map_or(&[][..], |&at| &judge.edits.items[at].edits);
+    let was_sent = |index: &usize| !judge.run.precedes(sight.answered_us, judge.edits.all[*index].sent_us);
+    let edits = of_item.iter().rev().copied().filter(was_sent).take(MOST_SUSPECTS).collect();
+    let case = Case { judge, sight, past, item, quantity, candidates, edits };
+    let (promise, how, proof) = (case.missing())
+        .or_else(|| case.returned())
+        .or_else(|| case.doubled())
+        .or_else(|| case.refused())
+        .unwrap_or_else(|| case.unexplained());
+    let state = quantity.map_or("absent".into(), |quantity| quantity.to_string());
+    let proof = proof.into_iter().chain([sight.asker, sight.answer]);
+    let proof = proof.map(|at| about(item, judge.timeline.attempts[at]));
+    report.violated(promise, format!("{item} is {state}, {how}. (Other items are left out below.)"), proof);
+}
+
+impl Case<'_> {
+    fn missing(&self) -> Option<Finding> {
+        let roles = explain(&self.relaxed(), self.quantity)?;
+        let lacking = |wanted| {
+            self.candidates.iter().zip(&roles).find(|((_, part), role)| part.certain && **role == wanted)
+        };
+        let (&(index, _), _) = lacking(Role::DoesNotCount).or_else(|| lacking(Role::Either))?;
+        let mut proof = self.attempts_of(index);
+        if self.judge.agreed.arrived[index] {
+            proof.extend(self.judge.witnesses[index].agreed);
+        } else if self.past.arrived[index] {
+            let id = &self.judge.timeline.attempts[proof[0]].id;
+            proof.extend(self.ancestor(|it| it.id == *id || shows(it, self.item)));
+        }
+        let promise = self.judge.promise_to_show(self.sight, self.past, index);
+        Some((promise, "which lacks an edit that nothing can have removed or bought", proof))
+    }
+
+    fn returned(&self) -> Option<Finding> {
+        let all = &self.judge.edits.all;
+        let is_open = |index| self.candidates.iter().any(|&(candidate, _)| candidate == index);
+        let is_replaced = |index| self.candidates.iter().any(|&(set, _)| all[set].takes.contains(&index));
+        let suspects = self
+            .edits
+            .iter()
+            .copied()
+            .filter(|&at| all[at].kind != Kind::Remove && (!is_open(at) || is_replaced(at)));
+        let suspects: Vec<_> = suspects.collect();
+        let part = |index: usize| Part {
+            amount: all[index].amount,
+            is_set: all[index].kind == Kind::Set,
+            certain: false,
+        };
+        let mut parts: Vec<_> = suspects.iter().map(|&index| part(index)).collect();
+        parts.extend(
+            self.candidates.iter().filter(|(index, _)| !is_replaced(*index)).map(|&(index, _)| part(index)),
+        );
+        let roles = explain(&parts, self.quantity)?;
+        let with = |wanted| suspects.iter().zip(&roles).find(|(_, role)| **role == wanted);
+        let (&index, _) = with(Role::Counts).or_else(|| with(Role::Either))?;
+
+        let mut proof = self.attempts_of(index);
+        let witnesses = &self.judge.witnesses[index];
+        if let Some(receipt) = witnesses.bought {
+            proof.push(receipt);
+            return Some((Promise::EditsCountOnce, "which counts an edit that was already bought", proof));
+        }
+        let takes = |taker: &&usize| {
+            all[**taker].takes.contains(&index) || all[**taker].takes_in_the_end.contains(&index)
+        };
+        match self.edits.iter().rev().find(takes) {
+            Some(&taker) => proof.extend(self.attempts_of(taker)),
+            None => proof.extend(witnesses.gone.or_else(|| self.ancestor(|it| it.answer.list().is_some()))),
+        }
+        Some((Promise::RemovalsHold, "which counts an edit that was already gone", proof))
+    }
+
+    fn doubled(&self) -> Option<Finding> {
+        let is_doubled = |part: &Part| !part.is_set && self.explained_with(Part { certain: true, ..*part });
+        let &(index, _) = self.candidates.iter().take(MOST_SUSPECTS).find(|(_, part)| is_doubled(part))?;
+        Some((Promise::EditsCountOnce, "which counts an edit twice", self.attempts_of(index)))
+    }
+
+    fn refused(&self) -> Option<Finding> {
+        let refused = self
+            .judge
+            .timeline
+            .iter()
+            .filter(|(_, it)| it.answer.is_refusal() && it.call.item() == Some(self.item));
+        let (at, _) = refused.take(MOST_SUSPECTS).find(|(_, attempt)| match attempt.call {
+            _ if !super::answers::is_valid(attempt) => false,
+            Call::Add { quantity: amount, .. } | Call::Change { by: amount, .. } => {
+                self.explained_with(Part { amount, is_set: false, certain: true })
+            }
+            Call::Set { quantity: amount, .. } => {
+                self.explained_with(Part { amount, is_set: true, certain: true })
+            }
+            _ => false,
+        })?;
+        Some((Promise::RefusedMeansNever, "which counts an edit that was refused", vec![at]))
+    }
+
+    fn unexplained(&self) -> Finding {
+        let proof = self.edits.iter().take(MOST_SHOWN).flat_map(|&index| self.attempts_of(index));
+        (Promise::NothingInvented, "which no choice of the edits sent so far gives", proof.collect())
+    }
+
+    fn relaxed(&self) -> Vec<Part> {
+        self.candidates.iter().map(|&(_, part)| Part { certain: false, ..part }).collect()
+    }
+
+    fn explained_with(&self, extra: Part) -> bool {
+        let mut parts = self.relaxed();
+        parts.push(extra);
+        explain(&parts, self.quantity).is_some()
+    }
+
+    fn attempts_of(&self, edit: usize) -> Vec<usize> {
+        self.judge.edits.all[edit].attempts.iter().copied().take(MOST_SHOWN).collect()
+    }
+
+    fn ancestor(&self, wanted: impl Fn(&Attempt) -> bool) -> Option<usize> {
+        self.judge.timeline.ancestor(self.sight.asker, wanted)
+    }
+}
+
+fn shows(attempt: &Attempt, item: &Text) -> bool {
+    attempt.answer.list().is_some_and(|list| list.items.contains_key(item))
+}
+
+/// The attempt with every other item left out of its answer.
+fn about(item: &Text, attempt: &Attempt) -> Attempt {
+    let mut attempt = attempt.clone();
+    let (list, outcome) = match &mut attempt.answer {
+        Answer::Decided { list, outcome, .. } => (list.as_mut(), Some(outcome)),
+        Answer::Shown { list, .. } => (Some(list), None),
+        Answer::Recorded { outcome, .. } => (None, Some(outcome)),
+        _ => (None, None),
+    };
+    let receipt =
+        outcome.and_then(|outcome| outcome.receipt.as_mut()).map(|it| (&mut it.items, &mut it.claims));
+    for (items, claims) in list.map(|list| (&mut list.items, &mut list.claims)).into_iter().chain(receipt) {
+        items.retain(|name, _| name == item);
+        claims.retain(|name, _| name == item);
+    }
+    attempt
+}

@@ -1,0 +1,193 @@
+//! Carries what is known of edits along tokens and along positions.
+//!
+//! A session knows the edits that it made or was shown, and which are gone. So does the agreed
+//! state, of all that its steps saw. Attempts are visited by the position that they cover, a step
+//! before all who have seen it, so that both kinds of past are complete when an answer is judged.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+
+use super::edits::{Edits, Kind};
+use super::order::is_excused;
+use super::steps::{Step, Steps};
+use super::timeline::Timeline;
+use super::view::{Contents, Judge, Sight, Sources};
+use crate::Report;
+use crate::circumstances::Circumstances;
+use crate::history::{Answer, Call, SyncLevel, Verdict};
+
+/// Sets of edits, by their index.
+#[derive(Clone)]
+pub struct Knowledge {
+    pub arrived: FixedBitSet,
+    /// Removed, replaced or bought. A remove is here too once all that it takes is.
+    pub gone: FixedBitSet,
+}
+
+impl Knowledge {
+    pub fn none(edits: usize) -> Self {
+        Self { arrived: FixedBitSet::with_capacity(edits), gone: FixedBitSet::with_capacity(edits) }
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        self.arrived.union_with(&other.arrived);
+        self.gone.union_with(&other.gone);
+    }
+
+    fn meet(mut self, other: Self) -> Self {
+        self.arrived.intersect_with(&other.arrived);
+        self.gone.intersect_with(&other.gone);
+        self
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Visit<'a> {
+    Step(&'a Step<'a>),
+    Attempt(usize),
+}
+
+impl Visit<'_> {
+    /// The attempts whose tokens matter to this visit.
+    fn senders(&self) -> &[usize] {
+        match self {
+            Self::Step(step) => &step.causes,
+            Self::Attempt(index) => std::slice::from_ref(index),
+        }
+    }
+}
+
+struct Walk<'a> {
+    timeline: &'a Timeline<'a>,
+    judge: Judge<'a>,
+    /// What each answer's token covers, for as long as a later visit needs it.
+    covered: Vec<Option<Knowledge>>,
+    uses_left: Vec<u32>,
+    /// What a step showed to the attempt that it answered at first hand.
+    shown_first_hand: BTreeMap<usize, Vec<usize>>,
+}
+
+pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &mut Report) {
+    let taken = steps.taken.iter().map(|(&position, step)| (position, Visit::Step(step)));
+    let attempts =
+        timeline.links.iter().enumerate().map(|(at, link)| (link.reach.position, Visit::Attempt(at)));
+    let mut visits: Vec<_> = taken.chain(attempts).collect();
+    visits.sort_by_key(|&(position, _)| position);
+
+    let parents = |visit: &Visit| -> smallvec::SmallVec<[usize; 4]> {
+        visit.senders().iter().flat_map(|&sender| timeline.links[sender].parents.iter().copied()).collect()
+    };
+    let mut walk = Walk {
+        timeline,
+        judge: Judge::new(timeline, Edits::collect(timeline, run, report), run),
+        covered: vec![None; timeline.attempts.len()],
+        uses_left: vec![0; timeline.attempts.len()],
+        shown_first_hand: BTreeMap::new(),
+    };
+    visits.iter().flat_map(|(_, visit)| parents(visit)).for_each(|parent| walk.uses_left[parent] += 1);
+    for (position, visit) in visits {
+        match visit {
+            Visit::Step(step) => walk.visit_step(step, report),
+            Visit::Attempt(index) => walk.visit_attempt(index, position, report),
+        }
+        for parent in parents(&visit) {
+            walk.uses_left[parent] -= 1;
+            if walk.uses_left[parent] == 0 {
+                walk.covered[parent] = None;
+            }
+        }
+    }
+}
+
+impl<'a> Walk<'a> {
+    fn nothing(&self) -> Knowledge {
+        Knowledge::none(self.judge.edits.all.len())
+    }
+
+    fn past_of(&self, attempt: usize) -> Knowledge {
+        let mut parents =
+            self.timeline.links[attempt].parents.iter().filter_map(|&at| self.covered[at].as_ref());
+        let mut past = parents.next().cloned().unwrap_or_else(|| self.nothing());
+        parents.for_each(|other| past.join(other));
+        past
+    }
+
+    fn visit_step(&mut self, step: &'a Step<'a>, report: &mut Report) {
+        let attempts = &self.timeline.attempts;
+        let first_hand = step.first_hand.map(|at| &attempts[at].answer);
+        // Any of the causes may be the one that ran, so only what they all ask for is demanded.
+        let pasts = step.causes.iter().map(|&cause| self.past_of(cause));
+        let past = pasts.reduce(Knowledge::meet).unwrap_or_else(|| self.nothing());
+        let sources = match (step.causes.iter().filter_map(|&at| attempts[at].call.sync()).min(), first_hand)
+        {
+            (Some(SyncLevel::All), _) => Sources::Heard { unheard: &[] },
+            (Some(SyncLevel::Reachable), Some(answer)) => Sources::Heard { unheard: answer.unheard() },
+            _ => Sources::None,
+        };
+        let list = first_hand.and_then(Answer::list).filter(|list| list.position == step.outcome.position);
+        let contents = match (&step.outcome.receipt, list, step.call, step.outcome.verdict) {
+            (Some(receipt), ..) => Contents::Receipt(&receipt.items),
+            (None, Some(list), ..) => Contents::List(&list.items),
+            (None, None, Call::Claim { item, .. }, Verdict::Won) => {
+                Contents::Item(item, step.outcome.quantity)
+            }
+            (None, None, Call::Claim { item, .. }, Verdict::Absent) => Contents::Item(item, None),
+            _ => Contents::Nothing,
+        };
+        let sight = Sight {
+            answer: step.first_hand.unwrap_or(step.answer),
+            asker: step.causes.first().copied().unwrap_or(step.answer),
+            sent_us: step.sent_us,
+            answered_us: attempts[step.answer].answered_us,
+            round: step.outcome.round,
+            is_ordered: true,
+            sources,
+            contents,
+        };
+        let seen = self.judge.examine(&sight, &past, report);
+        self.judge.agree(&sight, &seen);
+        if let Some(attempt) = step.first_hand {
+            self.shown_first_hand.insert(attempt, seen.shown);
+        }
+    }
+
+    fn visit_attempt(&mut self, index: usize, position: u64, report: &mut Report) {
+        let attempt = self.timeline.attempts[index];
+        let mut past = self.past_of(index);
+        if let Some(edit) = self.judge.edits.of_attempt[index] {
+            if self.judge.edits.all[edit].kind != Kind::Amount {
+                self.judge.learn_what_it_takes(edit, &past);
+            }
+            past.arrived.insert(edit);
+        } else if let Some(shown) = self.shown_first_hand.remove(&index) {
+            past.arrived.extend(shown);
+        } else if let Some(list) = attempt.answer.list().filter(|list| list.position == position) {
+            let sources = match attempt.call {
+                _ if attempt.is_final => Sources::Everything,
+                Call::Read => Sources::OwnDisk,
+                Call::OrderedRead => Sources::Heard { unheard: attempt.answer.unheard() },
+                _ => Sources::None,
+            };
+            let sight = Sight {
+                answer: index,
+                asker: index,
+                sent_us: attempt.sent_us,
+                answered_us: attempt.answered_us,
+                round: list.round,
+                is_ordered: attempt.call == Call::OrderedRead,
+                sources,
+                contents: Contents::List(&list.items),
+            };
+            // A repeated ordered operation shows some agreed list, whatever its token covers.
+            let heeds_token = !attempt.call.is_ordered() && !is_excused(attempt, self.judge.run);
+            let nothing = (!heeds_token).then(|| self.nothing());
+            let seen = self.judge.examine(&sight, nothing.as_ref().unwrap_or(&past), report);
+            past.arrived.extend(seen.shown);
+            past.gone.union_with(&seen.state.gone);
+        }
+        if self.uses_left[index] > 0 {
+            self.covered[index] = Some(past);
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! Replays a list's ordered operations, position by position, and holds every verdict and every
+//! shown `claims` and `round` against the replay.
+//!
+//! A position whose outcome no client learned was taken by one of the operations in doubt. The
+//! ledger then keeps every holder that an item may have, until an answer settles it.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use smallvec::{SmallVec, smallvec};
+
+use super::steps::{Step, Steps};
+use super::timeline::Timeline;
+use crate::circumstances::Circumstances;
+use crate::history::{Attempt, Call, List, Text, Verdict};
+use crate::{Promise, Report};
+
+/// Who may hold an item. `None` is no one.
+type Holders<'a> = SmallVec<[Option<&'a Text>; 2]>;
+
+/// All that is known of one position.
+#[derive(Default)]
+struct Page<'a> {
+    step: Option<&'a Step<'a>>,
+    lists: Vec<(&'a Attempt, &'a List)>,
+}
+
+#[derive(Default)]
+struct Ledger<'a> {
+    position: u64,
+    round: u64,
+    /// An item that is not here is free.
+    holders: BTreeMap<&'a Text, Holders<'a>>,
+    /// The answers that settled each item and the round, for proofs.
+    settled_by: HashMap<&'a Text, &'a Attempt>,
+    opened_by: Option<&'a Attempt>,
+    unexplained: u64,
+}
+
+pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &mut Report) {
+    let mut pages = BTreeMap::<u64, Page>::new();
+    for (&position, step) in &steps.taken {
+        pages.entry(position).or_default().step = Some(step);
+        check_list_after(step, timeline, report);
+    }
+    for (_, attempt) in timeline.iter() {
+        if let Some(list) = attempt.answer.list() {
+            pages.entry(list.position).or_default().lists.push((attempt, list));
+            if attempt.answer.outcome().is_some_and(|outcome| list.position < outcome.position) {
+                report.violated(
+                    Promise::ReadsAfterResults,
+                    "the list is older than the outcome",
+                    [attempt.clone()],
+                );
+            }
+        }
+    }
+
+    let mut ledger = Ledger::default();
+    for (position, page) in pages {
+        let (witness, round, before) = match (page.step, page.lists.first()) {
+            (Some(step), _) => {
+                (timeline.attempts[step.answer], step.outcome.round, position.saturating_sub(1))
+            }
+            (None, Some(&(attempt, list))) => (attempt, list.round, position),
+            (None, None) => continue,
+        };
+        let sent_in_time =
+            steps.in_doubt.partition_point(|it| !run.precedes(witness.answered_us, it.sent_us));
+        let in_doubt = &steps.in_doubt[..sent_in_time];
+        let gap = before.saturating_sub(ledger.position);
+        ledger.account_for(gap, in_doubt, witness, timeline, report);
+        ledger.cross(gap, round, in_doubt, witness, report);
+        if let Some(step) = page.step {
+            ledger.take(step, witness, report);
+        }
+        ledger.position = position;
+        for (attempt, list) in page.lists {
+            let same_round = list.round == ledger.round;
+            report.demand(Promise::OutcomesNeverChange, same_round, || {
+                (format!("at position {position} the round is {}", ledger.round), [witness, attempt])
+            });
+            ledger.compare(&list.claims, attempt, report);
+        }
+    }
+}
+
+/// An outcome and the list that came with it tell one story.
+fn check_list_after(step: &Step, timeline: &Timeline, report: &mut Report) {
+    let Some(attempt) = step.first_hand.map(|at| timeline.attempts[at]) else { return };
+    let Some(list) = attempt.answer.list() else { return };
+    let agrees = match (step.call, step.outcome.verdict) {
+        (Call::Claim { item, .. }, Verdict::Won) => list.items.get(item) == step.outcome.quantity.as_ref(),
+        (Call::Claim { item, .. }, Verdict::Absent) => !list.items.contains_key(item),
+        (Call::Checkout { .. }, Verdict::Won) => list.items.is_empty(),
+        _ => true,
+    };
+    report.demand(Promise::OneWinner, agrees && list.position == step.outcome.position, || {
+        ("the list is not the one right after this outcome", [attempt])
+    });
+}
+
+impl<'a> Ledger<'a> {
+    /// Each position without a known outcome needs an operation in doubt of its own.
+    fn account_for(
+        &mut self,
+        gap: u64,
+        in_doubt: &[&Attempt],
+        witness: &Attempt,
+        timeline: &Timeline,
+        report: &mut Report,
+    ) {
+        if gap == 0 {
+            return;
+        }
+        if self.unexplained.saturating_add(gap) <= in_doubt.len() as u64 {
+            self.unexplained += gap;
+            report.coverage.unexplained_positions += gap;
+            return;
+        }
+        let is_suspect = |it: &&Attempt| it.call.is_ordered() && it.sent_us <= witness.answered_us;
+        let suspects = || timeline.attempts.iter().rev().copied().filter(is_suspect);
+        let refused = suspects().find(|it| it.answer.is_refusal());
+        let promise = if refused.is_some() { Promise::RefusedMeansNever } else { Promise::ExactlyOnce };
+        let what = format!(
+            "after position {}, more positions were taken than there are operations to take them: \
+             one ran twice, or although it was refused",
+            self.position
+        );
+        report.violated(promise, what, suspects().take(2).chain(refused).chain([witness]).cloned());
+    }
+
+    /// Passes over `gap` positions of unknown outcome, after which the round is known to be `round`.
+    fn cross(
+        &mut self,
+        gap: u64,
+        round: u64,
+        in_doubt: &[&'a Attempt],
+        witness: &'a Attempt,
+        report: &mut Report,
+    ) {
+        let mut left = gap;
+        if round != self.round {
+            let closes = |closed| {
+                in_doubt.iter().any(|it| matches!(it.call, Call::Checkout { round, .. } if round == closed))
+            };
+            let possible = round > self.round && round - self.round <= gap && (self.round..round).all(closes);
+            report.demand(Promise::OneWinner, possible, || {
+                let what = format!("the round went from {} to {round} without a checkout for it", self.round);
+                (what, self.opened_by.into_iter().chain([witness]))
+            });
+            left = gap.saturating_sub(1);
+            self.open(round, witness);
+        }
+        // A release and then a claim reach every holder that any longer run of them could.
+        for _ in 0..left.min(2) {
+            let widenings: Vec<_> =
+                in_doubt.iter().filter_map(|attempt| self.effect_of(&attempt.call)).collect();
+            for (item, holder) in widenings {
+                let holders = self.holders.entry(item).or_insert_with(|| smallvec![None]);
+                if !holders.contains(&holder) {
+                    holders.push(holder);
+                }
+            }
+        }
+    }
+
+    fn effect_of(&self, call: &'a Call) -> Option<(&'a Text, Option<&'a Text>)> {
+        match call {
+            Call::Claim { item, shopper, .. } if self.may_hold(item, None) => Some((item, Some(shopper))),
+            Call::Release { item, shopper, .. } if self.may_hold(item, Some(shopper)) => Some((item, None)),
+            _ => None,
+        }
+    }
+
+    fn take(&mut self, step: &Step<'a>, answer: &'a Attempt, report: &mut Report) {
+        let outcome = step.outcome;
+        let (item, before, after) = match (step.call, outcome.verdict) {
+            (Call::Claim { item, shopper, .. }, Verdict::Won) => (item, None, Some(shopper)),
+            (Call::Claim { item, .. }, Verdict::Lost) => {
+                (item, outcome.holder.as_ref(), outcome.holder.as_ref())
+            }
+            (Call::Release { item, shopper, .. }, Verdict::Released) => (item, Some(shopper), None),
+            (Call::Release { item, shopper, .. }, Verdict::NotHeld) => {
+                let by_no_one_else =
+                    self.holders.get(item).is_some_and(|holders| holders[..] == [Some(shopper)]);
+                return report.demand(Promise::OneWinner, !by_no_one_else, || {
+                    (format!("{shopper} did hold {item}"), self.proof(item, answer))
+                });
+            }
+            (Call::Checkout { round, .. }, verdict) => {
+                let won = verdict == Verdict::Won;
+                report.demand(Promise::OneWinner, won == (*round == self.round), || {
+                    (
+                        format!("the current round was {}", self.round),
+                        self.opened_by.into_iter().chain([answer]),
+                    )
+                });
+                if let Some(receipt) = &outcome.receipt {
+                    self.compare(&receipt.claims, answer, report);
+                }
+                if won {
+                    self.open(self.round.saturating_add(1), answer);
+                }
+                return;
+            }
+            _ => return,
+        };
+        report.demand(Promise::OneWinner, self.may_hold(item, before), || {
+            (format!("this verdict cannot be, as {}", self.describe(item)), self.proof(item, answer))
+        });
+        self.settle(item, after, answer);
+    }
+
+    fn compare(&mut self, claims: &'a BTreeMap<Text, Text>, shown_by: &'a Attempt, report: &mut Report) {
+        let is_settled = |(ours, shown): ((&&Text, &Holders), (&Text, &Text))| {
+            *ours.0 == shown.0 && ours.1[..] == [Some(shown.1)]
+        };
+        if self.holders.len() == claims.len() && self.holders.iter().zip(claims).all(is_settled) {
+            return report.kept(Promise::OutcomesNeverChange, 1);
+        }
+        let items: Vec<_> = self.holders.keys().copied().chain(claims.keys()).collect();
+        let wrong = items.iter().find(|item| !self.may_hold(item, claims.get(**item)));
+        if let Some(item) = wrong {
+            let what = format!("the claims shown cannot be, as {}", self.describe(item));
+            return report.violated(Promise::OutcomesNeverChange, what, self.proof(item, shown_by).cloned());
+        }
+        report.kept(Promise::OutcomesNeverChange, 1);
+        items.into_iter().for_each(|item| self.settle(item, claims.get(item), shown_by));
+    }
+
+    fn may_hold(&self, item: &Text, holder: Option<&Text>) -> bool {
+        self.holders.get(item).map_or(holder.is_none(), |holders| holders.contains(&holder))
+    }
+
+    fn settle(&mut self, item: &'a Text, holder: Option<&'a Text>, answer: &'a Attempt) {
+        let settled: Option<Holders> = holder.map(|_| smallvec![holder]);
+        if self.holders.get(item) != settled.as_ref() {
+            self.settled_by.insert(item, answer);
+            match settled {
+                Some(holders) => self.holders.insert(item, holders),
+                None => self.holders.remove(item),
+            };
+        }
+    }
+
+    fn open(&mut self, round: u64, answer: &'a Attempt) {
+        (self.round, self.opened_by) = (round, Some(answer));
+        self.holders.clear();
+        self.settled_by.clear();
+    }
+
+    fn describe(&self, item: &Text) -> String {
+        let holders = self.holders.get(item).map_or(&[None][..], |holders| holders);
+        let names: Vec<_> = holders.iter().map(|holder| holder.map_or("no one", Text::as_str)).collect();
+        format!("{item} was held by {}", names.join(" or "))
+    }
+
+    fn proof(&self, item: &Text, answer: &'a Attempt) -> impl Iterator<Item = &'a Attempt> + use<'a> {
+        self.settled_by.get(item).copied().or(self.opened_by).into_iter().chain([answer])
+    }
+}

@@ -1,0 +1,39 @@
+//! The checks of one list. Tokens, ids and positions are all about one list, so lists are judged
+//! apart from each other; only stamps reach across.
+
+mod answers;
+mod blame;
+mod edits;
+mod finals;
+mod knowledge;
+mod ledger;
+mod order;
+mod quantity;
+mod steps;
+mod timeline;
+mod view;
+
+use crate::Report;
+use crate::circumstances::Circumstances;
+use crate::history::Attempt;
+use crate::stamps::Stamped;
+use steps::Steps;
+use timeline::Timeline;
+
+/// Checks all the attempts on one list, and hands over its stamps.
+pub fn check(attempts: Vec<&Attempt>, run: &Circumstances, report: &mut Report, stamps: &mut Vec<Stamped>) {
+    report.lists += 1;
+    let timeline = Timeline::new(attempts);
+    answers::check(&timeline, run, report);
+    let steps = Steps::collect(&timeline, run, report);
+    order::check(&timeline, &steps, run, report);
+    ledger::check(&timeline, &steps, run, report);
+    knowledge::check(&timeline, &steps, run, report);
+    finals::check(&timeline, report);
+    stamps.extend(
+        steps
+            .taken
+            .values()
+            .map(|step| Stamped::new(step.sent_us, timeline.attempts[step.answer], step.outcome)),
+    );
+}

@@ -1,0 +1,342 @@
+//! Judges the items of one answer.
+//!
+//! For that answer, each edit is one of three things. It is *gone* if the session or the agreed
+//! state knows so, or a set or remove that takes it has surely arrived. It is *certain* to count if
+//! it has surely arrived and nothing can have removed or bought it yet. Otherwise it is in doubt.
+//! The quantities must be explained on those terms, and the explanation settles some of the doubt.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fixedbitset::FixedBitSet;
+
+use super::blame::blame;
+use super::edits::{Ack, Edit, Edits, Kind};
+use super::knowledge::Knowledge;
+use super::quantity::{Part, Role, explain};
+use super::timeline::Timeline;
+use crate::circumstances::Circumstances;
+use crate::history::Text;
+use crate::{Promise, Report};
+
+/// One wrong answer makes many more look wrong, so a list's items are judged only this far.
+const MOST_VIOLATIONS: u32 = 20;
+
+/// A look at the list's items.
+pub struct Sight<'a> {
+    /// The attempt that was shown them, and the one whose token asked for them.
+    pub answer: usize,
+    pub asker: usize,
+    pub sent_us: u64,
+    pub answered_us: u64,
+    pub round: u64,
+    pub is_ordered: bool,
+    pub sources: Sources<'a>,
+    pub contents: Contents<'a>,
+}
+
+/// Whose acknowledged edits must have arrived, beyond the session's and the agreed ones.
+pub enum Sources<'a> {
+    None,
+    OwnDisk,
+    Heard { unheard: &'a [Text] },
+    Everything,
+}
+
+#[derive(Clone, Copy)]
+pub enum Contents<'a> {
+    Nothing,
+    Item(&'a Text, Option<i64>),
+    List(&'a BTreeMap<Text, i64>),
+    Receipt(&'a BTreeMap<Text, i64>),
+}
+
+/// What a sight turned out to hold.
+pub struct Seen {
+    pub state: Knowledge,
+    /// The edits that surely count in a quantity shown.
+    pub shown: Vec<usize>,
+}
+
+pub struct Judge<'a> {
+    pub timeline: &'a Timeline<'a>,
+    pub edits: Edits<'a>,
+    pub run: &'a Circumstances,
+    /// As of the position that has been reached.
+    pub agreed: Knowledge,
+    /// For each edit, the answers of the steps that first saw it, saw it gone, and bought it.
+    pub witnesses: Vec<Witnesses>,
+    round: u64,
+    maybe_bought: FixedBitSet,
+    takes_known: FixedBitSet,
+    violations: u32,
+}
+
+#[derive(Clone, Default)]
+pub struct Witnesses {
+    pub agreed: Option<usize>,
+    pub gone: Option<usize>,
+    pub bought: Option<usize>,
+    times_bought: u32,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(timeline: &'a Timeline<'a>, edits: Edits<'a>, run: &'a Circumstances) -> Self {
+        let count = edits.all.len();
+        Self {
+            timeline,
+            edits,
+            run,
+            agreed: Knowledge::none(count),
+            witnesses: vec![Witnesses::default(); count],
+            round: 0,
+            maybe_bought: FixedBitSet::with_capacity(count),
+            takes_known: FixedBitSet::with_capacity(count),
+            violations: 0,
+        }
+    }
+
+    /// A set or remove takes every edit of its item that its session knew.
+    pub fn learn_what_it_takes(&mut self, taker: usize, past: &Knowledge) {
+        let Edits { all, items, .. } = &mut self.edits;
+        if !self.takes_known.put(taker) && all[taker].has_one_past {
+            let is_taken = |&index: &usize| {
+                past.arrived[index]
+                    && !self.agreed.gone[index]
+                    && index != taker
+                    && all[index].copies == 1
+                    && all[index].kind != Kind::Remove
+            };
+            let taken: Vec<_> = items[all[taker].item].edits.iter().copied().filter(is_taken).collect();
+            all[taker].takes.extend(taken);
+        }
+    }
+
+    pub fn examine(&mut self, sight: &Sight, past: &Knowledge, report: &mut Report) -> Seen {
+        let sent = self.edits.all.partition_point(|edit| !self.run.precedes(sight.answered_us, edit.sent_us));
+        if sight.round > self.round {
+            // A checkout went by whose receipt no client got.
+            self.maybe_bought.insert_range(..sent);
+            self.close_round(sight.round, sight.answer);
+        }
+        let mut seen = Seen { state: self.agreed.clone(), shown: Vec::new() };
+        seen.state.join(past);
+        let open = self.take_in(sight, sent, &mut seen.state);
+        if self.violations < MOST_VIOLATIONS {
+            self.judge_items(sight, past, open, &mut seen, report);
+        }
+        seen
+    }
+
+    /// Makes what a step saw part of the agreed state.
+    pub fn agree(&mut self, sight: &Sight, seen: &Seen) {
+        for index in seen.state.arrived.difference(&self.agreed.arrived) {
+            self.witnesses[index].agreed = Some(sight.answer);
+        }
+        for index in seen.state.gone.difference(&self.agreed.gone) {
+            self.witnesses[index].gone = Some(sight.answer);
+        }
+        self.agreed.clone_from(&seen.state);
+        if let Contents::Receipt(_) = sight.contents {
+            for &index in &seen.shown {
+                let witnesses = &mut self.witnesses[index];
+                witnesses.bought = Some(sight.answer);
+                witnesses.times_bought += 1;
+                self.agreed.gone.set(index, witnesses.times_bought >= self.edits.all[index].copies);
+            }
+            self.close_round(sight.round.saturating_add(1), sight.answer);
+        }
+    }
+
+    fn close_round(&mut self, next: u64, witness: usize) {
+        self.round = next;
+        let emptied: Vec<_> = self.agreed.arrived.difference(&self.agreed.gone).collect();
+        for index in emptied {
+            self.maybe_bought.insert(index);
+            if self.edits.all[index].copies == 1 && self.edits.all[index].kind != Kind::Remove {
+                self.agreed.gone.insert(index);
+                self.witnesses[index].gone = Some(witness);
+            }
+        }
+    }
+
+    /// Adds what the sources owe to `state`, lets sets and removes act, and returns the edits that may count.
+    fn take_in(&self, sight: &Sight, sent: usize, state: &mut Knowledge) -> Vec<usize> {
+        let all = &self.edits.all;
+        let at_the_end = matches!(sight.sources, Sources::Everything);
+        let mut open: Vec<_> = match at_the_end {
+            true => (0..sent).collect(),
+            false => state.gone.zeroes().take_while(|&index| index < sent).collect(),
+        };
+        for &index in &open {
+            let edit = &all[index];
+            if !state.arrived[index] && self.owed_by(sight, edit).is_none() {
+                continue;
+            }
+            state.arrived.insert(index);
+            state.gone.extend(edit.takes.iter().copied());
+            if at_the_end {
+                state.gone.extend(edit.takes_in_the_end.iter().copied());
+            }
+            if edit.kind == Kind::Remove && self.takes_known[index] {
+                state.gone.insert(index);
+            }
+        }
+        open.retain(|&index| !state.gone[index] && all[index].kind != Kind::Remove);
+        open
+    }
+
+    /// The acknowledgement because of which the sight must include the edit.
+    pub fn owed_by<'e>(&self, sight: &Sight, edit: &'e Edit<'a>) -> Option<&'e Ack<'a>> {
+        let in_time = |ack: &Ack| self.run.precedes(ack.attempt.answered_us, sight.sent_us);
+        edit.acks.iter().find(|ack| match sight.sources {
+            Sources::None => false,
+            Sources::OwnDisk => {
+                in_time(ack)
+                    && ack.was_held_for(self.timeline.attempts[sight.answer], sight.answered_us, self.run)
+            }
+            Sources::Heard { unheard } => {
+                let route = &ack.attempt.route;
+                let heard = unheard.is_empty() || !(route.passed_on || unheard.contains(&route.region));
+                in_time(ack) && heard && ack.was_held_until(sight.answered_us, self.run)
+            }
+            Sources::Everything => !ack.custody.lost_for_good,
+        })
+    }
+
+    /// The promise that is broken if the sight lacks an edit that must have arrived.
+    pub fn promise_to_show(&self, sight: &Sight, past: &Knowledge, index: usize) -> Promise {
+        match (past.arrived[index], self.agreed.arrived[index], sight.is_ordered) {
+            _ if matches!(sight.sources, Sources::Everything) => Promise::EditsSurvive,
+            (_, true, true) => Promise::ClaimsSeeEarlier,
+            (_, true, false) => Promise::ReadsAfterResults,
+            (true, false, true) => Promise::ClaimsSeeSession,
+            (true, false, false) => Promise::ReadsCoverToken,
+            (false, false, true) => Promise::ClaimsSeeSynced,
+            (false, false, false) => Promise::EditsSurvive,
+        }
+    }
+
+    fn judge_items(
+        &mut self,
+        sight: &Sight,
+        past: &Knowledge,
+        mut open: Vec<usize>,
+        seen: &mut Seen,
+        report: &mut Report,
+    ) {
+        let (shown, only): (Vec<(&Text, i64)>, _) = match sight.contents {
+            Contents::Nothing => return,
+            Contents::Item(name, quantity) => {
+                (quantity.map(|it| (name, it)).into_iter().collect(), Some(name))
+            }
+            Contents::List(items) | Contents::Receipt(items) => {
+                (items.iter().map(|(name, quantity)| (name, *quantity)).collect(), None)
+            }
+        };
+        let mut questions = BTreeMap::new();
+        for (name, quantity) in shown {
+            match self.edits.item_named.get(name) {
+                Some(&item) => _ = questions.insert(item, Some(quantity)),
+                None => self.reject(sight, past, name, Some(quantity), &[], report),
+            }
+        }
+        let all = &self.edits.all;
+        open.retain(|&index| only.is_none_or(|name| self.edits.items[all[index].item].name == name));
+        // An item that does not show is worth a question only if the answer can teach something.
+        let is_receipt = matches!(sight.contents, Contents::Receipt(_));
+        let mut is_asked = FixedBitSet::with_capacity(self.edits.items.len());
+        is_asked.extend(questions.keys().copied());
+        for &index in &open {
+            let edit = &all[index];
+            let teaches = seen.state.arrived[index] && (edit.copies == 1 || self.is_safe(sight, index));
+            if (teaches || (is_receipt && !self.maybe_bought[index])) && !is_asked.put(edit.item) {
+                questions.insert(edit.item, None);
+            }
+        }
+        open.retain(|&index| is_asked[all[index].item]);
+        open.sort_by_key(|&index| all[index].item);
+
+        let mut at_stake = BTreeSet::new();
+        let mut rest = &open[..];
+        for (item, quantity) in questions {
+            let count = rest.partition_point(|&index| self.edits.all[index].item == item);
+            let candidates: Vec<_> =
+                rest[..count].iter().map(|&index| (index, self.part(sight, &seen.state, index))).collect();
+            rest = &rest[count..];
+            if self.judge_item(sight, quantity, &candidates, seen, report) {
+                let certain = candidates.iter().filter(|(_, part)| part.certain);
+                at_stake.extend(certain.map(|&(index, _)| self.promise_to_show(sight, past, index)));
+            } else {
+                self.reject(sight, past, self.edits.items[item].name, quantity, &candidates, report);
+                candidates
+                    .iter()
+                    .filter(|_| is_receipt)
+                    .for_each(|&(index, _)| self.maybe_bought.insert(index));
+            }
+        }
+        let always = [Promise::EditsCountOnce, Promise::RemovalsHold, Promise::NothingInvented];
+        at_stake.into_iter().chain(always).for_each(|promise| report.kept(promise, 1));
+    }
+
+    fn is_safe(&self, sight: &Sight, index: usize) -> bool {
+        !self.maybe_bought[index] && self.run.precedes(sight.answered_us, self.edits.all[index].safe_until_us)
+    }
+
+    fn part(&self, sight: &Sight, state: &Knowledge, index: usize) -> Part {
+        let edit = &self.edits.all[index];
+        let certain = state.arrived[index] && self.is_safe(sight, index);
+        Part { amount: edit.amount, is_set: edit.kind == Kind::Set, certain }
+    }
+
+    /// Whether the candidates explain the quantity. If so, notes what that shows.
+    fn judge_item(
+        &mut self,
+        sight: &Sight,
+        quantity: Option<i64>,
+        candidates: &[(usize, Part)],
+        seen: &mut Seen,
+        report: &mut Report,
+    ) -> bool {
+        let parts: Vec<_> = candidates.iter().map(|&(_, part)| part).collect();
+        let Some(roles) = explain(&parts, quantity) else { return false };
+        let with_role = || candidates.iter().map(|&(index, _)| index).zip(roles.iter().copied());
+        let counting = || with_role().filter(|&(_, role)| role == Role::Counts).map(|(index, _)| index);
+        let replaced = || counting().flat_map(|index| self.edits.all[index].takes.iter().copied());
+        if replaced().any(|taken| counting().any(|index| index == taken)) {
+            return false;
+        }
+        if quantity.is_some() {
+            seen.shown.extend(counting());
+            seen.state.arrived.extend(counting());
+            seen.state.gone.extend(replaced());
+            let coverage = &mut report.coverage;
+            let exact = with_role().zip(&parts).all(|((_, role), part)| role != Role::Either || part.is_set);
+            *(if exact { &mut coverage.quantities_exact } else { &mut coverage.quantities_ambiguous }) += 1;
+        }
+        for (index, role) in with_role() {
+            if role != Role::DoesNotCount {
+                if matches!(sight.contents, Contents::Receipt(_)) {
+                    self.maybe_bought.insert(index);
+                }
+            } else if seen.state.arrived[index] && self.edits.all[index].copies == 1 {
+                seen.state.gone.insert(index);
+            }
+        }
+        true
+    }
+
+    fn reject(
+        &mut self,
+        sight: &Sight,
+        past: &Knowledge,
+        item: &Text,
+        quantity: Option<i64>,
+        candidates: &[(usize, Part)],
+        report: &mut Report,
+    ) {
+        self.violations += 1;
+        if self.violations <= MOST_VIOLATIONS {
+            blame(self, sight, past, item, quantity, candidates, report);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! For each promise, short histories that keep it and break it.
+
+mod edits;
+mod ordered;
+mod script;
+
+use trellis_check::{Promise, check};
+
+/// Tries each ending after the same beginning. `None` is a history that must pass.
+#[track_caller]
+fn judge(beginning: &str, endings: &[(&str, Option<Promise>)]) {
+    for (ending, broken) in endings {
+        let script = format!("{beginning}\n{}", ending.replace(';', "\n"));
+        let report = check(&script::history(&script));
+        assert_eq!(report.broken(), Vec::from_iter(*broken), "\n{script}\n{report}");
+    }
+}
+
+#[test]
+fn a_violation_is_shown_by_the_few_attempts_that_prove_it() {
+    let noise = "cat north add eggs 1 -> ok\n".repeat(50);
+    let script = format!("ann west add milk 5 -> ok\n{noise}bob east claim milk -> absent\n{noise}");
+    let report = check(&script::history(&script));
+    let calls: Vec<_> = report.violations[0].proof.iter().map(|attempt| attempt.call.name()).collect();
+    assert_eq!(calls, ["add", "claim"]);
+    assert!(report.to_string().contains("milk is absent"), "{report}");
+}
+
+#[test]
+fn uncertain_clocks_excuse_real_time_but_not_tokens() {
+    for (claimant, passes) in [("bob", true), ("ann", false)] {
+        let mut history =
+            script::history(&format!("ann west add milk 5 -> ok\n{claimant} east claim milk -> absent"));
+        history.setup.clock_uncertainty_us = 1000;
+        assert_eq!(check(&history).is_clean(), passes);
+    }
+}
+
+#[test]
+fn skewed_node_clocks_excuse_the_order_of_stamps_across_lists() {
+    let mut history = script::history(
+        "ann west claim a -> absent stamp=b\nbob west claim a list=work -> absent @1 stamp=a",
+    );
+    assert_eq!(check(&history).broken(), [Promise::Stamps]);
+    history.setup.node_clocks_skewed = true;
+    assert!(check(&history).is_clean());
+}
+
+#[test]
+fn an_inversion_is_found_however_many_operations_lie_between() {
+    let mut history = script::history(&"ann west claim milk -> absent\n".repeat(1000));
+    for attempt in &mut history.attempts {
+        (attempt.token, attempt.sent_us, attempt.answered_us) = (Default::default(), 0, 1000);
+    }
+    history.setup.node_clocks_skewed = true;
+    assert!(check(&history).is_clean());
+    (history.attempts[3].sent_us, history.attempts[990].answered_us) = (600, 500);
+    assert_eq!(check(&history).broken(), [Promise::OneOrder]);
+}

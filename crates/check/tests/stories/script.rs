@@ -1,0 +1,149 @@
+//! Histories written as scripts, one attempt to a line, each sent after the one before was answered:
+//!
+//!     SESSION REGION CALL… [#ID] [sync=LEVEL] -> ANSWER… [@POSITION]
+//!
+//! A session sends its latest token. A line that starts with `&` overlaps the one before it.
+//! Lists are written `milk=5 milk:ann round=1`. An outcome takes the next position and a read
+//! shows the last one, unless `@` says otherwise. `wipe REGION`, `away REGION` and `wait SECONDS`
+//! stand on lines of their own, and `final -> LIST` is a final read.
+
+use std::collections::HashMap;
+
+use trellis_api::ErrorCode;
+use trellis_check::history::*;
+
+#[derive(Default)]
+struct Script {
+    history: History,
+    now_us: u64,
+    position: u64,
+    round: u64,
+    tokens: HashMap<String, Text>,
+}
+
+pub fn history(script: &str) -> History {
+    let mut state = Script::default();
+    script.lines().map(str::trim).filter(|line| !line.is_empty()).for_each(|line| state.line(line));
+    state.history
+}
+
+/// Takes the first word with that prefix out of `words`.
+fn option<'a>(words: &mut Vec<&'a str>, prefix: &str) -> Option<&'a str> {
+    let at = words.iter().position(|word| word.starts_with(prefix))?;
+    Some(&words.remove(at)[prefix.len()..])
+}
+
+impl Script {
+    fn line(&mut self, line: &str) {
+        let overlaps = line.starts_with('&');
+        self.now_us += if overlaps { 1 } else { 100 };
+        let (request, answer) = line.trim_start_matches('&').split_once("->").unwrap_or((line, ""));
+        let mut words: Vec<_> = request.split_whitespace().collect();
+        let id = option(&mut words, "#").map_or(format!("op{}", self.now_us), String::from).into();
+        let list = option(&mut words, "list=").unwrap_or("home").into();
+        let sync = match option(&mut words, "sync=") {
+            Some("all") => SyncLevel::All,
+            Some("session") => SyncLevel::Session,
+            _ => SyncLevel::Reachable,
+        };
+        let (at_us, is_final) = (self.now_us, words == ["final"]);
+        let (session, region, call) = match words[..] {
+            ["wait", seconds] => return self.now_us += seconds.parse::<u64>().unwrap() * 1_000_000,
+            ["wipe", node] => {
+                return self.history.push(Fault::DiskLost { node: node.into(), since_us: 0, at_us });
+            }
+            ["away", node] => {
+                return self.history.push(Fault::DiskAway { node: node.into(), since_us: 0, at_us });
+            }
+            ["final"] => ("", "west", Call::Read),
+            [session, region, ref call @ ..] => (session, region, parse_call(session.into(), call, sync)),
+            _ => panic!("cannot read `{line}`"),
+        };
+        let answer = self.answer(session, &call, answer.split_whitespace().collect());
+        let token = self.tokens.get(session).cloned().unwrap_or_default();
+        if let Some(token) = answer.token().filter(|_| !is_final) {
+            self.tokens.insert(session.into(), token.clone());
+        }
+        let session = session.bytes().map(u64::from).sum();
+        let route = Route { session, node: region.into(), region: region.into(), passed_on: false };
+        let id = if matches!(call, Call::Read | Call::OrderedRead) { Text::default() } else { id };
+        self.history.push(Attempt {
+            route,
+            sent_us: at_us,
+            answered_us: at_us + 50,
+            list,
+            id,
+            token,
+            call,
+            answer,
+            is_final,
+        });
+    }
+
+    fn answer(&mut self, shopper: &str, call: &Call, mut words: Vec<&str>) -> Answer {
+        let token = Text::from(format!("t{}", self.now_us));
+        let position = option(&mut words, "@").map(|position| position.parse().unwrap());
+        let round = option(&mut words, "round=").map_or(self.round, |round| round.parse().unwrap());
+        let stamp = option(&mut words, "stamp=");
+        let unheard = option(&mut words, "unheard=").into_iter().map(Text::from).collect();
+        let unverified = option(&mut words, "unverified").is_some();
+        let pairs = |separator| words.iter().filter_map(move |word| word.split_once(separator));
+        let items = pairs('=').map(|(name, quantity)| (name.into(), quantity.parse().unwrap())).collect();
+        let claims = pairs(':').map(|(name, shopper)| (name.into(), shopper.into())).collect();
+        let verdict = match words.first().copied().unwrap_or_default() {
+            "ok" => return Answer::Edited { token },
+            "?" => return Answer::None,
+            "won" => Verdict::Won,
+            "lost" => Verdict::Lost,
+            "absent" => Verdict::Absent,
+            "released" => Verdict::Released,
+            "not_held" => Verdict::NotHeld,
+            word => {
+                let list = List { items, claims, round, position: position.unwrap_or(self.position) };
+                let shown = Answer::Shown { token, list, unverified, unheard };
+                return ErrorCode::from_name(word).map_or(shown, |code| Answer::Error(Code(code)));
+            }
+        };
+        let position = position.unwrap_or(self.position + 1);
+        let stamp = stamp.map_or(format!("{position:06}"), String::from).into();
+        let mut outcome = Box::new(Outcome {
+            verdict,
+            position,
+            round,
+            stamp,
+            holder: None,
+            quantity: None,
+            receipt: None,
+        });
+        match (call, verdict, words.get(1)) {
+            (Call::Checkout { .. }, Verdict::Won, _) => outcome.receipt = Some(Receipt { items, claims }),
+            (_, Verdict::Won, Some(quantity)) => {
+                (outcome.holder, outcome.quantity) = (Some(shopper.into()), quantity.parse().ok())
+            }
+            (_, Verdict::Lost, Some(&holder)) => outcome.holder = Some(holder.into()),
+            _ => {}
+        }
+        self.position = self.position.max(position);
+        self.round = self.round.max(round + u64::from(outcome.receipt.is_some()));
+        match call {
+            Call::GetOutcome => Answer::Recorded { token, outcome },
+            _ => Answer::Decided { token, outcome, unheard, list: None },
+        }
+    }
+}
+
+fn parse_call(shopper: Text, words: &[&str], sync: SyncLevel) -> Call {
+    match *words {
+        ["add", item, quantity] => Call::Add { item: item.into(), quantity: quantity.parse().unwrap() },
+        ["change", item, by] => Call::Change { item: item.into(), by: by.parse().unwrap() },
+        ["set", item, quantity] => Call::Set { item: item.into(), quantity: quantity.parse().unwrap() },
+        ["remove", item] => Call::Remove { item: item.into() },
+        ["claim", item] => Call::Claim { item: item.into(), shopper, sync },
+        ["release", item] => Call::Release { item: item.into(), shopper, sync },
+        ["checkout", round] => Call::Checkout { shopper, round: round.parse().unwrap(), sync },
+        ["read"] => Call::Read,
+        ["ordered-read"] => Call::OrderedRead,
+        ["outcome"] => Call::GetOutcome,
+        _ => panic!("no such call: {words:?}"),
+    }
+}
