@@ -25,6 +25,8 @@ enum Command {
     Demo(trellis_demo::DemoArgs),
     #[command(flatten)]
     Verb(verbs::Verb),
+    /// Hold a recorded history against the promises; fails if one is violated
+    Check(trellis_check::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -33,6 +35,11 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(args) => trellis_demo::demo(args)?,
         Command::Verb(verb) => return verb.run(),
+        Command::Check(args) => {
+            if !trellis_check::run(args)?.is_clean() {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "trellis", &mut std::io::stdout());
         }
