@@ -1,0 +1,113 @@
+//! The time, by a vote of the regions.
+//!
+//! Every clock is kept as an offset from this node's uptime. So a jump of the local clock moves only its own
+//! vote, and the vote of a region that is out of reach keeps ticking. Every conclusion needs a majority of
+//! *all* regions, not of those heard from: two wrong clocks among three known must not win.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Clock;
+use crate::heartbeat::micros;
+
+/// The local clock is believed while it is this close to the vote.
+const TOLERANCE_MICROS: i64 = 250_000;
+
+/// A region's number, from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Region(pub u8);
+
+/// What this machine's two clocks say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Never goes back.
+    pub uptime: Duration,
+    /// Unix microseconds. May be wrong, and may jump.
+    pub system_micros: u64,
+}
+
+/// Some node's clock, less this node's uptime, in microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Offset {
+    likely: i64,
+    /// As if the reading had arrived in no time.
+    at_least: i64,
+}
+
+impl Offset {
+    pub fn of(system_micros: u64, arrived: Duration, travelled: Duration) -> Self {
+        let at_least = signed(system_micros) - signed(micros(arrived));
+        Self { likely: at_least + signed(micros(travelled)), at_least }
+    }
+}
+
+/// The outcome of the vote. It stays good as time passes, so threads can keep a copy and read it cheaply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClockRule(Option<Bounds>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Bounds {
+    /// A majority is at or after `earliest`, and a majority at or before `latest`. With every region known,
+    /// both are the median.
+    earliest: i64,
+    latest: i64,
+    passed: i64,
+}
+
+impl ClockRule {
+    pub fn read(&self, now: Now) -> Clock {
+        let Some(bounds) = self.0 else {
+            return Clock { uptime: now.uptime, wall_micros: now.system_micros, passed_micros: 0 };
+        };
+        let at = |offset: i64| u64::try_from(offset + signed(micros(now.uptime))).unwrap_or(0);
+        let own = Offset::of(now.system_micros, now.uptime, Duration::ZERO).likely;
+        let voted = own.max(bounds.earliest).min(bounds.latest);
+        let wall = if (own - voted).abs() > TOLERANCE_MICROS { voted } else { own };
+        Clock { uptime: now.uptime, wall_micros: at(wall), passed_micros: at(bounds.passed) }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Clocks {
+    votes: Vec<Option<Offset>>,
+    rule: ClockRule,
+}
+
+impl Clocks {
+    pub fn new(regions: usize) -> Self {
+        Self { votes: vec![None; regions], rule: ClockRule::default() }
+    }
+
+    pub fn rule(&self) -> ClockRule {
+        self.rule
+    }
+
+    /// Takes the clocks of the nodes in reach. A region votes by the median of its nodes, or else as before.
+    pub fn count(&mut self, mut readings: Vec<(Region, Offset)>) {
+        readings.sort_unstable();
+        for nodes in readings.chunk_by(|one, next| one.0 == next.0) {
+            let (region, median) = nodes[(nodes.len() - 1) / 2];
+            if let Some(vote) = self.votes.get_mut(usize::from(region.0)) {
+                *vote = Some(median);
+            }
+        }
+        let majority = self.votes.len() / 2 + 1;
+        let mut known: Vec<Offset> = self.votes.iter().flatten().copied().collect();
+        let Some(spare) = known.len().checked_sub(majority) else { return };
+        known.sort_unstable();
+        let (earliest, latest) = (known[spare].likely, known[majority - 1].likely);
+        known.sort_unstable_by_key(|vote| vote.at_least);
+        let passed = match (known[spare].at_least, self.rule.0) {
+            // Noise must not bring back what has expired. Only a majority setting its clocks back can.
+            (new, Some(old)) if (0..=TOLERANCE_MICROS).contains(&(old.passed - new)) => old.passed,
+            (new, _) => new,
+        };
+        self.rule = ClockRule(Some(Bounds { earliest, latest, passed }));
+    }
+}
+
+/// Leaves room for a few sums, whatever a peer claims that the time is.
+fn signed(micros: u64) -> i64 {
+    micros.min(1 << 60) as i64
+}

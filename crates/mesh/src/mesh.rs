@@ -1,0 +1,339 @@
+//! One node's part of the mesh: inputs only note what happened, and `tick` draws the conclusions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::clocks::{Clocks, Offset};
+use crate::condition::Fitness;
+use crate::heartbeat::{Heartbeat, MOST_WANTED, Pulse, micros};
+use crate::neighbour::Neighbour;
+use crate::{Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Region, route};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// With more than `FEW` neighbours, 50 ms more to notice a failure buys a third off the idle cost.
+const INTERVAL_FOR_MANY: Duration = Duration::from_millis(150);
+const FEW: usize = 16;
+/// Being called this long after `next_wake` means that the process was not running.
+const PAUSE: Duration = Duration::from_millis(80);
+/// Offers keep coming for this long after a doubt, since one late heartbeat tends to bring more.
+const WANTED_FOR: Duration = Duration::from_secs(1);
+const GUEST_FOR: Duration = Duration::from_secs(5);
+const MOST_GUESTS: usize = 128;
+const WATCHED_FOR: Duration = Duration::from_secs(30);
+const MOST_WATCHED: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub node: NodeId,
+    pub region: Region,
+    /// How many regions the cluster has.
+    pub regions: usize,
+    /// Tells this run of the process from others: draw it at random at each start.
+    pub life: u64,
+}
+
+/// Call [`tick`](Self::tick) after any inputs, and at [`next_wake`](Self::next_wake).
+#[derive(Debug)]
+pub struct Mesh {
+    settings: Settings,
+    neighbours: BTreeMap<NodeId, Neighbour>,
+    fitness: Fitness,
+    clocks: Clocks,
+    peers: Peers,
+    changed: bool,
+    beat: u64,
+    next_round: Duration,
+    next_wake: Duration,
+    last_called: Duration,
+}
+
+impl Mesh {
+    pub fn new(settings: Settings, now: Now) -> Self {
+        let mut mesh = Self {
+            settings,
+            neighbours: BTreeMap::new(),
+            fitness: Fitness::default(),
+            clocks: Clocks::new(settings.regions),
+            peers: Peers::default(),
+            changed: true,
+            beat: 0,
+            next_round: now.uptime,
+            next_wake: now.uptime,
+            last_called: now.uptime,
+        };
+        mesh.peers.set(settings.node, Link { health: Health::Well, round_trip: Duration::ZERO });
+        mesh.count_clocks(now);
+        mesh
+    }
+
+    /// Names the nodes that share shards with this one.
+    pub fn set_neighbours(&mut self, nodes: &[NodeId]) {
+        for neighbour in self.neighbours.values_mut() {
+            neighbour.chosen = false;
+        }
+        let own = self.settings.node;
+        for node in nodes.iter().filter(|node| **node != own) {
+            self.admit(*node).chosen = true;
+        }
+    }
+
+    /// Makes a node a neighbour for half a minute, unless too many are already watched.
+    pub fn watch(&mut self, now: Now, node: NodeId) {
+        self.notice_pause(now.uptime);
+        let others = self.neighbours.iter().filter(|(id, _)| **id != node);
+        let watched = others.filter(|(_, other)| !other.chosen && now.uptime < other.watched_until).count();
+        if node != self.settings.node && watched < MOST_WATCHED {
+            self.admit(node).watched_until = now.uptime + WATCHED_FOR;
+        }
+    }
+
+    pub fn set_condition(&mut self, now: Now, condition: Condition) {
+        self.notice_pause(now.uptime);
+        self.fitness.read(now.uptime, condition);
+    }
+
+    /// Heartbeats can now get through to `node`, so it need not wait for the next round.
+    pub fn connection_opened(&mut self, node: NodeId) {
+        if let Some(neighbour) = self.neighbours.get_mut(&node) {
+            neighbour.has_news = true;
+        }
+    }
+
+    /// The other end has closed, which nearly always means that its process has ended.
+    pub fn connection_closed(&mut self, now: Now, node: NodeId) {
+        self.notice_pause(now.uptime);
+        if let Some(neighbour) = self.neighbours.get_mut(&node).filter(|neighbour| neighbour.link.is_up()) {
+            neighbour.link.lose(now.uptime);
+            neighbour.alive_until = now.uptime;
+        }
+    }
+
+    /// Takes a heartbeat that came over the direct link from `from`.
+    pub fn receive(&mut self, now: Now, from: NodeId, heartbeat: &[u8]) -> Result<(), Malformed> {
+        let heartbeat = Heartbeat::decode(heartbeat)?;
+        let now = now.uptime;
+        self.notice_pause(now);
+        if !(self.neighbours.contains_key(&from) || heartbeat.invites && self.has_room_for_guest(from)) {
+            return Ok(());
+        }
+        let (life, interval) = (self.settings.life, self.interval());
+        let sender = self.admit(from);
+        if sender.link.is_outdated(now, &heartbeat) {
+            return Ok(());
+        }
+        if heartbeat.invites {
+            sender.guest_until = now + GUEST_FOR;
+        }
+        let before = (sender.link.is_hearing(now), sender.link.is_up());
+        sender.link.hear(now, &heartbeat, life, interval);
+        sender.has_news |= before != (true, sender.link.is_up());
+        sender.region = Some(heartbeat.region);
+        sender.feel(heartbeat.pulse, heartbeat.ailing, now + sender.link.timeout());
+        sender.ailing = heartbeat.ailing;
+        self.take_routing(now, from, heartbeat);
+        Ok(())
+    }
+
+    /// Appends the heartbeats to send, and says whether the neighbours, `peers` or any `route` has changed.
+    pub fn tick(&mut self, now: Now, heartbeats: &mut Vec<(NodeId, Vec<u8>)>) -> bool {
+        let uptime = now.uptime;
+        self.notice_pause(uptime);
+        let is_round = uptime >= self.next_round;
+        if is_round {
+            self.beat += 1;
+            let on_time = self.next_round + self.interval();
+            self.next_round = if on_time > uptime { on_time } else { uptime + self.interval() };
+            self.dismiss(uptime);
+        }
+        self.judge(uptime);
+        self.choose_routes(uptime);
+        if is_round || self.changed {
+            self.count_clocks(now);
+        }
+        self.write_heartbeats(now, is_round, heartbeats);
+        let deadlines = self.neighbours.values().flat_map(|neighbour| {
+            let is_relayed = neighbour.route.as_ref().is_some_and(|route| !route.relays.is_empty());
+            neighbour.link.deadline(uptime).into_iter().chain(is_relayed.then_some(neighbour.alive_until))
+        });
+        self.next_wake = deadlines.fold(self.next_round, Duration::min);
+        std::mem::take(&mut self.changed)
+    }
+
+    /// The uptime at which `tick` is due. Calling it much later counts as having been paused.
+    pub fn next_wake(&self) -> Duration {
+        self.next_wake
+    }
+
+    pub fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    /// The relays between this node and `to`, nearest first: none if the link is direct.
+    pub fn route(&self, to: NodeId) -> Option<&[NodeId]> {
+        Some(&self.neighbours.get(&to)?.route.as_ref()?.relays)
+    }
+
+    /// Every neighbour, and for how long nothing has come over the direct link from it.
+    pub fn silences(&self, now: Now) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.neighbours.iter().map(move |(id, neighbour)| (*id, neighbour.link.silence(now.uptime)))
+    }
+
+    pub fn clock(&self, now: Now) -> Clock {
+        self.clock_rule().read(now)
+    }
+
+    pub fn clock_rule(&self) -> ClockRule {
+        self.clocks.rule()
+    }
+
+    fn interval(&self) -> Duration {
+        if self.neighbours.len() <= FEW { INTERVAL } else { INTERVAL_FOR_MANY }
+    }
+
+    fn admit(&mut self, node: NodeId) -> &mut Neighbour {
+        self.neighbours.entry(node).or_insert_with(|| {
+            self.changed = true;
+            Neighbour::new(self.last_called)
+        })
+    }
+
+    fn has_room_for_guest(&self, node: NodeId) -> bool {
+        node != self.settings.node && self.neighbours.values().filter(|n| !n.chosen).count() < MOST_GUESTS
+    }
+
+    fn dismiss(&mut self, now: Duration) {
+        self.neighbours.retain(|id, neighbour| {
+            let stays = neighbour.is_invited(now) || now < neighbour.guest_until;
+            if !stays {
+                self.peers.set(*id, Link::default());
+                self.changed = true;
+            }
+            stays
+        });
+    }
+
+    /// Timeouts count only the time for which this node was listening.
+    fn notice_pause(&mut self, now: Duration) {
+        let away = now.saturating_sub(std::mem::replace(&mut self.last_called, now));
+        let overdue = now.saturating_sub(self.next_wake).min(away);
+        if overdue < PAUSE {
+            return;
+        }
+        // The pause began at some moment between the last call and the one that was due.
+        self.fitness.note_pause(now, (overdue + away) / 2);
+        for neighbour in self.neighbours.values_mut() {
+            neighbour.link.excuse(now, away);
+            neighbour.alive_until += away;
+        }
+    }
+
+    fn take_routing(&mut self, now: Duration, from: NodeId, heartbeat: Heartbeat) {
+        let sender = &self.neighbours[&from];
+        let (timeout, interval) = (sender.link.timeout(), sender.link.interval());
+        let can_help = heartbeat.wanted.iter().any(|node| {
+            !sender.wants.contains(node) && self.neighbours.get(node).is_some_and(|near| near.route.is_some())
+        });
+        for offer in heartbeat.offers.iter().filter(|offer| offer.to != from) {
+            if let Some(target) = self.neighbours.get_mut(&offer.to) {
+                // Each relay may sit on a pulse until its own next round.
+                let waits = interval * (offer.relays.len() as u32 + 1);
+                target.feel(offer.pulse, offer.ailing, now + timeout + waits);
+            }
+        }
+        let sender = self.admit(from);
+        sender.has_news |= can_help;
+        sender.wants = heartbeat.wanted;
+        sender.offers = heartbeat.offers;
+    }
+
+    /// Judges this node and its direct links, and tells everyone at once if it ails or needs a relay.
+    fn judge(&mut self, now: Duration) {
+        let health = if self.fitness.is_ailing(now) { Health::Ailing } else { Health::Well };
+        let mut news = self.publish(self.settings.node, Link { health, round_trip: Duration::ZERO });
+        for neighbour in self.neighbours.values_mut() {
+            let was_up = neighbour.link.is_up();
+            neighbour.link.expire(now);
+            neighbour.has_news |= was_up != neighbour.link.is_up();
+            if !neighbour.link.is_steady(now) || neighbour.link.is_doubted(now) {
+                news |= now >= neighbour.wanted_until;
+                neighbour.wanted_until = now + WANTED_FOR;
+            }
+        }
+        if news {
+            self.neighbours.values_mut().for_each(|neighbour| neighbour.has_news = true);
+        }
+    }
+
+    fn choose_routes(&mut self, now: Duration) {
+        let mut changes = Vec::new();
+        for (id, neighbour) in &self.neighbours {
+            let route = route::choose(now, self.settings.node, (*id, neighbour), &self.neighbours);
+            if route != neighbour.route || neighbour.standing().health != self.peers.link(*id).health {
+                changes.push((*id, route));
+            }
+        }
+        for (id, route) in changes {
+            let health = self.peers.link(id).health;
+            let neighbour = self.admit(id);
+            let moved = neighbour.route.as_ref().map(|r| &r.relays) != route.as_ref().map(|r| &r.relays);
+            neighbour.route = route;
+            let standing = neighbour.standing();
+            self.publish(id, standing);
+            self.changed |= moved;
+            if moved || health != standing.health {
+                self.neighbours.values_mut().for_each(|other| other.has_news |= other.wants.contains(&id));
+            }
+        }
+    }
+
+    /// Every change of `peers` wakes every host, so a round trip that merely wobbles is left as it was.
+    fn publish(&mut self, node: NodeId, link: Link) -> bool {
+        let known = self.peers.link(node);
+        let wobble = Duration::from_millis(2).max(known.round_trip / 16);
+        let differs = known.health != link.health || known.round_trip.abs_diff(link.round_trip) > wobble;
+        if differs {
+            self.peers.set(node, link);
+            self.changed = true;
+        }
+        differs
+    }
+
+    fn count_clocks(&mut self, now: Now) {
+        let own = (self.settings.region, Offset::of(now.system_micros, now.uptime, Duration::ZERO));
+        let others = self.neighbours.values().filter_map(|other| other.region.zip(other.link.clock()));
+        self.clocks.count(others.chain([own]).collect());
+    }
+
+    fn write_heartbeats(&mut self, now: Now, is_round: bool, heartbeats: &mut Vec<(NodeId, Vec<u8>)>) {
+        let turns =
+            self.neighbours.iter_mut().filter_map(|(id, next)| next.take_turn(is_round).then_some(*id));
+        let receivers: Vec<NodeId> = turns.collect();
+        if receivers.is_empty() {
+            return;
+        }
+        let wanted = self.neighbours.iter().filter(|(_, neighbour)| now.uptime < neighbour.wanted_until);
+        let mut heartbeat = Heartbeat {
+            pulse: Pulse { life: self.settings.life, beat: self.beat },
+            region: self.settings.region,
+            sent_micros: micros(now.uptime),
+            system_micros: now.system_micros,
+            interval_millis: self.interval().as_millis() as u8,
+            ailing: self.fitness.is_ailing(now.uptime),
+            invites: false,
+            echo: None,
+            wanted: wanted.map(|(id, _)| *id).take(MOST_WANTED).collect(),
+            offers: Vec::new(),
+        };
+        for id in receivers {
+            let receiver = &self.neighbours[&id];
+            heartbeat.invites = receiver.is_invited(now.uptime);
+            heartbeat.echo = receiver.link.echo(now.uptime);
+            heartbeat.offers.clear();
+            if receiver.link.is_hearing(now.uptime) {
+                let offer = |to: &NodeId| route::offer(id, *to, self.neighbours.get(to)?);
+                heartbeat.offers.extend(receiver.wants.iter().filter_map(offer));
+            }
+            heartbeats.push((id, heartbeat.encode()));
+        }
+    }
+}

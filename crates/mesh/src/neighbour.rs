@@ -1,0 +1,89 @@
+//! All that a node knows of one neighbour, and when to write to it out of turn.
+
+use std::time::Duration;
+
+use crate::heartbeat::{Offer, Pulse};
+use crate::link::DirectLink;
+use crate::route::Route;
+use crate::{Health, Link, NodeId, Region};
+
+/// News travels in extra heartbeats. The cap keeps a cluster that is late because it is busy from getting
+/// much busier.
+const EXTRAS_PER_ROUND: u8 = 3;
+
+#[derive(Debug)]
+pub(crate) struct Neighbour {
+    /// Shares shards with this node.
+    pub chosen: bool,
+    pub watched_until: Duration,
+    /// Has asked for heartbeats.
+    pub guest_until: Duration,
+    pub region: Option<Region>,
+    pub link: DirectLink,
+    pub pulse: Option<Pulse>,
+    /// Relays are believed until then: one timeout after `pulse` last advanced.
+    pub alive_until: Duration,
+    pub ailing: bool,
+    /// This node asks for routes to it until then.
+    pub wanted_until: Duration,
+    /// The nodes that it asks this one for routes to.
+    pub wants: Vec<NodeId>,
+    pub offers: Vec<Offer>,
+    pub route: Option<Route>,
+    /// Something has changed that it should hear of before the next round.
+    pub has_news: bool,
+    extras_left: u8,
+}
+
+impl Neighbour {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            chosen: false,
+            watched_until: Duration::ZERO,
+            guest_until: Duration::ZERO,
+            region: None,
+            link: DirectLink::new(now),
+            pulse: None,
+            alive_until: Duration::ZERO,
+            ailing: false,
+            wanted_until: Duration::ZERO,
+            wants: Vec::new(),
+            offers: Vec::new(),
+            route: None,
+            has_news: true,
+            extras_left: EXTRAS_PER_ROUND,
+        }
+    }
+
+    pub fn is_invited(&self, now: Duration) -> bool {
+        self.chosen || now < self.watched_until
+    }
+
+    /// Takes word of this neighbour, from itself or through a relay. Old word changes nothing.
+    pub fn feel(&mut self, pulse: Pulse, ailing: bool, alive_until: Duration) {
+        if self.pulse.is_none_or(|known| pulse.follows(known)) {
+            self.pulse = Some(pulse);
+            self.alive_until = alive_until;
+            self.ailing = ailing;
+        }
+    }
+
+    /// Whether it gets a heartbeat now.
+    pub fn take_turn(&mut self, is_round: bool) -> bool {
+        if is_round {
+            self.extras_left = EXTRAS_PER_ROUND;
+        } else if self.has_news && self.extras_left > 0 {
+            self.extras_left -= 1;
+        } else {
+            return false;
+        }
+        self.has_news = false;
+        true
+    }
+
+    pub fn standing(&self) -> Link {
+        let Some(route) = &self.route else { return Link::default() };
+        let health = if self.ailing || !route.steady { Health::Ailing } else { Health::Well };
+        Link { health, round_trip: route.round_trip }
+    }
+}

@@ -1,0 +1,91 @@
+//! Routes around links that are dead, one-way or flapping.
+//!
+//! Nothing is advertised while links work. A node that doubts its link to a neighbour lists it as *wanted*
+//! in its heartbeats, and every neighbour with a route answers with an *offer* of that whole path. Those may
+//! be relayed in turn, so reach is transitive; every link on them works both ways, so it is symmetric. A frame
+//! carries its path and cannot loop.
+//!
+//! Offers alone would keep a dead node in reach until the last relay had timed out and said so. So an offer
+//! carries the node's latest pulse, and counts only while that advances. A dead node then times out as if no
+//! relays existed, while a node behind a dead link never does.
+//!
+//! Only a node's neighbours can be reached or relay. The replicas of a shard are all each other's neighbours,
+//! so whichever of them are connected at all find each other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::NodeId;
+use crate::heartbeat::{Offer, micros};
+use crate::neighbour::Neighbour;
+
+/// Enough for seven regions in a row.
+pub const MOST_RELAYS: usize = 5;
+
+const COST_OF_RELAY: Duration = Duration::from_millis(5);
+const COST_OF_AILING_RELAY: Duration = Duration::from_millis(500);
+/// Frames overtake each other when a route changes, so a new one must be clearly better.
+const COST_OF_CHANGE: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub relays: Vec<NodeId>,
+    pub round_trip: Duration,
+    /// No link on it has been coming and going.
+    pub steady: bool,
+}
+
+/// The best route from `own` to its neighbour `to`.
+pub(crate) fn choose(
+    now: Duration,
+    own: NodeId,
+    (to, target): (NodeId, &Neighbour),
+    neighbours: &BTreeMap<NodeId, Neighbour>,
+) -> Option<Route> {
+    let direct = target.link.is_up().then(|| Route {
+        relays: Vec::new(),
+        round_trip: target.link.round_trip(),
+        steady: target.link.is_steady(now),
+    });
+    if target.link.is_steady(now) || now >= target.alive_until {
+        return direct;
+    }
+    // A path through a node that we can ask ourselves is needlessly long, or older than that node's own word.
+    let is_detour = |node: &NodeId| {
+        *node == own || *node == to || neighbours.get(node).is_some_and(|near| near.link.is_steady(now))
+    };
+    let relayed =
+        neighbours.iter().filter(|(id, relay)| **id != to && relay.link.is_up()).filter_map(|(id, relay)| {
+            let offer = relay.offers.iter().find(|offer| offer.to == to)?;
+            (!offer.relays.iter().any(is_detour)).then(|| Route {
+                relays: [*id].iter().chain(&offer.relays).copied().collect(),
+                round_trip: relay.link.round_trip() + Duration::from_micros(offer.round_trip_micros.into()),
+                steady: offer.steady && relay.link.is_steady(now),
+            })
+        });
+    direct.into_iter().chain(relayed).min_by_key(|route| {
+        let relay_cost = |node| match neighbours.get(node) {
+            Some(relay) if relay.ailing => COST_OF_AILING_RELAY,
+            _ => COST_OF_RELAY,
+        };
+        let in_use = target.route.as_ref().is_some_and(|used| used.relays == route.relays);
+        let change = if in_use { Duration::ZERO } else { COST_OF_CHANGE };
+        (!route.steady, route.round_trip + route.relays.iter().map(relay_cost).sum() + change)
+    })
+}
+
+/// What this node can offer `asker` as a route to `to`.
+pub(crate) fn offer(asker: NodeId, to: NodeId, target: &Neighbour) -> Option<Offer> {
+    let route = target.route.as_ref()?;
+    if route.relays.len() >= MOST_RELAYS || route.relays.contains(&asker) {
+        return None;
+    }
+    Some(Offer {
+        to,
+        relays: route.relays.clone(),
+        round_trip_micros: u32::try_from(micros(route.round_trip)).unwrap_or(u32::MAX),
+        steady: route.steady,
+        pulse: target.pulse?,
+        ailing: target.ailing,
+    })
+}

@@ -1,0 +1,9 @@
+//! Whole meshes on a seeded network. Times here are simulated, so the tests may be strict about them.
+
+mod clocks;
+mod failures;
+mod membership;
+mod relays;
+mod world;
+
+const SEEDS: std::ops::Range<u64> = 0..20;

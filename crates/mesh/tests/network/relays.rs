@@ -1,0 +1,126 @@
+//! Whoever is connected at all is in reach.
+
+use rand::Rng;
+use trellis_mesh::Health::{Ailing, Down, Well};
+
+use crate::SEEDS;
+use crate::world::World;
+
+#[test]
+fn a_dead_or_one_way_link_never_looks_like_a_dead_node() {
+    for (seed, one_way) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        for (from, to) in [(0, 4), (0, 1), (4, 3), (2, 3)] {
+            let mut world = World::settled(seed, None);
+            if one_way {
+                world.cut_one_way(from, to)
+            } else {
+                world.cut(from, to)
+            }
+            world.throughout(520, World::all_well);
+            assert_eq!(world.route(from, to).unwrap().len(), 1);
+            assert_eq!(world.route(to, from).unwrap().len(), 1);
+            world.throughout(5000, World::all_well);
+            world.heal();
+            world.throughout(500, World::all_well);
+            assert_eq!(world.route(from, to), Some(vec![]));
+        }
+    }
+}
+
+#[test]
+fn on_long_links_it_does_so_only_briefly() {
+    for seed in SEEDS {
+        let mut world = World::settled(seed, Some(300));
+        world.cut(0, 4);
+        assert!(world.count(5000, |world| !world.all_well()) <= 200);
+    }
+}
+
+#[test]
+fn a_flapping_link_is_avoided() {
+    for seed in SEEDS {
+        let mut world = World::settled(seed, None);
+        for flap in 0..10 {
+            let avoided = |world: &World| world.all_well() && (flap < 2 || world.route(0, 4) != Some(vec![]));
+            world.cut(0, 4);
+            world.throughout(700, avoided);
+            world.heal();
+            world.throughout(700, avoided);
+        }
+        world.within(6000, |world| world.route(0, 4) == Some(vec![]));
+    }
+}
+
+#[test]
+fn a_node_that_hears_nobody_or_that_nobody_hears_is_down_both_ways() {
+    for (seed, deaf) in SEEDS.flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut world = World::settled(seed, None);
+        for other in 1..5 {
+            if deaf { world.cut_one_way(other, 0) } else { world.cut_one_way(0, other) }
+        }
+        let apart = |world: &World| world.others_see(0, Down) && (1..5).all(|n| world.health(0, n) == Down);
+        world.run(650);
+        world.throughout(3000, apart);
+    }
+}
+
+fn in_a_row(seed: u64) -> World {
+    let mut world = World::settled(seed, None);
+    (0..5).for_each(|one| (one + 2..5).for_each(|other| world.cut(one, other)));
+    world.run(1200);
+    world
+}
+
+#[test]
+fn five_regions_in_a_row_reach_each_other_and_learn_of_ailments_and_deaths() {
+    for seed in SEEDS {
+        let mut world = in_a_row(seed);
+        world.throughout(10_000, World::all_well);
+        assert_eq!(world.route(0, 4), Some(vec![1, 2, 3]));
+        world.nodes[4].condition.disk_full = true;
+        world.within(700, |world| world.others_see(4, Ailing));
+        world.nodes[4].running = false;
+        world.within(550, |world| world.others_see(4, Down));
+    }
+}
+
+#[test]
+fn reach_is_exactly_connectedness_over_links_that_work_both_ways() {
+    for seed in 0..200 {
+        let mut world = World::new(seed, 7, 7);
+        world.settle();
+        for _ in 0..3 {
+            world.heal();
+            let share = world.random.random_range(0.1..0.7);
+            for (from, to) in (0..7).flat_map(|from| (0..7).map(move |to| (from, to))) {
+                if world.random.random_bool(share) {
+                    world.cut_one_way(from, to);
+                }
+            }
+            let mut island: Vec<usize> = (0..7).collect();
+            for (one, other) in (0..49 * 7).map(|pair| (pair % 7, pair / 7 % 7)) {
+                if world.works(one, other) {
+                    island[one] = island[one].min(island[other]);
+                }
+            }
+            let leads_there = |world: &World, from, to| match world.route(from, to) {
+                Some(relays) => {
+                    [&[from], &relays[..], &[to]].concat().windows(2).all(|w| world.works(w[0], w[1]))
+                }
+                None => false,
+            };
+            world.run(2000);
+            world.throughout(5000, |world| {
+                (0..7).flat_map(|from| (0..from).flat_map(move |to| [(from, to), (to, from)])).all(
+                    |(from, to)| {
+                        if island[from] == island[to] {
+                            world.health(from, to) == Well && leads_there(world, from, to)
+                        } else {
+                            world.health(from, to) == Down
+                        }
+                    },
+                )
+            });
+        }
+    }
+}
