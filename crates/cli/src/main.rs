@@ -27,6 +27,8 @@ enum Command {
     Verb(verbs::Verb),
     /// Hold a recorded history against the promises; fails if one is violated
     Check(trellis_check::Args),
+    /// Send a scenario's load to a cluster, check every answer, and report the waits
+    Bench(Box<trellis_bench::Args>),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -40,6 +42,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
                 return Ok(ExitCode::FAILURE);
             }
         }
+        Command::Bench(args) => return trellis_bench::run(*args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "trellis", &mut std::io::stdout());
         }

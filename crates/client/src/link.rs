@@ -1,6 +1,7 @@
 //! One pipelined stream to one node. A task dials it and passes on what comes back; all decisions are the pipeline's.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
@@ -48,7 +49,7 @@ pub(crate) enum State {
 }
 
 pub(crate) struct Link {
-    pub member: Member,
+    pub member: Arc<Member>,
     pub health: Health,
     pub stream: Option<Stream>,
     /// Tags of attempts that are not yet handed to the stream.
@@ -62,7 +63,7 @@ pub(crate) struct Link {
 impl Link {
     pub fn new(member: Member) -> Self {
         let (health, outbox) = Default::default();
-        Self { member, health, stream: None, outbox, in_flight: 0, dial: 0, task: None }
+        Self { member: Arc::new(member), health, stream: None, outbox, in_flight: 0, dial: 0, task: None }
     }
 
     pub fn state(&self) -> State {

@@ -4,6 +4,7 @@
 //! answers by tag, and on one shared tick pings quiet nodes, retries and expires. Nothing happens in between, so
 //! the owner must come back to it promptly.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use slab::Slab;
@@ -13,7 +14,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 use tonic::transport::Channel;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
-use trellis_api::{ErrorCode, Map, Request, Requests};
+use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 
 use crate::health::{Advice, TICK};
 use crate::link::{Event, News, PING_TAG, State};
@@ -45,6 +46,8 @@ pub struct Finished<T> {
     pub result: Result<Answer, Error>,
     /// An attempt before the last may have taken effect.
     pub repeated: bool,
+    /// The node that gave the answer, if the result is one.
+    pub node: Option<Arc<Member>>,
 }
 
 struct Pending<T> {
@@ -127,6 +130,7 @@ impl<T> Pipeline<T> {
                 call: submission.call,
                 result: Err(error),
                 repeated: false,
+                node: None,
             });
         }
         let now = Instant::now();
@@ -369,6 +373,7 @@ impl<T> Pipeline<T> {
                     call: submission.call,
                     result: Ok(answer),
                     repeated: in_doubt,
+                    node: Some(self.router.links[link].member.clone()),
                 });
             }
         }
@@ -414,7 +419,7 @@ impl<T> Pipeline<T> {
                 "no node for this call could be reached; try again later",
             ),
         };
-        self.finished.push(Finished { context, call, result: Err(error), repeated: in_doubt });
+        self.finished.push(Finished { context, call, result: Err(error), repeated: in_doubt, node: None });
     }
 }
 

@@ -94,7 +94,7 @@ impl Router {
         let mut left = std::mem::take(&mut self.member_links);
         for (index, member) in map.members.iter().enumerate() {
             let link =
-                left.iter().copied().find(|&link| self.links[link].member == *member).unwrap_or_else(|| {
+                left.iter().copied().find(|&link| *self.links[link].member == *member).unwrap_or_else(|| {
                     self.links.push(Link::new(member.clone()));
                     self.links.len() - 1
                 });

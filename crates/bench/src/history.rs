@@ -1,0 +1,109 @@
+//! Recording every attempt on a sample of the lists, for `trellis check`.
+//!
+//! The sample depends only on a list's name, so the files of a load and of all parts of a run can be put together.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use trellis_check::history::{Attempt, Fault, Record, Route, Setup, Writer};
+use trellis_client::{CallExt, Finished, Observer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::names::LIST_PREFIX;
+use crate::plan::since_1970;
+
+/// The attempts of this session are left out, unless they are recorded as final reads.
+pub const UNOBSERVED: u64 = u64::MAX;
+const QUEUED_RECORDS: usize = 1 << 16;
+/// Unlike the hash that picks a list's shard, so that the sample covers all shards.
+const SAMPLE_SEED: u64 = 1;
+
+pub struct Recorder {
+    sink: Sink,
+    writer: JoinHandle<std::io::Result<()>>,
+}
+
+#[derive(Clone)]
+struct Sink {
+    records: SyncSender<Record>,
+    sample: f64,
+    /// One moment on both clocks. Later ones are counted from it, in case the wall clock is stepped.
+    epoch: (Instant, Duration),
+}
+
+impl Recorder {
+    pub fn create(path: &Path, sample: f64, clock_error: Duration) -> Result<Self> {
+        let mut file = Writer::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let (records, queue) = sync_channel::<Record>(QUEUED_RECORDS);
+        let writer = std::thread::spawn(move || {
+            file.write(Setup { clock_uncertainty_us: clock_error.as_micros() as u64, ..Setup::default() })?;
+            queue.into_iter().try_for_each(|record| file.write(record))?;
+            file.finish().map(drop)
+        });
+        Ok(Self { sink: Sink { records, sample, epoch: (Instant::now(), since_1970()) }, writer })
+    }
+
+    pub fn covers(&self, list: &str) -> bool {
+        self.sink.covers(list)
+    }
+
+    pub fn observer(&self) -> Observer {
+        let sink = self.sink.clone();
+        Arc::new(move |attempt| {
+            if attempt.session != UNOBSERVED && sink.covers(attempt.call.list()) {
+                sink.send(sink.convert(attempt));
+            }
+        })
+    }
+
+    pub fn final_read<T>(&self, read: &Finished<T>, sent: Instant) {
+        if let (Ok(answer), Some(node), true) = (&read.result, &read.node, self.covers(read.call.list())) {
+            let attempt = trellis_client::Attempt {
+                session: 0,
+                node,
+                call: &read.call,
+                answer,
+                sent,
+                ended: Instant::now(),
+            };
+            self.sink.send(self.sink.convert(&attempt).into_final());
+        }
+    }
+
+    pub fn fault(&self, kind: &str, detail: String) {
+        self.sink.send(Fault::Other { kind: kind.into(), detail, at_us: self.sink.micros(Instant::now()) });
+    }
+
+    /// Waits for the file to be complete, which it is once every observer has been dropped.
+    pub fn finish(self) -> Result<()> {
+        drop(self.sink);
+        self.writer.join().map_err(|_| anyhow!("its thread panicked"))?.context("cannot write the history")
+    }
+}
+
+impl Sink {
+    fn covers(&self, list: &str) -> bool {
+        list.starts_with(LIST_PREFIX)
+            && xxh3_64_with_seed(list.as_bytes(), SAMPLE_SEED) as f64 <= self.sample * u64::MAX as f64
+    }
+
+    fn micros(&self, moment: Instant) -> u64 {
+        (self.epoch.1 + (moment - self.epoch.0)).as_micros() as u64
+    }
+
+    fn convert(&self, attempt: &trellis_client::Attempt<'_>) -> Attempt {
+        let (node, region) = (attempt.node.name.as_str().into(), attempt.node.region.as_str().into());
+        let route = Route { session: attempt.session, node, region, passed_on: false };
+        Attempt::sent(route, self.micros(attempt.sent), attempt.call)
+            .answered(self.micros(attempt.ended) + 1, attempt.answer)
+    }
+
+    fn send(&self, record: impl Into<Record>) {
+        // The writer stops only on an error, which `finish` reports.
+        let _ = self.records.send(record.into());
+    }
+}

@@ -1,0 +1,282 @@
+//! What one side of a household knows that its items must be.
+//!
+//! Many sessions use a list at once, but each *item* has one owner and at most one call under way. So an item's
+//! history is a plain sequence, and an answer must show its last value exactly if
+//!
+//! - nothing happened to the item while the answer was on its way, and
+//! - the answer is bound to include the item's edits: its session made them, or it comes from (or, for an ordered
+//!   operation, heard from) the region that took them.
+//!
+//! No rule rests on how long something takes, so they hold through cuts and crashes, though not when a disk loses
+//! synced writes. Where the ledger cannot know, it demands nothing: an item that a checkout may or may not have
+//! taken is learnt again from the next answer, and one with a call in doubt is never judged again.
+
+mod ordered;
+#[cfg(test)]
+mod tests;
+mod view;
+
+use compact_str::CompactString;
+use rand::Rng;
+
+use crate::names::{self, Owner};
+use crate::population::{Population, Region, Side};
+pub use view::{Checks, Heard};
+
+/// Each run on the same lists numbers its items from a range of its own.
+pub const SERIAL_BITS_PER_RUN: u32 = 22;
+/// No item ever has this number.
+pub const NO_ITEM: u32 = 0;
+/// No session has this number.
+pub const NOBODY: u32 = 0;
+
+pub struct Ledger {
+    pub side: Side,
+    pub list: CompactString,
+    /// How many items the side keeps on the list.
+    pub target: u16,
+    pub round: u64,
+    /// By serial number. An item that is gone stays only while it is claimed.
+    items: Vec<Item>,
+    next_serial: u32,
+    /// Rises with every call and every answer.
+    clock: u32,
+    /// When an item was last dropped from `items`.
+    dropped: u32,
+    /// Some edit was taken by another region than the side's.
+    strayed: bool,
+    /// Earlier runs used the list, and no answer has shown yet what they left. Their items have lower numbers.
+    unlearnt_below: Option<u32>,
+    checkouts_under_way: u32,
+    order: ordered::Order,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Item {
+    pub serial: u32,
+    pub quantity: i32,
+    certainty: Certainty,
+    busy: bool,
+    /// When its last call was answered.
+    settled: u32,
+    /// The region that took all the edits that matter, if one did.
+    region: Option<Region>,
+    /// The session that made all the edits that matter, if one did.
+    writer: u32,
+    holder: u32,
+    /// The round and position of its last claim or release.
+    held_round: u32,
+    held_position: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Certainty {
+    Known,
+    ToRelearn,
+    Unknowable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Intent {
+    Read,
+    /// Takes the item to this quantity; a `set` or a `remove` `replaces` what it saw.
+    Edit {
+        serial: u32,
+        quantity: i32,
+        replaces: bool,
+    },
+    Claim {
+        serial: u32,
+    },
+    Release {
+        serial: u32,
+    },
+    Checkout {
+        round: u64,
+    },
+    /// A claim on an item that is not the side's own.
+    RaceClaim,
+    RaceEdit,
+}
+
+/// A call under way, with what was known when it left.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    pub intent: Intent,
+    pub session: u32,
+    sent: u32,
+    /// The highest position that the session had seen.
+    seen_position: u64,
+    /// The highest position that any outcome had shown.
+    decided_position: u64,
+}
+
+impl Item {
+    fn new(serial: u32, quantity: i32, region: Option<Region>) -> Self {
+        let (certainty, busy, writer, holder) = (Certainty::Known, false, NOBODY, NOBODY);
+        Self {
+            serial,
+            quantity,
+            certainty,
+            busy,
+            settled: 0,
+            region,
+            writer,
+            holder,
+            held_round: 0,
+            held_position: 0,
+        }
+    }
+
+    fn holder_in(&self, round: u64) -> u32 {
+        if u64::from(self.held_round) == round { self.holder } else { NOBODY }
+    }
+
+    fn is_usable(&self) -> bool {
+        !self.busy && self.certainty == Certainty::Known
+    }
+
+    fn is_spent(&self, round: u64) -> bool {
+        self.is_usable()
+            && self.quantity == 0
+            && (self.holder == NOBODY || u64::from(self.held_round) < round)
+    }
+}
+
+impl Ledger {
+    pub fn new(population: &Population, side: Side, earlier_runs: u32) -> Self {
+        let first_serial = (earlier_runs + 1) << SERIAL_BITS_PER_RUN;
+        let fresh = earlier_runs == 0;
+        let loaded =
+            population.loaded(side).map(|(serial, quantity)| Item::new(serial, quantity, Some(side.region)));
+        Self {
+            side,
+            list: population.list_name(side.household),
+            target: population.size(side),
+            round: 0,
+            items: if fresh { loaded.collect() } else { Vec::new() },
+            next_serial: first_serial,
+            clock: 0,
+            dropped: 0,
+            strayed: false,
+            unlearnt_below: (!fresh).then_some(first_serial),
+            checkouts_under_way: 0,
+            order: ordered::Order::new(fresh && population.away(side.household).is_none()),
+        }
+    }
+
+    pub fn item_name(&self, serial: u32) -> String {
+        names::item(self.side.household, self.side.owner, serial)
+    }
+
+    pub fn size(&self) -> usize {
+        self.items.iter().filter(|item| item.quantity > 0).count()
+    }
+
+    pub fn new_serial(&mut self) -> u32 {
+        self.items.push(Item::new(self.next_serial, 0, None));
+        self.next_serial += 1;
+        self.next_serial - 1
+    }
+
+    /// Any item that is on the list and can take a call.
+    pub fn pick_present(&self, rng: &mut impl Rng) -> Option<Item> {
+        self.pick(rng, |item| item.quantity > 0)
+    }
+
+    pub fn pick_free(&self, rng: &mut impl Rng) -> Option<Item> {
+        self.pick(rng, |item| self.is_free(item))
+    }
+
+    pub fn is_free_item(&self, serial: u32) -> bool {
+        self.find(serial).is_some_and(|at| self.items[at].is_usable() && self.is_free(&self.items[at]))
+    }
+
+    pub fn pick_held(&self, rng: &mut impl Rng, session: u32) -> Option<Item> {
+        self.pick(rng, |item| item.holder_in(self.round) == session)
+    }
+
+    fn is_free(&self, item: &Item) -> bool {
+        item.quantity > 0 && item.holder_in(self.round) == NOBODY
+    }
+
+    fn pick(&self, rng: &mut impl Rng, wanted: impl Fn(&Item) -> bool) -> Option<Item> {
+        let (before, after) = self.items.split_at(rng.random_range(0..self.items.len().max(1)));
+        after.iter().chain(before).find(|item| item.is_usable() && wanted(item)).copied()
+    }
+
+    fn find(&self, serial: u32) -> Option<usize> {
+        self.items.binary_search_by_key(&serial, |item| item.serial).ok()
+    }
+
+    fn item_of(&self, intent: Intent) -> Option<usize> {
+        match intent {
+            Intent::Edit { serial, .. } | Intent::Claim { serial } | Intent::Release { serial } => {
+                self.find(serial)
+            }
+            Intent::Read | Intent::Checkout { .. } | Intent::RaceClaim | Intent::RaceEdit => None,
+        }
+    }
+
+    fn tick(&mut self) -> u32 {
+        self.clock += 1;
+        self.clock
+    }
+
+    pub fn send(&mut self, intent: Intent, session: u32, seen_position: u64) -> Ticket {
+        if let Some(at) = self.item_of(intent) {
+            self.items[at].busy = true;
+        }
+        self.checkouts_under_way += u32::from(matches!(intent, Intent::Checkout { .. }));
+        Ticket { intent, session, sent: self.tick(), seen_position, decided_position: self.order.position }
+    }
+
+    /// `region` took the edit. If it is `repeated`, an earlier attempt may have landed somewhere else.
+    pub fn edited(&mut self, ticket: &Ticket, region: Option<Region>, repeated: bool) {
+        let (Intent::Edit { quantity, replaces, .. }, Some(at)) =
+            (ticket.intent, self.item_of(ticket.intent))
+        else {
+            return;
+        };
+        self.strayed |= region != Some(self.side.region);
+        let item = &mut self.items[at];
+        let is_new = item.quantity == 0;
+        let same_region = is_new || (region.is_some() && item.region == region);
+        let same_writer = is_new || item.writer == ticket.session;
+        if repeated || (replaces && !same_region && !same_writer) {
+            item.certainty = Certainty::Unknowable;
+        }
+        item.quantity = quantity;
+        item.region = region.filter(|_| same_region);
+        item.writer = if same_writer || replaces { ticket.session } else { NOBODY };
+        self.settle(at);
+    }
+
+    /// The call got no answer. Unless it is `in_doubt` it was refused, and must never show.
+    pub fn failed(&mut self, ticket: &Ticket, in_doubt: bool) {
+        self.checkouts_under_way -= u32::from(matches!(ticket.intent, Intent::Checkout { .. }));
+        if in_doubt && !matches!(ticket.intent, Intent::Read | Intent::Edit { .. } | Intent::RaceEdit) {
+            self.order.lose_count();
+        }
+        if let Some(at) = self.item_of(ticket.intent) {
+            if in_doubt {
+                self.items[at].certainty = Certainty::Unknowable;
+            }
+            self.settle(at);
+        }
+    }
+
+    fn settle(&mut self, at: usize) {
+        let now = self.tick();
+        let item = &mut self.items[at];
+        (item.busy, item.settled) = (false, now);
+        if item.is_spent(self.round) {
+            self.items.remove(at);
+            self.dropped = now;
+        }
+    }
+
+    fn is_own(&self, owner: Owner) -> bool {
+        owner == self.side.owner
+    }
+}

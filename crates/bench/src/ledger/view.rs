@@ -1,0 +1,200 @@
+//! Holding a list that some answer shows against the ledger.
+
+use trellis_api as api;
+
+use super::{Certainty, Item, Ledger, NOBODY, Ticket};
+use crate::names;
+use crate::population::Region;
+use crate::report::Violations;
+
+/// The regions whose earlier edits an answer is bound to include.
+#[derive(Clone, Copy, Debug)]
+pub struct Heard(u8);
+
+impl Heard {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(u8::MAX);
+
+    pub fn only(region: Option<Region>) -> Self {
+        Self(region.map_or(0, |region| 1 << region))
+    }
+
+    pub fn without(self, region: Region) -> Self {
+        Self(self.0 & !(1 << region))
+    }
+
+    fn includes(self, region: Option<Region>) -> bool {
+        self.0 & Self::only(region).0 != 0
+    }
+}
+
+/// What a thread's checks have found so far.
+#[derive(Default)]
+pub struct Checks {
+    pub violations: Violations,
+    /// Of the ledgers' items, how many answers had to show, and how many they had to show exactly.
+    pub items_due: u64,
+    pub items_exact: u64,
+    /// The quantity and holder that the present answer shows for each item of its ledger.
+    shown: Vec<(i64, u32)>,
+}
+
+/// A list or a receipt.
+pub(super) struct View<'a> {
+    pub items: &'a [api::Item],
+    pub claims: &'a [api::Claim],
+    pub round: u64,
+    pub position: u64,
+}
+
+impl Item {
+    /// Whether an answer to this call must show the item's last edit and nothing later.
+    pub(super) fn is_fixed_for(&self, ticket: &Ticket, heard: Heard) -> bool {
+        !self.busy && self.settled < ticket.sent && self.is_seen_by(ticket, heard)
+    }
+
+    pub(super) fn is_seen_by(&self, ticket: &Ticket, heard: Heard) -> bool {
+        heard.includes(self.region) || (self.writer != NOBODY && self.writer == ticket.session)
+    }
+}
+
+impl Ledger {
+    /// Checks the list in the answer to a read or an ordered operation.
+    pub fn shown(&mut self, ticket: &Ticket, list: &api::List, heard: Heard, checks: &mut Checks) {
+        if list.position < ticket.seen_position {
+            let (shown, seen) = (list.position, ticket.seen_position);
+            self.violated(
+                checks,
+                format_args!("position {shown} was shown to a session that had seen {seen}"),
+            );
+        }
+        // The answer to a checkout of our own says exactly what it took, so wait for that.
+        if list.round > self.round && self.checkouts_under_way == 0 {
+            self.turn_round(list.round);
+        }
+        let view =
+            View { items: &list.items, claims: &list.claims, round: list.round, position: list.position };
+        self.compare(ticket, &view, heard, checks);
+    }
+
+    /// Checkouts have taken some of the items, and we do not know which.
+    pub(super) fn turn_round(&mut self, round: u64) {
+        (self.round, self.dropped) = (round, self.tick());
+        self.items.retain(|item| !item.is_spent(round));
+        for item in self.items.iter_mut().filter(|item| item.certainty == Certainty::Known) {
+            item.certainty = Certainty::ToRelearn;
+        }
+    }
+
+    pub(super) fn compare(&mut self, ticket: &Ticket, view: &View<'_>, heard: Heard, checks: &mut Checks) {
+        if !view.items.is_sorted_by(|a, b| a.name < b.name)
+            || !view.claims.is_sorted_by(|a, b| a.item < b.item)
+        {
+            self.violated(checks, format_args!("names are repeated or out of order"));
+        }
+        checks.items_due += self.items.len() as u64;
+        if view.round != self.round {
+            return;
+        }
+        if heard.includes(Some(self.side.region)) {
+            self.learn(view);
+        }
+        self.line_up(ticket, view, heard, checks);
+        let mut relearnt = false;
+        for at in 0..self.items.len() {
+            let (item, (quantity, holder)) = (self.items[at], checks.shown[at]);
+            if item.certainty == Certainty::Unknowable || item.busy || item.settled > ticket.sent {
+                continue;
+            }
+            if view.position >= item.held_position.into() && holder != item.holder_in(view.round) {
+                let (name, due) = (self.item_name(item.serial), item.holder_in(view.round));
+                self.violated(checks, format_args!("{name} shows as held by shopper {holder}, not {due}"));
+            }
+            if !item.is_seen_by(ticket, heard) {
+                continue;
+            }
+            if item.certainty == Certainty::ToRelearn {
+                self.items[at] = Item { quantity: quantity as i32, certainty: Certainty::Known, ..item };
+                relearnt = true;
+                continue;
+            }
+            checks.items_exact += 1;
+            if quantity != i64::from(item.quantity) {
+                let name = self.item_name(item.serial);
+                self.violated(checks, format_args!("{name} shows as {quantity}, not {}", item.quantity));
+            }
+        }
+        if relearnt {
+            let round = self.round;
+            self.items.retain(|item| !item.is_spent(round));
+            self.dropped = self.tick();
+        }
+    }
+
+    /// Fills `checks.shown`, and objects to whatever the view has and the ledger rules out.
+    fn line_up(&self, ticket: &Ticket, view: &View<'_>, heard: Heard, checks: &mut Checks) {
+        checks.shown.clear();
+        checks.shown.resize(self.items.len(), (0, NOBODY));
+        let learnt = self.unlearnt_below.is_none();
+        let sees_removals =
+            learnt && heard.includes(Some(self.side.region)) && !self.strayed && self.dropped < ticket.sent;
+        for api::Item { name, quantity } in view.items {
+            let Some((owner, serial)) =
+                names::parse_item(self.side.household, name).filter(|_| *quantity > 0)
+            else {
+                self.violated(checks, format_args!("no one added {quantity} of {name}"));
+                continue;
+            };
+            match self.is_own(owner).then(|| self.find(serial)) {
+                Some(Some(at)) => checks.shown[at].0 = *quantity,
+                Some(None) if sees_removals || serial >= self.next_serial => {
+                    self.violated(
+                        checks,
+                        format_args!("{name} shows, but was removed, bought or never added"),
+                    );
+                }
+                _ => {}
+            }
+        }
+        for api::Claim { item, shopper } in view.claims {
+            let own = names::parse_item(self.side.household, item).filter(|(owner, _)| self.is_own(*owner));
+            match own.map(|(_, serial)| self.find(serial)) {
+                Some(Some(at)) => checks.shown[at].1 = names::parse_shopper(shopper).unwrap_or(u32::MAX),
+                Some(None) if learnt && view.position >= self.order.position => {
+                    self.violated(
+                        checks,
+                        format_args!("{item} shows as held by {shopper}, but no one holds it"),
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Takes over the items and claims that earlier runs left.
+    fn learn(&mut self, view: &View<'_>) {
+        let Some(below) = self.unlearnt_below.take() else { return };
+        let side = self.side;
+        let items = view.items.iter().map(|item| (&item.name, item.quantity, None));
+        let claims = view.claims.iter().map(|claim| (&claim.item, 0, names::parse_shopper(&claim.shopper)));
+        for (name, quantity, holder) in items.chain(claims) {
+            let parsed = names::parse_item(side.household, name);
+            let Some((_, serial)) = parsed.filter(|(owner, serial)| *owner == side.owner && *serial < below)
+            else {
+                continue;
+            };
+            let at = self.items.partition_point(|item| item.serial < serial);
+            if self.find(serial).is_none() {
+                self.items.insert(at, Item::new(serial, quantity as i32, Some(side.region)));
+            }
+            let item = &mut self.items[at];
+            (item.holder, item.held_round, item.held_position) =
+                (holder.unwrap_or(NOBODY), view.round as u32, view.position as u32);
+        }
+    }
+
+    #[cold]
+    pub fn violated(&self, checks: &mut Checks, what: std::fmt::Arguments<'_>) {
+        checks.violations.note(format_args!("{}: {what}", self.list));
+    }
+}

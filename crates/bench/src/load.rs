@@ -1,0 +1,125 @@
+//! Filling the lists before a run, with ordinary adds at each household's home replica, as fast as it takes them.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use trellis_api::request::Call;
+use trellis_api::{AddRequest, ErrorCode};
+use trellis_client::{Client, Options, Route, Submission};
+
+use crate::converge::{self, Stage};
+use crate::ledger::{Checks, Ledger};
+use crate::names;
+use crate::plan::{Part, Plan, block_on, on_threads};
+use crate::population::{Purpose, Region, Side};
+use crate::report::{Loaded, Violations};
+
+const WINDOW: usize = 4096;
+const LISTS_PER_THREAD: f64 = 200_000.0;
+const MOST_THREADS: u32 = 8;
+/// An edit's id is remembered for a minute, so a later retry might count twice.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(45);
+/// How many lists must be alike everywhere before the load counts as spread.
+const SAMPLED_LISTS: f64 = 2000.0;
+const PLAIN_PROGRESS_EVERY: Duration = Duration::from_secs(10);
+
+/// Whether the first and the last of the lists that this process would load have been used.
+pub async fn ends_loaded(plan: &Plan) -> Result<[bool; 2]> {
+    let client = Client::connect(&plan.nodes, Options::default()).await?;
+    let is_used = async |side: Option<Side>| {
+        let side = side.context("this part has no list; use fewer parts")?;
+        let home = plan.routes(Route::Near).swap_remove(side.region.into());
+        let shown =
+            client.session(plan.population.list_name(side.household).as_str()).via(home).read().await?;
+        anyhow::Ok(shown.list.is_some_and(|list| list != Default::default()))
+    };
+    let mut homes = plan.homes(Part::WHOLE);
+    Ok([is_used(homes.next()).await?, is_used(homes.next_back()).await?])
+}
+
+pub fn load(plan: &Plan, violations: &mut Violations) -> Result<Loaded> {
+    ensure!(
+        block_on(ends_loaded(plan))? == [false; 2],
+        "this seed's lists are loaded already; use --skip-load or another seed"
+    );
+    let lists = f64::from(plan.population.count) * plan.share();
+    let threads = ((lists / LISTS_PER_THREAD).ceil() as u32).clamp(1, MOST_THREADS);
+    let style = ProgressStyle::with_template("loading {wide_bar} {human_pos}/{human_len} lists, {eta} left")?;
+    let progress = ProgressBar::new(lists as u64).with_style(style);
+    let started = Instant::now();
+    let items =
+        on_threads(vec![(); threads as usize], async |thread, ()| fill(plan, thread, &progress).await)?;
+    let loaded = Loaded {
+        lists: progress.position(),
+        items: items.iter().sum(),
+        seconds: started.elapsed().as_secs_f64(),
+    };
+    progress.finish_and_clear();
+    eprintln!("loaded {} lists with {} items in {:.0} s", loaded.lists, loaded.items, loaded.seconds);
+
+    // Loading can outrun replication, and the run should not begin with its backlog.
+    let population = &plan.population;
+    let sample = plan
+        .homes(Part::WHOLE)
+        .filter(|side| population.fraction(Purpose::Audit, side.household) < SAMPLED_LISTS / lists);
+    let mut checks = Checks::default();
+    block_on(converge::compare(
+        plan,
+        sample.map(|side| Ledger::new(population, side, 0)),
+        Stage::Loaded,
+        &mut checks,
+    ))?;
+    violations.merge(checks.violations);
+    Ok(loaded)
+}
+
+/// Returns how many items it added.
+async fn fill(plan: &Plan, thread: Part, progress: &ProgressBar) -> Result<u64> {
+    let mut pipeline = plan.connect::<(Region, Instant)>().await?;
+    let routes = plan.routes(Route::Region);
+    let submission =
+        |call, region: Region| Submission { call, route: routes[usize::from(region)].clone(), session: 0 };
+    let (mut homes, mut finished, mut items) = (plan.homes(thread), Vec::new(), 0);
+    let mut last_told = Instant::now();
+    loop {
+        let (now, mut lists) = (Instant::now(), 0);
+        while pipeline.in_flight() < WINDOW
+            && let Some(side) = homes.next()
+        {
+            let list = plan.population.list_name(side.household);
+            for (serial, quantity) in plan.population.loaded(side) {
+                let (list, item) = (list.to_string(), names::item(side.household, side.owner, serial));
+                let add = AddRequest { list, item, quantity: Some(quantity.into()), ..Default::default() };
+                pipeline.submit(submission(Call::Add(add), side.region), (side.region, now));
+            }
+            lists += 1;
+        }
+        progress.inc(lists);
+        if progress.is_hidden() && thread.index == 0 && now - last_told > PLAIN_PROGRESS_EVERY {
+            eprintln!(
+                "loading: {} of about {} lists",
+                progress.position(),
+                progress.length().unwrap_or_default()
+            );
+            last_told = now;
+        }
+        if pipeline.in_flight() == 0 {
+            return Ok(items);
+        }
+        pipeline.finished(&mut finished).await;
+        for call in finished.drain(..) {
+            let (region, first_sent) = call.context;
+            let Err(error) = call.result else {
+                items += 1;
+                continue;
+            };
+            let may_pass =
+                matches!(error.code(), ErrorCode::Overloaded | ErrorCode::Unknown | ErrorCode::NoReplica);
+            if !may_pass || first_sent.elapsed() > GIVE_UP_AFTER {
+                bail!("cannot load in {}: {error}", plan.scenario.regions[usize::from(region)].name);
+            }
+            pipeline.submit(submission(call.call, region), call.context);
+        }
+    }
+}

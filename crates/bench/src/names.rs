@@ -1,0 +1,70 @@
+//! Names of about 20 bytes that can be read back, so that an answer is checked without storing any of them.
+//!
+//! An item is called `tomatoes-h0040001a`: a word, so that new items land anywhere in a list's order; the letter
+//! of whoever writes it; and a serial number that the list never uses again.
+
+use compact_str::{CompactString, format_compact};
+
+pub const LIST_PREFIX: &str = "home-";
+const SHOPPER_PREFIX: &str = "shopper-";
+const SUFFIX_BYTES: usize = 10;
+
+#[rustfmt::skip]
+const WORDS: [&str; 32] = [
+    "almond-milk", "apple-juice", "aubergines", "baking-soda", "basmati", "black-beans", "blueberries", "brown-sugar",
+    "cauliflower", "cheddar", "chickpeas", "coffee-beans", "cucumbers", "dish-soap", "green-tea", "honey",
+    "kitchen-roll", "lemonade", "maple-syrup", "mozzarella", "mushrooms", "olive-oil", "peanut-butter", "porridge",
+    "red-lentils", "rye-bread", "spaghetti", "strawberries", "sweetcorn", "tomatoes", "toothpaste", "yoghurt",
+];
+
+/// Who adds, changes and claims an item. No one else ever does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
+pub enum Owner {
+    Home = b'h',
+    Away = b'a',
+    Race = b'r',
+}
+
+pub fn list(seed_tag: u32, household: u32) -> CompactString {
+    format_compact!("{LIST_PREFIX}{seed_tag:06x}-{household:08}")
+}
+
+fn word(household: u32, serial: u32) -> &'static str {
+    WORDS[((household.rotate_left(11) ^ serial).wrapping_mul(0x9e37_79b1) >> 27) as usize]
+}
+
+pub fn item(household: u32, owner: Owner, serial: u32) -> String {
+    format!("{}-{}{serial:08x}", word(household, serial), owner as u8 as char)
+}
+
+/// `None` for a name that no one would have given an item of this household.
+pub fn parse_item(household: u32, name: &str) -> Option<(Owner, u32)> {
+    let (start, suffix) = name.split_at_checked(name.len().checked_sub(SUFFIX_BYTES)?)?;
+    let owner = match suffix.as_bytes()[..2] {
+        [b'-', b'h'] => Owner::Home,
+        [b'-', b'a'] => Owner::Away,
+        [b'-', b'r'] => Owner::Race,
+        _ => return None,
+    };
+    let serial = u32::from_str_radix(&suffix[2..], 16).ok()?;
+    (start == word(household, serial)).then_some((owner, serial))
+}
+
+pub fn shopper(session: u32) -> String {
+    format!("{SHOPPER_PREFIX}{session:010}")
+}
+
+pub fn parse_shopper(name: &str) -> Option<u32> {
+    name.strip_prefix(SHOPPER_PREFIX)?.parse().ok()
+}
+
+#[test]
+fn names_read_back_and_damaged_ones_do_not() {
+    let name = item(7, Owner::Away, 0x40_001a);
+    assert_eq!(parse_item(7, &name), Some((Owner::Away, 0x40_001a)));
+    for damaged in [&name[1..], &name[..name.len() - 1], "", "ééééééé"] {
+        assert_eq!(parse_item(7, damaged), None);
+    }
+    assert_eq!(parse_shopper(&shopper(42)), Some(42));
+}

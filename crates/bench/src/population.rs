@@ -1,0 +1,166 @@
+//! Forty million households in no memory at all: each one's regions and first items follow from the seed.
+
+use anyhow::{Context, Result};
+use compact_str::CompactString;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Distribution, LogNormal, Zipf};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::names::{self, Owner};
+use crate::scenario::Scenario;
+
+pub const MOST_QUANTITY: i32 = 9;
+/// How many items the members in a household's second region keep on its list.
+const AWAY_ITEMS: u16 = 2;
+
+/// An index into the scenario's regions.
+pub type Region = u8;
+
+/// The members of one household who are in one region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Side {
+    /// Also its rank: household 0 is the busiest.
+    pub household: u32,
+    pub region: Region,
+    pub owner: Owner,
+}
+
+/// Keeps the draws for different questions apart.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Tag,
+    Home,
+    Spanning,
+    Away,
+    Size,
+    Quantity,
+    Part,
+    Audit,
+    Races,
+    Traffic,
+}
+
+pub struct Population {
+    pub count: u32,
+    seed: u64,
+    shares: Vec<f64>,
+    spanning: f64,
+    away: f64,
+    popularity: Zipf<f64>,
+    sizes: LogNormal<f64>,
+    most_items: u16,
+}
+
+impl Population {
+    pub fn new(scenario: &Scenario, seed: u64) -> Result<Self> {
+        let lists = &scenario.lists;
+        Ok(Self {
+            count: lists.count,
+            seed,
+            shares: scenario.regions.iter().map(|region| region.share).collect(),
+            spanning: lists.spanning,
+            away: scenario.sessions.away,
+            popularity: Zipf::new(f64::from(lists.count), lists.zipf).context("lists.zipf")?,
+            sizes: LogNormal::new(lists.median_items.ln(), lists.items_sigma).context("lists.items_sigma")?,
+            most_items: lists.most_items,
+        })
+    }
+
+    pub fn hash(&self, purpose: Purpose, key: u64) -> u64 {
+        xxh3_64_with_seed(&(u128::from(key) << 8 | purpose as u128).to_le_bytes(), self.seed)
+    }
+
+    /// Uniform in 0..1.
+    pub fn fraction(&self, purpose: Purpose, household: u32) -> f64 {
+        (self.hash(purpose, household.into()) >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Goes into the name of every list, so that each seed has lists of its own.
+    pub fn tag(&self) -> u32 {
+        self.hash(Purpose::Tag, 0) as u32 & 0xff_ffff
+    }
+
+    pub fn list_name(&self, household: u32) -> CompactString {
+        names::list(self.tag(), household)
+    }
+
+    pub fn home(&self, household: u32) -> Side {
+        Side {
+            household,
+            region: self.region_at(self.fraction(Purpose::Home, household), None),
+            owner: Owner::Home,
+        }
+    }
+
+    pub fn away(&self, household: u32) -> Option<Side> {
+        (self.fraction(Purpose::Spanning, household) < self.spanning).then(|| {
+            let region =
+                self.region_at(self.fraction(Purpose::Away, household), Some(self.home(household).region));
+            Side { household, region, owner: Owner::Away }
+        })
+    }
+
+    fn region_at(&self, fraction: f64, except: Option<Region>) -> Region {
+        let mut left = fraction * (1.0 - except.map_or(0.0, |region| self.shares[usize::from(region)]));
+        let mut found = 0;
+        for region in (0..self.shares.len() as Region).filter(|region| Some(*region) != except) {
+            found = region;
+            left -= self.shares[usize::from(region)];
+            if left < 0.0 {
+                break;
+            }
+        }
+        found
+    }
+
+    /// How many items the side keeps on the list. A home side's are loaded beforehand.
+    pub fn size(&self, side: Side) -> u16 {
+        if side.owner != Owner::Home {
+            return AWAY_ITEMS;
+        }
+        let mut rng = SmallRng::seed_from_u64(self.hash(Purpose::Size, side.household.into()));
+        (self.sizes.sample(&mut rng).round() as u16).clamp(1, self.most_items)
+    }
+
+    /// The serial number and quantity of each item that is loaded for the side.
+    pub fn loaded(&self, side: Side) -> impl Iterator<Item = (u32, i32)> {
+        let count = if side.owner == Owner::Home { self.size(side) } else { 0 };
+        (1..=u32::from(count)).map(move |serial| {
+            let draw = self.hash(Purpose::Quantity, u64::from(side.household) << 32 | u64::from(serial));
+            (serial, 1 + (draw % MOST_QUANTITY as u64) as i32)
+        })
+    }
+
+    pub fn draw_household(&self, rng: &mut impl Rng) -> u32 {
+        (self.popularity.sample(rng) as u32).clamp(1, self.count) - 1
+    }
+
+    /// Where the next session opens.
+    pub fn draw_side(&self, rng: &mut impl Rng) -> Side {
+        let household = self.draw_household(rng);
+        self.away(household).filter(|_| rng.random_bool(self.away)).unwrap_or_else(|| self.home(household))
+    }
+}
+
+#[test]
+fn the_peak_has_the_shape_that_its_file_says() {
+    let population = Population::new(&crate::scenario::tests::peak(), 1).unwrap();
+    let mut sizes: Vec<_> =
+        (0..100_000).map(|household| population.size(population.home(household))).collect();
+    sizes.sort_unstable();
+    assert_eq!(sizes[50_000], 12);
+    assert!((120..170).contains(&sizes[99_900]));
+
+    let mut rng = SmallRng::seed_from_u64(1);
+    let sides: Vec<_> = (0..100_000).map(|_| population.draw_side(&mut rng)).collect();
+    let share = |test: &dyn Fn(&Side) -> bool| sides.iter().filter(|side| test(side)).count() as f64 / 1e5;
+    for (region, expected) in (0..).zip([0.30, 0.25, 0.20, 0.15, 0.10]) {
+        assert!((share(&|side| side.region == region) - expected).abs() < 0.01);
+    }
+    assert!((share(&|side| side.owner == Owner::Away) - 0.05).abs() < 0.005);
+    assert_eq!(
+        share(&|side| side.owner == Owner::Away && side.region == population.home(side.household).region),
+        0.0
+    );
+}

@@ -1,0 +1,125 @@
+//! The waits and counts of each second. A call belongs to the second in which it was planned.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_api::Verdict;
+use trellis_api::response::Answer;
+
+use super::Waits;
+use crate::population::Region;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Op {
+    Edit,
+    Read,
+    Claim,
+    Release,
+    Checkout,
+}
+
+impl Op {
+    pub const ALL: [Self; 5] = [Self::Edit, Self::Read, Self::Claim, Self::Release, Self::Checkout];
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// Counted from the start of the warm-up.
+    pub seconds: BTreeMap<u32, Second>,
+    /// Failures by their code, those of the warm-up included.
+    pub errors: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub ops: [Waits; 5],
+    /// By the region of the shopper.
+    pub claims: BTreeMap<Region, Waits>,
+    /// How long after its planned time each call left the generator.
+    pub lateness: Waits,
+    pub claims_won: u64,
+    pub claims_with_unheard: u64,
+    pub items_read: u64,
+    /// Calls that were answered after an attempt in doubt.
+    pub repeated: u64,
+}
+
+impl Second {
+    pub fn op(&self, op: Op) -> &Waits {
+        &self.ops[op as usize]
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.ops.iter_mut().zip(&other.ops).for_each(|(ours, theirs)| ours.merge(theirs));
+        other.claims.iter().for_each(|(region, waits)| self.claims.entry(*region).or_default().merge(waits));
+        self.lateness.merge(&other.lateness);
+        self.claims_won += other.claims_won;
+        self.claims_with_unheard += other.claims_with_unheard;
+        self.items_read += other.items_read;
+        self.repeated += other.repeated;
+    }
+}
+
+impl Tally {
+    pub fn second(&mut self, planned: Duration) -> &mut Second {
+        self.seconds.entry(planned.as_secs() as u32).or_default()
+    }
+
+    pub fn answer(
+        &mut self,
+        op: Op,
+        region: Region,
+        planned: Duration,
+        wait: Duration,
+        answer: &Answer,
+        repeated: bool,
+    ) {
+        let second = self.second(planned);
+        second.ops[op as usize].record(wait);
+        second.repeated += u64::from(repeated);
+        match answer {
+            Answer::Shown(shown) => {
+                second.items_read += shown.list.as_ref().map_or(0, |list| list.items.len() as u64)
+            }
+            Answer::Decided(decided) if op == Op::Claim => {
+                second.claims.entry(region).or_default().record(wait);
+                second.claims_won += u64::from(
+                    decided.outcome.as_ref().is_some_and(|outcome| outcome.verdict() == Verdict::Won),
+                );
+                second.claims_with_unheard += u64::from(!decided.unheard.is_empty());
+            }
+            _ => {}
+        }
+    }
+
+    pub fn fail(&mut self, op: Op, region: Option<Region>, planned: Duration, code: &str) {
+        *self.errors.entry(code.to_owned()).or_default() += 1;
+        let second = self.second(planned);
+        second.ops[op as usize].fail();
+        if let (Op::Claim, Some(region)) = (op, region) {
+            second.claims.entry(region).or_default().fail();
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.seconds.iter().for_each(|(at, second)| self.seconds.entry(*at).or_default().merge(second));
+        other.errors.into_iter().for_each(|(code, count)| *self.errors.entry(code).or_default() += count);
+    }
+
+    pub fn hand_to(&mut self, shared: &Mutex<Self>) {
+        shared.lock().unwrap_or_else(PoisonError::into_inner).merge(std::mem::take(self));
+    }
+
+    pub fn take_from(shared: &Mutex<Self>) -> Self {
+        std::mem::take(&mut shared.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    pub fn sum_from(&self, first_second: u32) -> Second {
+        let mut sum = Second::default();
+        self.seconds.range(first_second..).for_each(|(_, second)| sum.merge(second));
+        sum
+    }
+}

@@ -1,0 +1,249 @@
+//! One thread's open loop.
+//!
+//! Calls are planned as a Poisson process and sent when their time comes, whatever is still unanswered. A wait runs
+//! from the planned time, so a stall shows in full, even one of the generator's own; how late calls left is
+//! measured too, to tell the two apart.
+
+mod books;
+mod races;
+mod shoppers;
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+use rustix::time::{ClockId, clock_gettime};
+use trellis_api::request::Call;
+use trellis_api::response::Answer;
+use trellis_api::{ErrorCode, Verdict};
+use trellis_client::{Finished, Pipeline, Route, Sent, Submission};
+
+use crate::ledger::{Intent, Ticket};
+use crate::plan::{CALL_DEADLINE, Part, Plan, Timing};
+use crate::population::Purpose;
+use crate::report::{Op, Tally};
+pub use books::Books;
+use races::Races;
+pub use races::{RaceResult, judge_races};
+use shoppers::Shoppers;
+
+/// A thread that is behind still reads its answers after this many calls.
+const CALLS_PER_TURN: usize = 256;
+
+/// A call that is ready to go.
+struct Draft {
+    call: Call,
+    ledger: u32,
+    ticket: Ticket,
+    caller: Caller,
+}
+
+#[derive(Clone, Copy)]
+enum Caller {
+    Session { slot: u32, sent: Sent },
+    Race { number: u32, step: races::Step },
+}
+
+struct UnderWay {
+    planned: Duration,
+    ledger: u32,
+    ticket: Ticket,
+    caller: Caller,
+}
+
+/// What a thread has when its traffic is over.
+pub struct Driven {
+    pub books: Books,
+    pub races: Vec<RaceResult>,
+    /// The share of one core that it used.
+    pub busy: f64,
+}
+
+/// The Poisson process of all calls but those of races.
+struct Arrivals {
+    rates: [f64; 5],
+    total: f64,
+    next: Duration,
+    rng: SmallRng,
+}
+
+impl Arrivals {
+    fn advance(&mut self) -> Op {
+        let gap = self.rng.sample::<f64, _>(Exp1) / self.total;
+        self.next = self.next.saturating_add(Duration::try_from_secs_f64(gap).unwrap_or(Duration::MAX));
+        let mut left = self.rng.random::<f64>() * self.total;
+        let drawn = Op::ALL.into_iter().find(|op| {
+            left -= self.rates[*op as usize];
+            left < 0.0
+        });
+        drawn.unwrap_or(Op::Read)
+    }
+}
+
+struct Traffic<'a> {
+    plan: &'a Plan,
+    start: Instant,
+    /// Like all times here, since `start`.
+    end: Duration,
+    pipeline: Pipeline<UnderWay>,
+    routes: Vec<Route>,
+    /// Above a session's own number, this makes it unique in a history.
+    session_prefix: u64,
+    arrivals: Arrivals,
+    shoppers: Shoppers<'a>,
+    races: Races<'a>,
+    books: Books,
+    tally: Tally,
+}
+
+/// Sends the thread's traffic, and adds what it measures to `fresh` each second.
+pub async fn drive(plan: &Plan, timing: Timing, thread: Part, fresh: &Mutex<Tally>) -> Result<Driven> {
+    let share = plan.share() / f64::from(thread.of);
+    let key = [timing.earlier_runs, plan.region.map_or(255, u32::from), plan.part.index, thread.index];
+    let key = key.into_iter().fold(0, |key, field| key << 16 | u64::from(field));
+    let mut rng = SmallRng::seed_from_u64(plan.population.hash(Purpose::Traffic, key));
+    let rates = races::rates_without_races(&plan.scenario).map(|rate| rate * share);
+    let mut arrivals = Arrivals {
+        rates,
+        total: rates.iter().sum(),
+        next: Duration::ZERO,
+        rng: SmallRng::from_rng(&mut rng),
+    };
+    arrivals.advance();
+    let (start, end) = (timing.start, timing.end - timing.start);
+    let shoppers = Shoppers::new(plan, thread, share, rng);
+    let traffic = Traffic {
+        plan,
+        start,
+        end,
+        pipeline: plan.connect().await?,
+        routes: plan.routes(Route::Near),
+        session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,
+        arrivals,
+        books: Books::new(timing.earlier_runs, shoppers.sessions_within(end)),
+        shoppers,
+        races: Races::new(plan, thread, timing.earlier_runs, end),
+        tally: Tally::default(),
+    };
+    Ok(traffic.run(fresh).await)
+}
+
+impl Traffic<'_> {
+    async fn run(mut self, fresh: &Mutex<Tally>) -> Driven {
+        let cpu_before = thread_cpu();
+        let mut finished = Vec::new();
+        let mut next_report = Duration::from_secs(1);
+        let mut alarm = std::pin::pin!(tokio::time::sleep_until(self.start.into()));
+        loop {
+            let now = self.now();
+            let next_call = self.send_due(now);
+            let is_over = next_call.is_none() && self.pipeline.in_flight() == 0;
+            if now >= next_report {
+                self.tally.hand_to(fresh);
+                next_report = Duration::from_secs(now.as_secs() + 1);
+            }
+            let wake = next_call.map_or(next_report, |next| next.min(next_report));
+            alarm.as_mut().reset((self.start + wake).into());
+            // The connections are tasks on this same thread, and a busy loop must not starve them.
+            tokio::task::yield_now().await;
+            tokio::select! {
+                biased;
+                () = self.pipeline.finished(&mut finished) => {}
+                () = std::future::ready(()), if is_over || wake <= now => {}
+                () = &mut alarm => {}
+            }
+            let now = self.now();
+            finished.drain(..).for_each(|call| self.settle(call, now));
+            if is_over {
+                break;
+            }
+        }
+        self.tally.hand_to(fresh);
+        let busy = (thread_cpu() - cpu_before) / self.now().max(self.end).as_secs_f64();
+        Driven { books: self.books, races: self.races.results, busy }
+    }
+
+    fn now(&self) -> Duration {
+        Instant::now().saturating_duration_since(self.start)
+    }
+
+    /// Returns when the next call is due, if any is left.
+    fn send_due(&mut self, now: Duration) -> Option<Duration> {
+        let mut budget = CALLS_PER_TURN;
+        loop {
+            let race = self.races.next_due();
+            let planned = Some(race.min(self.arrivals.next)).filter(|planned| *planned < self.end)?;
+            if planned > now || budget == 0 {
+                return Some(planned);
+            }
+            budget -= 1;
+            let draft = if planned == race {
+                self.races.draft(&mut self.books)
+            } else {
+                let op = self.arrivals.advance();
+                if now - planned > CALL_DEADLINE {
+                    self.tally.second(planned).lateness.record(now - planned);
+                    self.tally.fail(op, None, planned, "never_sent");
+                    continue;
+                }
+                Some(self.shoppers.draft(op, planned, &mut self.books))
+            };
+            let Some(Draft { call, ledger, ticket, caller }) = draft else { continue };
+            self.tally.second(planned).lateness.record(now - planned);
+            let route = self.routes[usize::from(self.books.ledger(ledger).side.region)].clone();
+            let session = self.session_prefix | u64::from(ticket.session);
+            self.pipeline
+                .submit(Submission { call, route, session }, UnderWay { planned, ledger, ticket, caller });
+        }
+    }
+
+    fn settle(&mut self, finished: Finished<UnderWay>, now: Duration) {
+        self.books.enter(self.plan, &finished);
+        let Finished {
+            context: UnderWay { planned, ledger, ticket, caller }, call, result, repeated, ..
+        } = finished;
+        let (op, region) = (op_of(ticket.intent), self.books.ledger(ledger).side.region);
+        match &result {
+            Ok(answer) => {
+                self.tally.answer(op, region, planned, now.saturating_sub(planned), answer, repeated)
+            }
+            Err(error) => self.tally.fail(op, Some(region), planned, error.code().name()),
+        }
+        match (caller, result) {
+            (Caller::Session { slot, sent }, Ok(answer)) => {
+                self.shoppers.answered(slot, sent, &ticket, &call, answer)
+            }
+            (Caller::Session { slot, .. }, Err(error)) if error.code() == ErrorCode::SessionLost => {
+                self.shoppers.lost(slot, &ticket);
+            }
+            (Caller::Session { .. }, Err(_)) => {}
+            (Caller::Race { number, step }, result) => self.races.ended(number, step, result.ok(), now),
+        }
+    }
+}
+
+fn op_of(intent: Intent) -> Op {
+    match intent {
+        Intent::Read => Op::Read,
+        Intent::Edit { .. } | Intent::RaceEdit => Op::Edit,
+        Intent::Claim { .. } | Intent::RaceClaim => Op::Claim,
+        Intent::Release { .. } => Op::Release,
+        Intent::Checkout { .. } => Op::Checkout,
+    }
+}
+
+fn verdict_of(answer: &Answer) -> Option<Verdict> {
+    match answer {
+        Answer::Decided(decided) => Some(decided.outcome.as_ref()?.verdict()),
+        _ => None,
+    }
+}
+
+/// In seconds.
+fn thread_cpu() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
