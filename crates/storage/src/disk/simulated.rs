@@ -1,0 +1,213 @@
+//! A [`Disk`] in memory that is as unkind as the trait allows. The same seed gives the same faults.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::{Disk, Space};
+
+/// Far smaller than a real one, so that small writes tear too.
+const SECTOR: usize = 64;
+
+/// A clone is a separate disk with the same contents.
+#[derive(Clone)]
+pub struct SimulatedDisk {
+    contents: BTreeMap<FileId, Contents>,
+    names: BTreeMap<String, FileId>,
+    durable_names: BTreeMap<String, FileId>,
+    /// The names that each file has had since the last `sync_names`; `None` once it is removed.
+    unsynced_names: Vec<(FileId, Option<String>)>,
+    next_file: FileId,
+    capacity: u64,
+    operations_left: Option<u64>,
+    random: SmallRng,
+}
+
+type FileId = u64;
+
+#[derive(Clone, Default)]
+struct Contents {
+    current: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<(usize, Vec<u8>)>,
+}
+
+impl SimulatedDisk {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            contents: BTreeMap::new(),
+            names: BTreeMap::new(),
+            durable_names: BTreeMap::new(),
+            unsynced_names: Vec::new(),
+            next_file: 0,
+            capacity: 1 << 40,
+            operations_left: None,
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Files cannot grow once they hold this many bytes together.
+    pub fn set_capacity(&mut self, bytes: u64) {
+        self.capacity = bytes;
+    }
+
+    /// Lets this many more changes and syncs through, then fails them all until [`Self::mend`] or
+    /// [`Self::lose_power`].
+    pub fn fail_after(&mut self, operations: u64) {
+        self.operations_left = Some(operations);
+    }
+
+    pub fn mend(&mut self) {
+        self.operations_left = None;
+    }
+
+    /// Keeps what was synced, and a random part of the rest.
+    pub fn lose_power(&mut self) {
+        self.mend();
+        for (file, name) in std::mem::take(&mut self.unsynced_names) {
+            if self.random.random() {
+                self.durable_names.retain(|_, named| *named != file);
+                self.durable_names.extend(name.map(|name| (name, file)));
+            }
+        }
+        self.names = self.durable_names.clone();
+        self.forget_unnamed();
+        for contents in self.contents.values_mut() {
+            contents.lose_power(&mut self.random);
+        }
+    }
+
+    /// Flips one bit of one file. Returns false if there is none to flip.
+    pub fn flip_bit(&mut self) -> bool {
+        let Some(last) = self.used().checked_sub(1) else { return false };
+        let mut at = self.random.random_range(0..=last) as usize;
+        let bit = 1 << self.random.random_range(0..8);
+        for file in self.names.values() {
+            let contents = self.contents.entry(*file).or_default();
+            if at < contents.current.len() {
+                contents.current[at] ^= bit;
+                if let Some(byte) = contents.durable.get_mut(at) {
+                    *byte ^= bit;
+                }
+                break;
+            }
+            at -= contents.current.len();
+        }
+        true
+    }
+
+    /// The bytes in all files.
+    pub fn used(&self) -> u64 {
+        self.names.values().map(|file| self.contents[file].current.len() as u64).sum()
+    }
+
+    fn operate(&mut self) -> io::Result<()> {
+        if let Some(left) = &mut self.operations_left {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the simulated disk failed"))?;
+        }
+        Ok(())
+    }
+
+    fn named(&mut self, name: &str) -> io::Result<&mut Contents> {
+        let file = self.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(self.contents.entry(*file).or_default())
+    }
+
+    fn forget_unnamed(&mut self) {
+        self.contents.retain(|file, _| self.names.values().any(|named| named == file));
+    }
+}
+
+impl Contents {
+    fn lose_power(&mut self, random: &mut SmallRng) {
+        for (mut offset, bytes) in std::mem::take(&mut self.unsynced) {
+            let survival = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
+            let (first, rest) = bytes.split_at(bytes.len().min(SECTOR - offset % SECTOR));
+            for sector in std::iter::once(first).chain(rest.chunks(SECTOR)) {
+                if random.random_bool(survival) {
+                    overwrite(&mut self.durable, offset, sector);
+                } else if random.random_bool(0.2) {
+                    let garbled: Vec<u8> = sector.iter().map(|_| random.random()).collect();
+                    overwrite(&mut self.durable, offset, &garbled);
+                }
+                offset += sector.len();
+            }
+        }
+        self.current.clone_from(&self.durable);
+    }
+}
+
+fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    file.resize(file.len().max(offset + bytes.len()), 0);
+    file[offset..][..bytes.len()].copy_from_slice(bytes);
+}
+
+impl Disk for SimulatedDisk {
+    fn list(&mut self) -> io::Result<Vec<(String, u64)>> {
+        let length = |file| self.contents[file].current.len() as u64;
+        Ok(self.names.iter().map(|(name, file)| (name.clone(), length(file))).collect())
+    }
+
+    fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let range = offset as usize..offset as usize + buffer.len();
+        buffer.copy_from_slice(self.named(name)?.current.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.operate()?;
+        if !self.names.contains_key(name) {
+            self.next_file += 1;
+            self.contents.insert(self.next_file, Contents::default());
+            self.names.insert(name.to_owned(), self.next_file);
+            self.unsynced_names.push((self.next_file, Some(name.to_owned())));
+        }
+        let free = self.space()?.free;
+        let contents = self.named(name)?;
+        let room = (contents.current.len() as u64).saturating_add(free).saturating_sub(offset);
+        let written = &bytes[..room.min(bytes.len() as u64) as usize];
+        if !written.is_empty() {
+            overwrite(&mut contents.current, offset as usize, written);
+            contents.unsynced.push((offset as usize, written.to_vec()));
+        }
+        if written.len() < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        self.operate()?;
+        let contents = self.named(name)?;
+        for (offset, bytes) in std::mem::take(&mut contents.unsynced) {
+            overwrite(&mut contents.durable, offset, &bytes);
+        }
+        Ok(())
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.operate()?;
+        let file = self.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        self.names.insert(to.to_owned(), file);
+        self.unsynced_names.push((file, Some(to.to_owned())));
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        self.operate()?;
+        let file = self.names.remove(name).ok_or(io::ErrorKind::NotFound)?;
+        self.unsynced_names.push((file, None));
+        Ok(())
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        self.operate()?;
+        self.durable_names = self.names.clone();
+        self.unsynced_names.clear();
+        self.forget_unnamed();
+        Ok(())
+    }
+
+    fn space(&mut self) -> io::Result<Space> {
+        Ok(Space { free: self.capacity.saturating_sub(self.used()), total: self.capacity })
+    }
+}

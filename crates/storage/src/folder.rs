@@ -1,0 +1,221 @@
+//! The data folder: whose it is, who is using it, and the rules that tie the log to the object store.
+//!
+//! ```text
+//! lock             held by the running node
+//! identity         format, cluster and node, in text; `identity.copy` stands in if it is damaged
+//! log/             the shared log
+//! store/           the object store
+//! store.damaged/   the last store that was set aside; safe to delete
+//! NAME.state       the node's small files
+//! ```
+//!
+//! The log continues the store, so neither can be trusted without the other. If one of them is lost, the
+//! whole log is marked for salvage *before* the replacement is created, and no crash can hide the loss.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use crate::disk::{Disk, FileDisk};
+use crate::log::{Log, LogError, LogOptions, Reading, Recovery};
+use crate::small_file::{self, Found};
+use crate::store::{ObjectStore, StoreError, StoreOptions};
+
+const FORMAT: u32 = 1;
+const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
+const LOG: &str = "log";
+const STORE: &str = "store";
+const DAMAGED_STORE: &str = "store.damaged";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub cluster: String,
+    pub node: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FolderError {
+    #[error("the data folder {0} is in use by another process; stop it, or choose another folder")]
+    InUse(PathBuf),
+    #[error("the data folder {path} belongs to cluster {found}, not {wanted}; choose another folder")]
+    OtherCluster { path: PathBuf, found: String, wanted: String },
+    #[error("the data folder {path} belongs to node {found}, not {wanted}; choose another folder")]
+    OtherNode { path: PathBuf, found: String, wanted: String },
+    #[error("the data folder {path} has format {found}, newer than this build's {FORMAT}; upgrade trellis")]
+    NewerFormat { path: PathBuf, found: u32 },
+    #[error("cannot tell whose data is in {0}; empty the folder, and the node will refill it from its peers")]
+    Unidentified(PathBuf),
+    #[error("the file {0} is damaged")]
+    Damaged(PathBuf),
+    #[error("cannot use the data folder {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Holds the folder's lock until it is dropped.
+pub struct DataFolder {
+    path: PathBuf,
+    salt: u64,
+    replacing: Mutex<()>,
+    _lock: File,
+}
+
+impl DataFolder {
+    /// Takes the folder for this node, creating it if need be.
+    pub fn open(path: &Path, identity: &Identity) -> Result<Self, FolderError> {
+        let failed = |cause| FolderError::Io { path: path.to_owned(), cause };
+        small_file::create_folder(path).map_err(failed)?;
+        let lock = File::options().append(true).create(true).open(path.join("lock")).map_err(failed)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => FolderError::InUse(path.to_owned()),
+            TryLockError::Error(cause) => failed(cause),
+        })?;
+        let mut folder = Self { path: path.to_owned(), salt: 0, replacing: Mutex::new(()), _lock: lock };
+        folder.salt = folder.establish(identity)?;
+        Ok(folder)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Reads what [`Self::replace_file`] last wrote under this name.
+    pub fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, FolderError> {
+        let path = self.state_path(name);
+        match small_file::read(&path).map_err(|cause| self.failed(cause))? {
+            Found::Missing => Ok(None),
+            Found::Damaged => Err(FolderError::Damaged(path)),
+            Found::Intact(contents) => Ok(Some(contents)),
+        }
+    }
+
+    /// Atomic, and durable when it returns.
+    pub fn replace_file(&self, name: &str, contents: &[u8]) -> Result<(), FolderError> {
+        let _one_at_a_time = self.replacing.lock();
+        small_file::replace(&self.state_path(name), contents).map_err(|cause| self.failed(cause))
+    }
+
+    /// Opens the object store, or an empty one if it is lost or damaged. Call this before
+    /// [`Self::open_log`].
+    pub fn open_store(&self, options: StoreOptions) -> Result<ObjectStore, FolderError> {
+        let path = self.path.join(STORE);
+        let mut log = self.log_disk()?;
+        if ObjectStore::exists(&path) {
+            match ObjectStore::open(&path, options) {
+                Err(StoreError::Damaged(what)) => tracing::error!(what, "the object store is damaged"),
+                opened => {
+                    if !Log::exists(&mut log)? {
+                        Log::distrust(&mut log)?;
+                    }
+                    return Ok(opened?);
+                }
+            }
+        }
+        if Log::was_written(&mut log)? {
+            Log::distrust(&mut log)?;
+        } else {
+            Log::create(&mut log)?;
+        }
+        self.set_store_aside(&mut log).map_err(|cause| self.failed(cause))?;
+        Ok(ObjectStore::open(&path, options)?)
+    }
+
+    /// Makes the next [`Self::open_store`] set the store aside. Works on a full disk too.
+    pub fn mark_store_damaged(&self) -> Result<(), FolderError> {
+        ObjectStore::condemn(&self.path.join(STORE)).map_err(|cause| self.failed(cause))
+    }
+
+    /// Recovers the log, showing `visit` each batch, oldest first.
+    pub fn open_log(
+        &self,
+        options: LogOptions,
+        visit: &mut dyn FnMut(Reading, &[u8]),
+    ) -> Result<(Log<FileDisk>, Recovery), FolderError> {
+        Ok(Log::recover(self.log_disk()?, LogOptions { salt: self.salt, ..options }, visit)?)
+    }
+
+    /// Keeps the remains for a post-mortem, unless their replacement may need the room.
+    fn set_store_aside(&self, disk: &mut FileDisk) -> io::Result<()> {
+        let (store, aside) = (self.path.join(STORE), self.path.join(DAMAGED_STORE));
+        if !store.exists() {
+            return Ok(());
+        }
+        if aside.exists() {
+            fs::remove_dir_all(&aside)?;
+        }
+        fs::rename(&store, &aside)?;
+        small_file::sync_parent(&aside)?;
+        let sizes = fs::read_dir(&aside)?.map(|entry| Ok(entry?.metadata()?.len()));
+        let bytes = sizes.sum::<io::Result<u64>>()?;
+        let space = disk.space()?;
+        if space.free < 2 * bytes + space.total / 8 {
+            return fs::remove_dir_all(&aside);
+        }
+        tracing::warn!(path = %aside.display(), "starting with an empty object store; the old one is kept");
+        Ok(())
+    }
+
+    /// Checks the folder's identity, or writes it if the folder is new. Returns the log's salt.
+    fn establish(&self, wanted: &Identity) -> Result<u64, FolderError> {
+        let mut intact = None;
+        let mut to_write = Vec::new();
+        for path in IDENTITY_FILES.map(|name| self.path.join(name)) {
+            match small_file::read(&path).map_err(|cause| self.failed(cause))? {
+                Found::Intact(text) => intact = intact.or(Some(text)),
+                Found::Missing | Found::Damaged => to_write.push(path),
+            }
+        }
+        let text = match intact {
+            Some(text) => text,
+            None if self.path.join(LOG).exists() || self.path.join(STORE).exists() => {
+                return Err(FolderError::Unidentified(self.path.clone()));
+            }
+            None => {
+                let (Identity { cluster, node }, salt) = (wanted, rand::random::<u64>());
+                format!("format {FORMAT}\ncluster {cluster:?}\nnode {node:?}\nsalt {salt}").into_bytes()
+            }
+        };
+        let salt = self.check_identity(&String::from_utf8_lossy(&text), wanted)?;
+        for path in to_write {
+            small_file::replace(&path, &text).map_err(|cause| self.failed(cause))?;
+        }
+        Ok(salt)
+    }
+
+    fn check_identity(&self, text: &str, wanted: &Identity) -> Result<u64, FolderError> {
+        let path = self.path.clone();
+        let unidentified = || FolderError::Unidentified(self.path.clone());
+        let field = |name: &str| {
+            text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')).ok_or_else(unidentified)
+        };
+        let found = field("format")?.parse().map_err(|_| unidentified())?;
+        if found > FORMAT {
+            return Err(FolderError::NewerFormat { path, found });
+        }
+        let (found, cluster) = (field("cluster")?.to_owned(), format!("{:?}", wanted.cluster));
+        if found != cluster {
+            return Err(FolderError::OtherCluster { path, found, wanted: cluster });
+        }
+        let (found, node) = (field("node")?.to_owned(), format!("{:?}", wanted.node));
+        if found != node {
+            return Err(FolderError::OtherNode { path, found, wanted: node });
+        }
+        field("salt")?.parse().map_err(|_| unidentified())
+    }
+
+    fn log_disk(&self) -> Result<FileDisk, FolderError> {
+        FileDisk::open(&self.path.join(LOG)).map_err(|cause| self.failed(cause))
+    }
+
+    fn state_path(&self, name: &str) -> PathBuf {
+        self.path.join(format!("{name}.state"))
+    }
+
+    fn failed(&self, cause: io::Error) -> FolderError {
+        FolderError::Io { path: self.path.clone(), cause }
+    }
+}

@@ -1,0 +1,293 @@
+//! The node's one log, shared by all its hosts so that one sync serves them all.
+//!
+//! The log is a line of bytes; a *position* is a place on it, and is never used twice. Batches queue up,
+//! go to disk together as one checksummed frame, and stay until every host has released them.
+//!
+//! [`Log`] has no thread and no clock: it does one bounded piece of I/O when told to. [`LogWriter`] drives
+//! it from a thread, and the simulator drives it by hand. Any error is final, since after a failed sync
+//! nobody knows what the disk holds. Lack of room is no error: batches simply stay queued.
+
+mod frame;
+mod head;
+mod recovery;
+mod segments;
+mod writer;
+
+use std::collections::VecDeque;
+use std::io;
+
+pub use recovery::{Reading, Recovery};
+pub use writer::{LogEvent, LogStats, LogWriter};
+
+use crate::disk::{Disk, is_out_of_room};
+use frame::Group;
+use head::Head;
+use segments::Segments;
+
+/// Positions read from disk are refused beyond this, so that sums of them cannot overflow.
+const LAST_POSITION: u64 = 1 << 62;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    #[error("the log's disk failed: {0}")]
+    Disk(io::Error),
+    #[error("the log has format {0}, which is newer than this build; upgrade trellis")]
+    NewerFormat(u64),
+}
+
+impl From<io::Error> for LogError {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// How many hosts append in this run. Earlier runs may have had any other number.
+    pub hosts: usize,
+    /// Segments follow the size of the unreleased log, between these two bounds.
+    pub least_segment_bytes: u64,
+    pub most_segment_bytes: u64,
+    /// The disk counts as full when less than this is free, or an eighth of it if that is less. The rest
+    /// is for the checkpoints that let the log shrink again.
+    pub reserve_bytes: u64,
+    /// Seeds the checksums; the same for the whole life of a log. A data folder supplies its own.
+    pub salt: u64,
+}
+
+impl LogOptions {
+    pub fn new(hosts: usize) -> Self {
+        Self {
+            hosts,
+            least_segment_bytes: 256 << 10,
+            most_segment_bytes: 32 << 20,
+            reserve_bytes: 1 << 30,
+            salt: 0,
+        }
+    }
+
+    /// Segments so small that a simulation recycles them all the time.
+    pub fn tiny(hosts: usize) -> Self {
+        Self { hosts, least_segment_bytes: 512, most_segment_bytes: 4096, reserve_bytes: 8192, salt: 0 }
+    }
+}
+
+/// What one host still needs.
+#[derive(Clone, Default)]
+struct Needs {
+    /// `None` until the host's first release: it needs all earlier runs as well.
+    released_before: Option<u64>,
+    /// Id and position of its unreleased batches.
+    batches: VecDeque<(u64, u64)>,
+}
+
+pub struct Log<D> {
+    disk: D,
+    options: LogOptions,
+    segments: Segments,
+    /// Whether the last segment may take more frames.
+    resumable: bool,
+    /// The head as it was last written, and whether a segment has begun since it was last synced.
+    head: Head,
+    head_is_behind: bool,
+    queued: Group,
+    /// The newest batch of each host in the frame that is written but not synced.
+    unsynced: Vec<(usize, u64)>,
+    written_end: u64,
+    synced_end: u64,
+    needs: Vec<Needs>,
+    in_reserve: bool,
+    write_found_no_room: bool,
+}
+
+impl<D: Disk> Log<D> {
+    fn resume(
+        disk: D,
+        options: LogOptions,
+        segments: Segments,
+        head: Head,
+        resumable: bool,
+    ) -> Result<Self, LogError> {
+        let mut log = Self {
+            disk,
+            options,
+            segments,
+            resumable,
+            head,
+            head_is_behind: false,
+            queued: Group::default(),
+            unsynced: Vec::new(),
+            written_end: head.reached,
+            synced_end: head.reached,
+            needs: vec![Needs::default(); options.hosts],
+            in_reserve: false,
+            write_found_no_room: false,
+        };
+        log.measure_room()?;
+        Ok(log)
+    }
+
+    /// Queues a batch. Each host's ids must rise.
+    pub fn append(&mut self, host: usize, id: u64, batch: &[u8]) {
+        self.queued.push(host, id, batch);
+    }
+
+    /// The host needs none of its batches before this id any more, nor any batch of an earlier run.
+    pub fn release(&mut self, host: usize, before: u64) {
+        let needs = &mut self.needs[host];
+        needs.released_before = needs.released_before.max(Some(before));
+        while needs.batches.front().is_some_and(|(id, _)| *id < before) {
+            needs.batches.pop_front();
+        }
+    }
+
+    /// Writes all queued batches, without syncing them. Returns false if there are none, if the last write
+    /// is not synced yet, or if there is no room.
+    pub fn write(&mut self) -> Result<bool, LogError> {
+        if self.queued.is_empty() || !self.unsynced.is_empty() {
+            return Ok(false);
+        }
+        self.write_found_no_room = !self.write_frame()?;
+        if self.write_found_no_room {
+            return Ok(false);
+        }
+        for &(host, id) in &self.queued.batches {
+            let needs = &mut self.needs[host];
+            if needs.released_before <= Some(id) {
+                needs.batches.push_back((id, self.written_end));
+            }
+            self.unsynced.retain(|(other, _)| *other != host);
+            self.unsynced.push((host, id));
+        }
+        self.written_end += self.queued.frame_bytes();
+        self.queued.clear();
+        Ok(true)
+    }
+
+    /// Makes the last [`Self::write`] durable. Returns the host and id of each host's newest batch in it.
+    pub fn sync(&mut self) -> Result<Vec<(usize, u64)>, LogError> {
+        if let Some(segment) = self.segments.written.back().filter(|_| !self.unsynced.is_empty()) {
+            self.disk.sync(&segment.name)?;
+            self.synced_end = self.written_end;
+        }
+        Ok(std::mem::take(&mut self.unsynced))
+    }
+
+    /// Does one short step of freeing or preparing segments, and finds out whether the disk is full.
+    /// Returns whether there may be more to do.
+    pub fn upkeep(&mut self) -> Result<bool, LogError> {
+        self.measure_room()?;
+        let head = self.current_head();
+        let frees_a_segment = self.segments.oldest_ends_by(head.start);
+        if frees_a_segment || self.head_is_behind || head.salvage_from != self.head.salvage_from {
+            // The head must give up a segment before the segment goes, or its absence would be damage.
+            head.save(&mut self.disk)?;
+            (self.head, self.head_is_behind) = (head, false);
+            while self.segments.oldest_ends_by(head.start) {
+                if unless_out_of_room(self.segments.recycle_oldest(&mut self.disk))?.is_none() {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
+        }
+
+        let LogOptions { least_segment_bytes: least, most_segment_bytes: most, .. } = self.options;
+        let expected_bytes = if self.is_full() { 0 } else { self.live_bytes() };
+        if self.segments.trim_spares(&mut self.disk, expected_bytes)? {
+            return Ok(true);
+        }
+        let segment_bytes = (expected_bytes / 8).next_power_of_two().clamp(least, most);
+        let grown = unless_out_of_room(self.segments.prepare(&mut self.disk, segment_bytes))?.flatten();
+        if let Some(name) = grown {
+            self.disk.sync(name)?;
+        }
+        Ok(grown.is_some())
+    }
+
+    /// Notes how far the log has got, so that damage to the last frame cannot pass for a torn write.
+    /// For a quiet moment; under load the next frame proves the same.
+    pub fn seal(&mut self) -> Result<(), LogError> {
+        let head = self.current_head();
+        if head != self.head {
+            head.jot(&mut self.disk)?;
+            self.head_is_behind |= head.salvage_from != self.head.salvage_from;
+            self.head = head;
+        }
+        Ok(())
+    }
+
+    /// Whether hosts should stop taking new writes. What they still append uses the reserve.
+    pub fn is_full(&self) -> bool {
+        self.in_reserve || self.write_found_no_room
+    }
+
+    /// How much a restart would have to read.
+    pub fn live_bytes(&self) -> u64 {
+        self.written_end - self.needed_from()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.segments.disk_bytes()
+    }
+
+    pub fn disk_mut(&mut self) -> &mut D {
+        &mut self.disk
+    }
+
+    pub fn into_disk(self) -> D {
+        self.disk
+    }
+
+    /// Returns whether there was room.
+    fn write_frame(&mut self) -> Result<bool, LogError> {
+        let (position, bytes) = (self.written_end, self.queued.frame_bytes());
+        // A frame that is too large for an unused segment makes the file grow.
+        let fits =
+            |last: &segments::Segment| last.start == position || position + bytes <= last.start + last.length;
+        if !(self.resumable && self.segments.written.back().is_some_and(fits)) {
+            if unless_out_of_room(self.segments.begin(&mut self.disk, position))?.is_none() {
+                return Ok(false);
+            }
+            self.disk.sync_names()?;
+            (self.resumable, self.head_is_behind) = (true, true);
+        }
+        let segment = self.segments.written.back_mut().expect("a segment has begun");
+        let offset = position - segment.start;
+        let write = |frame: &[u8]| self.disk.write(&segment.name, offset, frame);
+        let written =
+            unless_out_of_room(self.queued.with_frame(position, self.options.salt, write))?.is_some();
+        if written {
+            segment.length = segment.length.max(offset + bytes);
+        }
+        Ok(written)
+    }
+
+    fn needed_from(&self) -> u64 {
+        let oldest = |needs: &Needs| match needs.released_before {
+            None => self.head.start,
+            Some(_) => needs.batches.front().map_or(self.synced_end, |(_, position)| *position),
+        };
+        self.needs.iter().map(oldest).min().unwrap_or(self.head.start)
+    }
+
+    fn current_head(&self) -> Head {
+        let start = self.needed_from();
+        let salvage_from = self.head.salvage_from.filter(|damage| *damage >= start);
+        Head { start, reached: self.synced_end, salvage_from }
+    }
+
+    fn measure_room(&mut self) -> Result<(), LogError> {
+        let space = self.disk.space()?;
+        let reserve = self.options.reserve_bytes.min(space.total / 8);
+        // The margin keeps a disk at the limit from flapping.
+        self.in_reserve = space.free < reserve + if self.in_reserve { reserve / 8 } else { 0 };
+        Ok(())
+    }
+}
+
+fn unless_out_of_room<T>(result: io::Result<T>) -> Result<Option<T>, LogError> {
+    match result {
+        Err(error) if is_out_of_room(&error) => Ok(None),
+        other => Ok(Some(other?)),
+    }
+}

@@ -1,0 +1,174 @@
+//! Reading the log back, and telling a torn tail from damage.
+//!
+//! Only one frame is ever unsynced. So an unreadable stretch is a torn tail exactly when nothing was written
+//! after it: no intact frame, no later segment, and no note in the head that the log got further. Anything
+//! else is damage. Its position goes into the head, and stays there until the hosts have released all that
+//! was recovered, so every restart until then reads the log the same way.
+
+use super::frame::{ALIGNMENT, Frame};
+use super::head::{self, Head};
+use super::segments::Segments;
+use super::{Log, LogError, LogOptions};
+use crate::disk::Disk;
+
+/// How a recovered batch may be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reading {
+    /// Nothing before it is missing.
+    Replay,
+    /// It is intact, but something before it is lost. An empty batch marks the place of the first loss.
+    Salvage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Recovery {
+    pub batches: u64,
+    pub bytes: u64,
+    /// How many of the batches came after damage.
+    pub salvaged: u64,
+    pub damaged: bool,
+}
+
+impl<D: Disk> Log<D> {
+    /// Shows `visit` every batch that was synced and not released, oldest first. It may also be shown
+    /// released batches before them, and the batches of the one unsynced write after them.
+    pub fn recover(
+        mut disk: D,
+        options: LogOptions,
+        visit: &mut dyn FnMut(Reading, &[u8]),
+    ) -> Result<(Self, Recovery), LogError> {
+        let files = disk.list()?;
+        let mut segments = Segments::from_files(&files);
+        let head = load_head(&mut disk, &files, &mut segments)?;
+
+        let mut reader = Reader { head, position: head.start, recovery: Recovery::default(), visit };
+        reader.read(&mut disk, &segments, options.salt)?;
+        let Reader { mut head, position: end, recovery, .. } = reader;
+
+        // After a mere crash of the process, what was just read may not be on the disk yet.
+        let last = segments.written.back();
+        if let Some(last) = last {
+            disk.sync(&last.name)?;
+        }
+        let resumable = !recovery.damaged && last.is_some_and(|last| end - last.start <= last.length);
+        head.reached = match head.salvage_from {
+            None => end,
+            // Step over all that was ever used, and past the damage so that a release can clear it.
+            Some(damage) => {
+                let used = end.max(head.reached).max(damage).max(last.map_or(0, |last| last.start));
+                used + ALIGNMENT as u64
+            }
+        };
+        disk.sync_names()?;
+        head.save(&mut disk)?;
+        disk.sync_names()?;
+        Ok((Self::resume(disk, options, segments, head, resumable)?, recovery))
+    }
+
+    /// Marks all of the log for salvage, because what it continues is lost.
+    pub fn distrust(disk: &mut D) -> Result<(), LogError> {
+        Self::rewrite_head(disk, |head| Head { salvage_from: Some(head.start), ..head })
+    }
+
+    pub(crate) fn create(disk: &mut D) -> Result<(), LogError> {
+        Self::rewrite_head(disk, |head| head)
+    }
+
+    pub(crate) fn exists(disk: &mut D) -> Result<bool, LogError> {
+        Ok(disk.list()?.iter().any(|(name, _)| name == head::NAME))
+    }
+
+    pub(crate) fn was_written(disk: &mut D) -> Result<bool, LogError> {
+        Ok(!Segments::from_files(&disk.list()?).written.is_empty())
+    }
+
+    fn rewrite_head(disk: &mut D, change: impl FnOnce(Head) -> Head) -> Result<(), LogError> {
+        let files = disk.list()?;
+        change(load_head(disk, &files, &mut Segments::from_files(&files))?).save(disk)?;
+        Ok(disk.sync_names()?)
+    }
+}
+
+fn load_head(
+    disk: &mut impl Disk,
+    files: &[(String, u64)],
+    segments: &mut Segments,
+) -> Result<Head, LogError> {
+    if let Some(head) = Head::load(disk, files)? {
+        return Ok(head);
+    }
+    // Positions may now be used a second time, which would bring frames in old spares back to life.
+    segments.remove_spares(disk)?;
+    disk.sync_names()?;
+    Ok(segments.written.front().map_or_else(Head::default, |first| Head {
+        start: first.start,
+        reached: first.start,
+        salvage_from: Some(first.start),
+    }))
+}
+
+struct Reader<'a> {
+    head: Head,
+    /// Where the next frame should be.
+    position: u64,
+    recovery: Recovery,
+    visit: &'a mut dyn FnMut(Reading, &[u8]),
+}
+
+impl Reader<'_> {
+    fn read(&mut self, disk: &mut impl Disk, segments: &Segments, salt: u64) -> Result<(), LogError> {
+        let mut buffer = Vec::new();
+        for (index, segment) in segments.written.iter().enumerate() {
+            self.skip_to(segment.start);
+            let next_start = segments.written.get(index + 1).map_or(u64::MAX, |next| next.start);
+            let from = self.position;
+            let length = next_start.min(segment.start + segment.length).saturating_sub(from) as usize;
+            if length == 0 {
+                continue;
+            }
+            buffer.resize(buffer.len().max(length), 0);
+            disk.read(&segment.name, from - segment.start, &mut buffer[..length])?;
+            while let Some(frame) =
+                Frame::find(&buffer[(self.position - from) as usize..length], self.position, salt)
+            {
+                self.take(&frame);
+            }
+        }
+        if self.position < self.head.reached || self.head.salvage_from.is_some() {
+            self.note_damage();
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, frame: &Frame) {
+        self.skip_to(frame.position);
+        if self.head.salvage_from.is_some_and(|damage| damage < frame.end) {
+            self.note_damage();
+        }
+        let reading = if self.recovery.damaged { Reading::Salvage } else { Reading::Replay };
+        for batch in frame.batches() {
+            (self.visit)(reading, batch);
+            self.recovery.batches += 1;
+            self.recovery.bytes += batch.len() as u64;
+            self.recovery.salvaged += u64::from(self.recovery.damaged);
+        }
+        self.position = frame.end;
+    }
+
+    /// Something was written at `position`, so whatever is missing before it had been synced.
+    fn skip_to(&mut self, position: u64) {
+        if position > self.position {
+            self.note_damage();
+            self.position = position;
+        }
+    }
+
+    fn note_damage(&mut self) {
+        if !self.recovery.damaged {
+            tracing::error!(position = self.position, "the log is damaged; salvaging what follows");
+            self.recovery.damaged = true;
+            self.head.salvage_from = Some(self.position);
+            (self.visit)(Reading::Salvage, &[]);
+        }
+    }
+}

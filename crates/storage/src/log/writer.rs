@@ -1,0 +1,229 @@
+//! Group commit: the thread that drives a [`Log`] for all hosts.
+//!
+//! A sync costs about the same CPU whatever it carries, and so does waking a thread. The first batch after
+//! a pause is synced at once. From then on the thread keeps its own pace, taking whatever has queued up,
+//! and nobody has to wake it.
+
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use super::frame::Group;
+use super::{Log, LogError};
+use crate::disk::Disk;
+
+/// The least time from the start of one sync to the start of the next.
+const PACE: Duration = Duration::from_micros(1500);
+/// How long a pause must be for the log to be sealed; also the wait before trying a full disk again.
+const PAUSE: Duration = Duration::from_millis(100);
+/// How often an idle log looks at releases and free room.
+const IDLE_CHECK: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub enum LogEvent {
+    /// This batch of the host and all its earlier ones are durable, after a write and sync that `took` so long.
+    Synced { host: usize, batch: u64, took: Duration },
+    /// The disk has gone into its reserve, or come out of it.
+    Full(bool),
+    /// Nothing will be synced again. The node must stop.
+    Failed(LogError),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogStats {
+    pub syncs: u64,
+    pub synced_bytes: u64,
+    /// The time that all syncs took together.
+    pub sync_time: Duration,
+    pub last_sync: Duration,
+    /// How long the disk has been at its present piece of work; zero if it has none. A stalled disk shows
+    /// here first.
+    pub waiting_for: Duration,
+    pub full: bool,
+    pub live_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+/// Dropping it syncs what is queued and ends the thread.
+pub struct LogWriter {
+    shared: Arc<Shared>,
+    thread: Mutex<Option<JoinHandle<()>>>,
+}
+
+struct Shared {
+    inbox: Mutex<Inbox>,
+    arrival: Condvar,
+    progress: Mutex<Progress>,
+}
+
+struct Inbox {
+    /// Bounded by the hosts, which stop taking work while too much of theirs is unsynced.
+    group: Group,
+    releases: Vec<Option<u64>>,
+    writer_is_asleep: bool,
+    stopping: bool,
+}
+
+#[derive(Default)]
+struct Progress {
+    stats: LogStats,
+    busy_since: Option<Instant>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl LogWriter {
+    /// `notify` is called on the writer's thread, and must not block.
+    pub fn start<D: Disk + Send + 'static>(
+        log: Log<D>,
+        notify: impl FnMut(LogEvent) + Send + 'static,
+    ) -> io::Result<Self> {
+        let releases = vec![None; log.options.hosts];
+        let inbox = Inbox { group: Group::default(), releases, writer_is_asleep: false, stopping: false };
+        let shared = Arc::new(Shared {
+            inbox: Mutex::new(inbox),
+            arrival: Condvar::new(),
+            progress: Mutex::default(),
+        });
+        let mut committer = Committer { log, shared: shared.clone(), notify, reported_full: false };
+        let thread = thread::Builder::new().name("log".into()).spawn(move || {
+            if let Err(error) = committer.run() {
+                lock(&committer.shared.inbox).stopping = true;
+                (committer.notify)(LogEvent::Failed(error));
+            }
+        })?;
+        Ok(Self { shared, thread: Mutex::new(Some(thread)) })
+    }
+
+    /// Queues a batch, and never waits for the disk. Each host's ids must rise.
+    pub fn append(&self, host: usize, id: u64, batch: &[u8]) {
+        let mut inbox = lock(&self.shared.inbox);
+        if inbox.stopping {
+            return;
+        }
+        inbox.group.push(host, id, batch);
+        if std::mem::take(&mut inbox.writer_is_asleep) {
+            drop(inbox);
+            self.shared.arrival.notify_one();
+        }
+    }
+
+    /// See [`Log::release`].
+    pub fn release(&self, host: usize, before: u64) {
+        lock(&self.shared.inbox).releases[host] = Some(before);
+    }
+
+    pub fn stats(&self) -> LogStats {
+        let progress = lock(&self.shared.progress);
+        LogStats {
+            waiting_for: progress.busy_since.map_or(Duration::ZERO, |since| since.elapsed()),
+            ..progress.stats
+        }
+    }
+
+    /// Syncs what is queued, if there is room, and ends the thread. Later batches are dropped.
+    pub fn stop(&self) {
+        lock(&self.shared.inbox).stopping = true;
+        self.shared.arrival.notify_one();
+        let thread = lock(&self.thread).take();
+        // `notify` may hold the last reference to the writer, and a thread cannot wait for itself.
+        if let Some(thread) = thread.filter(|thread| thread.thread().id() != thread::current().id()) {
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for LogWriter {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+struct Committer<D, N> {
+    log: Log<D>,
+    shared: Arc<Shared>,
+    notify: N,
+    reported_full: bool,
+}
+
+impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
+    fn run(&mut self) -> Result<(), LogError> {
+        let mut patience = Duration::ZERO;
+        loop {
+            let stopping = self.collect(patience);
+            let began = Instant::now();
+            lock(&self.shared.progress).busy_since = Some(began);
+            let committed = self.commit(began)?;
+            if stopping || (!committed && !patience.is_zero()) {
+                self.log.seal()?;
+            }
+            let more_upkeep = self.log.upkeep()?;
+            self.report();
+            if stopping {
+                return Ok(());
+            }
+            if committed {
+                thread::sleep(PACE.saturating_sub(began.elapsed()));
+            }
+            patience = match (more_upkeep, committed || patience.is_zero() || self.log.is_full()) {
+                (true, _) => Duration::ZERO,
+                (false, true) => PAUSE,
+                (false, false) => IDLE_CHECK,
+            };
+        }
+    }
+
+    /// Moves the inbox into the log, after waiting up to `patience` for a batch. Returns whether to stop.
+    fn collect(&mut self, patience: Duration) -> bool {
+        let mut inbox = lock(&self.shared.inbox);
+        if inbox.group.is_empty() && !inbox.stopping && !patience.is_zero() {
+            inbox.writer_is_asleep = true;
+            inbox =
+                self.shared.arrival.wait_timeout(inbox, patience).unwrap_or_else(PoisonError::into_inner).0;
+            inbox.writer_is_asleep = false;
+        }
+        self.log.queued.absorb(&mut inbox.group);
+        for (host, release) in inbox.releases.iter_mut().enumerate() {
+            if let Some(before) = release.take() {
+                self.log.release(host, before);
+            }
+        }
+        inbox.stopping
+    }
+
+    fn commit(&mut self, began: Instant) -> Result<bool, LogError> {
+        let bytes = self.log.queued.frame_bytes();
+        if !self.log.write()? {
+            return Ok(false);
+        }
+        let synced = self.log.sync()?;
+        let took = began.elapsed();
+        {
+            let stats = &mut lock(&self.shared.progress).stats;
+            stats.syncs += 1;
+            stats.synced_bytes += bytes;
+            stats.sync_time += took;
+            stats.last_sync = took;
+        }
+        for (host, batch) in synced {
+            (self.notify)(LogEvent::Synced { host, batch, took });
+        }
+        Ok(true)
+    }
+
+    fn report(&mut self) {
+        let (full, live_bytes, disk_bytes) =
+            (self.log.is_full(), self.log.live_bytes(), self.log.disk_bytes());
+        {
+            let mut progress = lock(&self.shared.progress);
+            progress.busy_since = None;
+            progress.stats = LogStats { full, live_bytes, disk_bytes, ..progress.stats };
+        }
+        if std::mem::replace(&mut self.reported_full, full) != full {
+            (self.notify)(LogEvent::Full(full));
+        }
+    }
+}

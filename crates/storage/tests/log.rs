@@ -1,0 +1,321 @@
+//! The log on a disk that loses power, flips bits and fills up.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use trellis_storage::{
+    Disk, FileDisk, Log, LogError, LogEvent, LogOptions, LogWriter, Reading, SimulatedDisk,
+};
+
+type Readings = Vec<(Reading, u64)>;
+
+/// Stands for the empty batch that marks damage.
+const DAMAGE: (Reading, u64) = (Reading::Salvage, 0);
+
+fn batch(number: u64) -> Vec<u8> {
+    let words = if number.is_multiple_of(41) { 700 } else { 1 + number * 7 % 23 };
+    let mut bytes = number.to_le_bytes().repeat(words as usize);
+    bytes.extend(vec![1; number as usize % 8]);
+    bytes
+}
+
+fn try_recover<D: Disk>(disk: D, hosts: usize) -> Result<(Log<D>, Readings), LogError> {
+    let mut readings = Vec::new();
+    let (log, recovery) = Log::recover(disk, LogOptions::tiny(hosts), &mut |reading, bytes| {
+        let number = bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
+        assert!(bytes.is_empty() || bytes == batch(number), "batch {number} came back changed");
+        readings.push((reading, number));
+    })?;
+    assert_eq!(recovery.damaged, readings.contains(&DAMAGE));
+    Ok((log, readings))
+}
+
+fn recover<D: Disk>(disk: D, hosts: usize) -> (Log<D>, Readings) {
+    try_recover(disk, hosts).unwrap()
+}
+
+fn commit<D: Disk>(log: &mut Log<D>, host: usize, numbers: impl IntoIterator<Item = u64>) {
+    for number in numbers {
+        log.append(host, number, &batch(number));
+        assert!(log.write().unwrap());
+        assert_eq!(log.sync().unwrap(), [(host, number)]);
+        settle(log);
+    }
+}
+
+fn settle<D: Disk>(log: &mut Log<D>) {
+    while log.upkeep().unwrap() {}
+}
+
+fn replayed(numbers: impl IntoIterator<Item = u64>) -> Readings {
+    numbers.into_iter().map(|number| (Reading::Replay, number)).collect()
+}
+
+/// One run of a node, until its disk fails at a random operation.
+struct Life {
+    /// Host and number of the synced batches that are not released; earlier runs have no host.
+    owed: Vec<(Option<usize>, u64)>,
+    next_number: u64,
+}
+
+impl Life {
+    fn live(&mut self, log: &mut Log<SimulatedDisk>, hosts: usize, random: &mut SmallRng) -> LogError {
+        let mut unsynced = Vec::new();
+        let mut released = vec![false; hosts];
+        loop {
+            let host = random.random_range(0..hosts);
+            let result = match random.random_range(0..12) {
+                0..4 => {
+                    log.append(host, self.next_number, &batch(self.next_number));
+                    unsynced.push((host, self.next_number));
+                    self.next_number += 1;
+                    Ok(())
+                }
+                4..6 => log.write().map(drop),
+                6..8 => log.sync().map(|synced| {
+                    let durable =
+                        |(host, number): &mut _| synced.iter().any(|(h, n)| h == host && n >= number);
+                    self.owed.extend(unsynced.extract_if(.., durable).map(|(host, n)| (Some(host), n)));
+                }),
+                8 => {
+                    let oldest_unsynced = unsynced.first().map_or(self.next_number, |(_, number)| *number);
+                    let before = oldest_unsynced.saturating_sub(random.random_range(0..10));
+                    log.release(host, before);
+                    released[host] = true;
+                    let all = released.iter().all(|released| *released);
+                    self.owed.retain(|(of, number)| of.map_or(!all, |of| of != host || *number >= before));
+                    Ok(())
+                }
+                9 => log.seal(),
+                10 if random.random_ratio(1, 8) => {
+                    let used = log.disk_mut().used();
+                    log.disk_mut().set_capacity(used + [0, 300, 1 << 30][random.random_range(0..3)]);
+                    Ok(())
+                }
+                _ => log.upkeep().map(drop),
+            };
+            if let Err(error) = result {
+                return error;
+            }
+        }
+    }
+}
+
+/// Lets a test keep the disk when recovery itself fails.
+struct Borrowed<'a>(&'a mut SimulatedDisk);
+
+impl Disk for Borrowed<'_> {
+    fn list(&mut self) -> std::io::Result<Vec<(String, u64)>> {
+        self.0.list()
+    }
+    fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        self.0.read(name, offset, buffer)
+    }
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.write(name, offset, bytes)
+    }
+    fn sync(&mut self, name: &str) -> std::io::Result<()> {
+        self.0.sync(name)
+    }
+    fn rename(&mut self, from: &str, to: &str) -> std::io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&mut self, name: &str) -> std::io::Result<()> {
+        self.0.remove(name)
+    }
+    fn sync_names(&mut self) -> std::io::Result<()> {
+        self.0.sync_names()
+    }
+    fn space(&mut self) -> std::io::Result<trellis_storage::Space> {
+        self.0.space()
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn crashes_lose_nothing_that_was_synced_and_never_look_like_damage(seed: u64) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut disk = SimulatedDisk::new(seed);
+        let mut life = Life { owed: Vec::new(), next_number: 1 };
+        for _ in 0..12 {
+            while random.random_ratio(1, 3) {
+                disk.fail_after(random.random_range(0..12));
+                let _ = try_recover(Borrowed(&mut disk), 1);
+                if random.random() { disk.lose_power() } else { disk.mend() }
+            }
+            let hosts = random.random_range(1..4);
+            let (mut log, readings) = recover(disk, hosts);
+            prop_assert!(readings.iter().all(|(reading, _)| *reading == Reading::Replay));
+            prop_assert!(readings.is_sorted_by(|a, b| a.1 < b.1));
+            for (_, number) in &life.owed {
+                prop_assert!(readings.contains(&(Reading::Replay, *number)), "lost batch {}", number);
+            }
+            life.owed = readings.iter().map(|(_, number)| (None, *number)).collect();
+
+            log.disk_mut().fail_after(random.random_range(0..80));
+            life.live(&mut log, hosts, &mut random);
+            disk = log.into_disk();
+            if random.random() { disk.lose_power() } else { disk.mend() }
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_is_harmless_or_reported_the_same_at_every_start(seed: u64, last in 1..60u64, flips in 1..4) {
+        let (mut log, _) = recover(SimulatedDisk::new(seed), 1);
+        commit(&mut log, 0, 1..=last);
+        log.seal().unwrap();
+        let mut disk = log.into_disk();
+        for _ in 0..flips {
+            disk.flip_bit();
+        }
+
+        let (mut log, readings) = recover(disk, 1);
+        let intact = readings.iter().position(|reading| *reading == DAMAGE).unwrap_or(last as usize);
+        prop_assert_eq!(&readings[..intact.min(readings.len())], &replayed(1..=intact as u64)[..]);
+        prop_assert!(readings[intact..].iter().all(|(reading, _)| *reading == Reading::Salvage));
+        prop_assert!(readings.len() as u64 + flips as u64 >= last, "a flip costs one frame at most");
+
+        commit(&mut log, 0, [100]);
+        log.disk_mut().lose_power();
+        let (mut log, again) = recover(log.into_disk(), 1);
+        let later = if readings.contains(&DAMAGE) { Reading::Salvage } else { Reading::Replay };
+        prop_assert_eq!(again, [readings, vec![(later, 100)]].concat());
+
+        log.release(0, 101);
+        commit(&mut log, 0, [101]);
+        log.disk_mut().lose_power();
+        let (_, healed) = recover(log.into_disk(), 1);
+        prop_assert!(!healed.contains(&DAMAGE) && healed.ends_with(&replayed([101])));
+    }
+
+    #[test]
+    fn hostile_files_never_yield_a_batch(
+        files in vec((0..3usize, prop_oneof![0..64u64, any::<u64>(), Just(1 << 62)], vec(any::<u8>(), 0..200)), 0..5)
+    ) {
+        let mut disk = SimulatedDisk::new(0);
+        for (kind, number, bytes) in files {
+            let names = ["head".to_owned(), format!("{number:016x}.log"), format!("{number:016x}.spare")];
+            disk.write(&names[kind], 0, &bytes).unwrap();
+        }
+        let (mut log, readings) = recover(disk, 1);
+        prop_assert!(readings.iter().all(|reading| *reading == DAMAGE));
+        commit(&mut log, 0, [1]);
+    }
+}
+
+#[test]
+fn any_missing_file_is_damage() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+    commit(&mut log, 0, 1..40);
+    let mut disk = log.into_disk();
+    for (name, _) in disk.list().unwrap().iter().filter(|(name, _)| !name.ends_with("spare")) {
+        let mut disk = disk.clone();
+        disk.remove(name).unwrap();
+        assert!(recover(disk, 1).1.contains(&DAMAGE), "without {name}");
+    }
+}
+
+#[test]
+fn a_distrusted_log_is_salvaged_until_every_host_has_released_it() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+    commit(&mut log, 0, 1..3);
+    let mut disk = log.into_disk();
+    Log::distrust(&mut disk).unwrap();
+
+    let salvaged = [DAMAGE, (Reading::Salvage, 1), (Reading::Salvage, 2)];
+    for releasing_hosts in [0, 1, 2] {
+        let (mut log, readings) = recover(disk, 2);
+        assert_eq!(readings, salvaged);
+        (0..releasing_hosts).for_each(|host| log.release(host, 1));
+        settle(&mut log);
+        disk = log.into_disk();
+        disk.lose_power();
+    }
+    let (mut log, readings) = recover(disk, 2);
+    assert_eq!(readings, []);
+    commit(&mut log, 1, [3]);
+    assert_eq!(recover(log.into_disk(), 1).1, replayed([3]));
+}
+
+#[test]
+fn a_released_log_does_not_grow_with_its_history() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 2);
+    log.release(1, 1);
+    for round in 0..200 {
+        commit(&mut log, 0, round * 10 + 1..=round * 10 + 10);
+        log.release(0, round * 10);
+        assert!(log.disk_mut().used() < 40_000);
+    }
+}
+
+#[test]
+fn full_is_known_before_a_write_fails_and_ends_with_a_release() {
+    let mut disk = SimulatedDisk::new(1);
+    disk.set_capacity(200_000);
+    let (mut log, _) = recover(disk, 1);
+    let mut number = 0;
+    while !log.is_full() {
+        number += 1;
+        commit(&mut log, 0, [number]);
+    }
+    commit(&mut log, 0, [number + 1]);
+    log.release(0, number + 2);
+    settle(&mut log);
+    assert!(!log.is_full());
+}
+
+#[test]
+fn a_write_that_finds_no_room_is_tried_again() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+    let used = log.disk_mut().used();
+    log.disk_mut().set_capacity(used + 100);
+    log.append(0, 41, &batch(41));
+    assert!(!log.write().unwrap() && log.is_full());
+    log.disk_mut().set_capacity(1 << 20);
+    commit(&mut log, 0, [42]);
+    assert!(!log.is_full());
+    assert_eq!(recover(log.into_disk(), 1).1, replayed([41, 42]));
+}
+
+#[test]
+fn the_writer_syncs_every_hosts_batches_in_order_to_real_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let (log, _) = recover(FileDisk::open(folder.path()).unwrap(), 3);
+    let (sender, events) = mpsc::channel();
+    let writer = LogWriter::start(log, move |event| drop(sender.send(event))).unwrap();
+    let numbers = |host: usize| host as u64 * 100 + 1..=host as u64 * 100 + 100;
+    std::thread::scope(|scope| {
+        for host in 0..3 {
+            let writer = &writer;
+            scope.spawn(move || numbers(host).for_each(|number| writer.append(host, number, &batch(number))));
+        }
+    });
+    let mut synced = [0; 3];
+    while synced != [100, 200, 300] {
+        if let LogEvent::Synced { host, batch, .. } = events.recv_timeout(Duration::from_secs(60)).unwrap() {
+            assert!(batch > std::mem::replace(&mut synced[host], batch));
+        }
+    }
+    drop(writer);
+
+    let (_, mut readings) = recover(FileDisk::open(folder.path()).unwrap(), 1);
+    readings.sort_by_key(|(_, number)| (number - 1) / 100);
+    assert_eq!(readings, replayed(1..=300));
+}
+
+#[test]
+fn the_writer_reports_a_failed_sync_and_no_success() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+    commit(&mut log, 0, [1]);
+    log.disk_mut().fail_after(1);
+    let (sender, events) = mpsc::channel();
+    let writer = LogWriter::start(log, move |event| drop(sender.send(event))).unwrap();
+    writer.append(0, 2, &batch(2));
+    assert!(matches!(events.iter().collect::<Vec<_>>()[..], [LogEvent::Failed(_)]));
+}
