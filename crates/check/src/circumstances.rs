@@ -1,4 +1,4 @@
-//! What the setup and the faults of a run excuse.
+//! What the setup and the faults of a run excuse, and what they rule out.
 
 use crate::history::{Attempt, Fault, Setup, Text};
 
@@ -11,6 +11,21 @@ pub struct Circumstances {
     pub outcome_memory_us: u64,
     pub edit_memory_us: u64,
     disks: Vec<DiskFault>,
+    sides: Vec<Side>,
+}
+
+/// One side of a cut.
+pub struct Side {
+    regions: Vec<Text>,
+    pub others: Vec<Text>,
+    since_us: u64,
+    pub until_us: u64,
+}
+
+impl Side {
+    pub fn is_minority(&self) -> bool {
+        self.regions.len() < self.others.len()
+    }
 }
 
 struct DiskFault {
@@ -35,14 +50,23 @@ impl Circumstances {
                 let for_good = matches!(fault, Fault::DiskLost { .. });
                 Some(DiskFault { node: node.clone(), since_us: *since_us, at_us: *at_us, for_good })
             }
-            Fault::Other { .. } => None,
+            Fault::Cut { .. } | Fault::Other { .. } => None,
         });
+        let mut sides = Vec::new();
+        for fault in faults {
+            if let Fault::Cut { sides: [a, b], since_us, until_us } = fault {
+                for (regions, others) in [(a.clone(), b.clone()), (b.clone(), a.clone())] {
+                    sides.push(Side { regions, others, since_us: *since_us, until_us: *until_us });
+                }
+            }
+        }
         Self {
             uncertainty_us: setup.clock_uncertainty_us,
             node_clocks_skewed: setup.node_clocks_skewed,
             outcome_memory_us: setup.outcome_memory_us.unwrap_or(OUTCOME_MEMORY_US),
             edit_memory_us: setup.edit_memory_us.unwrap_or(EDIT_MEMORY_US),
             disks: disks.collect(),
+            sides,
         }
     }
 
@@ -76,6 +100,17 @@ impl Circumstances {
 
     pub fn any_disk_failed_by(&self, us: u64) -> bool {
         self.disks.iter().any(|disk| !self.precedes(us, disk.at_us))
+    }
+
+    /// The sides of cuts that the attempt was sent into.
+    pub fn sides_of(&self, attempt: &Attempt) -> impl Iterator<Item = &Side> {
+        self.sides.iter().filter(|side| self.is_sent_into(attempt, side))
+    }
+
+    pub fn is_sent_into(&self, attempt: &Attempt, side: &Side) -> bool {
+        self.precedes(side.since_us, attempt.sent_us)
+            && attempt.sent_us < side.until_us
+            && side.regions.contains(&attempt.route.region)
     }
 
     fn disks_behind(&self, attempt: &Attempt) -> impl Iterator<Item = &DiskFault> {

@@ -47,6 +47,7 @@ pub fn count_faults(faults: &[Fault], report: &mut Report) {
         let kind = match fault {
             Fault::DiskLost { .. } => "disk_lost",
             Fault::DiskAway { .. } => "disk_away",
+            Fault::Cut { .. } => "cut",
             Fault::Other { kind, .. } => kind,
         };
         *report.faults.entry(kind.into()).or_default() += 1;

@@ -17,6 +17,7 @@
 //! | `ExactlyOnce` | An id has one position, and serves one request. A position without a known outcome needs an unanswered operation of its own, sent in time. |
 //! | `OutcomesNeverChange` | Every answer under an id has the same outcome. Every list shown has the claims and round of the replay at its position. The final reads are at the last position that anyone saw. |
 //! | `RefusedMeansNever` | Refused attempts are left out of all explanations, so any trace of one is a violation. |
+//! | `MinorityRefuses` | Nothing sent to the smaller side of a noted cut gets a new outcome or an ordered read while the cut lasts. |
 //! | `Stamps` | They rise along each list and are unique across all. Unless the nodes' clocks were skewed, an operation sent after another's answer has the higher one. |
 //! | `ClaimsSeeSession`, `ReadsCoverToken` | The items include every edit made or shown along the chain of tokens. |
 //! | `ClaimsSeeEarlier`, `ReadsAfterResults` | The items at a position include all that the operations up to it saw or had to see. A read is at or past the position that its token covers. |
@@ -47,9 +48,8 @@
 //! # What it cannot see
 //!
 //! - What a replica had received. A remove is allowed to take any edit that was sent before the
-//!   remove was answered, although it may have been made on the other side of a cut.
-//! - Who could reach whom, and so whether `no_majority`, `behind` or `unheard` was needed, or how
-//!   long an answer should have taken.
+//!   remove was answered, unless a [noted cut](history::Fault::Cut) lay between them.
+//! - Whether `no_majority`, `behind` or `unheard` was needed, or how long an answer should have taken.
 //! - That a negative remainder *must* be cleared by the next add, or that a forged token is refused.
 //!
 //! # Traffic that is checked exactly
@@ -61,7 +61,7 @@
 //! - keep decreases small beside increases, and keep fewer than a dozen edits of an item in doubt;
 //! - make each id when its request is first sent, use it on one list only, and retry until it has an answer;
 //! - ask nodes that hold the list, send tokens, and leave `brief` off;
-//! - record with one clock, and end with a final read at every replica.
+//! - record with one clock, note every cut, and end with a final read at every replica.
 
 mod circumstances;
 mod command;

@@ -144,7 +144,10 @@ pub enum Fault {
     /// The same, but the disk was put back before the final reads, which must show its edits.
     /// The disk that stood in for it meanwhile needs a `DiskLost` of its own.
     DiskAway { node: Text, since_us: u64, at_us: u64 },
-    /// A crash, cut, pause or the like. It excuses nothing, and is only counted by its `kind`.
+    /// Nothing passed either way between the two sides, which name all the regions, from `since_us`
+    /// to `until_us`. Noting it is optional and makes the check stricter, so err towards a short time.
+    Cut { sides: [Vec<Text>; 2], since_us: u64, until_us: u64 },
+    /// A crash, a pause, a partial cut or the like. It excuses nothing, and is only counted by its `kind`.
     Other { kind: Text, detail: String, at_us: u64 },
 }
 

@@ -8,6 +8,7 @@ use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;
 
 use super::answers::is_valid;
+use super::cuts::never_heard;
 use super::timeline::Timeline;
 use crate::Report;
 use crate::circumstances::{Circumstances, Custody};
@@ -102,7 +103,7 @@ impl<'a> Edits<'a> {
             .filter(|(_, it)| matches!(it.call, Call::Checkout { .. }) && !it.answer.is_refusal());
         let checkouts = Spans::new(checkouts.map(|(at, it)| (at, it.sent_us, done_us(it))), run);
         for item in &edits.items {
-            relate(&mut edits.all, &item.edits, &checkouts, run);
+            relate(&mut edits.all, &item.edits, &checkouts, timeline, run);
         }
         edits
     }
@@ -175,6 +176,11 @@ impl Edit<'_> {
         (self.copies, self.safe_until_us, self.has_one_past) = (u32::MAX, 0, false);
     }
 
+    /// Whether every copy is sure to reach all replicas.
+    fn is_durable(&self) -> bool {
+        self.only_ack().is_some_and(|ack| !ack.custody.lost_for_good)
+    }
+
     /// The acknowledgement of an edit that can only have been made there.
     fn only_ack(&self) -> Option<&Ack<'_>> {
         self.acks.first().filter(|_| self.copies == 1)
@@ -198,7 +204,7 @@ fn done_us(attempt: &Attempt) -> u64 {
 }
 
 /// Works out what may take away each edit of one item, and what must.
-fn relate(all: &mut [Edit], of_item: &[usize], checkouts: &Spans, run: &Circumstances) {
+fn relate(all: &mut [Edit], of_item: &[usize], checkouts: &Spans, timeline: &Timeline, run: &Circumstances) {
     let spans = |wanted: fn(Kind) -> bool| {
         let chosen = of_item.iter().filter(|&&index| wanted(all[index].kind));
         Spans::new(chosen.map(|&index| (index, all[index].sent_us, all[index].done_us)), run)
@@ -213,9 +219,21 @@ fn relate(all: &mut [Edit], of_item: &[usize], checkouts: &Spans, run: &Circumst
         // An add starts afresh on an item that has sunk to zero or below, and so clears edits
         // that can be part of such a sum.
         let may_be_cleared = decreases < 0 && edit.amount <= -decreases;
-        let cleared_us = if may_be_cleared { amounts.first_after(edit.sent_us, &[index]) } else { NEVER };
-        let taken_us = |except: &[usize]| takers.first_after(edit.sent_us, except).min(cleared_us);
-        let safe_until_us = edit.safe_until_us.min(taken_us(&[index]));
+        let cleared_us =
+            if may_be_cleared { amounts.first_after(edit.sent_us, |other| other != index) } else { NEVER };
+        let tries = || edit.attempts.iter().map(|&at| timeline.attempts[at]);
+        let is_unseen_by = |taker: usize| {
+            let mut sides = tries().take(1).flat_map(|attempt| run.sides_of(attempt));
+            sides.any(|side| {
+                tries().all(|attempt| run.is_sent_into(attempt, side))
+                    && never_heard(&all[taker].attempts, side, edit.sent_us, timeline, run)
+            })
+        };
+        let taken_us = |except: Option<usize>| {
+            let may_take = |taker| taker != index && Some(taker) != except && !is_unseen_by(taker);
+            takers.first_after(edit.sent_us, may_take).min(cleared_us)
+        };
+        let safe_until_us = edit.safe_until_us.min(taken_us(None));
 
         let local_taker = edit.only_ack().and_then(|ack| {
             takers.sent_after(ack.attempt.answered_us, run).find_map(|taker| {
@@ -224,10 +242,19 @@ fn relate(all: &mut [Edit], of_item: &[usize], checkouts: &Spans, run: &Circumst
             })
         });
         if let Some((taker, answered_us)) = local_taker {
-            let otherwise_us = taken_us(&[index, taker]).min(checkouts.first_after(edit.sent_us, &[]));
-            let taker = &mut all[taker];
-            let surely_live = run.precedes(answered_us, otherwise_us);
-            if surely_live { &mut taker.takes } else { &mut taker.takes_in_the_end }.push(index);
+            let otherwise_us = taken_us(Some(taker)).min(checkouts.first_after(edit.sent_us, |_| true));
+            let may_vanish = |other: usize| other != index && other != taker && !all[other].is_durable();
+            let mut fleeting_us = takers.first_after(edit.sent_us, may_vanish);
+            if may_be_cleared {
+                fleeting_us = fleeting_us.min(amounts.first_after(edit.sent_us, may_vanish));
+            }
+            // A taker need not name an edit that was already gone at its replica, so it is
+            // only as sure as whatever may have come first.
+            if run.precedes(answered_us, otherwise_us) {
+                all[taker].takes.push(index);
+            } else if run.precedes(answered_us, fleeting_us) {
+                all[taker].takes_in_the_end.push(index);
+            }
         }
         all[index].safe_until_us = safe_until_us;
     }
@@ -262,9 +289,9 @@ impl Spans {
     }
 
     /// When the first request was sent that may have acted at or after `us`.
-    fn first_after(&self, us: u64, except: &[usize]) -> u64 {
+    fn first_after(&self, us: u64, counts: impl Fn(usize) -> bool) -> u64 {
         let rest = &self.0[self.0.partition_point(|span| span.all_so_far_done_us < us)..];
-        let first = rest.iter().find(|span| span.done_us >= us && !except.contains(&span.index));
+        let first = rest.iter().find(|span| span.done_us >= us && counts(span.index));
         first.map_or(NEVER, |span| span.sent_us)
     }
 

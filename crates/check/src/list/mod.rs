@@ -3,6 +3,7 @@
 
 mod answers;
 mod blame;
+mod cuts;
 mod edits;
 mod finals;
 mod knowledge;
@@ -27,6 +28,7 @@ pub fn check(attempts: Vec<&Attempt>, run: &Circumstances, report: &mut Report, 
     answers::check(&timeline, run, report);
     let steps = Steps::collect(&timeline, run, report);
     order::check(&timeline, &steps, run, report);
+    cuts::check_minorities(&timeline, &steps, run, report);
     ledger::check(&timeline, &steps, run, report);
     knowledge::check(&timeline, &steps, run, report);
     finals::check(&timeline, report);

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 pub use store::Mistake;
-use store::{REGIONS, Store};
+use store::Store;
 use trellis_api::request::Call as ApiCall;
 use trellis_api::response::Answer as ApiAnswer;
 use trellis_api::{self as api, ErrorCode};
@@ -79,6 +79,7 @@ struct ListRun<'a> {
     sessions: Vec<Session>,
     events: BinaryHeap<Reverse<(u64, Event)>>,
     now_us: u64,
+    cut_since_us: u64,
     history: &'a mut History,
     first_attempt: usize,
 }
@@ -92,13 +93,14 @@ impl<'a> ListRun<'a> {
             run,
             number,
             random: SmallRng::seed_from_u64(run.seed << 20 | number),
-            store: Store::new(run.mistake),
+            store: Store::new(number, run.mistake),
             sessions: (0..run.sessions).map(session).collect(),
             events: (0..run.sessions as usize)
                 .map(|session| Reverse((1000, Event::Send { session })))
                 .collect(),
             name,
             now_us: 0,
+            cut_since_us: 0,
             first_attempt: history.attempts.len(),
             history,
         }
@@ -126,6 +128,7 @@ impl<'a> ListRun<'a> {
                 }
             }
         }
+        self.end_cut();
         self.store.heal();
         self.now_us += 2 * self.run.clock_spread_us + 1;
         for node in 0..5 {
@@ -141,7 +144,7 @@ impl<'a> ListRun<'a> {
             self.store.gossip(&mut self.random);
         }
         if self.random.random_bool(0.01) {
-            self.store.cut = [false; 5];
+            self.end_cut();
             for _ in 0..self.random.random_range(0..3) {
                 self.store.cut[self.random.random_range(0..5)] = true;
             }
@@ -155,6 +158,17 @@ impl<'a> ListRun<'a> {
                 at_us: self.now_us,
             });
         }
+    }
+
+    fn end_cut(&mut self) {
+        let store = &self.store;
+        let sides = [true, false].map(|cut| {
+            (0..5).filter(|&node| store.cut[node] == cut).map(|node| store.regions[node].clone()).collect()
+        });
+        if store.cut.contains(&true) {
+            self.history.push(Fault::Cut { sides, since_us: self.cut_since_us, until_us: self.now_us });
+        }
+        (self.store.cut, self.cut_since_us) = ([false; 5], self.now_us);
     }
 
     fn send(&mut self, session: usize) {
@@ -175,8 +189,7 @@ impl<'a> ListRun<'a> {
             *amount = *amount % 3 + amount.signum();
         }
         request.route.passed_on = self.random.random_bool(0.05);
-        let node = if request.route.passed_on { self.random.random_range(0..5) } else { plan.node };
-        let attempt = self.history.attempts.len();
+        let (attempt, node) = (self.history.attempts.len(), plan.node);
         if self.random.random_bool(0.9) {
             self.after(5_000, Event::Serve { session, attempt, node, heard: true });
         } else {
@@ -192,6 +205,10 @@ impl<'a> ListRun<'a> {
     }
 
     fn serve(&mut self, node: usize, attempt: usize) -> Answer {
+        let other = self.random.random_range(0..5);
+        let passes_on =
+            self.history.attempts[attempt].route.passed_on && self.store.cut[other] == self.store.cut[node];
+        let node = if passes_on { other } else { node };
         let stamp = self.now_us * 1_000_000 + self.run.seed % 1000 * 1000 + self.number;
         self.store.serve(node, &self.history.attempts[attempt], stamp, &mut self.random)
     }
@@ -217,13 +234,8 @@ impl<'a> ListRun<'a> {
     }
 
     fn route(&self, session: usize, node: usize) -> Route {
-        let (region, session) = (REGIONS[node], self.number * self.run.sessions + session as u64);
-        Route {
-            session,
-            node: format!("{region}-{}", self.number).into(),
-            region: region.into(),
-            passed_on: false,
-        }
+        let (region, session) = (&self.store.regions[node], self.number * self.run.sessions + session as u64);
+        Route { session, node: region.clone(), region: region.clone(), passed_on: false }
     }
 }
 

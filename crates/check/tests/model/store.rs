@@ -8,8 +8,6 @@ use rand::rngs::SmallRng;
 use trellis_api::ErrorCode;
 use trellis_check::history::{Answer, Attempt, Call, Code, List, Outcome, Receipt, SyncLevel, Text, Verdict};
 
-pub const REGIONS: [&str; 5] = ["west", "central", "north", "south", "east"];
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mistake {
     AnswerBeforeSync,
@@ -27,6 +25,8 @@ pub enum Mistake {
     ReceiptLeavesItems,
     RemoveIgnoresSession,
     RemoveTakesLaterEdits,
+    RemoveTakesUnseenEdits,
+    MinorityOrders,
     NeverCatchUp,
     LocalOrderedRead,
     StampByCounter,
@@ -59,6 +59,7 @@ pub struct Store {
     pub mistake: Option<Mistake>,
     /// Which replicas are cut off from the rest.
     pub cut: [bool; 5],
+    pub regions: [Text; 5],
     edits: Vec<Edit>,
     copies: HashMap<Text, Vec<usize>>,
     replicas: [State; 5],
@@ -71,8 +72,11 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(mistake: Option<Mistake>) -> Self {
-        Self { mistake, log: vec![Default::default()], ..Self::default() }
+    /// Each store has regions of its own, so that its faults excuse nothing in another.
+    pub fn new(number: u64, mistake: Option<Mistake>) -> Self {
+        let regions =
+            ["west", "central", "north", "south", "east"].map(|name| format!("{name}-{number}").into());
+        Self { mistake, regions, log: vec![Default::default()], ..Self::default() }
     }
 
     pub fn serve(&mut self, node: usize, request: &Attempt, stamp: u64, random: &mut SmallRng) -> Answer {
@@ -83,6 +87,12 @@ impl Store {
         let served = match &request.call {
             call if call.is_edit() => self.edit(node, request, session, random),
             Call::Read => self.read(node, session),
+            _ if self.cut[node]
+                && !self.makes(Mistake::MinorityOrders)
+                && !self.makes(Mistake::RunRefusedClaim) =>
+            {
+                Err(ErrorCode::NoMajority)
+            }
             Call::OrderedRead => self.ordered_read(node, session),
             Call::GetOutcome => self.recorded(request, session),
             _ => self.order(node, request, session, stamp),
@@ -104,7 +114,7 @@ impl Store {
     }
 
     pub fn wipe(&mut self, node: usize) {
-        self.replicas[node] = self.agreed.clone();
+        self.replicas[node] = State::default();
     }
 
     pub fn heal(&mut self) {
@@ -144,6 +154,9 @@ impl Store {
             let takes_all = matches!(request.call, Call::Set { .. } | Call::Remove { .. });
             if takes_all && !self.makes(Mistake::RemoveIgnoresSession) {
                 seen.join(&session);
+            }
+            if takes_all && self.makes(Mistake::RemoveTakesUnseenEdits) {
+                self.replicas.iter().for_each(|other| seen.join(other));
             }
             let starts_afresh = takes_all || !self.items(replica).contains_key(item);
             let live = seen.arrived.difference(&seen.gone).filter(|_| starts_afresh);
@@ -207,7 +220,8 @@ impl Store {
     ) -> Result<Answer, ErrorCode> {
         let sync = request.call.sync().expect("an ordered operation has a sync level");
         let mut unheard = Vec::new();
-        if !self.outcomes.contains_key(&request.id) || self.makes(Mistake::ForgetOrderedId) {
+        let is_repeat = self.outcomes.contains_key(&request.id);
+        if !is_repeat || self.makes(Mistake::ForgetOrderedId) {
             let gathered = self.gather(node, &session, sync);
             if gathered.is_err() && self.makes(Mistake::RunRefusedClaim) {
                 self.step(request, stamp);
@@ -217,12 +231,10 @@ impl Store {
             self.replicas[node].join(&self.agreed);
         }
         let mut outcome = Box::new(self.outcomes[&request.id].clone());
-        if self.makes(Mistake::RecomputeOutcome) && outcome.quantity.is_some() {
-            outcome.quantity = request
-                .call
-                .item()
-                .and_then(|item| self.items(&self.agreed).get(item).copied())
-                .or(outcome.quantity);
+        if is_repeat && self.makes(Mistake::RecomputeOutcome) {
+            outcome.stamp = format!("{stamp:016}").into();
+            let quantity = request.call.item().and_then(|item| self.items(&self.agreed).get(item).copied());
+            outcome.quantity = outcome.quantity.and(quantity).or(outcome.quantity);
         }
         session.join(&self.agreed);
         let list = (!stamp.is_multiple_of(7)).then(|| self.list(&self.agreed));
@@ -232,8 +244,8 @@ impl Store {
     fn gather(&self, node: usize, session: &State, sync: SyncLevel) -> Result<(State, Vec<Text>), ErrorCode> {
         let reach = self.within_reach(node);
         let unheard: Vec<_> =
-            (0..5).filter(|&other| self.cut[other]).map(|other| Text::from(REGIONS[other])).collect();
-        if self.cut[node] {
+            (0..5).filter(|&other| self.cut[other]).map(|other| self.regions[other].clone()).collect();
+        if self.cut[node] && !self.makes(Mistake::MinorityOrders) {
             return Err(ErrorCode::NoMajority);
         } else if sync == SyncLevel::All && !unheard.is_empty() {
             return Err(ErrorCode::NotAllHeard);

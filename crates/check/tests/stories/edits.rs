@@ -180,3 +180,29 @@ fn errors_need_a_cause_and_answers_a_shape() {
     let full: String = (0..50_000).map(|item| format!("ann west add item{item} 1 -> ok\n")).collect();
     judge(&full, &[("ann west add milk 1 -> too_large", None)]);
 }
+
+#[test]
+fn a_remove_cannot_see_across_a_cut_except_through_its_token() {
+    judge(
+        &format!("cut west\n{MILK}"),
+        &[
+            ("bob east remove milk -> ok; wait 2; final -> milk=5", None),
+            ("bob east remove milk -> ok; wait 2; final ->", Some(EditsSurvive)),
+            ("bob east remove milk -> ?; wait 2; final ->", None),
+            ("wait 2; bob east remove milk -> ok; final ->", None),
+            ("ann east remove milk -> ok; wait 2; final ->", None),
+            (
+                "bob west add eggs 1 -> ok; bob east add eggs 2 -> ok; bob east remove milk -> ok; wait 2; final -> eggs=3",
+                None,
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_remove_that_found_nothing_left_does_not_outlive_the_one_that_was_lost() {
+    judge(
+        &format!("{MILK}\nann east remove milk -> ok\nbob west remove milk -> ok"),
+        &[("wipe east; final -> milk=5", None), ("final -> milk=5", Some(RemovalsHold))],
+    );
+}

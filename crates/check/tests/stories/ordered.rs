@@ -163,3 +163,17 @@ fn stamps_are_unique_and_rise() {
         ],
     );
 }
+
+#[test]
+fn a_minority_orders_nothing() {
+    judge(
+        "ann west claim a #x -> absent\ncut west",
+        &[
+            ("ann west claim a -> no_majority; bob east claim a -> absent unheard=west", None),
+            ("ann west claim a #x -> absent @1", None),
+            ("ann west claim a #y -> unknown; wait 2; ann west claim a #y -> absent", None),
+            ("ann west claim a -> absent", Some(MinorityRefuses)),
+            ("ann west ordered-read ->", Some(MinorityRefuses)),
+        ],
+    );
+}
