@@ -1,10 +1,119 @@
 //! A counter: additions merge freely, while resetting and taking from it are ordered.
+//!
+//! The additions are the dots of one item in a bag. A reset drops the agreed ones. A take leaves them be,
+//! so that a late copy of one still counts once, and adds to an agreed total that is subtracted.
 
-use crate::wire::{Put, Reader};
-use crate::{EditBytes, Malformed};
+use crate::bag::{Bag, Change, Kind};
+use crate::wire::{Put, Reader, clamp};
+use crate::{Dot, EditBytes, Key, MAX_AMOUNT, Malformed, Object, Point, Rejected, Seen};
 
 /// The first letter of a counter's key.
 pub const KIND: char = 'c';
+
+const ITEM: &[u8] = b"n";
+
+#[derive(Clone, Debug, Default)]
+pub struct Counter {
+    additions: Bag,
+    /// Since the last reset.
+    taken: i64,
+}
+
+impl Counter {
+    fn value(&self, point: Point) -> i64 {
+        clamp(self.additions.sum(ITEM, point) - i128::from(self.taken))
+    }
+}
+
+impl Object for Counter {
+    fn empty(_: &Key) -> Self {
+        Self::default()
+    }
+
+    fn decode(_: &Key, bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        Ok(Self { taken: reader.signed()?, additions: Bag::decode(reader)? })
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_signed(self.taken);
+        self.additions.encode(out);
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.additions.heap_bytes()
+    }
+
+    fn seen(&self, point: Point) -> &Seen {
+        self.additions.seen(point)
+    }
+
+    fn view(&self, point: Point, out: &mut Vec<u8>) {
+        out.put_signed(self.value(point));
+    }
+
+    fn prepare(&self, edit: &[u8], _: &Seen, _: bool, change: &mut Vec<u8>) -> Result<(), Rejected> {
+        Edit::decode(edit).map_err(|_| Rejected::Malformed)?;
+        change.put(edit);
+        Ok(())
+    }
+
+    fn apply(&mut self, dot: Dot, id: u64, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        if change.is_empty() {
+            return self.additions.pass(dot);
+        }
+        let Edit::Add(amount) = Edit::decode(change)?;
+        self.additions.apply(
+            dot,
+            id,
+            author,
+            &Change { item: ITEM, clears: None, puts: Some((Kind::Add, amount)) },
+        )
+    }
+
+    fn unagreed(&self, delta: &mut Vec<u8>) {
+        self.additions.unagreed(delta);
+    }
+
+    fn unagreed_edits(&self) -> usize {
+        self.additions.unagreed_edits()
+    }
+
+    fn merge(&mut self, delta: &[u8]) -> Result<(), Malformed> {
+        self.additions.join(delta, Point::Merged)
+    }
+
+    fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
+        self.additions.join(delta, Point::Agreed)
+    }
+
+    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+        let value = self.value(Point::Agreed);
+        let taken = match Operation::decode(operation)? {
+            Operation::Reset => {
+                self.additions.clear_agreed();
+                self.taken = 0;
+                value
+            }
+            Operation::Take(wanted) => {
+                let taken = clamp(wanted.into()).min(value.max(0));
+                self.taken = self.taken.saturating_add(taken);
+                taken
+            }
+        };
+        outcome.put_signed(taken);
+        outcome.put_signed(value - taken);
+        Ok(())
+    }
+
+    fn wants_folding(&self) -> bool {
+        self.additions.wants_folding()
+    }
+
+    fn fold(&mut self, stable: &Seen) {
+        self.additions.fold(stable);
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Edit {
@@ -18,6 +127,13 @@ impl Edit {
         let mut bytes = EditBytes::new();
         bytes.put_signed(amount);
         bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        let amount = reader.signed()?;
+        reader.finish()?;
+        if (-MAX_AMOUNT..=MAX_AMOUNT).contains(&amount) { Ok(Self::Add(amount)) } else { Err(Malformed) }
     }
 }
 

@@ -3,14 +3,19 @@
 //! This crate does no I/O and knows nothing of replicas. Each type's module also has what the outside
 //! needs to speak to it: an `Edit` and an `Operation` to encode, an `Outcome` and a `View` to decode.
 
+mod any;
+mod bag;
 pub mod counter;
 mod key;
 pub mod list;
 mod object;
+mod points;
 pub mod register;
+mod table;
 mod version;
 mod wire;
 
+pub use any::AnyObject;
 pub use key::Key;
 pub use object::{Malformed, Object, Point, Rejected};
 pub use version::{Dot, Origin, Seen};

@@ -1,10 +1,99 @@
 //! A register: bytes that change only by an ordered compare-and-set on their version. It takes no edits.
 
-use crate::Malformed;
+use crate::points::Points;
 use crate::wire::{Put, Reader};
+use crate::{Dot, Key, Malformed, Object, Point, Rejected, Seen};
 
 /// The first letter of a register's key.
 pub const KIND: char = 'r';
+
+#[derive(Clone, Debug, Default)]
+pub struct Register {
+    seen: Points,
+    version: u64,
+    value: Vec<u8>,
+}
+
+impl Register {
+    fn join(&mut self, delta: &[u8], point: Point) -> Result<(), Malformed> {
+        let mut reader = Reader(delta);
+        let span = self.seen.read_span(&mut reader)?;
+        reader.finish()?;
+        self.seen.join(&span.merged, point);
+        Ok(())
+    }
+}
+
+impl Object for Register {
+    fn empty(_: &Key) -> Self {
+        Self::default()
+    }
+
+    fn decode(_: &Key, bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        Ok(Self { seen: Points::read(&mut reader)?, version: reader.number()?, value: reader.0.to_vec() })
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.seen.write(out);
+        self.view(Point::Agreed, out);
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.seen.heap_bytes() + self.value.capacity()
+    }
+
+    fn seen(&self, point: Point) -> &Seen {
+        self.seen.at(point)
+    }
+
+    fn view(&self, _: Point, out: &mut Vec<u8>) {
+        out.put_number(self.version);
+        out.put(&self.value);
+    }
+
+    fn prepare(&self, _: &[u8], _: &Seen, _: bool, _: &mut Vec<u8>) -> Result<(), Rejected> {
+        Err(Rejected::Malformed)
+    }
+
+    fn apply(&mut self, dot: Dot, _: u64, _: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        if change.is_empty() && self.seen.merged.add(dot) { Ok(()) } else { Err(Malformed) }
+    }
+
+    fn unagreed(&self, delta: &mut Vec<u8>) {
+        self.seen.write(delta);
+    }
+
+    fn unagreed_edits(&self) -> usize {
+        0
+    }
+
+    fn merge(&mut self, delta: &[u8]) -> Result<(), Malformed> {
+        self.join(delta, Point::Merged)
+    }
+
+    fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
+        self.join(delta, Point::Agreed)
+    }
+
+    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+        let Operation { expected, value } = Operation::decode(operation)?;
+        let stored = expected == self.version && expected < u64::MAX;
+        if stored {
+            self.version += 1;
+            self.value = value.to_vec();
+        }
+        outcome.put_byte(stored.into());
+        outcome.put_number(self.version);
+        Ok(())
+    }
+
+    fn wants_folding(&self) -> bool {
+        false
+    }
+
+    fn fold(&mut self, _: &Seen) {}
+}
 
 /// Stores `value` as version `expected + 1`, if the version is now `expected`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,8 @@
 //! What a shopper can do to a list without asking any other replica.
 
-use crate::EditBytes;
-use crate::wire::Put;
+use crate::bag::is_name;
+use crate::wire::{Put, Reader};
+use crate::{EditBytes, MAX_AMOUNT, Malformed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Edit<'a> {
@@ -11,7 +12,7 @@ pub enum Edit<'a> {
     Remove { item: &'a str },
 }
 
-impl Edit<'_> {
+impl<'a> Edit<'a> {
     /// The bytes for `prepare`, which rejects names and amounts that are out of bounds.
     pub fn encode(self) -> EditBytes {
         let (tag, item, amount) = match self {
@@ -25,5 +26,21 @@ impl Edit<'_> {
         bytes.put_signed(amount);
         bytes.put(item.as_bytes());
         bytes
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        let (tag, amount) = (reader.byte()?, reader.signed()?);
+        let item = std::str::from_utf8(reader.0).map_err(|_| Malformed)?;
+        if !is_name(reader.0) || !(-MAX_AMOUNT..=MAX_AMOUNT).contains(&amount) {
+            return Err(Malformed);
+        }
+        match (tag, amount) {
+            (0, 1..) => Ok(Self::Add { item, quantity: amount }),
+            (1, _) => Ok(Self::Change { item, by: amount }),
+            (2, 1..) => Ok(Self::Set { item, quantity: amount }),
+            (3, 0) => Ok(Self::Remove { item }),
+            _ => Err(Malformed),
+        }
     }
 }

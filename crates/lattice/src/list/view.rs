@@ -4,8 +4,7 @@
 //! an ASCII byte, so the whole is valid UTF-8: it is checked once, not once for each name.
 
 use crate::Malformed;
-
-const MORE: u8 = 0x40;
+use crate::wire::Reader;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct View<'a> {
@@ -96,15 +95,10 @@ struct Text<'a>(&'a str);
 impl<'a> Text<'a> {
     #[inline]
     fn number(&mut self) -> Option<u64> {
-        let mut number = 0;
-        for (at, &byte) in self.0.as_bytes().iter().take(11).enumerate() {
-            number |= u64::from(byte & (MORE - 1)) << (6 * at);
-            if byte < MORE {
-                self.0 = self.0.get(at + 1..)?;
-                return Some(number);
-            }
-        }
-        None
+        let mut reader = Reader(self.0.as_bytes());
+        let number = reader.ascii_number().ok()?;
+        self.0 = self.0.get(self.0.len() - reader.0.len()..)?;
+        Some(number)
     }
 
     #[inline]

@@ -1,0 +1,105 @@
+//! One type for the protocol to hold, whichever type a key names.
+
+use crate::counter::{self, Counter};
+use crate::list::{self, List};
+use crate::register::{self, Register};
+use crate::{Dot, Key, Malformed, Object, Point, Rejected, Seen};
+
+#[derive(Clone, Debug)]
+pub enum AnyObject {
+    List(List),
+    Counter(Counter),
+    Register(Register),
+    /// Of a type that this build does not know. It refuses everything rather than guess, so it stays empty.
+    Unknown(Seen),
+}
+
+macro_rules! dispatch {
+    ($self:ident, $object:ident => $known:expr, $unknown:pat => $refusal:expr) => {
+        match $self {
+            Self::List($object) => $known,
+            Self::Counter($object) => $known,
+            Self::Register($object) => $known,
+            $unknown => $refusal,
+        }
+    };
+}
+
+impl Object for AnyObject {
+    fn empty(key: &Key) -> Self {
+        match key.kind() {
+            Some(list::KIND) => Self::List(List::empty(key)),
+            Some(counter::KIND) => Self::Counter(Counter::empty(key)),
+            Some(register::KIND) => Self::Register(Register::empty(key)),
+            _ => Self::Unknown(Seen::default()),
+        }
+    }
+
+    fn decode(key: &Key, bytes: &[u8]) -> Result<Self, Malformed> {
+        match key.kind() {
+            Some(list::KIND) => List::decode(key, bytes).map(Self::List),
+            Some(counter::KIND) => Counter::decode(key, bytes).map(Self::Counter),
+            Some(register::KIND) => Register::decode(key, bytes).map(Self::Register),
+            _ => bytes.is_empty().then(|| Self::empty(key)).ok_or(Malformed),
+        }
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        dispatch!(self, object => object.encode(out), Self::Unknown(_) => ())
+    }
+
+    fn heap_bytes(&self) -> usize {
+        dispatch!(self, object => object.heap_bytes(), Self::Unknown(_) => 0)
+    }
+
+    fn seen(&self, point: Point) -> &Seen {
+        dispatch!(self, object => object.seen(point), Self::Unknown(nothing) => nothing)
+    }
+
+    fn view(&self, point: Point, out: &mut Vec<u8>) {
+        dispatch!(self, object => object.view(point, out), Self::Unknown(_) => ())
+    }
+
+    fn prepare(
+        &self,
+        edit: &[u8],
+        session: &Seen,
+        covers_session: bool,
+        change: &mut Vec<u8>,
+    ) -> Result<(), Rejected> {
+        dispatch!(self, object => object.prepare(edit, session, covers_session, change),
+            Self::Unknown(_) => Err(Rejected::Malformed))
+    }
+
+    fn apply(&mut self, dot: Dot, id: u64, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        dispatch!(self, object => object.apply(dot, id, author, change), Self::Unknown(_) => Err(Malformed))
+    }
+
+    fn unagreed(&self, delta: &mut Vec<u8>) {
+        dispatch!(self, object => object.unagreed(delta), Self::Unknown(_) => ())
+    }
+
+    fn unagreed_edits(&self) -> usize {
+        dispatch!(self, object => object.unagreed_edits(), Self::Unknown(_) => 0)
+    }
+
+    fn merge(&mut self, delta: &[u8]) -> Result<(), Malformed> {
+        dispatch!(self, object => object.merge(delta), Self::Unknown(_) => Err(Malformed))
+    }
+
+    fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
+        dispatch!(self, object => object.agree(delta), Self::Unknown(_) => Err(Malformed))
+    }
+
+    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+        dispatch!(self, object => object.step(operation, outcome), Self::Unknown(_) => Err(Malformed))
+    }
+
+    fn wants_folding(&self) -> bool {
+        dispatch!(self, object => object.wants_folding(), Self::Unknown(_) => false)
+    }
+
+    fn fold(&mut self, stable: &Seen) {
+        dispatch!(self, object => object.fold(stable), Self::Unknown(_) => ())
+    }
+}

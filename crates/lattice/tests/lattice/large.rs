@@ -1,0 +1,116 @@
+//! Large lists and tall items: their answers, and their sizes in bytes.
+
+use rand::prelude::*;
+use trellis_lattice::list::{self, Edit, Operation, Outcome};
+use trellis_lattice::{Object, Point, Rejected, Seen};
+
+use crate::replica::{Items, Replica, items_of};
+
+fn name(number: usize) -> String {
+    format!("item number {number:08}")
+}
+
+fn list_of(items: usize) -> Replica {
+    let mut replica = Replica::new(list::KIND, 5);
+    for number in 0..items {
+        replica.edit(&Edit::Add { item: &name(number), quantity: 1 }.encode());
+    }
+    replica.settle();
+    replica
+}
+
+#[test]
+fn a_list_at_rest_is_under_twice_its_names() {
+    for items in [1, 12, 25, 500] {
+        assert!(list_of(items).bytes().len() <= 35 * items + 20);
+    }
+}
+
+#[test]
+fn removed_items_leave_nothing_behind() {
+    let mut churned = list_of(20);
+    let (size, memory) = (churned.bytes().len(), churned.object.heap_bytes());
+    for names in [20..25_020, 25_020..50_020] {
+        for number in names.clone() {
+            churned.edit(&Edit::Add { item: &name(number), quantity: 1 }.encode());
+        }
+        for number in names {
+            churned.edit(&Edit::Remove { item: &name(number) }.encode());
+        }
+    }
+    assert!(churned.delta().len() < 20);
+    assert!(churned.bytes().len() < size + 8 && churned.object.heap_bytes() < 2 * memory);
+}
+
+#[test]
+fn folding_shrinks_an_item_that_was_changed_often() {
+    let mut changed = list_of(20);
+    let size = changed.bytes().len();
+    for _ in 0..50_000 {
+        changed.edit(&Edit::Change { item: &name(7), by: 1 }.encode());
+    }
+    changed.settle();
+    changed.reload();
+    assert!(changed.object.wants_folding());
+    changed.object.fold(&changed.seen().clone());
+    assert!(!changed.object.wants_folding());
+    assert_eq!(changed.items()[&name(7)], 50_001);
+    assert!(changed.bytes().len() < size + 8);
+}
+
+#[test]
+fn a_full_list_takes_no_new_item_but_still_merges() {
+    let mut full = list_of(list::MAX_ITEMS - 1);
+    let rival = full.copy(1).edit(&Edit::Add { item: "rival", quantity: 1 }.encode());
+    full.edit(&Edit::Add { item: "last", quantity: 1 }.encode());
+    full.reload();
+    let mut refusal = |edit: Edit| full.try_edit(&edit.encode(), 1, &Seen::default(), true).err();
+    assert_eq!(refusal(Edit::Add { item: "new", quantity: 1 }), Some(Rejected::TooLarge));
+    assert_eq!(refusal(Edit::Change { item: "new", by: 1 }), Some(Rejected::TooLarge));
+    assert_eq!(refusal(Edit::Set { item: "new", quantity: 1 }), Some(Rejected::TooLarge));
+    assert_eq!(refusal(Edit::Add { item: "last", quantity: 1 }), None);
+    assert_eq!(refusal(Edit::Remove { item: "last" }), None);
+    assert_eq!(refusal(Edit::Add { item: "new", quantity: 1 }), None);
+    full.receive(&rival);
+    assert_eq!(full.items().len(), list::MAX_ITEMS + 1);
+}
+
+/// The follower hears only deltas, each made on an `agreed` that is up to three turns old.
+#[test]
+fn a_deep_tree_grows_and_shrinks_like_a_plain_map() {
+    let mut random = StdRng::seed_from_u64(1);
+    let (mut author, mut follower, mut expected) = (list_of(0), list_of(0), Items::new());
+    let mut log = Vec::new();
+    for turn in 0..600 {
+        let adds = if turn % 300 < 120 { 0.9 } else { 0.0 };
+        for _ in 0..random.random_range(0..200) {
+            let item = name(random.random_range(0..6000));
+            if random.random_bool(adds) {
+                author.edit(&Edit::Add { item: &item, quantity: 2 }.encode());
+                *expected.entry(item).or_default() += 2;
+            } else {
+                let item = expected.range(item..).next().map_or_else(|| name(0), |(next, _)| next.clone());
+                author.edit(&Edit::Remove { item: &item }.encode());
+                expected.remove(&item);
+            }
+        }
+        let item = name(random.random_range(0..6000));
+        let claim = Operation::Claim { item: &item, shopper: "ann" }.encode();
+        let outcome = follower.take(&author.delta(), &claim);
+        assert!(
+            Outcome::decode(&outcome).unwrap().quantity.is_none_or(|quantity| quantity == expected[&item])
+        );
+        log.push((author.delta(), claim));
+        if turn % 4 == 3 {
+            log.drain(..).for_each(|(delta, claim)| drop(author.take(&delta, &claim)));
+            assert_eq!(author.bytes(), follower.bytes());
+            assert_eq!(items_of(list::View::decode(&follower.view(Point::Agreed)).unwrap()), expected);
+        }
+        match turn % 23 {
+            0 => author.reload(),
+            1 => follower.reload(),
+            2 => author = author.copy(10_000 - turn),
+            _ => {}
+        }
+    }
+}

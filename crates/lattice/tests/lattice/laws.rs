@@ -1,0 +1,113 @@
+//! The laws that the protocol relies on, checked in one way for every type.
+
+use proptest::prelude::*;
+use trellis_lattice::{Object, Point, counter, list, register};
+
+use crate::world::{Member, Script, World, scripts};
+
+fn check_laws(kind: char, script: &Script) {
+    let mut past = Vec::new();
+    World::run(kind, script, |world, member| {
+        let replica = &member.replica;
+        let (bytes, delta) = (replica.bytes(), replica.delta());
+        let agreed = world.agreed_at(member.turn);
+
+        assert_eq!(replica.view(Point::Agreed), agreed.view(Point::Merged), "agreed follows the log alone");
+        assert_eq!(replica.object.seen(Point::Agreed), agreed.seen());
+        assert!(replica.seen().covers(agreed.seen()));
+
+        let mut rebuilt = agreed.clone();
+        rebuilt.object.merge(&delta).unwrap();
+        assert_eq!(rebuilt.bytes(), bytes, "agreed ⊔ (merged − agreed) = merged");
+
+        rebuilt.object.agree(&delta).unwrap();
+        assert_eq!(
+            rebuilt.view(Point::Agreed),
+            replica.view(Point::Merged),
+            "an agreed delta leaves no difference"
+        );
+        assert_eq!(rebuilt.object.unagreed_edits(), 0);
+
+        let mut reloaded = replica.clone();
+        reloaded.reload();
+        assert_eq!(reloaded.bytes(), bytes, "decoding undoes encoding");
+        assert_eq!(reloaded.delta(), delta);
+        assert_eq!(reloaded.object.unagreed_edits(), replica.object.unagreed_edits());
+
+        for entry in world.log[..member.turn].iter().rev().take(3) {
+            entry.deltas.iter().for_each(|old| reloaded.object.agree(&old.bytes).unwrap());
+        }
+        assert_eq!(reloaded.bytes(), bytes, "a step only moves up, so no old delta undoes it");
+        past.push(member.clone());
+    });
+
+    let same = |a: Member, b: Member| a.turn == b.turn && a.replica.bytes() == b.replica.bytes();
+    for at in (0..past.len()).step_by(7) {
+        let [a, b, c] = [at, at + 1, at * 5 + 3].map(|at| &past[at % past.len()]);
+        assert!(same(a.join(a), a.clone()), "join is idempotent");
+        assert!(same(a.join(b), b.join(a)), "join is commutative");
+        assert!(same(a.join(b).join(c), a.join(&b.join(c))), "join is associative");
+    }
+}
+
+/// A few items that everyone fights over, and many with long names that make the list a tree.
+pub fn list_scripts() -> impl Strategy<Value = Script> {
+    let item = || {
+        prop_oneof![
+            4 => Just("milk".to_owned()),
+            1 => Just("crème fraîche".to_owned()),
+            5 => (0..24).prop_map(|number| format!("{number:-<250}")),
+        ]
+    };
+    let edits = (item(), 0..12, 1..100_i64).prop_map(|(item, kind, amount)| {
+        let item = &item;
+        let edit = match kind {
+            0..6 => list::Edit::Add { item, quantity: amount % 3 + 1 },
+            6..9 => list::Edit::Change { item, by: amount % 6 - 3 },
+            9 => list::Edit::Set { item, quantity: amount },
+            _ => list::Edit::Remove { item },
+        };
+        edit.encode().to_vec()
+    });
+    let operations = (item(), "ann|bob", 0..10, 0..3_u64).prop_map(|(item, shopper, kind, round)| {
+        let (item, shopper) = (&item, &shopper);
+        match kind {
+            0..6 => list::Operation::Claim { item, shopper },
+            6..8 => list::Operation::Release { item, shopper },
+            _ => list::Operation::Checkout { shopper, round },
+        }
+        .encode()
+    });
+    scripts(edits, operations)
+}
+
+pub fn counter_scripts() -> impl Strategy<Value = Script> {
+    let operations = prop_oneof![1 => Just(counter::Operation::Reset), 6 => (0..40_u64).prop_map(counter::Operation::Take)];
+    scripts(
+        (-3..9_i64).prop_map(|amount| counter::Edit::Add(amount).encode().to_vec()),
+        operations.prop_map(counter::Operation::encode),
+    )
+}
+
+pub fn register_scripts() -> impl Strategy<Value = Script> {
+    let operations = (0..4_u64, any::<Vec<u8>>())
+        .prop_map(|(expected, value)| register::Operation { expected, value: &value }.encode());
+    scripts(Just(Vec::new()), operations)
+}
+
+proptest! {
+    #[test]
+    fn lists_keep_the_laws(script in list_scripts()) {
+        check_laws(list::KIND, &script);
+    }
+
+    #[test]
+    fn counters_keep_the_laws(script in counter_scripts()) {
+        check_laws(counter::KIND, &script);
+    }
+
+    #[test]
+    fn registers_keep_the_laws(script in register_scripts()) {
+        check_laws(register::KIND, &script);
+    }
+}
