@@ -22,7 +22,7 @@ use crate::scenario::Scenario;
 use crate::traffic::{self, Books};
 use crate::{faults, load, meter, probe};
 
-const CALLS_PER_THREAD: f64 = 50_000.0;
+const CALLS_PER_THREAD: f64 = 60_000.0;
 /// For the threads to connect.
 const HEAD_START: Duration = Duration::from_secs(2);
 /// Threads hand in their waits on the second.

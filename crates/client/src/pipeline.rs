@@ -330,7 +330,8 @@ impl<T> Pipeline<T> {
         link.outbox.push_back(tag);
     }
 
-    fn flush(&mut self) {
+    /// Hands what was submitted to the connections now, rather than at the next [`Self::finished`].
+    pub fn flush(&mut self) {
         for link in self.router.links.iter_mut().filter(|link| !link.outbox.is_empty()) {
             let Some(stream) = &link.stream else { continue };
             while !link.outbox.is_empty() {

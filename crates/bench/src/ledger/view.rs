@@ -92,12 +92,12 @@ impl Ledger {
         {
             self.violated(checks, format_args!("names are repeated or out of order"));
         }
+        if view.round == self.round && heard.includes(Some(self.side.region)) {
+            self.learn(view);
+        }
         checks.items_due += self.items.len() as u64;
         if view.round != self.round {
             return;
-        }
-        if heard.includes(Some(self.side.region)) {
-            self.learn(view);
         }
         self.line_up(ticket, view, heard, checks);
         let mut relearnt = false;

@@ -22,7 +22,7 @@ use trellis_api::{ErrorCode, Verdict};
 use trellis_client::{Finished, Pipeline, Route, Sent, Submission};
 
 use crate::ledger::{Intent, Ticket};
-use crate::plan::{CALL_DEADLINE, Part, Plan, Timing};
+use crate::plan::{CALL_DEADLINE, Part, Plan, Timing, sleep_until};
 use crate::population::Purpose;
 use crate::report::{Op, Tally};
 pub use books::Books;
@@ -32,6 +32,8 @@ use shoppers::Shoppers;
 
 /// A thread that is behind still reads its answers after this many calls.
 const CALLS_PER_TURN: usize = 256;
+/// Waking for every call and answer would cost several times as much as the calls do. The pause is part of the waits.
+const SHORTEST_TURN: Duration = Duration::from_micros(500);
 
 /// A call that is ready to go.
 struct Draft {
@@ -147,8 +149,12 @@ impl Traffic<'_> {
             }
             let wake = next_call.map_or(next_report, |next| next.min(next_report));
             alarm.as_mut().reset((self.start + wake).into());
-            // The connections are tasks on this same thread, and a busy loop must not starve them.
-            tokio::task::yield_now().await;
+            self.pipeline.flush();
+            run_connections().await;
+            if wake > now {
+                sleep_until(self.start + now + SHORTEST_TURN);
+                run_connections().await;
+            }
             tokio::select! {
                 biased;
                 () = self.pipeline.finished(&mut finished) => {}
@@ -223,6 +229,12 @@ impl Traffic<'_> {
             (Caller::Race { number, step }, result) => self.races.ended(number, step, result.ok(), now),
         }
     }
+}
+
+/// The connections are tasks on this same thread. One yield polls their sockets, and the next lets them act.
+async fn run_connections() {
+    tokio::task::yield_now().await;
+    tokio::task::yield_now().await;
 }
 
 fn op_of(intent: Intent) -> Op {
