@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant};
 
 pub(crate) const TICK: Duration = Duration::from_millis(25);
-const PING_WHEN_WAITING: Duration = Duration::from_millis(75);
+const PING_WHEN_WAITING: Duration = Duration::from_millis(50);
 const PING_WHEN_IDLE: Duration = Duration::from_secs(1);
 /// TCP backs off for ever longer during a cut, so a new connection notices the heal sooner.
 const REDIAL_AFTER: Duration = Duration::from_secs(6);
