@@ -1,43 +1,73 @@
-//! The object store, on fjall: one keyspace for each table.
+//! The object store: sorted runs, in one file for each shard.
+//!
+//! A general key-value store spends most of its effort turning scattered writes into sorted runs, and then
+//! merging runs that each span all keys. Here every write already is one shard's sorted checkpoint, and the
+//! node's log already covers what has not been written. So a write is appended to its shard's file as it is,
+//! and a merge concerns one shard: a few dozen megabytes, done by the writer that finds it due.
+//!
+//! There is no journal, no memory table and no thread. Opening reads one small piece for each shard.
+//!
+//! [`catalog`] commits; [`shard`] decides what to write and when to merge; [`run`] and [`piece`] are the
+//! format; [`merge`] walks runs; [`cache`] bounds the memory.
 
+mod cache;
+mod catalog;
+mod merge;
+mod piece;
+mod run;
+mod shard;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::{ControlFlow, Range};
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
-use fjall::compaction::filter::{
-    CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
-};
-use fjall::config::CompressionPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use trellis_replica::store::{Row, Store, Table};
 
-const IN_GOOD_ORDER: &str = "in-good-order";
+use crate::small_file;
+use cache::Cache;
+use catalog::{Catalog, Pointer};
+use merge::{Walk, merge};
+use piece::FileId;
+use shard::Shard;
+
+/// An empty file with this name means that the store was found damaged.
+const CONDEMNED: &str = "condemned";
+const WAIT_FOR_ROOM: Duration = Duration::from_millis(250);
+const TIDY_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct StoreOptions {
+    /// For indexes; about ten bytes for each row hold them all. With less, a read may cost several.
+    /// Each scan or write in progress takes up to 3 MiB besides, plus the size of any very large row.
     pub memory_bytes: usize,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
+    /// See [`DataFolder::mark_store_damaged`](crate::DataFolder::mark_store_damaged).
     #[error("the object store is damaged: {0}")]
     Damaged(String),
+    /// Nothing has changed, and the store is as good as before.
     #[error("the object store's disk is full")]
     Full,
+    /// Stop the node. A write may or may not have happened.
     #[error("the object store's disk failed: {0}")]
     Disk(io::Error),
+    #[error("the object store has format {0}, which is newer than this build; upgrade trellis")]
+    NewerFormat(u64),
+    #[error("the keys of one write to the object store must all start with the same shard")]
+    MixedShards,
 }
 
-impl From<fjall::Error> for StoreError {
-    fn from(error: fjall::Error) -> Self {
-        match error {
-            fjall::Error::Io(error) => Self::Disk(error),
-            fjall::Error::Poisoned => Self::Full,
-            other => Self::Damaged(other.to_string()),
-        }
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        if crate::disk::is_out_of_room(&error) { Self::Full } else { Self::Disk(error) }
     }
 }
 
@@ -45,86 +75,167 @@ impl From<fjall::Error> for StoreError {
 pub struct StoreStats {
     pub disk_bytes: u64,
     pub memory_bytes: u64,
+    /// Since the store was opened: the bytes that writes appended, and those that rewrites of shards copied.
+    pub appended_bytes: u64,
+    pub rewritten_bytes: u64,
 }
 
+/// Shared by all threads. Reads never wait for writes, and writes to different shards not for each other.
 pub struct ObjectStore {
-    database: Database,
-    tables: Vec<Keyspace>,
-    expiry: Expiry,
-}
-
-#[derive(Clone, Default)]
-struct Expiry(Arc<AtomicU64>);
-
-impl Factory for Expiry {
-    fn name(&self) -> &str {
-        "expiry"
-    }
-
-    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(self.clone())
-    }
-}
-
-impl CompactionFilter for Expiry {
-    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
-        let before = self.0.load(Ordering::Relaxed);
-        let expired = item.value()?.first_chunk().is_some_and(|time| u64::from_be_bytes(*time) < before);
-        Ok(if expired { Verdict::Destroy } else { Verdict::Keep })
-    }
+    folder: PathBuf,
+    catalog: Catalog,
+    cache: Cache,
+    /// Each shard as last committed. A reader keeps what it took, even once the file is removed.
+    shards: RwLock<BTreeMap<u32, Arc<Shard>>>,
+    turns_to_write: Mutex<HashMap<u32, Arc<Mutex<()>>>>,
+    expired_before: AtomicU64,
+    waits_for_room: AtomicBool,
+    appended_bytes: AtomicU64,
+    rewritten_bytes: AtomicU64,
 }
 
 impl ObjectStore {
-    pub(crate) fn exists(path: &Path) -> bool {
-        path.join(IN_GOOD_ORDER).exists()
+    pub(crate) fn exists(folder: &Path) -> bool {
+        folder.join(catalog::NAME).exists()
     }
 
-    pub(crate) fn condemn(path: &Path) -> io::Result<()> {
-        fs::remove_file(path.join(IN_GOOD_ORDER))?;
-        crate::small_file::sync_parent(&path.join(IN_GOOD_ORDER))
+    pub(crate) fn condemn(folder: &Path) -> io::Result<()> {
+        fs::File::create(folder.join(CONDEMNED))?;
+        small_file::sync_parent(&folder.join(CONDEMNED))
     }
 
-    pub(crate) fn open(path: &Path, options: StoreOptions) -> Result<Self, StoreError> {
-        let expiry = Expiry::default();
-        let factory: Arc<dyn Factory> = Arc::new(expiry.clone());
-        let memory = options.memory_bytes as u64;
-        let database = Database::builder(path)
-            .cache_size(memory / 2)
-            .worker_threads(2)
-            .journal_compression(fjall::CompressionType::None)
-            .max_journaling_size(128 << 20)
-            .with_compaction_filter_factories(Arc::new(move |name| {
-                (name == "outcomes").then(|| factory.clone())
-            }))
-            .open()?;
-        let table = |(name, share): (&str, u64)| {
-            database.keyspace(name, || {
-                KeyspaceCreateOptions::default()
-                    .max_memtable_size(memory / share)
-                    .data_block_compression_policy(CompressionPolicy::disabled())
-            })
-        };
-        let tables = [("objects", 4), ("outcomes", 16), ("bases", 64)]
-            .into_iter()
-            .map(table)
-            .collect::<Result<_, _>>()?;
-        crate::small_file::replace(&path.join(IN_GOOD_ORDER), &[]).map_err(StoreError::Disk)?;
-        Ok(Self { database, tables, expiry })
+    pub(crate) fn open(folder: &Path, options: StoreOptions) -> Result<Self, StoreError> {
+        if folder.join(CONDEMNED).exists() {
+            return Err(StoreError::Damaged("it was found so in an earlier run".into()));
+        }
+        allow_a_file_for_each_shard();
+        small_file::create_folder(folder)?;
+        let (catalog, pointers) = Catalog::open(folder)?;
+        let open = |at: &Pointer| Ok((at.file.shard, Arc::new(Shard::open(folder, at.file, at.manifest)?)));
+        let shards = pointers.iter().map(open).collect::<Result<_, StoreError>>()?;
+
+        // A crash during a rewrite leaves either the unfinished file or the replaced one.
+        let current: HashSet<PathBuf> = pointers.iter().map(|pointer| pointer.file.path(folder)).collect();
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if !current.contains(&path) && !path.ends_with(catalog::NAME) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(Self {
+            folder: folder.to_owned(),
+            catalog,
+            cache: Cache::new(options.memory_bytes),
+            shards: RwLock::new(shards),
+            turns_to_write: Mutex::default(),
+            expired_before: AtomicU64::new(0),
+            waits_for_room: AtomicBool::new(true),
+            appended_bytes: AtomicU64::new(0),
+            rewritten_bytes: AtomicU64::new(0),
+        })
     }
 
-    /// Does upkeep that no write has prompted. Call it every few seconds.
+    /// Frees the room that expired outcomes and garbage take in shards that nobody writes to. Call it every
+    /// few seconds; it returns at once if there is nothing to do, and starts nothing new after 100 ms.
     pub fn tidy(&self) -> Result<(), StoreError> {
-        Ok(self.database.persist(PersistMode::Buffer)?)
+        let began = Instant::now();
+        let due = |shard: &Shard| {
+            shard.has_expired_run(self.expired_before.load(Relaxed)) || shard.has_much_garbage()
+        };
+        let mut numbers: Vec<u32> =
+            self.shards().iter().filter(|(_, shard)| due(shard)).map(|(n, _)| *n).collect();
+        // On a disk that is nearly full, small shards make the room for large ones.
+        numbers.sort_by_cached_key(|number| self.shard(*number).map(|shard| shard.bytes()));
+        for number in numbers.into_iter().take_while(|_| began.elapsed() < TIDY_FOR) {
+            self.in_turn(number, || self.rewrite_if(number, due))?;
+        }
+        Ok(())
     }
 
-    /// For shutdown. Writes to fjall fail on a full disk rather than wait, so there is nothing to end.
-    pub fn stop_waiting(&self) {}
+    /// A write waits for as long as the disk is full. From now on it fails with [`StoreError::Full`] instead.
+    pub fn stop_waiting(&self) {
+        self.waits_for_room.store(false, Relaxed);
+    }
 
     pub fn stats(&self) -> StoreStats {
         StoreStats {
-            disk_bytes: self.database.disk_space().unwrap_or(0),
-            memory_bytes: self.database.cache_size() + self.database.write_buffer_size(),
+            disk_bytes: self.shards().values().map(|shard| shard.bytes()).sum(),
+            memory_bytes: self.cache.bytes(),
+            appended_bytes: self.appended_bytes.load(Relaxed),
+            rewritten_bytes: self.rewritten_bytes.load(Relaxed),
         }
+    }
+
+    fn shards(&self) -> RwLockReadGuard<'_, BTreeMap<u32, Arc<Shard>>> {
+        self.shards.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn shard(&self, number: u32) -> Option<Arc<Shard>> {
+        self.shards().get(&number).cloned()
+    }
+
+    fn in_turn<T>(&self, number: u32, write: impl FnOnce() -> T) -> T {
+        let turn = self
+            .turns_to_write
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .entry(number)
+            .or_default()
+            .clone();
+        let _turn = turn.lock();
+        write()
+    }
+
+    fn append(&self, number: u32, rows: &[Row]) -> Result<(), StoreError> {
+        let old = match self.shard(number) {
+            Some(shard) => shard,
+            None => Arc::new(Shard::create(&self.folder, FileId { shard: number, generation: 0 })?),
+        };
+        match old.with_rows(&self.cache, rows).and_then(|new| self.commit(&old, new)) {
+            Ok(bytes) => {
+                self.appended_bytes.fetch_add(bytes - old.bytes(), Relaxed);
+                self.rewrite_if(number, Shard::has_much_garbage)
+            }
+            Err(StoreError::Full) => {
+                old.file.discard_from(old.bytes());
+                Err(StoreError::Full)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Leaves the shard as it is if there is no room for a second copy.
+    fn rewrite_if(&self, number: u32, due: impl Fn(&Shard) -> bool) -> Result<(), StoreError> {
+        let Some(old) = self.shard(number).filter(|shard| due(shard)) else { return Ok(()) };
+        let id = FileId { shard: number, generation: old.file.id.generation.wrapping_add(1) };
+        let rewritten = Shard::create(&self.folder, id)
+            .and_then(|next| old.rewritten(&next, &self.cache, self.expired_before.load(Relaxed)))
+            .and_then(|new| self.commit(&old, new));
+        let unused = match rewritten {
+            Ok(bytes) => {
+                self.rewritten_bytes.fetch_add(bytes, Relaxed);
+                old.file.id
+            }
+            Err(StoreError::Full) => id,
+            Err(error) => return Err(error),
+        };
+        match fs::remove_file(unused.path(&self.folder)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(StoreError::Disk(error)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the shard's new size.
+    fn commit(&self, old: &Shard, new: Shard) -> Result<u64, StoreError> {
+        self.catalog.commit(Pointer { file: new.file.id, manifest: new.manifest_at })?;
+        let new = Arc::new(new);
+        self.shards.write().unwrap_or_else(PoisonError::into_inner).insert(new.file.id.shard, new.clone());
+        for run in old.all_runs() {
+            if old.file.id != new.file.id || new.all_runs().all(|kept| kept.index != run.index) {
+                self.cache.forget(old.file.id, run);
+            }
+        }
+        Ok(new.bytes())
     }
 }
 
@@ -132,9 +243,11 @@ impl Store for ObjectStore {
     type Error = StoreError;
 
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.tables[table as usize].get(key)?.map(Bytes::from_owner))
+        let shard = shard_of(key).and_then(|number| self.shard(number));
+        shard.map_or(Ok(None), |shard| shard.get(&self.cache, table, key))
     }
 
+    /// Sees each shard as it was at one moment.
     fn scan(
         &self,
         table: Table,
@@ -142,28 +255,69 @@ impl Store for ObjectStore {
         backwards: bool,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
-        let mut rows = self.tables[table as usize].range(range);
-        while let Some(row) = if backwards { rows.next_back() } else { rows.next() } {
-            let (key, value) = row.into_inner()?;
-            if visit(&key, &value).is_break() {
+        if range.is_empty() {
+            return Ok(());
+        }
+        let padded =
+            |key: &[u8]| u32::from_be_bytes(std::array::from_fn(|at| key.get(at).copied().unwrap_or(0)));
+        let mut numbers: Vec<u32> =
+            self.shards().range(padded(range.start)..=padded(range.end)).map(|(n, _)| *n).collect();
+        if backwards {
+            numbers.reverse();
+        }
+        let walk = Walk { start: range.start, end: Some(range.end), backwards };
+        for shard in numbers.into_iter().filter_map(|number| self.shard(number)) {
+            let flow = merge(&shard.file, &self.cache, shard.runs(table), walk, |(key, value)| {
+                value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
+            })?;
+            if flow.is_break() {
                 break;
             }
         }
         Ok(())
     }
 
-    fn write(&self, rows: Vec<Row>) -> Result<(), StoreError> {
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        for Row { table, key, value } in rows {
-            match value {
-                Some(value) => batch.insert(&self.tables[table as usize], key, value),
-                None => batch.remove(&self.tables[table as usize], key),
+    fn write(&self, mut rows: Vec<Row>) -> Result<(), StoreError> {
+        let Some(first) = rows.first() else { return Ok(()) };
+        let number = shard_of(&first.key).ok_or(StoreError::MixedShards)?;
+        if rows.iter().any(|row| shard_of(&row.key) != Some(number)) {
+            return Err(StoreError::MixedShards);
+        }
+        rows.sort_by(|a, b| (a.table, &a.key).cmp(&(b.table, &b.key)));
+        rows.dedup_by(|later, kept| {
+            let repeated = later.table == kept.table && later.key == kept.key;
+            if repeated {
+                kept.value = later.value.take();
+            }
+            repeated
+        });
+        loop {
+            match self.in_turn(number, || self.append(number, &rows)) {
+                Err(StoreError::Full) if self.waits_for_room.load(Relaxed) => {
+                    std::thread::sleep(WAIT_FOR_ROOM)
+                }
+                result => return result,
             }
         }
-        Ok(batch.commit()?)
     }
 
     fn expire_outcomes(&self, before_unix_millis: u64) {
-        self.expiry.0.store(before_unix_millis, Ordering::Relaxed);
+        self.expired_before.store(before_unix_millis, Relaxed);
+    }
+}
+
+fn shard_of(key: &[u8]) -> Option<u32> {
+    key.first_chunk().copied().map(u32::from_be_bytes)
+}
+
+/// A process often starts with a soft limit of 1,024 open files, which it is meant to raise if it needs more.
+fn allow_a_file_for_each_shard() {
+    const WANTED: u64 = 1 << 16;
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let wanted = maximum.map_or(WANTED, |maximum| maximum.min(WANTED));
+    if current.is_some_and(|current| current < wanted)
+        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum })
+    {
+        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

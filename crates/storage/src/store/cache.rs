@@ -1,0 +1,76 @@
+//! All that the store keeps in memory about its rows: the indexes and directories in use, within a budget.
+//!
+//! Rows themselves are left to the hosts' caches above and the kernel's below.
+
+use std::sync::Arc;
+
+use quick_cache::Weighter;
+
+use super::StoreError;
+use super::piece::{Extent, FileId, ShardFile};
+use super::run::{Index, Run};
+
+/// The cache's own bookkeeping and the allocator's, for one page.
+const OVERHEAD_BYTES: usize = 256;
+const USUAL_PAGE_BYTES: usize = 1024;
+
+pub(super) struct Cache(quick_cache::sync::Cache<(FileId, u64), Page, ByBytes>);
+
+#[derive(Clone)]
+enum Page {
+    Index(Arc<Index>),
+    Directory(Arc<[u8]>),
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<(FileId, u64), Page> for ByBytes {
+    fn weight(&self, _: &(FileId, u64), page: &Page) -> u64 {
+        let bytes = match page {
+            Page::Index(index) => index.memory_bytes(),
+            Page::Directory(bytes) => bytes.len(),
+        };
+        (OVERHEAD_BYTES + bytes) as u64
+    }
+}
+
+impl Cache {
+    pub(super) fn new(bytes: usize) -> Self {
+        Self(quick_cache::sync::Cache::with_weighter(bytes / USUAL_PAGE_BYTES + 1, bytes as u64, ByBytes))
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.0.weight()
+    }
+
+    pub(super) fn index(&self, file: &ShardFile, run: &Run) -> Result<Arc<Index>, StoreError> {
+        let key = (file.id, run.index.offset);
+        if let Some(Page::Index(index)) = self.0.get(&key) {
+            return Ok(index);
+        }
+        let index = Index::decode(file.read(run.index)?, run.index.offset);
+        let index = Arc::new(index.ok_or_else(|| file.damaged(run.index.offset))?);
+        self.0.insert(key, Page::Index(index.clone()));
+        Ok(index)
+    }
+
+    pub(super) fn directory(&self, file: &ShardFile, extent: Extent) -> Result<Arc<[u8]>, StoreError> {
+        let key = (file.id, extent.offset);
+        if let Some(Page::Directory(bytes)) = self.0.get(&key) {
+            return Ok(bytes);
+        }
+        let bytes = Arc::<[u8]>::from(file.read(extent)?);
+        self.0.insert(key, Page::Directory(bytes.clone()));
+        Ok(bytes)
+    }
+
+    /// Drops the pages of a run that a merge has replaced, which would otherwise crowd out live ones.
+    pub(super) fn forget(&self, file: FileId, run: &Run) {
+        if let Some((_, Page::Index(index))) = self.0.remove(&(file, run.index.offset)) {
+            for section in &index.sections {
+                self.0.remove(&(file, section.directory.offset));
+            }
+        }
+    }
+}

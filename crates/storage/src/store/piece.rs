@@ -1,0 +1,216 @@
+//! A shard's file is a row of *pieces*, each followed by its checksum and never changed once written.
+//!
+//! The checksum also covers the piece's place, so bytes that the disk put elsewhere are damage too.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::StoreError;
+
+pub(super) const CHECKSUM_BYTES: usize = 8;
+const WRITTEN_AT_ONCE: usize = 512 << 10;
+/// One large sync would hold up the log's small ones on the same disk.
+const SYNCED_AT_ONCE: u64 = 4 << 20;
+
+/// Where a piece is, its checksum included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Extent {
+    pub(super) offset: u64,
+    pub(super) length: u64,
+}
+
+impl Extent {
+    pub(super) fn end(self) -> u64 {
+        self.offset.saturating_add(self.length)
+    }
+}
+
+/// A shard gets a file of the next generation each time it is rewritten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct FileId {
+    pub(super) shard: u32,
+    pub(super) generation: u64,
+}
+
+impl FileId {
+    pub(super) fn path(self, folder: &Path) -> PathBuf {
+        folder.join(self.name())
+    }
+
+    pub(super) fn name(self) -> String {
+        format!("shard-{}.{}", self.shard, self.generation)
+    }
+
+    pub(super) fn scramble(self, number: u64) -> u64 {
+        xxh3_64_with_seed(&number.to_le_bytes(), self.generation << 32 | u64::from(self.shard))
+    }
+}
+
+pub(super) struct ShardFile {
+    pub(super) id: FileId,
+    file: File,
+}
+
+impl ShardFile {
+    pub(super) fn create(folder: &Path, id: FileId) -> Result<Self, StoreError> {
+        let file =
+            File::options().read(true).write(true).create(true).truncate(true).open(id.path(folder))?;
+        Ok(Self { id, file })
+    }
+
+    /// Opens a file that was committed up to `length`.
+    pub(super) fn open(folder: &Path, id: FileId, length: u64) -> Result<Self, StoreError> {
+        let file = match File::options().read(true).write(true).open(id.path(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Err(StoreError::Damaged(format!("{} is missing", id.name())));
+            }
+            other => Self { id, file: other? },
+        };
+        if file.file.metadata()?.len() < length {
+            return Err(file.damaged(length));
+        }
+        Ok(file)
+    }
+
+    /// Reads and checks one piece.
+    pub(super) fn read(&self, extent: Extent) -> Result<Vec<u8>, StoreError> {
+        let mut bytes = Vec::new();
+        self.read_unchecked(extent, &mut bytes)?;
+        let length = self.check(&bytes, extent.offset)?.len();
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+
+    /// For several pieces in a row, which the caller must [`check`](Self::check) one by one.
+    pub(super) fn read_unchecked(&self, extent: Extent, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+        bytes.resize(extent.length as usize, 0);
+        self.file.read_exact_at(bytes, extent.offset).map_err(|error| {
+            let bad_sector = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
+            if bad_sector || error.kind() == io::ErrorKind::UnexpectedEof {
+                self.damaged(extent.offset)
+            } else {
+                error.into()
+            }
+        })
+    }
+
+    /// Returns the piece without its checksum.
+    pub(super) fn check<'a>(&self, piece: &'a [u8], offset: u64) -> Result<&'a [u8], StoreError> {
+        match piece.split_last_chunk() {
+            Some((payload, found)) if *found == self.checksum(payload, offset) => Ok(payload),
+            _ => Err(self.damaged(offset)),
+        }
+    }
+
+    /// Gives back the room that an unfinished write took, if it can. Nothing points there either way.
+    pub(super) fn discard_from(&self, offset: u64) {
+        let _ = self.file.set_len(offset);
+    }
+
+    pub(super) fn damaged(&self, offset: u64) -> StoreError {
+        StoreError::Damaged(format!("{} is unreadable at byte {offset}", self.id.name()))
+    }
+
+    fn checksum(&self, payload: &[u8], offset: u64) -> [u8; CHECKSUM_BYTES] {
+        (xxh3_64(payload) ^ self.id.scramble(offset)).to_le_bytes()
+    }
+}
+
+/// Adds pieces to the end of a file.
+pub(super) struct Appender<'a> {
+    file: &'a ShardFile,
+    buffer: Vec<u8>,
+    buffer_offset: u64,
+    /// Where in the buffer the unfinished piece starts.
+    piece_start: usize,
+    synced: u64,
+}
+
+impl<'a> Appender<'a> {
+    pub(super) fn new(file: &'a ShardFile, offset: u64) -> Self {
+        Self { file, buffer: Vec::new(), buffer_offset: offset, piece_start: 0, synced: offset }
+    }
+
+    /// What is added to this becomes part of the unfinished piece.
+    pub(super) fn piece(&mut self) -> &mut Vec<u8> {
+        &mut self.buffer
+    }
+
+    pub(super) fn piece_bytes(&self) -> usize {
+        self.buffer.len() - self.piece_start
+    }
+
+    pub(super) fn piece_offset(&self) -> u64 {
+        self.buffer_offset + self.piece_start as u64
+    }
+
+    pub(super) fn finish_piece(&mut self) -> Result<Extent, StoreError> {
+        let offset = self.piece_offset();
+        let checksum = self.file.checksum(&self.buffer[self.piece_start..], offset);
+        self.buffer.extend_from_slice(&checksum);
+        let length = self.piece_bytes() as u64;
+        self.piece_start = self.buffer.len();
+        if self.buffer.len() >= WRITTEN_AT_ONCE {
+            self.write()?;
+            if self.buffer_offset - self.synced >= SYNCED_AT_ONCE {
+                self.sync()?;
+            }
+        }
+        Ok(Extent { offset, length })
+    }
+
+    pub(super) fn sync(&mut self) -> Result<(), StoreError> {
+        self.write()?;
+        self.synced = self.buffer_offset;
+        // Never "full", whatever the cause: a failed sync must not be tried again.
+        self.file.file.sync_data().map_err(StoreError::Disk)
+    }
+
+    fn write(&mut self) -> Result<(), StoreError> {
+        self.file.file.write_all_at(&self.buffer, self.buffer_offset)?;
+        self.buffer_offset += self.buffer.len() as u64;
+        self.buffer.clear();
+        self.piece_start = 0;
+        Ok(())
+    }
+}
+
+/// Numbers inside pieces take seven bits to a byte, lowest first.
+pub(super) fn put_number(bytes: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+/// Takes a piece apart from the front. `None` means that it is malformed.
+pub(super) struct Fields<'a>(pub(super) &'a [u8]);
+
+impl<'a> Fields<'a> {
+    pub(super) fn number(&mut self) -> Option<u64> {
+        let mut number = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = *self.0.split_off_first()?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Some(number);
+            }
+        }
+        None
+    }
+
+    pub(super) fn bytes(&mut self, length: u64) -> Option<&'a [u8]> {
+        self.0.split_off(..usize::try_from(length).ok()?)
+    }
+
+    /// Pieces only point backwards, so no length read from disk can exceed the file's.
+    pub(super) fn extent_before(&mut self, limit: u64) -> Option<Extent> {
+        let extent = Extent { offset: self.number()?, length: self.number()? };
+        (extent.end() <= limit).then_some(extent)
+    }
+}

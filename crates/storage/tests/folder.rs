@@ -1,0 +1,127 @@
+//! Whose folder it is, and what happens when part of it is lost.
+
+use std::fs;
+use std::path::Path;
+
+use proptest::prelude::*;
+use trellis_replica::store::{Row, Store, Table};
+use trellis_storage::{DataFolder, FolderError, Identity, LogOptions, Reading, StoreOptions};
+
+const OPTIONS: StoreOptions = StoreOptions { memory_bytes: 1 << 20 };
+const KEY: &[u8] = b"\0\0\0\0list";
+
+fn open(path: &Path, cluster: &str, node: &str) -> Result<DataFolder, FolderError> {
+    DataFolder::open(path, &Identity { cluster: cluster.into(), node: node.into() })
+}
+
+fn complaint(path: &Path, cluster: &str, node: &str) -> String {
+    let line = open(path, cluster, node).err().expect("a refusal").to_string();
+    assert!(line.contains(path.to_str().unwrap()) && !line.contains('\n'), "{line}");
+    line
+}
+
+/// A folder with one row in its store and one batch in its log.
+fn used_folder(path: &Path) -> DataFolder {
+    let folder = open(path, "demo", "west-1").unwrap();
+    let row = Row { table: Table::Objects, key: KEY.into(), value: Some(b"milk".into()) };
+    folder.open_store(OPTIONS).unwrap().write(vec![row]).unwrap();
+    let (mut log, recovery) = folder.open_log(LogOptions::new(1), &mut |_, _| {}).unwrap();
+    assert!(!recovery.damaged);
+    log.append(0, 1, b"eggs");
+    log.write().unwrap();
+    log.sync().unwrap();
+    folder
+}
+
+/// Whether the row is there, and how the log reads.
+fn start(folder: &DataFolder) -> (bool, Vec<(Reading, String)>) {
+    let has_row = folder.open_store(OPTIONS).unwrap().get(Table::Objects, KEY).unwrap().is_some();
+    let mut batches = Vec::new();
+    let mut visit = |reading, batch: &[u8]| batches.push((reading, String::from_utf8_lossy(batch).into()));
+    folder.open_log(LogOptions::new(1), &mut visit).unwrap();
+    (has_row, batches)
+}
+
+#[test]
+fn a_folder_serves_one_process_of_one_node_of_one_cluster() {
+    let temporary = tempfile::tempdir().unwrap();
+    let path = temporary.path().join("deep/west-1");
+    let folder = used_folder(&path);
+    assert!(complaint(&path, "demo", "west-1").contains("in use"));
+    drop(folder);
+    assert!(complaint(&path, "other\n", "west-1").contains("belongs to cluster \"demo\""));
+    assert!(complaint(&path, "demo", "east-1").contains("belongs to node \"west-1\""));
+    assert_eq!(
+        start(&open(&path, "demo", "west-1").unwrap()),
+        (true, vec![(Reading::Replay, "eggs".into())])
+    );
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    let temporary = tempfile::tempdir().unwrap();
+    let path = temporary.path();
+    open(path, "demo", "west-1").unwrap().replace_file("next", b"format 2").unwrap();
+    fs::rename(path.join("next.state"), path.join("identity")).unwrap();
+    assert!(complaint(path, "demo", "west-1").contains("upgrade"));
+}
+
+#[test]
+fn either_copy_of_the_identity_mends_the_other() {
+    let temporary = tempfile::tempdir().unwrap();
+    let path = temporary.path();
+    drop(used_folder(path));
+    for name in ["identity", "identity.copy"] {
+        fs::write(path.join(name), "rubbish").unwrap();
+        assert_eq!(start(&open(path, "demo", "west-1").unwrap()).1, [(Reading::Replay, "eggs".into())]);
+    }
+    for name in ["identity", "identity.copy"] {
+        fs::write(path.join(name), "rubbish").unwrap();
+    }
+    assert!(complaint(path, "demo", "west-1").contains("cannot tell whose"));
+}
+
+#[test]
+fn without_its_store_the_whole_log_is_salvaged_at_every_start() {
+    let losses: [fn(&DataFolder); 2] = [
+        |folder| folder.mark_store_damaged().unwrap(),
+        |folder| fs::remove_dir_all(folder.path().join("store")).unwrap(),
+    ];
+    for lose_store in losses {
+        let temporary = tempfile::tempdir().unwrap();
+        let folder = used_folder(temporary.path());
+        lose_store(&folder);
+        for _ in 0..2 {
+            let salvaged = vec![(Reading::Salvage, String::new()), (Reading::Salvage, "eggs".into())];
+            assert_eq!(start(&folder), (false, salvaged));
+        }
+    }
+}
+
+#[test]
+fn a_store_without_its_log_is_damage() {
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = used_folder(temporary.path());
+    fs::remove_dir_all(folder.path().join("log")).unwrap();
+    assert_eq!(start(&folder), (true, vec![(Reading::Salvage, String::new())]));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_small_file_reads_back_exactly_or_as_damaged(contents: Vec<u8>, at: usize, cut: bool) {
+        let temporary = tempfile::tempdir().unwrap();
+        let folder = open(temporary.path(), "demo", "west-1").unwrap();
+        prop_assert_eq!(folder.read_file("map").unwrap(), None);
+        folder.replace_file("map", &contents).unwrap();
+        prop_assert_eq!(folder.read_file("map").unwrap(), Some(contents));
+
+        let path = temporary.path().join("map.state");
+        let mut bytes = fs::read(&path).unwrap();
+        let at = at % bytes.len();
+        if cut { bytes.truncate(at) } else { bytes[at] ^= 1 << (at % 8) }
+        fs::write(path, bytes).unwrap();
+        prop_assert!(matches!(folder.read_file("map"), Err(FolderError::Damaged(_))));
+    }
+}
