@@ -1,0 +1,52 @@
+//! What the transport needs from the node around it.
+
+use std::sync::Arc;
+
+use trellis_mesh::{Condition, NodeId, Peers, Region};
+
+use crate::Frame;
+
+/// Not `Debug`, so that the secret stays out of logs.
+#[derive(Clone)]
+pub struct Config {
+    pub cluster: String,
+    pub node: NodeId,
+    /// How this node names itself to the proxy.
+    pub name: String,
+    pub region: Region,
+    /// How many regions the cluster has.
+    pub regions: usize,
+    /// Whoever proves that it knows this is a member.
+    pub secret: Vec<u8>,
+    pub tls: Option<Tls>,
+    /// Dial every peer through this HTTP `CONNECT` proxy, given as `host:port`.
+    pub proxy: Option<String>,
+    /// How many threads read the order and live lanes.
+    pub threads: usize,
+}
+
+/// Mutual TLS. The certificate must name the host in this node's peer address, for server and client use.
+#[derive(Clone)]
+pub struct Tls {
+    pub certificate_pem: Vec<u8>,
+    pub key_pem: Vec<u8>,
+    pub authority_pem: Vec<u8>,
+}
+
+/// The rest of the node. It is called on the transport's threads, and must never block them.
+pub trait Shell: Send + Sync + 'static {
+    fn receive(&self, frame: Frame);
+
+    fn peers_changed(&self, peers: &Arc<Peers>);
+
+    /// Asked about every 100 ms.
+    fn condition(&self) -> Condition;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the {part} for TLS between nodes is unusable: {reason}")]
+    Tls { part: &'static str, reason: String },
+    #[error("cannot start the transport: {0}")]
+    Io(#[from] std::io::Error),
+}

@@ -1,0 +1,72 @@
+//! Getting a TCP connection to an address, directly or through an HTTP `CONNECT` proxy.
+//!
+//! The kernel repeats an unanswered dial after one second, then two, then four, so a dial begun during a cut
+//! may outlast it by far. Fresh attempts therefore race it, and one of them gets through soon after the heal.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, interval_at, timeout};
+
+use crate::Config;
+
+const ATTEMPT_EVERY: Duration = Duration::from_millis(200);
+/// The first attempt lasts this long, for the sake of slow links and busy machines.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// The others give up sooner, which keeps few sockets open.
+const HASTE: Duration = Duration::from_millis(550);
+const LONGEST_PROXY_ANSWER: usize = 4096;
+
+pub(crate) async fn connect(config: &Config, address: &str) -> io::Result<TcpStream> {
+    timeout(PATIENCE, race(config, address)).await?
+}
+
+async fn race(config: &Config, address: &str) -> io::Result<TcpStream> {
+    let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\nFrom: {}\r\n\r\n", config.name);
+    let request = config.proxy.is_some().then_some(request);
+    let doors: Vec<_> = tokio::net::lookup_host(config.proxy.as_deref().unwrap_or(address)).await?.collect();
+    let mut attempts = JoinSet::new();
+    attempts.spawn(timeout(PATIENCE, attempt(doors.clone(), request.clone())));
+    let mut next = interval_at(Instant::now() + ATTEMPT_EVERY, ATTEMPT_EVERY);
+    next.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut doors = doors;
+    loop {
+        tokio::select! {
+            biased;
+            Some(ended) = attempts.join_next() => if let Ok(Ok(answer)) = ended {
+                return answer;
+            },
+            _ = next.tick() => {
+                // A name may have one address that hangs and another that works.
+                let shift = doors.len().min(1);
+                doors.rotate_left(shift);
+                attempts.spawn(timeout(HASTE, attempt(doors.clone(), request.clone())));
+            }
+        }
+    }
+}
+
+async fn attempt(doors: Vec<SocketAddr>, proxy_request: Option<String>) -> io::Result<TcpStream> {
+    let mut socket = TcpStream::connect(&doors[..]).await?;
+    socket.set_nodelay(true)?;
+    let Some(request) = proxy_request else { return Ok(socket) };
+    socket.write_all(request.as_bytes()).await?;
+    // The peer says nothing until it is greeted, so all that comes is the proxy's.
+    let mut answer = Vec::with_capacity(128);
+    while !answer.windows(4).any(|bytes| bytes == b"\r\n\r\n") {
+        if answer.len() > LONGEST_PROXY_ANSWER || socket.read_buf(&mut answer).await? == 0 {
+            return Err(io::Error::other("the proxy gave no answer"));
+        }
+    }
+    let answer = String::from_utf8_lossy(&answer);
+    let status = answer.lines().next().unwrap_or_default();
+    match status.split(' ').nth(1) {
+        Some("200") => Ok(socket),
+        Some("502" | "503" | "504") => Err(io::Error::other(format!("the proxy says {status}"))),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, format!("the proxy says {status}"))),
+    }
+}

@@ -1,0 +1,173 @@
+//! Where connections come from: dialling, accepting, and handing each to the thread that will read it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use trellis_mesh::{Lane, NodeId};
+
+use crate::connection::{Connection, Established};
+use crate::dial;
+use crate::handshake::Introduction;
+use crate::hub::Hub;
+use crate::line::Track;
+use crate::peer::Peer;
+use crate::tls::{Binding, Session};
+
+const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
+const MOST_HANDSHAKES: usize = 1024;
+const REDIAL_AFTER: Duration = Duration::from_millis(150);
+const REDIAL_MISMATCH_AFTER: Duration = Duration::from_secs(1);
+/// The kernel gives a connection up when its bytes go unacknowledged for this long.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(5);
+
+/// A send buffer must hold a round trip's worth of bytes. Linux grows one by itself up to one limit, and
+/// sets one on request up to another; ask only if that gives more.
+static SEND_BUFFER: LazyLock<Option<usize>> = LazyLock::new(|| {
+    const WANTED: usize = 8 << 20;
+    let limits = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_wmem").ok()?;
+    let automatic: usize = limits.split_whitespace().last()?.parse().ok()?;
+    let probe = Socket::new(Domain::IPV4, Type::STREAM, None).ok()?;
+    probe.set_send_buffer_size(WANTED).ok()?;
+    (probe.send_buffer_size().ok()? > automatic).then_some(WANTED)
+});
+
+pub(crate) async fn accept(hub: Arc<Hub>, listener: TcpListener) {
+    let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
+    loop {
+        let Ok((socket, address)) = listener.accept().await else {
+            // Most likely out of descriptors, which others may soon free.
+            sleep(Duration::from_millis(50)).await;
+            continue;
+        };
+        // Silent strangers push each other out, where a refusal would let them shut members out.
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() >= MOST_HANDSHAKES {
+            handshakes.pop_front().inspect(|oldest| oldest.abort());
+        }
+        let hub = hub.clone();
+        handshakes.push_back(tokio::spawn(async move {
+            if let Err(error) = establish(&hub, socket, None).await {
+                tracing::debug!(%address, %error, "turned a connection away");
+            }
+        }));
+    }
+}
+
+/// Dials once, and again for as long as new frames wait.
+pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>, track: Track) {
+    loop {
+        let address = hub.addresses.load().get(&peer.node).cloned();
+        let attempt = async {
+            let address = address.as_deref().ok_or_else(|| io::Error::other("its address is unknown"))?;
+            let socket = dial::connect(&hub.config, address).await?;
+            establish(&hub, socket, Some(Wanted { address, node: peer.node, track })).await
+        };
+        peer.dial_begins();
+        let Err(error) = attempt.await else { return };
+        let is_mismatch = error.kind() == io::ErrorKind::InvalidData;
+        if peer.dial_fails(is_mismatch) {
+            tracing::warn!(node = peer.node.0, address, "cannot connect to a peer: {error}");
+        }
+        peer.line(track).drop_waiting();
+        sleep(if is_mismatch { REDIAL_MISMATCH_AFTER } else { REDIAL_AFTER }).await;
+        if peer.line(track).end_dial_if_unwanted() {
+            return;
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Wanted<'a> {
+    address: &'a str,
+    node: NodeId,
+    track: Track,
+}
+
+async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<'_>>) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let handshake = async {
+        let Some(credentials) = &hub.credentials else {
+            let peer = greet(hub, &mut socket, &Binding::default(), wanted).await?;
+            return io::Result::Ok((socket, None, peer));
+        };
+        let (mut stream, binding) = match wanted {
+            Some(wanted) => credentials.connect(socket, wanted.address).await?,
+            None => credentials.accept(socket).await?,
+        };
+        let peer = greet(hub, &mut stream, &binding, wanted).await?;
+        let (socket, session) = Session::detach(stream);
+        Ok((socket, Some(session), peer))
+    };
+    let (socket, session, peer) = timeout(HANDSHAKE_WITHIN, handshake).await??;
+    let dialled_by_lower = wanted.is_some() == (hub.config.node < peer.node);
+    tune(&socket, peer.track)?;
+    // A socket wakes the runtime that it was registered with.
+    let runtime = hub.runtimes.for_connection(peer.node, peer.track);
+    let socket = socket.into_std()?;
+    let (reader, writer) = {
+        let _context = runtime.enter();
+        TcpStream::from_std(socket)?.into_split()
+    };
+    let Introduction { node, life, track } = peer;
+    let peer = hub.peer(node);
+    let connection = peer.adopt(track, Established { writer, session, peer_life: life, dialled_by_lower });
+    if track == Track::Heartbeats {
+        hub.with_mesh(|mesh, _| mesh.connection_opened(node));
+    }
+    let (hub, tenure) = (hub.clone(), Tenure { peer, track, connection });
+    runtime.spawn(async move {
+        let ended = tenure.connection.run(reader, track, |envelope| hub.deliver(node, track, envelope)).await;
+        let peer = tenure.peer.clone();
+        drop(tenure);
+        let Err(error) = ended else { return };
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!(node = node.0, "closed a connection to a peer: {error}");
+        } else if track == Track::Heartbeats && peer.line(track).opened().is_none() {
+            hub.with_mesh(|mesh, now| mesh.connection_closed(now, node));
+        }
+    });
+    Ok(())
+}
+
+async fn greet(
+    hub: &Hub,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    binding: &Binding,
+    wanted: Option<Wanted<'_>>,
+) -> io::Result<Introduction> {
+    match wanted {
+        Some(wanted) => hub.identity.introduce(stream, binding, (wanted.node, wanted.track)).await,
+        None => hub.identity.admit(stream, binding).await,
+    }
+}
+
+fn tune(socket: &TcpStream, track: Track) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
+    match (track, *SEND_BUFFER) {
+        (Track::Lane(Lane::Live | Lane::Bulk), Some(size)) => socket.set_send_buffer_size(size),
+        _ => Ok(()),
+    }
+}
+
+/// Takes a connection out of its line, and so closes it, however its task ends.
+struct Tenure {
+    peer: Arc<Peer>,
+    track: Track,
+    connection: Arc<Connection>,
+}
+
+impl Drop for Tenure {
+    fn drop(&mut self) {
+        self.peer.line(self.track).remove(&self.connection);
+    }
+}

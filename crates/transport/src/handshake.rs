@@ -1,0 +1,199 @@
+//! Each end proves that it knows the cluster's secret, without showing it. It takes one round trip.
+//!
+//! ```text
+//! dialler  → greeting
+//! acceptor → greeting, proof      (only the greeting, if the two do not match)
+//! dialler  → proof, frames…
+//! ```
+//!
+//! A proof is an HMAC of the prover's role, both greetings with their fresh nonces, and under TLS a value
+//! from that very session. So it cannot be replayed, reflected, or used for another node or lane. Without
+//! TLS, someone on the path can still read or take over a connection after its handshake.
+
+use std::io;
+
+use bytes::{Buf, BufMut};
+use ring::rand::{SecureRandom, SystemRandom};
+use ring::{digest, hmac};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use trellis_mesh::NodeId;
+
+use crate::Config;
+use crate::line::Track;
+use crate::tls::Binding;
+
+const MAGIC: [u8; 4] = *b"TRLS";
+/// Of the handshake, the frames and the heartbeats. A later version must keep the greeting's length.
+const VERSION: u8 = 1;
+const GREETING: usize = 42;
+const PROOF: usize = 32;
+const DIALLER: &[u8] = b"trellis peer dialler ";
+const ACCEPTOR: &[u8] = b"trellis peer acceptor";
+
+/// Who is at the other end, proven.
+pub(crate) struct Introduction {
+    pub node: NodeId,
+    pub life: u64,
+    pub track: Track,
+}
+
+pub(crate) struct Identity {
+    pub node: NodeId,
+    pub life: u64,
+    cluster: [u8; 8],
+    key: hmac::Key,
+}
+
+/// The other end is there but is not who it should be. Dialling again will not help; an operator might.
+fn mismatch(reason: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason.into())
+}
+
+fn random<const N: usize>() -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    SystemRandom::new().fill(&mut bytes).map_err(|_| io::Error::other("the system gives no randomness"))?;
+    Ok(bytes)
+}
+
+impl Identity {
+    pub fn new(config: &Config) -> io::Result<Self> {
+        let mut cluster = [0; 8];
+        digest::digest(&digest::SHA256, config.cluster.as_bytes()).as_ref().copy_to_slice(&mut cluster);
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &config.secret);
+        Ok(Self { node: config.node, life: u64::from_le_bytes(random()?), cluster, key })
+    }
+
+    pub async fn introduce(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        binding: &Binding,
+        (to, track): (NodeId, Track),
+    ) -> io::Result<Introduction> {
+        let ours = self.greeting(to, track)?;
+        send(stream, &ours).await?;
+        let theirs = receive::<GREETING>(stream).await?;
+        let (peer, _) = self.read_greeting(&theirs)?;
+        if peer.node != to {
+            return Err(mismatch(format!("node {} answers there", peer.node.0)));
+        }
+        let transcript = [&ours[..], &theirs, binding].concat();
+        self.verify(ACCEPTOR, &transcript, &receive::<PROOF>(stream).await?)?;
+        send(stream, self.prove(DIALLER, &transcript).as_ref()).await?;
+        Ok(Introduction { track, ..peer })
+    }
+
+    pub async fn admit(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        binding: &Binding,
+    ) -> io::Result<Introduction> {
+        let theirs = receive::<GREETING>(stream).await?;
+        let peer = match self.read_greeting(&theirs) {
+            Ok((peer, to)) if to == self.node && peer.node != self.node => peer,
+            wrong => {
+                // Our greeting lets the dialler tell its operator what is wrong.
+                send(stream, &self.greeting(self.node, Track::Heartbeats)?).await?;
+                return Err(wrong.err().unwrap_or_else(|| mismatch("it wants another node")));
+            }
+        };
+        let ours = self.greeting(peer.node, peer.track)?;
+        let transcript = [&theirs[..], &ours, binding].concat();
+        send(stream, &[&ours, self.prove(ACCEPTOR, &transcript).as_ref()].concat()).await?;
+        self.verify(DIALLER, &transcript, &receive::<PROOF>(stream).await?)?;
+        Ok(peer)
+    }
+
+    fn greeting(&self, to: NodeId, track: Track) -> io::Result<Vec<u8>> {
+        let mut greeting = MAGIC.to_vec();
+        greeting.put_u8(VERSION);
+        greeting.put_slice(&self.cluster);
+        greeting.put_u16_le(self.node.0);
+        greeting.put_u16_le(to.0);
+        greeting.put_u64_le(self.life);
+        greeting.put_u8(track.index() as u8);
+        greeting.put_slice(&random::<16>()?);
+        Ok(greeting)
+    }
+
+    /// Who it says that it is, and whom it wants.
+    fn read_greeting(&self, greeting: &[u8; GREETING]) -> io::Result<(Introduction, NodeId)> {
+        let Some(mut rest) = greeting.strip_prefix(&MAGIC) else {
+            return Err(mismatch("it is no node's peer port, or only one of the two uses TLS"));
+        };
+        let version = rest.get_u8();
+        if version != VERSION {
+            return Err(mismatch(format!("it speaks version {version} between nodes, not {VERSION}")));
+        }
+        let mut rest =
+            rest.strip_prefix(&self.cluster).ok_or_else(|| mismatch("it is of another cluster"))?;
+        let (node, to, life) = (NodeId(rest.get_u16_le()), NodeId(rest.get_u16_le()), rest.get_u64_le());
+        let track = *Track::ALL.get(usize::from(rest.get_u8())).ok_or_else(|| mismatch("no such lane"))?;
+        Ok((Introduction { node, life, track }, to))
+    }
+
+    fn prove(&self, role: &[u8], transcript: &[u8]) -> hmac::Tag {
+        hmac::sign(&self.key, &[role, transcript].concat())
+    }
+
+    fn verify(&self, role: &[u8], transcript: &[u8], proof: &[u8]) -> io::Result<()> {
+        hmac::verify(&self.key, &[role, transcript].concat(), proof)
+            .map_err(|_| mismatch("it has another secret"))
+    }
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+async fn receive<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    stream.read_exact(&mut bytes).await?;
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::duplex;
+
+    use super::*;
+
+    fn identity(node: u16, cluster: u8, secret: &[u8]) -> Identity {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
+        Identity { node: NodeId(node), life: node.into(), cluster: [cluster; 8], key }
+    }
+
+    /// What node 0 says of dialling node 1 and finding `acceptor`, and whether that lets it in.
+    async fn meet(acceptor: Identity, binding: Binding) -> (Result<u64, String>, bool) {
+        let (mut one, mut other) = duplex(1024);
+        let dial = async move {
+            identity(0, 0, b"secret").introduce(&mut one, &[0; 32], (NodeId(1), Track::Heartbeats)).await
+        };
+        let (dialled, admitted) =
+            tokio::join!(dial, async move { acceptor.admit(&mut other, &binding).await });
+        (dialled.map(|peer| peer.life).map_err(|error| error.to_string()), admitted.is_ok())
+    }
+
+    #[tokio::test]
+    async fn only_the_wanted_member_of_the_same_cluster_gets_through() {
+        let refused = |reason: &str| (Err(reason.to_owned()), false);
+        assert_eq!(meet(identity(1, 0, b"secret"), [0; 32]).await, (Ok(1), true));
+        assert_eq!(meet(identity(2, 0, b"secret"), [0; 32]).await, refused("node 2 answers there"));
+        assert_eq!(meet(identity(1, 9, b"secret"), [0; 32]).await, refused("it is of another cluster"));
+        assert_eq!(meet(identity(1, 0, b"guess"), [0; 32]).await, refused("it has another secret"));
+        assert_eq!(meet(identity(1, 0, b"secret"), [1; 32]).await, refused("it has another secret"));
+    }
+
+    #[tokio::test]
+    async fn a_stranger_cannot_send_the_acceptors_proof_back() {
+        let (mut one, mut other) = duplex(1024);
+        let stranger = async {
+            send(&mut one, &identity(0, 0, b"guess").greeting(NodeId(1), Track::Heartbeats)?).await?;
+            let answer = receive::<{ GREETING + PROOF }>(&mut one).await?;
+            send(&mut one, &answer[GREETING..]).await
+        };
+        let acceptor = identity(1, 0, b"secret");
+        let (sent, admitted) = tokio::join!(stranger, acceptor.admit(&mut other, &[0; 32]));
+        assert!(sent.is_ok() && admitted.is_err());
+    }
+}

@@ -1,0 +1,155 @@
+//! What all the transport's threads share, and the routing of frames out, in and through.
+//!
+//! Senders and readers of frames never lock the mesh. They use the copies that the pacemaker publishes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Instant, SystemTime};
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+use trellis_mesh::{ClockRule, Lane, Mesh, NodeId, Now, Peers, Settings};
+
+use crate::frame::Envelope;
+use crate::handshake::Identity;
+use crate::line::Track;
+use crate::peer::Peer;
+use crate::threads::Runtimes;
+use crate::tls::Credentials;
+use crate::{Channel, Config, Frame, MAX_FRAME, Shell, StartError, door};
+
+pub(crate) struct Hub {
+    pub config: Config,
+    pub identity: Identity,
+    pub credentials: Option<Credentials>,
+    pub shell: Arc<dyn Shell>,
+    pub runtimes: Runtimes,
+    started: Instant,
+
+    pub addresses: ArcSwap<HashMap<NodeId, String>>,
+    /// The nodes that share shards with this one. Frames for them are dropped while they are `Down`.
+    pub chosen: ArcSwap<BTreeSet<NodeId>>,
+    /// Every node that there has been traffic with.
+    pub known: ArcSwap<HashMap<NodeId, Arc<Peer>>>,
+
+    pub mesh: Mutex<Mesh>,
+    /// Tells the pacemaker that the mesh has had input.
+    pub stirred: Notify,
+    /// The relays to each neighbour in reach.
+    pub routes: ArcSwap<HashMap<NodeId, Vec<NodeId>>>,
+    pub peers: ArcSwap<Peers>,
+    pub clock_rule: ArcSwap<ClockRule>,
+}
+
+fn now_since(started: Instant) -> Now {
+    let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Now { uptime: started.elapsed(), system_micros: since_epoch.as_micros() as u64 }
+}
+
+impl Hub {
+    pub fn new(config: Config, shell: Arc<dyn Shell>, runtimes: Runtimes) -> Result<Self, StartError> {
+        let identity = Identity::new(&config)?;
+        let credentials = config.tls.as_ref().map(Credentials::load).transpose()?;
+        let started = Instant::now();
+        let Config { node, region, regions, .. } = config;
+        let mesh = Mesh::new(Settings { node, region, regions, life: identity.life }, now_since(started));
+        Ok(Self {
+            config,
+            identity,
+            credentials,
+            shell,
+            runtimes,
+            started,
+            addresses: ArcSwap::default(),
+            chosen: ArcSwap::default(),
+            known: ArcSwap::default(),
+            routes: ArcSwap::default(),
+            peers: ArcSwap::from_pointee(mesh.peers().clone()),
+            clock_rule: ArcSwap::from_pointee(mesh.clock_rule()),
+            mesh: Mutex::new(mesh),
+            stirred: Notify::new(),
+        })
+    }
+
+    pub fn now(&self) -> Now {
+        now_since(self.started)
+    }
+
+    pub fn started(&self) -> Instant {
+        self.started
+    }
+
+    /// Gives the mesh an input, and has it ticked soon.
+    pub fn with_mesh<T>(&self, input: impl FnOnce(&mut Mesh, Now) -> T) -> T {
+        let mut mesh = self.mesh.lock();
+        // Read under the lock, so that the mesh never sees time go back.
+        let result = input(&mut mesh, self.now());
+        drop(mesh);
+        self.stirred.notify_one();
+        result
+    }
+
+    pub fn peer(&self, node: NodeId) -> Arc<Peer> {
+        if let Some(peer) = self.known.load().get(&node) {
+            return peer.clone();
+        }
+        self.known.rcu(|known| {
+            let mut known = HashMap::clone(known);
+            known.entry(node).or_insert_with(|| Arc::new(Peer::new(node)));
+            known
+        });
+        self.known.load()[&node].clone()
+    }
+
+    pub fn spawn_dial(self: &Arc<Self>, peer: &Arc<Peer>, track: Track) -> JoinHandle<()> {
+        self.runtimes.door.spawn(door::dial(self.clone(), peer.clone(), track))
+    }
+
+    pub fn send(self: &Arc<Self>, to: NodeId, lane: Lane, channel: Channel, payload: Bytes) -> bool {
+        let origin = self.config.node;
+        if to == origin {
+            return false;
+        }
+        let routes = self.routes.load();
+        let relays = routes.get(&to);
+        if payload.len() > MAX_FRAME || relays.is_none() && self.chosen.load().contains(&to) {
+            self.peer(to).counters.dropped_frames.fetch_add(1, Relaxed);
+            return false;
+        }
+        let (next, onward) = match relays.and_then(|relays| relays.split_first()) {
+            Some((next, later)) => (*next, [later, &[to]].concat()),
+            None => (to, Vec::new()),
+        };
+        self.pass(&self.peer(next), lane, Envelope { origin, channel, onward, payload })
+    }
+
+    /// Takes an envelope that came over the direct link from `from`.
+    pub fn deliver(self: &Arc<Self>, from: NodeId, track: Track, mut envelope: Envelope) {
+        let Track::Lane(lane) = track else {
+            if let Err(error) = self.with_mesh(|mesh, now| mesh.receive(now, from, &envelope.payload)) {
+                tracing::debug!(node = from.0, %error);
+            }
+            return;
+        };
+        if envelope.onward.is_empty() {
+            let Envelope { origin, channel, payload, .. } = envelope;
+            return self.shell.receive(Frame { from: origin, lane, channel, payload });
+        }
+        let next = envelope.onward.remove(0);
+        if self.routes.load().contains_key(&next) {
+            let next = self.peer(next);
+            next.counters.relayed_frames.fetch_add(1, Relaxed);
+            self.pass(&next, lane, envelope);
+        }
+    }
+
+    fn pass(self: &Arc<Self>, next: &Arc<Peer>, lane: Lane, envelope: Envelope) -> bool {
+        let track = Track::Lane(lane);
+        next.line(track).send(envelope.seal(), || self.spawn_dial(next, track))
+    }
+}

@@ -1,0 +1,145 @@
+//! Drives the mesh, publishes what it concludes, and replaces connections by what it hears.
+//!
+//! TCP doubles its wait at each loss, so a connection that has been cut for a minute may stay dead for a
+//! minute after the heal. Silence is therefore the signal to dial afresh. The old connection for heartbeats
+//! is kept until a new one works, in case it comes back first. Those for frames are abandoned, since frames
+//! written to them after the heal would be stuck behind the wait.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use trellis_mesh::{Lane, NodeId};
+
+use crate::Channel;
+use crate::frame::Envelope;
+use crate::hub::Hub;
+use crate::line::Track;
+
+/// A little under the heartbeats' interval, so that chores share their wake-up.
+const CHORES_EVERY: Duration = Duration::from_millis(90);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+const REDIAL_AFTER_SILENCE: Duration = Duration::from_millis(500);
+const ABANDON_AFTER_SILENCE: Duration = Duration::from_secs(1);
+/// A connection this young has just proved itself by its handshake.
+const FRESH: Duration = Duration::from_secs(1);
+
+pub(crate) struct Pacemaker {
+    hub: Arc<Hub>,
+    heartbeats: Vec<(NodeId, Vec<u8>)>,
+    /// Neighbours whose connections have been abandoned during their present silence.
+    abandoned: BTreeSet<NodeId>,
+    next_chores: Duration,
+    next_sweep: Duration,
+}
+
+impl Pacemaker {
+    pub fn new(hub: Arc<Hub>) -> Self {
+        let (next_chores, next_sweep) = (Duration::ZERO, Duration::ZERO);
+        Self { hub, heartbeats: Vec::new(), abandoned: BTreeSet::new(), next_chores, next_sweep }
+    }
+
+    pub async fn run(mut self) {
+        let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            let next_wake = self.beat();
+            let wake = (self.hub.started() + next_wake).into();
+            if alarm.deadline() != wake {
+                alarm.as_mut().reset(wake);
+            }
+            tokio::select! {
+                biased;
+                () = self.hub.stirred.notified() => {}
+                // Heartbeats that have arrived meanwhile are read before anything times out.
+                () = &mut alarm => tokio::task::yield_now().await,
+            }
+        }
+    }
+
+    fn beat(&mut self) -> Duration {
+        let hub = self.hub.clone();
+        let condition = (hub.started().elapsed() >= self.next_chores).then(|| hub.shell.condition());
+
+        let mut mesh = hub.mesh.lock();
+        let now = hub.now();
+        if let Some(condition) = condition {
+            mesh.set_condition(now, condition);
+        }
+        let changed = mesh.tick(now, &mut self.heartbeats);
+        let silences = (changed || condition.is_some()).then(|| mesh.silences(now).collect::<Vec<_>>());
+        let news = changed.then(|| {
+            let route = |(node, _)| Some((node, mesh.route(node)?.to_vec()));
+            (mesh.silences(now).filter_map(route).collect(), mesh.peers().clone())
+        });
+        let (clock_rule, next_wake) = (mesh.clock_rule(), mesh.next_wake());
+        drop(mesh);
+
+        if clock_rule != **hub.clock_rule.load() {
+            hub.clock_rule.store(Arc::new(clock_rule));
+        }
+        // Routes first: whoever learns that this node is in reach may ask it something at once.
+        let peers = news.and_then(|(routes, peers)| {
+            self.publish_routes(routes);
+            (peers != **hub.peers.load()).then(|| Arc::new(peers))
+        });
+        for (to, heartbeat) in self.heartbeats.drain(..) {
+            let (origin, payload) = (hub.config.node, heartbeat.into());
+            let envelope = Envelope { origin, channel: Channel(0), onward: Vec::new(), payload };
+            hub.peer(to).line(Track::Heartbeats).send_if_connected(envelope.seal());
+        }
+        if let Some(peers) = peers {
+            hub.peers.store(peers.clone());
+            hub.shell.peers_changed(&peers);
+        }
+        if condition.is_some() {
+            self.next_chores = now.uptime + CHORES_EVERY;
+        }
+        if let Some(silences) = silences {
+            silences.iter().for_each(|(node, silence)| self.tend(*node, *silence));
+            if now.uptime >= self.next_sweep {
+                self.next_sweep = now.uptime + SWEEP_EVERY;
+                self.sweep(&silences.iter().map(|(node, _)| *node).collect());
+            }
+        }
+        next_wake
+    }
+
+    fn publish_routes(&self, routes: HashMap<NodeId, Vec<NodeId>>) {
+        let routes = Arc::new(routes);
+        let before = self.hub.routes.swap(routes.clone());
+        let chosen = self.hub.chosen.load();
+        for lost in before.keys().filter(|node| !routes.contains_key(node) && chosen.contains(node)) {
+            self.hub.peer(*lost).lanes().iter().for_each(|line| line.drop_all());
+        }
+    }
+
+    fn tend(&mut self, node: NodeId, silence: Duration) {
+        let (hub, peer) = (&self.hub, self.hub.peer(node));
+        if silence < ABANDON_AFTER_SILENCE {
+            self.abandoned.remove(&node);
+        } else if self.abandoned.insert(node) {
+            for line in peer.lanes() {
+                line.abandon(|connection| connection.opened.elapsed() >= FRESH);
+            }
+        }
+        let heartbeats = peer.line(Track::Heartbeats);
+        if !heartbeats.opened().is_some_and(|at| silence < REDIAL_AFTER_SILENCE || at.elapsed() < FRESH) {
+            return heartbeats.start_dial(|| hub.spawn_dial(&peer, Track::Heartbeats));
+        }
+        heartbeats.cancel_dial();
+        // The first claim should not have to wait for a dial. One end's doing it is enough.
+        for track in [Lane::Order, Lane::Live].map(Track::Lane) {
+            if hub.config.node < node && peer.line(track).opened().is_none() {
+                peer.line(track).start_dial(|| hub.spawn_dial(&peer, track));
+            }
+        }
+    }
+
+    fn sweep(&mut self, neighbours: &BTreeSet<NodeId>) {
+        self.abandoned.retain(|node| neighbours.contains(node));
+        for (node, peer) in self.hub.known.load().iter() {
+            peer.lines().iter().for_each(|line| line.sweep(neighbours.contains(node)));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The transport's threads. Each runs a runtime of its own, so that no task waits behind another kind.
+
+use std::io;
+use std::thread::JoinHandle;
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+use trellis_mesh::{Lane, NodeId};
+
+use crate::line::Track;
+
+pub(crate) struct Runtimes {
+    pub heartbeats: Handle,
+    pub door: Handle,
+    bulk: Handle,
+    urgent: Vec<Handle>,
+}
+
+impl Runtimes {
+    /// A peer's order and live frames tend to arrive together, so one wake-up serves both.
+    pub fn for_connection(&self, node: NodeId, track: Track) -> &Handle {
+        match track {
+            Track::Heartbeats => &self.heartbeats,
+            Track::Lane(Lane::Bulk) => &self.bulk,
+            Track::Lane(Lane::Order | Lane::Live) => &self.urgent[usize::from(node.0) % self.urgent.len()],
+        }
+    }
+}
+
+/// Stops them when dropped.
+#[derive(Default)]
+pub(crate) struct Threads(Mutex<Vec<(oneshot::Sender<()>, JoinHandle<()>)>>);
+
+impl Threads {
+    pub fn start(urgent: usize) -> io::Result<(Self, Runtimes)> {
+        let threads = Self::default();
+        let runtimes = Runtimes {
+            // First to stop, so that no connection is adopted after its reader has gone.
+            door: threads.spawn("peer-door")?,
+            heartbeats: threads.spawn("peer-heartbeats")?,
+            bulk: threads.spawn("peer-bulk")?,
+            urgent: (0..urgent.max(1)).map(|_| threads.spawn("peer-frames")).collect::<io::Result<_>>()?,
+        };
+        Ok((threads, runtimes))
+    }
+
+    pub fn stop(&self) {
+        let threads = std::mem::take(&mut *self.0.lock());
+        for (running, thread) in threads {
+            drop(running);
+            if thread.thread().id() != std::thread::current().id() {
+                let _ = thread.join();
+            }
+        }
+    }
+
+    fn spawn(&self, name: &str) -> io::Result<Handle> {
+        let (running, stopped) = oneshot::channel();
+        let (report, built) = std::sync::mpsc::sync_channel(1);
+        // The runtime lives wholly on its thread, so that callers may be inside one of their own.
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            match Builder::new_current_thread().enable_io().enable_time().build() {
+                Ok(runtime) => {
+                    let _ = report.send(Ok(runtime.handle().clone()));
+                    let _ = runtime.block_on(stopped);
+                    // A name lookup that hangs must not hold up the stop.
+                    runtime.shutdown_background();
+                }
+                Err(error) => drop(report.send(Err(error))),
+            }
+        })?;
+        self.0.lock().push((running, thread));
+        built.recv().map_err(io::Error::other)?
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,108 @@
+//! The handle that the rest of a node holds.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use socket2::SockRef;
+use trellis_mesh::{Clock, Lane, NodeId, Peers};
+
+use crate::hub::Hub;
+use crate::line::Track;
+use crate::pacemaker::Pacemaker;
+use crate::threads::Threads;
+use crate::{Channel, Config, Shell, StartError, Traffic, door};
+
+/// After a heal, everyone dials at once.
+const LISTEN_BACKLOG: i32 = 4096;
+
+/// Cheap to clone. Any thread may call it, inside a runtime or not. It stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Transport {
+    hub: Arc<Hub>,
+    threads: Arc<Threads>,
+}
+
+impl Transport {
+    pub fn start(
+        config: Config,
+        listener: std::net::TcpListener,
+        shell: Arc<dyn Shell>,
+    ) -> Result<Self, StartError> {
+        let (threads, runtimes) = Threads::start(config.threads)?;
+        let hub = Arc::new(Hub::new(config, shell, runtimes)?);
+        listener.set_nonblocking(true)?;
+        SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+        let listener = {
+            let _context = hub.runtimes.door.enter();
+            tokio::net::TcpListener::from_std(listener)?
+        };
+        hub.runtimes.door.spawn(door::accept(hub.clone(), listener));
+        hub.runtimes.heartbeats.spawn(Pacemaker::new(hub.clone()).run());
+        Ok(Self { hub, threads: Arc::new(threads) })
+    }
+
+    /// Replaces the book of every member's `host:port`. A node that is not in it can still dial in, and be
+    /// answered over that connection.
+    pub fn set_addresses(&self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
+        self.hub.addresses.store(Arc::new(addresses.into_iter().collect()));
+    }
+
+    /// Names the nodes that share shards with this one. They are watched, kept connected, and relayed to.
+    pub fn set_neighbours(&self, nodes: &[NodeId]) {
+        self.hub.with_mesh(|mesh, _| {
+            mesh.set_neighbours(nodes);
+            self.hub.chosen.store(Arc::new(nodes.iter().copied().collect()));
+        });
+    }
+
+    /// Exchanges heartbeats with any member for the next half minute, so that it shows in [`Peers`].
+    /// At most 32 are watched at a time. It takes a lock: call it now and then, not for every frame.
+    pub fn watch(&self, node: NodeId) {
+        self.hub.with_mesh(|mesh, now| mesh.watch(now, node));
+    }
+
+    /// Never blocks. `false` means that the frame was dropped: it is for a neighbour that is `Down` or for
+    /// this node itself, too much waits already, or it is longer than [`MAX_FRAME`](crate::MAX_FRAME).
+    /// `true` promises nothing. A member that is no neighbour is dialled, though it is `Down` in [`Peers`].
+    pub fn send(&self, to: NodeId, lane: Lane, channel: Channel, payload: impl Into<Bytes>) -> bool {
+        self.hub.send(to, lane, channel, payload.into())
+    }
+
+    /// Whether there is reason to think that frames will not reach `node`: it is a neighbour that is `Down`,
+    /// or another member whose dial has lately failed or hung.
+    pub fn is_failing(&self, node: NodeId) -> bool {
+        node != self.hub.config.node
+            && !self.hub.routes.load().contains_key(&node)
+            && (self.hub.chosen.load().contains(&node)
+                || self.hub.known.load().get(&node).is_some_and(|peer| peer.is_failing()))
+    }
+
+    /// How much waits for the first hop towards `to`, beyond what the kernel has taken.
+    pub fn queued_bytes(&self, to: NodeId, lane: Lane) -> usize {
+        let next = self.hub.routes.load().get(&to).and_then(|relays| relays.first().copied()).unwrap_or(to);
+        self.hub.known.load().get(&next).map_or(0, |peer| peer.line(Track::Lane(lane)).queued_bytes())
+    }
+
+    pub fn peers(&self) -> Arc<Peers> {
+        self.hub.peers.load_full()
+    }
+
+    /// Reads two clocks, and takes no lock.
+    pub fn clock(&self) -> Clock {
+        self.hub.clock_rule.load().read(self.hub.now())
+    }
+
+    /// Totals since the start, in the order of the nodes' numbers.
+    pub fn traffic(&self) -> Vec<Traffic> {
+        let (known, routes) = (self.hub.known.load(), self.hub.routes.load());
+        let mut all: Vec<_> =
+            known.values().map(|peer| peer.traffic(routes.get(&peer.node).cloned())).collect();
+        all.sort_unstable_by_key(|traffic| traffic.node);
+        all
+    }
+
+    /// Closes the listener and every connection. The shell is not called after this returns.
+    pub fn stop(&self) {
+        self.threads.stop();
+    }
+}
