@@ -1,10 +1,43 @@
-//! The protocol of Trellis, with no I/O.
+//! The protocol of Trellis, with no I/O: time, messages and finished writes go into a [`Host`], and
+//! frames, log batches, store jobs and answers come out.
+//!
+//! | Folder | Its idea |
+//! |---|---|
+//! | `host` | One thread's shards, and the gate that lets nothing out before the log is synced |
+//! | `object` | One cached object, its history, and whatever waits on it |
+//! | `spread` | Edits and reads: live streams, fetches, catching up |
+//! | `order` | Ordered operations: offers, witnesses, the leader, Raft |
+//! | `life` | A replica's life in its seat: rejoining after a start, and handing over |
+//! | `disk` | Log records, checkpoints and recovery |
+//!
+//! State lives at three levels. [`Context`](host::context::Context) is shared by a host's shards, a
+//! [`Replica`](replica::Replica) is one shard's protocol state, and a [`Slot`](object::slot::Slot) is one
+//! object. A [`Visit`](object::visit::Visit) borrows all three, to do one task.
 
+mod disk;
+mod host;
+mod life;
+mod message;
+mod object;
+mod order;
 mod placement;
+mod replica;
 mod request;
+mod shard;
+mod spread;
 pub mod store;
+mod wire;
 
+pub use disk::job::{Done, Job, JobKind};
+pub use host::Host;
+pub use host::outbox::{BatchId, Output};
+pub use host::settings::{Limits, Settings};
+pub use host::status::{Counters, ShardStatus, Status};
 pub use placement::{Seat, Seats, ShardId, Tenant};
 pub use request::{
     Action, Answer, EditBytes, Frontier, Outcome, Refusal, Request, RequestId, SyncLevel, Ticket, View,
 };
+pub use wire::{describe_batch, describe_frame, split};
+
+/// Seeded by the host, so that a simulated run repeats exactly and a client cannot aim at a bucket.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

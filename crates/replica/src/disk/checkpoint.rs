@@ -1,0 +1,197 @@
+//! Checkpoints. Each shard makes its own, at its own time, so none is large and there is no pause.
+
+use std::time::Duration;
+
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Object, Seen};
+
+use super::job::{Job, Work, base_row, object_key, outcome_row};
+use super::salvage::Salvage;
+use crate::host::context::Context;
+use crate::life::lives::Life;
+use crate::object::cache::Evicted;
+use crate::object::history::EXPIRY_SLACK_MILLIS;
+use crate::order::offer::Offer;
+use crate::order::raft_log::RaftLog;
+use crate::shard::Shard;
+use crate::store::{Row, Table};
+use crate::{BatchId, ShardId, wire};
+
+/// However short of memory or disk, a shard is not written more often than this.
+const LEAST_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A shard's state apart from its objects. The log's records of this generation and later come on top.
+#[derive(Serialize, Deserialize)]
+pub struct Base {
+    pub shard: ShardId,
+    pub generation: u64,
+    pub horizon: u64,
+    /// None once the shard has left this node.
+    pub state: Option<State>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct State {
+    pub have: Seen,
+    pub copied: u64,
+    pub strays: Vec<(Key, Seen)>,
+    pub lives: Vec<Life>,
+    pub founded: bool,
+    pub raft: RaftLog,
+    pub holds: Vec<Offer>,
+    pub unfolded: Vec<Key>,
+}
+
+impl Base {
+    pub fn tombstone(shard: ShardId, generation: u64, horizon: u64) -> Self {
+        Self { shard, generation, horizon, state: None }
+    }
+}
+
+pub struct Checkpoints {
+    pub generation: u64,
+    /// The generation that the store has.
+    pub stored: u64,
+    /// Covers the objects that were in the store at the start.
+    pub restored: Evicted,
+    /// Records from the log that still wait for their objects.
+    pub replaying: usize,
+    pub salvage: Salvage,
+    /// The first batch with a record of this generation.
+    first_batch: Option<BatchId>,
+    writing: Option<Writing>,
+    last: Duration,
+    next: Duration,
+}
+
+struct Writing {
+    first_batch: Option<BatchId>,
+    /// Objects with outcomes in it, and up to which position.
+    histories: Vec<(Key, u64)>,
+}
+
+impl Checkpoints {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            generation: 0,
+            stored: 0,
+            restored: Evicted::default(),
+            replaying: 0,
+            salvage: Salvage::default(),
+            first_batch: None,
+            writing: None,
+            last: cx.now(),
+            next: cx.now() + cx.settings.checkpoint_every.mul_f32(cx.rng.random()),
+        }
+    }
+
+    pub fn start_at(&mut self, generation: u64) {
+        (self.generation, self.stored) = (generation, generation);
+    }
+
+    pub fn note_write(&mut self, batch: BatchId) {
+        self.first_batch.get_or_insert(batch);
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    pub fn is_salvaging(&self) -> bool {
+        !self.salvage.is_done()
+    }
+
+    /// The first batch that this shard could not recover without. Batch 0 stands for earlier runs.
+    pub fn needs_log_from(&self) -> Option<BatchId> {
+        let writing = self.writing.as_ref().and_then(|writing| writing.first_batch);
+        self.is_salvaging().then_some(BatchId(0)).or(writing).or(self.first_batch)
+    }
+}
+
+impl<O: Object> Shard<O> {
+    pub fn tick_checkpoint(&mut self, cx: &mut Context) {
+        if cx.now() >= self.replica.checkpoints.next || cx.disk_full {
+            self.cache.expire_loose_ids(cx);
+            self.checkpoint(cx);
+        }
+    }
+
+    /// Makes room in memory. Objects that changed must be written first.
+    pub fn shrink(&mut self, cx: &mut Context) {
+        if self.replica.is_open() && !self.cache.evict(cx, self.replica.checkpoints.stored) {
+            self.checkpoint(cx);
+        }
+    }
+
+    fn checkpoint(&mut self, cx: &mut Context) {
+        self.replica.drive_raft(cx);
+        self.run_tasks(cx);
+        let (id, replica) = (self.replica.id, &mut self.replica);
+        let checkpoints = &mut replica.checkpoints;
+        if checkpoints.is_writing()
+            || checkpoints.replaying > 0
+            || cx.since(checkpoints.last) < LEAST_INTERVAL
+        {
+            return;
+        }
+        // Uneven, so that shards which were once written together drift apart.
+        checkpoints.next = cx.now() + cx.settings.checkpoint_every.mul_f32(cx.rng.random_range(0.85..1.0));
+        if checkpoints.first_batch.is_none() && self.cache.lists.dirty.is_empty() {
+            return;
+        }
+        checkpoints.generation += 1;
+        checkpoints.last = cx.now();
+
+        let mut keys = std::mem::take(&mut self.cache.lists.dirty);
+        keys.sort_unstable();
+        let (mut rows, mut histories) = (Vec::with_capacity(keys.len() * 3 / 2 + 1), Vec::new());
+        cx.counters.checkpoints += 1;
+        cx.counters.objects_written += keys.len() as u64;
+        for key in keys {
+            let slot = self.cache.get(&key).expect("a changed object stays in memory");
+            cx.scratch.clear();
+            slot.encode_row(&mut cx.scratch);
+            rows.push(Row {
+                table: Table::Objects,
+                key: object_key(id, key.as_bytes()),
+                value: Some(cx.scratch.clone()),
+            });
+            rows.extend(slot.history.recent.iter().map(|kept| outcome_row(id, &key, kept)));
+            if !slot.history.recent.is_empty() {
+                histories.push((key, slot.head.position));
+            }
+        }
+        checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
+
+        let state = State {
+            have: replica.streams.have(),
+            copied: replica.copied(),
+            strays: replica.strays.to_vec(),
+            lives: replica.lives.all().to_vec(),
+            founded: replica.standing.founded,
+            raft: replica.group.log().after(replica.group.applied()),
+            holds: replica.holds.to_vec(),
+            unfolded: replica.unfolded.iter().cloned().collect(),
+        };
+        let base = Base {
+            shard: id,
+            generation: replica.checkpoints.generation,
+            horizon: cx.horizon,
+            state: Some(state),
+        };
+        rows.push(base_row(id, wire::encode(&base)));
+        let expired = cx.horizon.saturating_sub(EXPIRY_SLACK_MILLIS);
+        cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, expired } });
+    }
+
+    pub fn checkpointed(&mut self, cx: &mut Context) {
+        let checkpoints = &mut self.replica.checkpoints;
+        checkpoints.stored = checkpoints.generation;
+        for (key, position) in checkpoints.writing.take().expect("one was begun").histories {
+            let slot = self.cache.slots.get_mut(&key).expect("it stays in memory until it is written");
+            slot.history.trim(position);
+            slot.recount(cx);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! One shard's records in the log. Each is written with the generation of the checkpoint that it follows.
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::Key;
+
+use crate::life::lives::Life;
+use crate::message::Confirmed;
+use crate::order::offer::Offer;
+use crate::order::raft_log::{Hard, LogEnd, Logged};
+use crate::spread::catch_up::Mark;
+use crate::spread::fetch::Fetched;
+use crate::spread::stream::Change;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<'a> {
+    Change(#[serde(borrow)] Change<'a>),
+    Fetched(Box<Fetched>),
+    CaughtUp(Mark),
+
+    Hold(Offer),
+    Confirmed(Key, Confirmed),
+
+    Entries { first: u64, entries: Vec<Logged> },
+    Hard(Hard),
+    Snapshot { start: LogEnd, era: u64 },
+
+    Lives(Vec<Life>),
+    Founded,
+}

@@ -1,0 +1,122 @@
+//! Recovery. Records for objects are queued as tasks, so the node takes edits as soon as it has read
+//! the log, while the objects are still being read in.
+
+use trellis_lattice::{Malformed, Object};
+
+use super::checkpoint::Base;
+use super::record::Record;
+use crate::BatchId;
+use crate::host::context::Context;
+use crate::life::tenancy::Presence;
+use crate::object::cache::Evicted;
+use crate::object::task::{Replay, Task};
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+use crate::shard::Shard;
+use crate::spread::stream::Change;
+
+impl Replica {
+    pub fn restore(&mut self, cx: &mut Context, base: Base) -> Result<(), Malformed> {
+        self.checkpoints.start_at(base.generation);
+        let Some(mut state) = base.state else {
+            self.tenancy.presence = Presence::Gone;
+            return Ok(());
+        };
+        if state.lives.len() != cx.settings.regions {
+            return Err(Malformed);
+        }
+        self.checkpoints.restored = Evicted { seen: state.have.clone(), index: state.copied };
+        self.resume_streams(&state.have);
+        self.sources.copied = state.copied;
+        for (key, seen) in state.strays {
+            self.strays.insert(cx.now(), key, seen);
+        }
+        self.lives.restore(&state.lives);
+        self.standing.founded = state.founded;
+        self.unfolded.extend(state.unfolded);
+        for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {
+            self.holds.insert(offer, true, cx.now());
+        }
+        state.raft.seats = cx.settings.regions as u64;
+        self.group.dispatched = state.raft.start.index;
+        *self.group.log_mut() = state.raft;
+        self.dispatch_committed();
+        Ok(())
+    }
+
+    fn replay_on(&mut self, key: trellis_lattice::Key, replay: Replay) {
+        self.checkpoints.replaying += 1;
+        self.tasks.push_back((key, Task::Replay(replay)));
+    }
+}
+
+impl<O: Object> Shard<O> {
+    pub fn replay(&mut self, cx: &mut Context, generation: u64, record: Record) -> Result<(), Malformed> {
+        let replica = &mut self.replica;
+        if generation < replica.checkpoints.stored {
+            // The checkpoint has all of it, but for the edit ids.
+            match record {
+                Record::Change(change) => self.cache.note_loose_id(cx, &change.key, change.id),
+                Record::Fetched(fetched) => {
+                    fetched.ids.iter().for_each(|id| self.cache.note_loose_id(cx, &fetched.key, *id))
+                }
+                _ => {}
+            }
+            return Ok(());
+        }
+        replica.tenancy.presence = Presence::Closed;
+        replica.checkpoints.generation = replica.checkpoints.generation.max(generation);
+        replica.checkpoints.note_write(BatchId(0));
+        match record {
+            Record::Change(change) => {
+                replica.streams.replayed(change.dot);
+                replica.replay_on(change.key.clone(), Replay::Change(change.to_bytes()));
+            }
+            Record::Fetched(fetched) => replica.replay_on(fetched.key.clone(), Replay::Fetched(fetched)),
+            Record::CaughtUp(mark) => {
+                let restored = &mut replica.checkpoints.restored;
+                restored.seen.join(&mark.have);
+                restored.index = restored.index.max(mark.index);
+                replica.caught_up(&mark);
+            }
+            Record::Hold(offer) if offer.bid.is_none() => return Err(Malformed),
+            Record::Hold(offer) => replica.holds.insert(offer, true, cx.now()),
+            Record::Confirmed(key, confirmed) => {
+                let before = confirmed.turn.saturating_sub(1);
+                for entry in replica.confirmed_entries(&key, confirmed, before).into_iter().flatten() {
+                    replica.replay_on(key.clone(), Replay::Entry(Box::new(entry)));
+                }
+            }
+            Record::Entries { first, entries } => replica.group.log_mut().append(first, entries)?,
+            Record::Hard(hard) if hard.commit > replica.group.log().end().index => return Err(Malformed),
+            Record::Hard(hard) => {
+                replica.group.log_mut().hard = hard;
+                replica.dispatch_committed();
+            }
+            Record::Snapshot { start, era } => replica.skip_to(start, era),
+            Record::Lives(lives) => replica.lives.restore(&lives),
+            Record::Founded => replica.standing.founded = true,
+        }
+        Ok(())
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    /// Records were written in the order in which they changed the object, so each finds what it needs.
+    pub fn replay(&mut self, replay: Replay) {
+        self.replica.checkpoints.replaying -= 1;
+        match replay {
+            Replay::Change(encoded) => self.on_replayed_change(&Change::from_bytes(&encoded)),
+            Replay::Fetched(fetched) => drop(self.merge_fetched(&fetched)),
+            Replay::Entry(entry) => self.take_entry(&entry),
+        }
+    }
+
+    fn on_replayed_change(&mut self, change: &Change) {
+        if self.slot.covers(&change.author) {
+            self.merge_change(change);
+        } else {
+            self.on_change(change);
+        }
+    }
+}

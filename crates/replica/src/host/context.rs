@@ -1,0 +1,113 @@
+//! What all the shards of a host share.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use trellis_mesh::{Clock, Health, NodeId, Peers};
+
+use super::outbox::Outbox;
+use crate::spread::window::Window;
+use crate::{Counters, Map, Settings};
+
+/// Every request is answered by then, with a margin under the five seconds that clients are promised.
+pub const REQUEST_LIFE: Duration = Duration::from_millis(4500);
+/// How long after a start it takes the mesh to find the peers that are in reach.
+const GREETING: Duration = Duration::from_millis(1500);
+
+pub struct Context {
+    pub settings: Settings,
+    pub clock: Clock,
+    pub peers: Peers,
+    pub disk_full: bool,
+    pub destroyed: Vec<NodeId>,
+    /// Ids from before this Unix millisecond have expired. Never goes back.
+    pub horizon: u64,
+    pub outbox: Outbox,
+    pub counters: Counters,
+    pub rng: StdRng,
+    pub window: Window,
+    pub cached_bytes: usize,
+    pub parked_tasks: usize,
+    /// Leaders of busy shards move back to their places one at a time, and not before this.
+    pub next_rebalance: Duration,
+    pub scratch: Vec<u8>,
+    started: Duration,
+}
+
+impl Context {
+    pub fn new(settings: Settings, clock: Clock) -> Self {
+        Self {
+            clock,
+            peers: Peers::default(),
+            disk_full: false,
+            destroyed: Vec::new(),
+            horizon: 0,
+            outbox: Outbox::default(),
+            counters: Counters::default(),
+            rng: StdRng::seed_from_u64(settings.seed ^ (settings.index as u64).rotate_right(8)),
+            window: Window::new(settings.limits.bulk_window),
+            cached_bytes: 0,
+            parked_tasks: 0,
+            next_rebalance: Duration::ZERO,
+            scratch: Vec::new(),
+            started: clock.uptime,
+            settings,
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.clock.uptime
+    }
+
+    pub fn since(&self, then: Duration) -> Duration {
+        self.now().saturating_sub(then)
+    }
+
+    pub fn running_for(&self) -> Duration {
+        self.since(self.started)
+    }
+
+    /// Whether it is too early to conclude that a peer is out of reach.
+    pub fn is_greeting(&self) -> bool {
+        self.running_for() < GREETING
+    }
+
+    pub fn health(&self, node: NodeId) -> Health {
+        let health = self.peers.link(node).health;
+        if node == self.settings.node { health.max(Health::Ailing) } else { health }
+    }
+
+    pub fn reaches(&self, node: NodeId) -> bool {
+        self.health(node) != Health::Down
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.outbox.unsynced_bytes() > self.settings.limits.unsynced_bytes
+    }
+
+    /// Whether the log can take work that could as well be dropped or refused.
+    pub fn can_write(&self) -> bool {
+        !self.disk_full && !self.is_backlogged()
+    }
+
+    /// Whether there is memory to bring another object in.
+    pub fn can_load(&self) -> bool {
+        const SLACK: usize = 32 << 20;
+        self.parked_tasks < self.settings.limits.parked_tasks
+            && self.cached_bytes < self.settings.cache_bytes * 5 / 4 + SLACK
+    }
+
+    pub fn map<K, V>(&mut self) -> Map<K, V> {
+        Map::with_hasher(FixedState::with_seed(self.rng.random()))
+    }
+
+    /// What `write` puts out, in one allocation of the right size.
+    pub fn bytes(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+        self.scratch.clear();
+        write(&mut self.scratch);
+        Bytes::copy_from_slice(&self.scratch)
+    }
+}

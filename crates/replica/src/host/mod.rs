@@ -1,0 +1,297 @@
+//! One thread's share of a node's shards.
+//!
+//! The caller runs a loop: set the clock, hand in whatever has arrived, [`flush`](Host::flush), and act
+//! on the [`Output`]. Inputs do the work that concerns only them. Whatever gains from batching (Raft,
+//! looking at waiting requests again, sealing the log batch) is done once, in `flush`.
+
+pub mod context;
+pub mod outbox;
+pub mod settings;
+pub mod status;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trellis_lattice::{Key, Malformed, Object};
+use trellis_mesh::{Clock, NodeId, Peers};
+
+use self::context::Context;
+use crate::disk::checkpoint::Base;
+use crate::disk::record::Record;
+use crate::shard::Shard;
+use crate::{Answer, BatchId, Done, Output, Refusal, Request, Settings, ShardId, Status, Tenant, wire};
+
+const TICK: Duration = Duration::from_millis(25);
+const IDLE_TICK: Duration = Duration::from_secs(1);
+
+pub struct Host<O> {
+    cx: Context,
+    /// By shard number over the number of hosts.
+    shards: Vec<Option<Box<Shard<O>>>>,
+    /// Shards that have had input in this turn.
+    stirred: Vec<usize>,
+    /// Shards that are catching up, oldest first.
+    pulling: VecDeque<usize>,
+    last_tick: Duration,
+    next_tick: Duration,
+    next_to_shrink: usize,
+    /// The newest batch at moments in the past. The log keeps edits for as long as their ids count.
+    batch_times: VecDeque<(Duration, BatchId)>,
+    released: Option<BatchId>,
+}
+
+impl<O: Object> Host<O> {
+    pub fn new(settings: Settings, clock: Clock) -> Self {
+        Self {
+            cx: Context::new(settings, clock),
+            shards: Vec::new(),
+            stirred: Vec::new(),
+            pulling: VecDeque::new(),
+            last_tick: clock.uptime,
+            next_tick: clock.uptime,
+            next_to_shrink: 0,
+            batch_times: VecDeque::new(),
+            released: None,
+        }
+    }
+
+    /// Start-up, first: each row of [`Table::Bases`](crate::store::Table), whichever host it is for.
+    pub fn restore(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        let base: Base = wire::decode(row)?;
+        self.cx.horizon = self.cx.horizon.max(base.horizon);
+        self.create(base.shard);
+        self.with(base.shard, |shard, cx| shard.replica.restore(cx, base)).unwrap_or(Ok(()))
+    }
+
+    /// Start-up, second: each batch of the log, oldest first.
+    pub fn replay(&mut self, batch: &[u8]) -> Result<(), Malformed> {
+        for piece in wire::split(batch) {
+            let (id, piece) = piece?;
+            if self.create(id) {
+                let (generation, record) = wire::decode(wire::body(piece))?;
+                self.with(id, |shard, cx| shard.replay(cx, generation, record)).transpose()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// In place of `replay`, for the batches that follow damage in the log.
+    pub fn salvage(&mut self, batch: &[u8]) {
+        for (id, piece) in wire::split(batch).flatten() {
+            if let Ok((_, Record::Change(change))) = wire::decode::<(u64, _)>(wire::body(piece)) {
+                self.create(id);
+                self.with(id, |shard, cx| shard.replica.salvage(cx, &change));
+            }
+        }
+    }
+
+    /// Start-up, last, and whenever the map changes: who sits in each seat of a shard.
+    pub fn place(&mut self, id: ShardId, tenants: &[Tenant]) {
+        assert_eq!(tenants.len(), self.cx.settings.regions, "one tenant for each region");
+        let me = self.cx.settings.node;
+        if tenants.iter().any(|tenant| tenant.node == me || tenant.successor == Some(me)) {
+            self.create(id);
+        }
+        self.with(id, |shard, cx| shard.replica.place(cx, tenants));
+    }
+
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.cx.clock = clock;
+        let life = self.cx.settings.outcome_life.as_millis() as u64;
+        self.cx.horizon = self.cx.horizon.max((clock.passed_micros / 1000).saturating_sub(life));
+    }
+
+    pub fn set_peers(&mut self, peers: Peers) {
+        self.cx.peers = peers;
+        self.next_tick = self.cx.now();
+    }
+
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.cx.disk_full = full;
+    }
+
+    /// Nodes whose disks are known to be gone for good.
+    pub fn set_destroyed(&mut self, nodes: &[NodeId]) {
+        self.cx.destroyed = nodes.to_vec();
+    }
+
+    /// An operator says that this disk is not an old one, so it need not wait for three peers.
+    pub fn vouch(&mut self) {
+        for at in 0..self.shards.len() {
+            self.with_index(at, |shard, cx| shard.replica.vouch(cx));
+        }
+    }
+
+    pub fn request(&mut self, request: Request) {
+        let ticket = request.ticket;
+        if self.with(request.shard, |shard, cx| shard.request(cx, request)).is_none() {
+            self.cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
+        }
+    }
+
+    /// Takes the messages of a frame that are for this host's shards.
+    pub fn receive(&mut self, from: NodeId, frame: &[u8]) -> Result<(), Malformed> {
+        for piece in wire::split(frame) {
+            let (id, piece) = piece?;
+            self.with(id, |shard, cx| wire::decode(wire::body(piece)).map(|it| shard.receive(cx, from, it)))
+                .transpose()?;
+        }
+        Ok(())
+    }
+
+    /// This batch and all before it are on disk.
+    pub fn synced(&mut self, batch: BatchId) {
+        self.cx.outbox.synced(batch);
+    }
+
+    pub fn finished(&mut self, done: Done) {
+        self.with(done.shard, |shard, cx| shard.finished(cx, done.result));
+    }
+
+    /// Starts or stops reporting an object's changes in [`Output::changed`].
+    pub fn watch(&mut self, id: ShardId, key: Key, watch: bool) {
+        self.with(id, |shard, _| shard.replica.watch(key, watch));
+    }
+
+    pub fn flush(&mut self, out: &mut Output) {
+        if !self.stirred.is_empty() {
+            self.next_tick = self.next_tick.min(self.last_tick + TICK);
+        }
+        if self.cx.now() >= self.next_tick {
+            self.tick(out);
+        }
+        self.pull();
+        for at in std::mem::take(&mut self.stirred) {
+            let shard = self.shards[at].as_mut().expect("shards are never removed");
+            shard.flush(&mut self.cx);
+        }
+        self.cx.outbox.flush(out);
+    }
+
+    /// The uptime by which to flush again, if nothing arrives.
+    pub fn next_wake(&self) -> Duration {
+        self.next_tick
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.cx.outbox.unsynced_bytes()
+    }
+
+    pub fn status(&self) -> Status {
+        let shards = || self.shards.iter().flatten().filter(|shard| shard.replica.is_open());
+        Status {
+            counters: self.cx.counters.clone(),
+            cached_objects: shards().map(|shard| shard.cache.len()).sum(),
+            cached_bytes: self.cx.cached_bytes,
+            unsynced_bytes: self.unsynced_bytes(),
+            shards: shards().map(|shard| shard.status(&self.cx)).collect(),
+        }
+    }
+
+    /// An object and its turn, if it is in memory.
+    pub fn peek(&self, id: ShardId, key: &Key) -> Option<(u64, &O)> {
+        let slot = self.shards.get(self.index_of(id)?)?.as_ref()?.cache.get(key)?;
+        Some((slot.head.turn, &slot.object))
+    }
+
+    fn index_of(&self, id: ShardId) -> Option<usize> {
+        let Settings { hosts, index, .. } = self.cx.settings;
+        (id.host(hosts) == index).then_some(id.0 as usize / hosts)
+    }
+
+    /// Makes sure that the shard exists, if it is this host's, and says whether it is.
+    fn create(&mut self, id: ShardId) -> bool {
+        let Some(at) = self.index_of(id).filter(|_| id.0 <= u16::MAX.into()) else { return false };
+        if self.shards.len() <= at {
+            self.shards.resize_with(at + 1, || None);
+        }
+        self.shards[at].get_or_insert_with(|| Box::new(Shard::new(&mut self.cx, id)));
+        true
+    }
+
+    fn with<T>(&mut self, id: ShardId, work: impl FnOnce(&mut Shard<O>, &mut Context) -> T) -> Option<T> {
+        self.with_index(self.index_of(id)?, work)
+    }
+
+    fn with_index<T>(&mut self, at: usize, work: impl FnOnce(&mut Shard<O>, &mut Context) -> T) -> Option<T> {
+        let shard = self.shards.get_mut(at)?.as_mut()?;
+        let result = work(shard, &mut self.cx);
+        shard.run_tasks(&mut self.cx);
+        if !std::mem::replace(&mut shard.stirred, true) {
+            self.stirred.push(at);
+        }
+        Some(result)
+    }
+
+    fn tick(&mut self, out: &mut Output) {
+        let now = self.cx.now();
+        self.cx.outbox.expire(now);
+        let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0;
+        for at in 0..self.shards.len() {
+            let Some(shard) = &mut self.shards[at] else { continue };
+            if !shard.is_due(&self.cx) {
+                continue;
+            }
+            restless = true;
+            let admit = self.cx.window.admits_another(self.pulling.len());
+            if self.with_index(at, |shard, cx| shard.tick(cx, admit)) == Some(true)
+                && !self.pulling.contains(&at)
+            {
+                self.pulling.push_back(at);
+            }
+        }
+        self.shrink_cache();
+        self.release_log(out);
+        self.last_tick = now;
+        self.next_tick = now + if restless { TICK } else { IDLE_TICK };
+    }
+
+    /// Shares the window among the shards that are catching up. The oldest goes first, so that it ends.
+    fn pull(&mut self) {
+        let shards = &self.shards;
+        self.pulling.retain(|at| shards[*at].as_ref().is_some_and(|shard| shard.replica.pull.is_some()));
+        let pulls = self.pulling.iter().filter_map(|at| shards[*at].as_ref()?.replica.pull.as_ref());
+        let (in_flight, queued) =
+            pulls.fold((0, 0), |sum, pull| (sum.0 + pull.in_flight(), sum.1 + pull.queued()));
+        self.cx.window.set_load(in_flight, queued);
+        for turn in 0..self.pulling.len() {
+            if self.cx.window.has_room() && self.cx.can_write() && self.cx.can_load() {
+                self.with_index(self.pulling[turn], |shard, cx| shard.replica.pull_more(cx));
+            }
+        }
+    }
+
+    fn shrink_cache(&mut self) {
+        // A few shards a tick, so that no turn of the loop grows long.
+        for _ in 0..self.shards.len().min(4) {
+            if self.cx.cached_bytes <= self.cx.settings.cache_bytes {
+                break;
+            }
+            self.next_to_shrink = (self.next_to_shrink + 1..self.shards.len())
+                .chain(0..=self.next_to_shrink)
+                .find(|at| self.shards[*at].is_some())
+                .unwrap_or(0);
+            self.with_index(self.next_to_shrink, Shard::shrink);
+        }
+    }
+
+    fn release_log(&mut self, out: &mut Output) {
+        let (now, life) = (self.cx.now(), self.cx.settings.limits.edit_id_life);
+        if self.batch_times.back().is_some_and(|(at, _)| now < *at + IDLE_TICK) {
+            return;
+        }
+        self.batch_times.push_back((now, self.cx.outbox.newest()));
+        let mut old_enough = None;
+        while self.batch_times.front().is_some_and(|(at, _)| *at + life <= now) {
+            old_enough = self.batch_times.pop_front().map(|(_, batch)| BatchId(batch.0 + 1));
+        }
+        let Some(old_enough) = old_enough else { return };
+        let needs =
+            self.shards.iter().flatten().filter_map(|shard| shard.replica.checkpoints.needs_log_from());
+        let first_needed = needs.fold(old_enough, BatchId::min);
+        if first_needed > self.released.unwrap_or_default() {
+            self.released = Some(first_needed);
+            out.release = self.released;
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The gate between a host and the world.
+//!
+//! Frames and store writes made in one turn of the loop leave only when every log batch up to that turn
+//! is on disk. So no vote, hold, acknowledgement or edit can be told before it is durable, and the
+//! protocol's code never has to think about it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trellis_lattice::Key;
+use trellis_mesh::{Lane, NodeId};
+
+use crate::disk::record::Record;
+use crate::message::Message;
+use crate::{Answer, Job, JobKind, ShardId, Ticket, wire};
+
+/// Numbers a host's log batches, from 1 in each run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BatchId(pub u64);
+
+/// What a host wants done. The caller drains it.
+#[derive(Default)]
+pub struct Output {
+    /// To append to the log in order, and report to [`Host::synced`](crate::Host::synced).
+    pub log: Vec<(BatchId, Vec<u8>)>,
+    /// This host no longer needs any batch before this one, nor any from earlier runs.
+    pub release: Option<BatchId>,
+    pub frames: Vec<(NodeId, Lane, Vec<u8>)>,
+    pub answers: Vec<(Ticket, Answer)>,
+    pub jobs: Vec<Job>,
+    /// Watched objects that have changed.
+    pub changed: Vec<(ShardId, Key)>,
+}
+
+#[derive(Default)]
+struct Gated {
+    frames: Vec<(NodeId, Lane, Vec<u8>)>,
+    /// Each with the time at which its client must hear something.
+    answers: Vec<(Ticket, Answer, Duration)>,
+    jobs: Vec<Job>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    batch: Vec<u8>,
+    sealed: BatchId,
+    synced: BatchId,
+    open: Gated,
+    waiting: VecDeque<(BatchId, Gated)>,
+    waiting_bytes: usize,
+    ready: Output,
+    piece: Vec<u8>,
+}
+
+impl Outbox {
+    pub fn write(&mut self, shard: ShardId, generation: u64, record: &Record) {
+        wire::append_piece(&mut self.batch, shard, &(generation, record));
+    }
+
+    /// The batch that holds the latest write.
+    pub fn newest(&self) -> BatchId {
+        BatchId(self.sealed.0 + u64::from(!self.batch.is_empty()))
+    }
+
+    pub fn send(&mut self, to: impl Iterator<Item = NodeId>, lane: Lane, shard: ShardId, message: &Message) {
+        self.piece.clear();
+        for node in to {
+            if self.piece.is_empty() {
+                wire::append_piece(&mut self.piece, shard, message);
+            }
+            let frames = &mut self.open.frames;
+            let at =
+                frames.iter().position(|frame| (frame.0, frame.1) == (node, lane)).unwrap_or_else(|| {
+                    frames.push((node, lane, Vec::with_capacity(2048)));
+                    frames.len() - 1
+                });
+            frames[at].2.extend_from_slice(&self.piece);
+            self.open.bytes += self.piece.len();
+        }
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.ready.answers.push((ticket, answer));
+    }
+
+    /// Answers once `batch` is on disk, or with `Unknown` if that takes beyond `deadline`.
+    pub fn answer_after(&mut self, batch: BatchId, deadline: Duration, ticket: Ticket, answer: Answer) {
+        if batch <= self.synced {
+            return self.answer(ticket, answer);
+        }
+        let gate = self.waiting.iter_mut().find(|(after, _)| *after >= batch);
+        gate.map_or(&mut self.open, |(_, gated)| gated).answers.push((ticket, answer, deadline));
+    }
+
+    pub fn run(&mut self, job: Job) {
+        // The store must never be ahead of the log.
+        if job.kind() == JobKind::Write { &mut self.open.jobs } else { &mut self.ready.jobs }.push(job);
+    }
+
+    pub fn changed(&mut self, shard: ShardId, key: Key) {
+        self.ready.changed.push((shard, key));
+    }
+
+    pub fn synced(&mut self, batch: BatchId) {
+        self.synced = self.synced.max(batch);
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.waiting_bytes + self.batch.len() + self.open.bytes
+    }
+
+    /// Gives up on answers that a stalled disk has kept too long.
+    pub fn expire(&mut self, now: Duration) {
+        for (_, gated) in &mut self.waiting {
+            let late = gated.answers.extract_if(.., |(.., deadline)| *deadline <= now);
+            self.ready.answers.extend(late.map(|(ticket, ..)| (ticket, Answer::Unknown)));
+        }
+    }
+
+    /// Ends a turn: seals its batch, and lets out whatever is no longer waiting.
+    pub fn flush(&mut self, out: &mut Output) {
+        let mut gated = std::mem::take(&mut self.open);
+        if !self.batch.is_empty() {
+            self.sealed = self.newest();
+            gated.bytes += self.batch.len();
+            let next = Vec::with_capacity((self.batch.len() * 2).min(1 << 20));
+            out.log.push((self.sealed, std::mem::replace(&mut self.batch, next)));
+        }
+        if gated.bytes > 0 || !gated.answers.is_empty() || !gated.jobs.is_empty() {
+            self.waiting_bytes += gated.bytes;
+            self.waiting.push_back((self.sealed, gated));
+        }
+        while self.waiting.front().is_some_and(|(after, _)| *after <= self.synced) {
+            let (_, gated) = self.waiting.pop_front().expect("just seen");
+            self.waiting_bytes -= gated.bytes;
+            out.frames.extend(gated.frames);
+            out.answers.extend(gated.answers.into_iter().map(|(ticket, answer, _)| (ticket, answer)));
+            out.jobs.extend(gated.jobs);
+        }
+        out.answers.append(&mut self.ready.answers);
+        out.jobs.append(&mut self.ready.jobs);
+        out.changed.append(&mut self.ready.changed);
+    }
+}

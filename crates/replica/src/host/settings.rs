@@ -1,0 +1,78 @@
+//! What a host is told once.
+
+use std::time::Duration;
+
+use trellis_mesh::NodeId;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub node: NodeId,
+    /// This host's number among the node's `hosts`.
+    pub index: usize,
+    pub hosts: usize,
+    pub regions: usize,
+    /// Must be fresh at every start: origins are drawn from it.
+    pub seed: u64,
+    pub cache_bytes: usize,
+    pub checkpoint_every: Duration,
+    /// How long an ordered operation's id is remembered.
+    pub outcome_life: Duration,
+    pub limits: Limits,
+}
+
+/// The bound of every queue.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Log bytes and frames waiting for the disk, beyond which no more work is taken.
+    pub unsynced_bytes: usize,
+    /// Tasks waiting for their objects to be read from the store.
+    pub parked_tasks: usize,
+    /// Requests or changes waiting on one object.
+    pub waiters: usize,
+    /// Changes kept from one origin while an earlier one is missing.
+    pub early_changes: usize,
+    /// Applied Raft entries kept for followers that lag.
+    pub raft_entries: usize,
+    /// Unagreed edits at which the leader settles an object, so that no claim has to carry more.
+    pub unagreed_edits: usize,
+    /// Objects named in one page of a catch-up.
+    pub listed_objects: usize,
+    /// Outcomes sent in one message.
+    pub fetched_outcomes: usize,
+    /// The least and the most objects that a catch-up has in flight.
+    pub bulk_window: (usize, usize),
+    /// How long an edit's id is remembered.
+    pub edit_id_life: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            unsynced_bytes: 64 << 20,
+            parked_tasks: 200_000,
+            waiters: 4096,
+            early_changes: 32_768,
+            raft_entries: 2048,
+            unagreed_edits: 48,
+            listed_objects: 4096,
+            fetched_outcomes: 20_000,
+            bulk_window: (64, 4096),
+            edit_id_life: Duration::from_secs(65),
+        }
+    }
+}
+
+impl Limits {
+    /// So small that rare paths become common in a simulation.
+    pub fn tiny() -> Self {
+        Self {
+            early_changes: 4,
+            raft_entries: 3,
+            unagreed_edits: 5,
+            listed_objects: 2,
+            fetched_outcomes: 24,
+            bulk_window: (1, 2),
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What a host says of itself.
+
+use serde::Serialize;
+
+use crate::{Seat, Seats, ShardId};
+
+macro_rules! counters {
+    ($(#[doc = $help:literal] $name:ident,)*) => {
+        /// How often each path has run since the host started.
+        #[derive(Clone, Debug, Default, Serialize)]
+        pub struct Counters { $(#[doc = $help] pub $name: u64,)* }
+
+        impl Counters {
+            /// The name, help text and value of each.
+            pub fn all(&self) -> Vec<(&'static str, &'static str, u64)> {
+                vec![$((stringify!($name), $help.trim(), self.$name),)*]
+            }
+
+            pub fn add(&mut self, other: &Self) { $(self.$name += other.$name;)* }
+        }
+    };
+}
+
+counters! {
+    /// Edits accepted from clients.
+    edits,
+    /// Edits that were sent again under an id already known.
+    repeated_edits,
+    /// Changes merged from the peers' live streams.
+    changes_merged,
+    /// Changes that had to wait for something that their author had seen.
+    changes_delayed,
+    /// Empty edits made to pass on what no stream would carry.
+    touches,
+    /// Edits rescued from behind damage in the log.
+    salvaged_edits,
+    /// Objects asked of peers on behalf of a request or a change.
+    fetches,
+    /// Objects taken whole from a peer that was some turns ahead.
+    objects_adopted,
+    /// Pages of outcomes fetched ahead of their object.
+    history_pages,
+    /// Catch-ups begun.
+    catch_ups,
+    /// Catch-ups given up, to be resumed later.
+    catch_ups_abandoned,
+    /// Objects fetched by catch-ups.
+    objects_pulled,
+    /// Pages of the store scanned for a peer that was catching up.
+    store_scans,
+    /// Ordered operations answered after one round trip.
+    ordered_fast,
+    /// Offers made on top of another that was not yet decided.
+    ordered_chained,
+    /// Ordered operations that went by the leader because a witness had an edit that the asker lacked.
+    slow_unseen_edit,
+    /// Ordered operations that went by the leader because another was competing for the turn.
+    slow_contended,
+    /// Ordered operations that went by the leader because too few replicas were well.
+    slow_few_witnesses,
+    /// Ordered operations that went by the leader because they carried too much.
+    slow_large,
+    /// Ordered operations offered again after a silence or a change of leader.
+    slow_offered_again,
+    /// Ordered operations answered from the record.
+    ordered_repeated,
+    /// Gathers that went ahead without a witness.
+    gathers_cut_short,
+    /// Entries proposed only to settle edits.
+    settles,
+    /// Entries proposed to fold piles of edits.
+    folds,
+    /// Turns used up to end a hold that nobody came back for.
+    turns_burnt,
+    /// Held offers that a new leader recovered.
+    offers_recovered,
+    /// Holds that a restarted replica took over from its peers.
+    holds_adopted,
+    /// Elections begun.
+    campaigns,
+    /// Terms opened as leader.
+    terms_led,
+    /// Leaderships handed to another replica.
+    handovers,
+    /// Votes refused because the candidate's log was behind what a restarted replica had heard of.
+    votes_barred,
+    /// Raft snapshots installed.
+    snapshots,
+    /// Objects read from the store.
+    cache_misses,
+    /// Objects dropped from memory.
+    evictions,
+    /// Searches of the store for an outcome.
+    outcome_lookups,
+    /// Checkpoints of one shard.
+    checkpoints,
+    /// Objects written by checkpoints.
+    objects_written,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Status {
+    pub counters: Counters,
+    pub cached_objects: usize,
+    pub cached_bytes: usize,
+    pub unsynced_bytes: usize,
+    /// The shards that this host holds, in a seat or as a guest.
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    /// With a seat it takes edits. Without, it is a guest: copying the shard in, or handing it over.
+    pub seat: Option<Seat>,
+    /// It has heard from enough peers since its start to count towards a majority.
+    pub rejoined: bool,
+    /// It has made up for whatever its disk may have forgotten.
+    pub settled: bool,
+    /// It could take an ordered operation now.
+    pub ordering: bool,
+    pub leader: Option<Seat>,
+    pub term: u64,
+    pub applied: u64,
+    /// As a successor: it has copied the shard, and can take the seat.
+    pub copied: bool,
+    /// As a guest: a majority of the seats have all that it has.
+    pub handed_over: bool,
+    /// Edits that peers in reach have and this replica lacks, if it is catching up.
+    pub edits_behind: u64,
+    pub catching_up: bool,
+    /// Objects that wait to be folded, and the seats that hold that back.
+    pub unfolded: usize,
+    pub collection_waits_for: Seats,
+    /// Holds, parked tasks and objects on which something waits. Zero when all is quiet.
+    pub pending: usize,
+}

@@ -1,0 +1,145 @@
+//! Which life each seat is in.
+//!
+//! A vote, an acknowledgement or a hold may still be in flight when its sender comes back with a disk that
+//! has forgotten it. So each carries a digest of all the lives that its sender knows, and counts only where
+//! that is the receiver's too. Any quorum includes a peer that the new life has rejoined through, so whoever
+//! completes a tally has either heard of the new life, and dropped the old one's part, or was early enough
+//! for the new life to learn of the matter from that peer.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::Origin;
+use trellis_mesh::{Lane, NodeId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::disk::record::Record;
+use crate::host::context::Context;
+use crate::message::Message;
+use crate::order::group::raft_id;
+use crate::replica::{Replica, node_of};
+use crate::{Seat, wire};
+
+const COMPARE_EVERY: Duration = Duration::from_millis(50);
+
+/// Later lives are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Life {
+    /// The map's epoch when its node got the seat.
+    pub since: u64,
+    /// Counts that node's starts, from 1.
+    pub count: u64,
+    pub origin: Origin,
+}
+
+impl Life {
+    pub fn node(self) -> Option<NodeId> {
+        (self.count > 0).then(|| node_of(self.origin))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(#[serde(with = "postcard::fixint::le")] u64);
+
+pub struct Lives {
+    all: Vec<Life>,
+    digest: Digest,
+    next_comparison: [Duration; Seat::MOST],
+}
+
+impl Lives {
+    pub fn new(seats: usize) -> Self {
+        let unknown = Life { since: 0, count: 0, origin: Origin(0) };
+        Self { all: vec![unknown; seats], digest: Digest::default(), next_comparison: Default::default() }
+    }
+
+    pub fn all(&self) -> &[Life] {
+        &self.all
+    }
+
+    pub fn of(&self, seat: Seat) -> Life {
+        self.all[seat.index()]
+    }
+
+    pub fn origin(&self, seat: Seat) -> Origin {
+        self.of(seat).origin
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn set(&mut self, seat: Seat, life: Life) {
+        self.all[seat.index()] = life;
+        self.digest = Digest(xxh3_64(&wire::encode(&self.all)));
+    }
+
+    pub fn restore(&mut self, lives: &[Life]) {
+        for (seat, life) in (0..self.all.len() as u8).map(Seat).zip(lives) {
+            self.set(seat, *life);
+        }
+    }
+}
+
+impl Replica {
+    /// The sender's seat, if it knows the same lives as this replica. If not, starts to mend that.
+    pub fn current_seat(&mut self, cx: &mut Context, from: NodeId, lives: Digest) -> Option<Seat> {
+        let seat = self.tenancy.seat_of(from);
+        if lives == self.lives.digest {
+            return seat.filter(|seat| self.lives.of(*seat).node() == Some(from));
+        }
+        let next = &mut self.lives.next_comparison[seat.map_or(Seat::MOST - 1, Seat::index)];
+        if cx.now() >= *next {
+            *next = cx.now() + COMPARE_EVERY;
+            self.send(cx, from, Lane::Order, &Message::Lives(self.lives.all.clone()));
+        }
+        None
+    }
+
+    pub fn on_lives(&mut self, cx: &mut Context, from: NodeId, lives: &[Life]) {
+        self.learn_lives(cx, lives);
+        if lives.len() == self.lives.all.len() && lives != self.lives.all {
+            self.send(cx, from, Lane::Order, &Message::Lives(self.lives.all.clone()));
+        }
+    }
+
+    pub fn learn_lives(&mut self, cx: &mut Context, lives: &[Life]) {
+        let mut learnt = false;
+        for (seat, &life) in self.tenancy.seats().iter().zip(lives) {
+            if life > self.lives.of(seat) {
+                learnt = true;
+                // What Raft has yet to send was said under the lives known so far.
+                self.drive_raft(cx);
+                self.lives.set(seat, life);
+                self.disregard(cx, seat);
+            }
+        }
+        if learnt {
+            self.write(cx, &Record::Lives(self.lives.all.clone()));
+            self.reseat(cx);
+            self.tick_rejoin(cx, crate::Seats::NONE);
+        }
+    }
+
+    /// Takes a seat's earlier life out of every tally.
+    fn disregard(&mut self, cx: &mut Context, seat: Seat) {
+        if Some(seat) == self.tenancy.seat {
+            // This disk is older than it knew, or another node has the seat. `reseat` tells which.
+            return self.begin_life(cx, Some(seat));
+        }
+        self.standing.forget(seat);
+        self.office.forget_answers();
+        if self.tenancy.seat.is_none() {
+            return;
+        }
+        if self.group.leading_term().is_some() {
+            let next = self.group.raft().raft_log.last_index() + 1;
+            if let Some(follower) = self.group.raft_mut().mut_prs().get_mut(raft_id(seat)) {
+                follower.become_probe();
+                (follower.matched, follower.committed_index, follower.next_idx) = (0, 0, next);
+            }
+        } else if self.group.leader().is_none_or(|leader| leader == seat) {
+            self.forget_leader();
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! A replica's life in its seat.
+//!
+//! A node cannot tell an old disk from a good one, so every start begins a new life. Peers keep track of
+//! each other's [`lives`], and a new one must [`rejoin`] before it counts towards anything. A node that
+//! takes a seat over from another is only one more new life; [`tenancy`] has the rest of a move.
+
+pub mod lives;
+pub mod rejoin;
+pub mod tenancy;

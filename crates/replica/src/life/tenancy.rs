@@ -1,0 +1,202 @@
+//! Whether this node sits in one of the shard's seats, and what it does as a guest.
+//!
+//! A *successor* is a guest that copies the shard and hears its streams. Once the map gives it the seat it
+//! takes edits, waits for its predecessor's last ones, and rejoins as any new life does. The *predecessor*
+//! is then a guest in turn, and erases its copy when the map has let it go and its edits are safe.
+
+use std::time::Duration;
+
+use trellis_lattice::Object;
+use trellis_mesh::NodeId;
+
+use crate::disk::checkpoint::Base;
+use crate::disk::job::{Job, Work};
+use crate::host::context::Context;
+use crate::order::recall::Office;
+use crate::replica::Replica;
+use crate::shard::Shard;
+use crate::{Seat, Seats, Tenant, wire};
+
+/// A predecessor that is in reach and says nothing has probably lost its copy.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Presence {
+    /// Being recovered from disk.
+    #[default]
+    Closed,
+    Open,
+    Erasing,
+    Gone,
+}
+
+#[derive(Default)]
+pub struct Tenancy {
+    pub presence: Presence,
+    pub seat: Option<Seat>,
+    /// As the map has them, unless a later life is known.
+    tenants: Vec<Tenant>,
+    /// The epoch since which this node has had its seat.
+    since: u64,
+    seated_at: Duration,
+}
+
+impl Tenancy {
+    pub fn seats(&self) -> Seats {
+        Seats::first(self.tenants.len())
+    }
+
+    pub fn others(&self) -> Seats {
+        self.seat.map_or(self.seats(), |seat| self.seats().without(seat))
+    }
+
+    pub fn node(&self, seat: Seat) -> NodeId {
+        self.tenants[seat.index()].node
+    }
+
+    pub fn since(&self, seat: Seat) -> u64 {
+        self.tenants[seat.index()].since
+    }
+
+    pub fn seat_of(&self, node: NodeId) -> Option<Seat> {
+        self.tenants.iter().position(|tenant| tenant.node == node).map(|at| Seat(at as u8))
+    }
+
+    /// Everyone who wants the live changes.
+    pub fn listeners(&self) -> impl Iterator<Item = NodeId> {
+        self.tenants.iter().flat_map(|tenant| [Some(tenant.node), tenant.successor]).flatten()
+    }
+
+    pub fn predecessors(&self) -> impl Iterator<Item = NodeId> {
+        self.tenants.iter().filter_map(|tenant| tenant.predecessor)
+    }
+
+    pub fn names(&self, node: NodeId) -> bool {
+        self.listeners().chain(self.predecessors()).any(|named| named == node)
+    }
+
+    pub fn is_successor(&self, node: NodeId) -> bool {
+        self.tenants.iter().any(|tenant| tenant.successor == Some(node))
+    }
+
+    pub fn is_leaving(&self, seat: Seat) -> bool {
+        self.tenants[seat.index()].successor.is_some()
+    }
+
+    pub fn is_gone(&self) -> bool {
+        matches!(self.presence, Presence::Erasing | Presence::Gone)
+    }
+}
+
+impl Replica {
+    pub fn is_open(&self) -> bool {
+        self.tenancy.presence == Presence::Open
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.tenancy.tenants.iter().any(|tenant| tenant.successor.or(tenant.predecessor).is_some())
+    }
+
+    pub fn place(&mut self, cx: &mut Context, tenants: &[Tenant]) {
+        for (seat, (old, new)) in self.tenancy.seats().iter().zip(self.tenancy.tenants.iter().zip(tenants)) {
+            if new.since > old.since && Some(seat) != self.tenancy.seat {
+                self.standing.forget(seat);
+                self.sources.forget(old.node);
+            }
+        }
+        self.tenancy.tenants = tenants.to_vec();
+        let wanted = self.tenancy.listeners().any(|node| node == cx.settings.node);
+        match self.tenancy.presence {
+            Presence::Erasing => return,
+            Presence::Gone if !wanted => return,
+            _ => self.tenancy.presence = Presence::Open,
+        }
+        self.reseat(cx);
+        self.sources.speak_soon();
+        self.tick_rejoin(cx, Seats::NONE);
+    }
+
+    /// Works out who sits where, from the map and the lives, and takes or leaves a seat accordingly.
+    pub fn reseat(&mut self, cx: &mut Context) {
+        for (tenant, life) in self.tenancy.tenants.iter_mut().zip(self.lives.all()) {
+            if let Some(node) = life.node().filter(|_| life.since > tenant.since) {
+                *tenant = Tenant { node, since: life.since, successor: None, predecessor: Some(tenant.node) };
+            }
+        }
+        let seat = self.tenancy.seat_of(cx.settings.node);
+        let since = seat.map_or(0, |seat| self.tenancy.since(seat));
+        if (seat, since) != (self.tenancy.seat, self.tenancy.since) {
+            self.begin_life(cx, seat);
+            (self.tenancy.since, self.tenancy.seated_at) = (since, cx.now());
+            if seat.is_none() {
+                self.holds.release_before(u64::MAX);
+                // Should the seat come back, this disk will have missed what its other tenants did.
+                (self.sources.has_copy, self.standing.founded) = (false, false);
+            }
+            self.tick_progress(cx, self.tenancy.seats());
+        }
+    }
+
+    pub fn begin_life(&mut self, cx: &mut Context, seat: Option<Seat>) {
+        // Whatever Raft has done so far must reach the log before it starts afresh.
+        self.drive_raft(cx);
+        self.tenancy.seat = seat;
+        self.group.restart(seat.unwrap_or(Seat(0)));
+        self.standing.anew();
+        self.office = Office::default();
+        self.holds.inherit_all();
+    }
+
+    /// Whether the last tenant is in reach and may still have edits that it acknowledged for this region.
+    pub fn awaits_predecessor(&self, cx: &Context) -> bool {
+        let tenant = self.tenancy.seat.map(|seat| self.tenancy.tenants[seat.index()]);
+        let Some(node) = tenant.and_then(|tenant| tenant.predecessor).filter(|node| cx.reaches(*node)) else {
+            return false;
+        };
+        let own = |dot: &trellis_lattice::Dot| crate::replica::node_of(dot.origin) == node;
+        let have = self.streams.have();
+        let drained = |progress: &crate::spread::progress::Progress| {
+            !progress.seated && progress.have.iter().filter(own).all(|dot| have.has(dot))
+        };
+        cx.since(self.tenancy.seated_at) < PREDECESSOR_PATIENCE
+            && self.sources.get(node).is_none_or(|it| !drained(&it.progress))
+    }
+
+    pub fn has_handed_over(&self) -> bool {
+        let have = self.streams.have();
+        let has_all = |seat: &Seat| {
+            let source = self.sources.get(self.tenancy.node(*seat));
+            source.is_some_and(|source| source.progress.seated && source.progress.have.covers(&have))
+        };
+        self.tenancy.seat.is_none()
+            && self.strays.len() == 0
+            && !self.checkpoints.is_salvaging()
+            && self.tenancy.seats().iter().filter(has_all).count() >= self.majority()
+    }
+}
+
+impl<O: Object> Shard<O> {
+    pub fn tick_departure(&mut self, cx: &mut Context) {
+        let replica = &mut self.replica;
+        let quiet = self.cache.pending() == 0 && !replica.checkpoints.is_writing();
+        if replica.tenancy.seat.is_none()
+            && !replica.tenancy.names(cx.settings.node)
+            && quiet
+            && replica.has_handed_over()
+        {
+            replica.tenancy.presence = Presence::Erasing;
+            replica.pull = None;
+            let tombstone = Base::tombstone(replica.id, replica.checkpoints.generation + 1, cx.horizon);
+            cx.outbox.run(Job { shard: replica.id, work: Work::Erase(wire::encode(&tombstone)) });
+        }
+    }
+
+    pub fn erased(&mut self, cx: &mut Context) {
+        let fresh = Replica::new(cx, self.replica.id);
+        let old = std::mem::replace(&mut self.replica, fresh);
+        self.cache.clear(cx);
+        self.replica.checkpoints.start_at(old.checkpoints.generation + 1);
+        self.replica.tenancy.presence = Presence::Gone;
+        self.replica.place(cx, &old.tenancy.tenants);
+    }
+}

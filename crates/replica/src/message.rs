@@ -1,0 +1,56 @@
+//! Everything that one replica says to another. Any message may be lost or overtaken.
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::Key;
+
+use crate::life::lives::{Digest, Life};
+use crate::life::rejoin::Rejoined;
+use crate::order::group::RaftMessage;
+use crate::order::offer::{Attempt, Offer, Report, Verdict};
+use crate::spread::catch_up::{ListChanged, Listed};
+use crate::spread::fetch::{Fetch, Fetched};
+use crate::spread::progress::Progress;
+use crate::spread::stream::Change;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message<'a> {
+    Change(#[serde(borrow)] Change<'a>),
+    Progress(Progress),
+    Fetch(Fetch),
+    Fetched(Box<Fetched>),
+    ListChanged(ListChanged),
+    Listed(Listed),
+
+    Offer(Offer),
+    Report(Key, Report),
+    /// Every witness held this offer, so it is decided. Raft will say so a little later.
+    Confirmed(Key, Confirmed),
+    Verdict(Key, Box<Verdict>),
+    /// The sender has held an offer for this turn for a long time.
+    Stale(Key, u64),
+    /// Raft has recorded this turn, so no hold up to it is needed.
+    Released(Key, u64),
+
+    Raft(Digest, RaftMessage),
+    /// A new leader asks what is held.
+    Recall {
+        term: u64,
+        lives: Digest,
+    },
+    Recalled {
+        term: u64,
+        lives: Digest,
+        holds: Vec<Offer>,
+    },
+
+    Rejoin(Vec<Life>),
+    Rejoined(Box<Rejoined>),
+    Lives(Vec<Life>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Confirmed {
+    pub term: u64,
+    pub turn: u64,
+    pub attempt: Attempt,
+}

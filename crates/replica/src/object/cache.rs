@@ -1,0 +1,164 @@
+//! The objects of one shard that are in memory: a bounded cache over the store.
+
+use trellis_lattice::{Key, Object, Seen};
+
+use super::edit_ids::{EditId, EditIds};
+use super::slot::Slot;
+use super::task::Task;
+use crate::disk::job::{Job, Work};
+use crate::host::context::Context;
+use crate::{Answer, Map, Refusal, ShardId};
+
+pub struct Cache<O> {
+    pub slots: Map<Key, Box<Slot<O>>>,
+    pub lists: Lists,
+    /// Covers every object that is only in the store, so that a short catch-up need not scan it.
+    pub evicted: Evicted,
+    parked: Map<Key, Vec<Task>>,
+    to_load: Vec<Key>,
+    /// Edit ids outlive their object's stay in memory.
+    loose_ids: Map<Key, EditIds>,
+}
+
+/// Objects that need attention, so that no one has to look through them all.
+#[derive(Default)]
+pub struct Lists {
+    /// Visited in this turn, with something waiting.
+    pub stirred: Vec<Key>,
+    pub busy: Vec<Key>,
+    /// Changed since the last checkpoint began.
+    pub dirty: Vec<Key>,
+}
+
+#[derive(Default)]
+pub struct Evicted {
+    pub seen: Seen,
+    pub index: u64,
+}
+
+impl<O: Object> Cache<O> {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            slots: cx.map(),
+            lists: Lists::default(),
+            evicted: Evicted::default(),
+            parked: cx.map(),
+            to_load: Vec::new(),
+            loose_ids: cx.map(),
+        }
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Slot<O>> {
+        self.slots.get(key).map(AsRef::as_ref)
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn pending(&self) -> usize {
+        self.parked.len() + self.lists.busy.len()
+    }
+
+    pub fn park(&mut self, cx: &mut Context, key: &Key, task: Task) {
+        cx.parked_tasks += 1;
+        let tasks = self.parked.entry(key.clone()).or_insert_with(|| {
+            self.to_load.push(key.clone());
+            Vec::with_capacity(1)
+        });
+        tasks.push(task);
+    }
+
+    pub fn start_loads(&mut self, cx: &mut Context, shard: ShardId) {
+        if !self.to_load.is_empty() {
+            cx.counters.cache_misses += self.to_load.len() as u64;
+            cx.outbox.run(Job { shard, work: Work::Load(std::mem::take(&mut self.to_load)) });
+        }
+    }
+
+    /// Takes in an object from the store, and returns the tasks that waited for it.
+    pub fn loaded(&mut self, cx: &mut Context, key: &Key, row: Option<&[u8]>) -> Vec<Task> {
+        let Some(tasks) = self.parked.remove(key) else { return Vec::new() };
+        cx.parked_tasks -= tasks.len();
+        let ids = self.loose_ids.remove(key).unwrap_or_default();
+        let mut slot = Slot::new(key.clone(), row, ids).expect("the store returns what was written to it");
+        slot.recount(cx);
+        self.slots.insert(key.clone(), Box::new(slot));
+        if self.parked.is_empty() {
+            self.parked.shrink_to(64);
+        }
+        tasks
+    }
+
+    /// Refuses requests that a stalled store has kept too long.
+    pub fn expire_parked(&mut self, cx: &mut Context) {
+        let now = cx.now();
+        for tasks in self.parked.values_mut() {
+            tasks.retain(|task| match task {
+                Task::Request(caller, _) if caller.deadline() <= now => {
+                    cx.parked_tasks -= 1;
+                    cx.outbox.answer(caller.ticket, Answer::Refused(Refusal::Overloaded));
+                    false
+                }
+                _ => true,
+            });
+        }
+    }
+
+    /// Has every waiter looked at again in this turn.
+    pub fn stir_busy(&mut self) {
+        let Lists { busy, stirred, .. } = &mut self.lists;
+        busy.retain(|key| {
+            let Some(slot) = self.slots.get_mut(key) else { return false };
+            slot.listed_busy = slot.busy.is_some();
+            if slot.listed_busy && !std::mem::replace(&mut slot.stirred, true) {
+                stirred.push(key.clone());
+            }
+            slot.listed_busy
+        });
+    }
+
+    /// Remembers an edit's id without bringing its object in.
+    pub fn note_loose_id(&mut self, cx: &Context, key: &Key, id: EditId) {
+        self.loose_ids.entry(key.clone()).or_default().note(cx, id);
+    }
+
+    pub fn expire_loose_ids(&mut self, cx: &Context) {
+        self.loose_ids.retain(|_, ids| ids.is_fresh(cx));
+        self.loose_ids.shrink_to(self.loose_ids.len() * 2);
+    }
+
+    /// Drops the objects used longest ago, of those that the store has. Says whether that freed enough.
+    pub fn evict(&mut self, cx: &mut Context, stored_generation: u64) -> bool {
+        let wanted = self.slots.len() / 8 + 1;
+        let mut spare: Vec<_> = self
+            .slots
+            .values()
+            .filter(|slot| slot.saved_by <= stored_generation && slot.busy.is_none() && !slot.listed_busy)
+            .map(|slot| (slot.used_at, &slot.key))
+            .collect();
+        let enough = spare.len() >= wanted;
+        if spare.len() > wanted {
+            spare.select_nth_unstable_by_key(wanted, |(used_at, _)| *used_at);
+        }
+        let keys: Vec<Key> = spare.into_iter().take(wanted).map(|(_, key)| key.clone()).collect();
+        for key in keys {
+            let slot = self.slots.remove(&key).expect("just seen");
+            cx.counters.evictions += 1;
+            cx.cached_bytes -= slot.counted_bytes as usize;
+            self.evicted.seen.join(slot.seen());
+            self.evicted.index = self.evicted.index.max(slot.head.index);
+            if slot.ids.is_fresh(cx) {
+                self.loose_ids.insert(key, slot.ids);
+            }
+        }
+        enough
+    }
+
+    /// Forgets everything, when the shard leaves this node.
+    pub fn clear(&mut self, cx: &mut Context) {
+        cx.cached_bytes -= self.slots.values().map(|slot| slot.counted_bytes as usize).sum::<usize>();
+        cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
+        *self = Self::new(cx);
+    }
+}

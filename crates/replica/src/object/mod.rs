@@ -1,0 +1,13 @@
+//! One object in memory, and the work that is done on it.
+//!
+//! All work on an object is a [`Task`](task::Task). If the object is not in memory its tasks are parked,
+//! in order, while the store is read; nothing else waits. A task that cannot finish at once leaves a
+//! waiter in the object's slot. Waiters are looked at again after every visit and on every tick, and
+//! each works out afresh what it needs, so no event has to remember whom to wake.
+
+pub mod cache;
+pub mod edit_ids;
+pub mod history;
+pub mod slot;
+pub mod task;
+pub mod visit;

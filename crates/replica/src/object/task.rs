@@ -1,0 +1,82 @@
+//! Every kind of work on one object.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_mesh::NodeId;
+
+use super::history::Kept;
+use crate::host::context::REQUEST_LIFE;
+use crate::message::Confirmed;
+use crate::order::entry::Entry;
+use crate::order::offer::{Offer, Report, Verdict};
+use crate::spread::catch_up::Summary;
+use crate::spread::fetch::{Fetch, Fetched};
+use crate::{Action, Frontier, Outcome, RequestId, Seat, Ticket};
+
+#[derive(Debug)]
+pub enum Task {
+    Request(Caller, Action),
+
+    /// An encoded change from a peer's stream.
+    Change(Bytes),
+    Touch,
+    Serve(NodeId, Box<Fetch>),
+    /// `Serve` again, now that the store has given the outcomes up to a position.
+    ServeWith(NodeId, Box<Fetch>, Vec<Kept>, u64),
+    Fetched(NodeId, Box<Fetched>),
+    /// A page of fetched outcomes, up to this position, is in the store.
+    Staged(NodeId, u64, bool),
+    Pull(Summary),
+
+    Offer(Box<Offer>),
+    Report(Seat, Report),
+    Confirmed(Confirmed),
+    Verdict(Box<Verdict>),
+    Stale(Seat, u64),
+    /// Raft has committed this entry at this index.
+    Apply(u64, Box<Entry>),
+    /// In this term, propose again what may have been decided in an earlier one.
+    Recover(u64, Vec<Offer>),
+    Fold,
+    /// The store was searched for an id, up to a position.
+    Found(RequestId, u64, Option<Box<Outcome>>),
+
+    Replay(Replay),
+    /// An encoded change of this node's, from behind damage in the log.
+    Salvage(Bytes),
+}
+
+/// What the log says had happened to the object.
+#[derive(Debug)]
+pub enum Replay {
+    Change(Bytes),
+    Fetched(Box<Fetched>),
+    Entry(Box<Entry>),
+}
+
+/// Who waits for an answer.
+#[derive(Debug)]
+pub struct Caller {
+    pub ticket: Ticket,
+    pub session: Frontier,
+    pub arrived: Duration,
+}
+
+impl Caller {
+    pub fn deadline(&self) -> Duration {
+        self.arrived + REQUEST_LIFE
+    }
+
+    /// The session's token, after an answer that shows `shown`.
+    pub fn token(&self, mut shown: Frontier) -> Frontier {
+        shown.join(&self.session);
+        shown
+    }
+}
+
+impl Task {
+    pub fn request(ticket: Ticket, session: Frontier, action: Action, arrived: Duration) -> Self {
+        Self::Request(Caller { ticket, session, arrived }, action)
+    }
+}

@@ -1,0 +1,110 @@
+//! One task on one object, with its shard and host at hand.
+
+use trellis_lattice::{Object, Point};
+
+use super::cache::Lists;
+use super::slot::Slot;
+use super::task::{Caller, Task};
+use crate::host::context::Context;
+use crate::replica::Replica;
+use crate::spread::read::Wants;
+use crate::{Action, Answer, Refusal, SyncLevel, View};
+
+pub struct Visit<'a, O> {
+    pub replica: &'a mut Replica,
+    pub cx: &'a mut Context,
+    pub slot: &'a mut Slot<O>,
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn run(&mut self, task: Task) {
+        match task {
+            Task::Request(caller, action) => self.on_request(caller, action),
+
+            Task::Change(encoded) => self.on_parked_change(&encoded),
+            Task::Touch => self.touch(),
+            Task::Serve(to, fetch) => self.serve(to, fetch, Vec::new(), 0),
+            Task::ServeWith(to, fetch, stored, through) => self.serve(to, fetch, stored, through),
+            Task::Fetched(from, fetched) => self.on_fetched(from, fetched),
+            Task::Staged(from, through, bulk) => self.on_staged(from, through, bulk),
+            Task::Pull(summary) => self.pull(&summary),
+
+            Task::Offer(offer) => self.witness(*offer),
+            Task::Report(seat, report) => self.on_report(seat, &report),
+            Task::Confirmed(confirmed) => self.on_confirmed(confirmed),
+            Task::Verdict(verdict) => self.on_verdict(*verdict),
+            Task::Stale(seat, turn) => self.on_stale(seat, turn),
+            Task::Apply(index, entry) => self.on_committed(index, &entry),
+            Task::Recover(term, offers) => self.recover(term, offers),
+            Task::Fold => self.start_fold(),
+            Task::Found(id, through, outcome) => self.slot.busy().lookups.found(id, through, outcome),
+
+            Task::Replay(replay) => self.replay(replay),
+            Task::Salvage(encoded) => self.start_salvage(encoded),
+        }
+    }
+
+    fn on_request(&mut self, caller: Caller, action: Action) {
+        if self.replica.tenancy.seat.is_none() {
+            return self.refuse(&caller, Refusal::NotHere);
+        }
+        match action {
+            Action::Edit { id, edit } => self.edit(&caller, id, &edit),
+            Action::Read => self.read(caller, Wants::View),
+            Action::Outcome { id } => self.read(caller, Wants::Outcome(id)),
+            Action::Order { id, operation, sync, brief } => {
+                self.ask(caller, Some((id, operation)), sync, brief)
+            }
+            Action::OrderedRead => self.ask(caller, None, SyncLevel::Reachable, false),
+        }
+    }
+
+    /// Looks again at everything that waits on the object.
+    pub fn advance(&mut self) {
+        if self.slot.busy.is_some() {
+            self.advance_delayed();
+            self.advance_salvaged();
+            self.advance_readers();
+            self.advance_asks();
+            self.advance_desk();
+            self.send_fetches();
+            let now = self.cx.now();
+            self.slot.busy().lookups.expire(now);
+            self.slot.busy.take_if(|busy| busy.is_idle(now));
+        }
+    }
+
+    /// Keeps the cache's books after a visit.
+    pub fn finish(self, lists: &mut Lists) {
+        let Self { replica, cx, slot } = self;
+        slot.used_at = cx.now().as_secs() as u32;
+        if std::mem::take(&mut slot.changed) {
+            let generation = replica.checkpoints.generation + 1;
+            if std::mem::replace(&mut slot.saved_by, generation) != generation {
+                lists.dirty.push(slot.key.clone());
+            }
+            slot.recount(cx);
+            if replica.watched.contains(&slot.key) {
+                cx.outbox.changed(replica.id, slot.key.clone());
+            }
+        }
+        if slot.busy.is_some() && !slot.listed_busy {
+            slot.listed_busy = true;
+            lists.busy.push(slot.key.clone());
+        }
+    }
+
+    pub fn view(&mut self, point: Point) -> View {
+        let bytes = self.cx.bytes(|out| self.slot.object.view(point, out));
+        View { position: self.slot.head.position, bytes }
+    }
+
+    /// Answers as soon as what the object shows is on disk.
+    pub fn answer(&mut self, caller: &Caller, answer: Answer) {
+        self.cx.outbox.answer_after(self.slot.written_in, caller.deadline(), caller.ticket, answer);
+    }
+
+    pub fn refuse(&mut self, caller: &Caller, refusal: Refusal) {
+        self.cx.outbox.answer(caller.ticket, Answer::Refused(refusal));
+    }
+}

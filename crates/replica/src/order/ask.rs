@@ -1,0 +1,340 @@
+//! The asker: the replica that took an ordered request, from the door to the answer.
+//!
+//! Every refusal happens before the first offer. After it the request may take effect whatever becomes
+//! of this replica, so the only error left is `Unknown`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use trellis_lattice::{Object, Point};
+use trellis_mesh::Health;
+
+use super::entry::Operation;
+use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
+use crate::life::lives::Digest;
+use crate::message::{Confirmed, Message};
+use crate::object::edit_ids::fingerprint;
+use crate::object::history::Recorded;
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seat, Seats, SyncLevel, View};
+
+/// How long to wait for peers that are in reach to finish rejoining.
+const REJOIN_PATIENCE: Duration = Duration::from_millis(800);
+/// How long to wait for a majority to find its leader.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
+/// An offer is taken for lost after this and three round trips.
+const OFFER_AGAIN: Duration = Duration::from_millis(400);
+/// Beyond these, the leader's batches cost less than a bid for each operation.
+const LONGEST_CHAIN: u64 = 16;
+const LARGEST_BID: usize = 32 << 10;
+
+pub struct Ask {
+    caller: Caller,
+    /// An ordered read has one too, drawn at random.
+    id: RequestId,
+    step: Option<Bytes>,
+    sync: SyncLevel,
+    brief: bool,
+    offers: u32,
+    offered: Option<Offered>,
+}
+
+/// The latest offer of an ask.
+struct Offered {
+    attempt: Attempt,
+    term: u64,
+    lives: Digest,
+    at: Duration,
+    witnesses: Seats,
+    /// The turn that it bids for, while it can still be decided that way.
+    turn: Option<u64>,
+    holding: Seats,
+    /// Witnesses that had no edit outside it.
+    heard: Seats,
+}
+
+enum Next {
+    Wait,
+    Answer(Answer),
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn ask(&mut self, caller: Caller, order: Option<(RequestId, Bytes)>, sync: SyncLevel, brief: bool) {
+        if self.slot.busy().asks.len() >= self.cx.settings.limits.waiters {
+            return self.refuse(&caller, Refusal::Overloaded);
+        }
+        let (id, step) =
+            order.map_or_else(|| (RequestId(self.cx.rng.random()), None), |(id, step)| (id, Some(step)));
+        self.slot.busy().asks.push_back(Ask { caller, id, step, sync, brief, offers: 0, offered: None });
+    }
+
+    pub fn advance_asks(&mut self) {
+        if self.slot.busy().asks.is_empty() {
+            return;
+        }
+        let mut asks = std::mem::take(&mut self.slot.busy().asks);
+        let mut contended = asks.iter().any(|ask| ask.offered.as_ref().is_some_and(|it| it.turn.is_none()));
+        let patience = OFFER_AGAIN + 3 * self.replica.round_trip(self.cx, self.replica.tenancy.seats());
+        let (term, now) = (self.replica.group.term(), self.cx.now());
+        let mut offers = Vec::new();
+        asks.retain_mut(|ask| {
+            let underway = ask.offered.as_ref().is_some_and(|it| it.term == term && now < it.at + patience);
+            let next = match self.obstacle(ask, underway) {
+                Some(next) => next,
+                None => {
+                    let offer = self.offer(ask, contended);
+                    contended |= offer.bid.is_none();
+                    offers.push((offer.attempt(), self.witness_own(offer)));
+                    Next::Wait
+                }
+            };
+            match next {
+                Next::Wait => return true,
+                Next::Answer(Answer::Refused(refusal)) if ask.offers > 0 && refusal != Refusal::IdReused => {
+                    self.answer(&ask.caller, Answer::Unknown);
+                }
+                Next::Answer(answer) => self.answer(&ask.caller, answer),
+            }
+            false
+        });
+        self.slot.busy().asks = asks;
+        for (attempt, held) in offers {
+            let seat = self.replica.tenancy.seat.expect("only a seat offers");
+            self.tally_at_asker(seat, &Report { attempt, held, unseen: Default::default() });
+        }
+    }
+
+    /// What keeps the ask from being offered now, if anything.
+    fn obstacle(&mut self, ask: &Ask, underway: bool) -> Option<Next> {
+        let refuse = |refusal| Some(Next::Answer(Answer::Refused(refusal)));
+        if self.replica.tenancy.seat.is_none() {
+            return refuse(Refusal::NotHere);
+        }
+        if self.cx.now() >= ask.caller.deadline() {
+            return refuse(Refusal::NoMajority);
+        }
+        if underway {
+            return Some(Next::Wait);
+        }
+        if ask.step.is_some() {
+            if ask.id.unix_millis() < self.cx.horizon {
+                return refuse(Refusal::IdExpired);
+            }
+            match self.recorded(ask.id) {
+                Recorded::Yes(outcome) => return Some(Next::Answer(self.repeat(ask, outcome))),
+                Recorded::NotKnownYet => return Some(Next::Wait),
+                Recorded::No => {}
+            }
+        }
+        if let Err(refusal) = self.check_room() {
+            return refuse(refusal);
+        }
+        let waited = self.cx.since(ask.caller.arrived);
+        let wait_until =
+            |patience| if waited < patience { Some(Next::Wait) } else { refuse(Refusal::NoMajority) };
+        if !self.replica.has_majority(self.cx) {
+            let in_reach =
+                self.replica.seats_at_least(self.cx, Health::Ailing).len() >= self.replica.majority();
+            return wait_until(match () {
+                _ if self.cx.is_greeting() || ask.offers > 0 && in_reach => ELECTION_PATIENCE,
+                _ if in_reach => REJOIN_PATIENCE,
+                _ => Duration::ZERO,
+            });
+        }
+        if !self.slot.covers(&ask.caller.session) {
+            return self
+                .seek_session(&ask.caller, Refusal::SessionUnreachable)
+                .map_or(Some(Next::Wait), refuse);
+        }
+        if ask.sync == SyncLevel::All && ask.offers == 0 {
+            let others = self.replica.tenancy.others();
+            if self.replica.peers_in_reach(self.cx) != others && !self.cx.is_greeting() {
+                return refuse(Refusal::NotAllHeard);
+            }
+            match self.hear_all_in_reach(&ask.caller) {
+                None => return Some(Next::Wait),
+                Some(heard) if !heard.covers(others) => return refuse(Refusal::NotAllHeard),
+                Some(_) => {}
+            }
+        }
+        if self.replica.can_order(self.cx) { None } else { wait_until(ELECTION_PATIENCE) }
+    }
+
+    /// Answers from the record.
+    fn repeat(&mut self, ask: &Ask, outcome: Outcome) -> Answer {
+        self.cx.counters.ordered_repeated += 1;
+        if ask.offers > 0 && !ask.brief {
+            // A fetch carried the object past this ask's own step, and the list right after it is gone.
+            return Answer::Unknown;
+        }
+        let view = (!ask.brief).then(|| self.view(Point::Agreed));
+        let unheard = outcome.unheard;
+        answer(ask, Some(outcome), unheard, view, self.slot.frontier(Point::Agreed))
+    }
+
+    fn offer(&mut self, ask: &mut Ask, contended: bool) -> Offer {
+        let replica = &*self.replica;
+        let me = replica.tenancy.seat.expect("checked with the obstacles");
+        let leader = replica.group.leader().expect("checked with the obstacles");
+        let (needed, gather) = (Seats::NONE.with(me).with(leader), ask.sync == SyncLevel::Reachable);
+        let well = replica.voters(self.cx, Health::Well).or(needed);
+        let bid = self.bid(ask, well, contended);
+        let witnesses = match &bid {
+            _ if gather => well,
+            Some((_, inherited)) => self.nearest(well, needed.or(*inherited)),
+            None => needed,
+        };
+        let offer = Offer {
+            key: self.slot.key.clone(),
+            operation: Operation {
+                attempt: Attempt(self.cx.rng.random()),
+                id: ask.id,
+                asker: me,
+                time: self.cx.clock.wall_micros,
+                brief: ask.brief,
+                unheard: Seats::NONE,
+                step: ask.step.clone(),
+            },
+            term: self.replica.group.term(),
+            leader,
+            lives: self.replica.lives.digest(),
+            witnesses,
+            gather,
+            seen: self.slot.seen().clone(),
+            bid: bid.map(|(bid, _)| bid),
+        };
+        ask.offers += 1;
+        ask.offered = Some(Offered {
+            attempt: offer.attempt(),
+            term: offer.term,
+            lives: offer.lives,
+            at: self.cx.now(),
+            witnesses,
+            turn: offer.bid.as_ref().map(|bid| bid.turn),
+            holding: Seats::NONE,
+            heard: Seats::NONE,
+        });
+        self.replica.tell(self.cx, witnesses, &Message::Offer(offer.clone()));
+        offer
+    }
+
+    /// A bid for the next free turn, if one can win, with the witnesses of the offers that it builds on.
+    fn bid(&mut self, ask: &Ask, well: Seats, contended: bool) -> Option<(Bid, Seats)> {
+        let counters = &mut self.cx.counters;
+        let lose = |reason: &mut u64| {
+            *reason += 1;
+            None
+        };
+        if ask.offers > 0 {
+            return lose(&mut counters.slow_offered_again);
+        }
+        if well.len() < fast_quorum(self.cx.settings.regions) {
+            return lose(&mut counters.slow_few_witnesses);
+        }
+        let chain = self.replica.holds.chain(&self.slot.key, self.replica.group.term(), &self.slot.head);
+        let Some(chain) = chain.filter(|chain| {
+            let usable = |link: &&Offer| link.operation.id != ask.id && well.covers(link.witnesses);
+            !contended && (chain.len() as u64) < LONGEST_CHAIN && chain.iter().all(usable)
+        }) else {
+            return lose(&mut counters.slow_contended);
+        };
+        let turn = self.slot.head.turn + chain.len() as u64 + 1;
+        let (parent, inherited) =
+            chain.last().map_or((None, Seats::NONE), |last| (Some(last.attempt()), last.witnesses));
+        drop(chain);
+        let (delta, ids) = self.unagreed();
+        if delta.len() > LARGEST_BID {
+            return lose(&mut self.cx.counters.slow_large);
+        }
+        self.cx.counters.ordered_chained += u64::from(parent.is_some());
+        Some((Bid { turn, parent, delta, ids }, inherited))
+    }
+
+    /// `needed`, filled up to a fast quorum from the nearest of `well`.
+    fn nearest(&self, well: Seats, needed: Seats) -> Seats {
+        let mut spare: Vec<Seat> = well.minus(needed).iter().collect();
+        spare.sort_by_key(|seat| self.replica.round_trip(self.cx, Seats::NONE.with(*seat)));
+        let missing = fast_quorum(self.cx.settings.regions).saturating_sub(needed.len());
+        needed.or(spare.into_iter().take(missing).collect())
+    }
+
+    pub fn tally_at_asker(&mut self, witness: Seat, report: &Report) {
+        let Some(busy) = &mut self.slot.busy else { return };
+        let mut offers = busy.asks.iter_mut().filter_map(|ask| ask.offered.as_mut());
+        let Some(offered) = offers.find(|offered| offered.attempt == report.attempt) else { return };
+        if report.unseen.is_empty() {
+            offered.heard = offered.heard.with(witness);
+        }
+        let Some(turn) = offered.turn else { return };
+        // A witness that has restarted since may have forgotten its hold.
+        if !report.held || offered.lives != self.replica.lives.digest() {
+            offered.turn = None;
+            let counters = &mut self.cx.counters;
+            *(if report.unseen.is_empty() {
+                &mut counters.slow_contended
+            } else {
+                &mut counters.slow_unseen_edit
+            }) += 1;
+            return;
+        }
+        offered.holding = offered.holding.with(witness);
+        if offered.holding.covers(offered.witnesses) {
+            let (confirmed, witnesses) =
+                (Confirmed { term: offered.term, turn, attempt: offered.attempt }, offered.witnesses);
+            self.replica.tell(self.cx, witnesses, &Message::Confirmed(self.slot.key.clone(), confirmed));
+            self.on_confirmed(confirmed);
+        }
+    }
+
+    /// An operation has just been taken here. Answers whoever asked for it.
+    pub fn on_taken(&mut self, operation: &Operation, outcome: Option<Outcome>) {
+        while let Some(ask) = self.take_ask(operation.id) {
+            let own = ask.offered.as_ref().filter(|offered| offered.attempt == operation.attempt);
+            self.cx.counters.ordered_fast += u64::from(own.is_some_and(|it| it.holding.covers(it.witnesses)));
+            let unheard = operation.unheard.minus(own.map_or(Seats::NONE, |offered| offered.heard));
+            let view = (!ask.brief).then(|| self.view(Point::Agreed));
+            let answer = answer(&ask, outcome.clone(), unheard, view, self.slot.frontier(Point::Agreed));
+            self.answer(&ask.caller, answer);
+        }
+    }
+
+    pub fn on_verdict(&mut self, verdict: Verdict) {
+        while let Some(ask) = self.take_ask(verdict.id) {
+            // A later list will do only if the step was certainly not this ask's own.
+            let usable = ask.brief || verdict.view.is_some() && (verdict.exact || ask.offers <= 1);
+            let view = verdict.view.clone().filter(|_| !ask.brief);
+            let answer = match usable {
+                true => answer(&ask, verdict.outcome.clone(), verdict.unheard, view, verdict.agreed.clone()),
+                false => Answer::Unknown,
+            };
+            self.answer(&ask.caller, answer);
+        }
+    }
+
+    fn take_ask(&mut self, id: RequestId) -> Option<Ask> {
+        let asks = &mut self.slot.busy.as_mut()?.asks;
+        asks.remove(asks.iter().position(|ask| ask.id == id)?)
+    }
+}
+
+fn answer(
+    ask: &Ask,
+    outcome: Option<Outcome>,
+    unheard: Seats,
+    view: Option<View>,
+    agreed: Frontier,
+) -> Answer {
+    let token = ask.caller.token(agreed);
+    match (&ask.step, outcome, view) {
+        (Some(step), Some(outcome), _) if fingerprint(step) != outcome.fingerprint => {
+            Answer::Refused(Refusal::IdReused)
+        }
+        (Some(_), Some(outcome), view) => {
+            Answer::Decided { token, outcome: Outcome { unheard, ..outcome }, view }
+        }
+        (None, None, Some(view)) => Answer::Shown { token, view, unverified: false, unheard },
+        _ => Answer::Unknown,
+    }
+}

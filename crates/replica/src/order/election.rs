@@ -1,0 +1,242 @@
+//! Who leads. Raft's own timers are never run, so an idle group costs nothing.
+//!
+//! The mesh says when a leader is gone. The others then stand in a fixed order, which starts at a
+//! different seat for each shard, so votes seldom split and leaders spread evenly. A leader prods only
+//! followers that lag, and hands over when it ails or when the seat that comes first is back.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use raft::eraftpb::MessageType;
+use rand::Rng;
+use trellis_mesh::Health;
+
+use super::group::raft_id;
+use super::raft_log::LogEnd;
+use crate::host::context::Context;
+use crate::replica::Replica;
+use crate::{Seat, Seats};
+
+/// Added to every wait that goes by round trips, for the disks and the threads.
+const SLACK: Duration = Duration::from_millis(60);
+/// A pre-vote changes nothing, so it is simply asked again until the voters have lost the leader too.
+const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
+/// An ailing leader gets this long to hand over by itself.
+const AILING_GRACE: Duration = Duration::from_millis(250);
+const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
+/// The first seat must have been fit for this long before it gets its shard back.
+const STEADY: Duration = Duration::from_secs(3);
+/// A handover delays the claims that meet it, so a host moves one busy shard at a time.
+const REBALANCE_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Election {
+    /// The term in which this replica has been without a leader, and since when.
+    leaderless: Option<(u64, Duration)>,
+    next_try: Duration,
+    /// For each follower, how far it had come, and when it last moved or was prodded.
+    followers: [((u64, u64), Duration); Seat::MOST],
+    last_proposal: Duration,
+    first_fit_since: Option<Duration>,
+    /// When bids were stopped for a handover, and when Raft was asked to make it.
+    handover: Option<(Duration, Option<Duration>)>,
+}
+
+impl Election {
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    pub fn note_proposal(&mut self, now: Duration) {
+        self.last_proposal = now;
+    }
+}
+
+impl Replica {
+    /// Whether an ordered operation could be offered now.
+    pub fn can_order(&self, cx: &Context) -> bool {
+        self.group.leader().is_some_and(|leader| cx.reaches(self.tenancy.node(leader)))
+            && self.has_majority(cx)
+    }
+
+    pub fn may_lead(&self) -> bool {
+        self.standing.allows(self.group.log().end())
+    }
+
+    pub fn may_vote(
+        &mut self,
+        cx: &mut Context,
+        candidate: Seat,
+        kind: MessageType,
+        term: u64,
+        log: LogEnd,
+    ) -> bool {
+        if !self.standing.allows(log) {
+            cx.counters.votes_barred += 1;
+            return false;
+        }
+        let Some(leader) = self.group.leader().filter(|_| kind == MessageType::MsgRequestPreVote) else {
+            return true;
+        };
+        if leader == candidate && term > self.group.term() {
+            self.forget_leader();
+            return true;
+        }
+        if self.group.leading_term().is_some() {
+            self.group.raft_mut().ping();
+        }
+        // One replica that has lost sight of a sound leader must not unseat it.
+        term > self.group.term() + 1 || !self.is_sound(cx, leader)
+    }
+
+    pub fn forget_leader(&mut self) {
+        let term = self.group.term();
+        self.group.raft_mut().become_follower(term, raft::INVALID_ID);
+    }
+
+    /// A leader is sound if it is well, or if it ails and no majority is better off.
+    fn is_sound(&self, cx: &Context, leader: Seat) -> bool {
+        match cx.health(self.tenancy.node(leader)) {
+            Health::Well => true,
+            Health::Ailing => self.voters(cx, Health::Well).is_empty(),
+            Health::Down => false,
+        }
+    }
+
+    /// The seats that could lead, best first.
+    fn candidates(&self, cx: &Context) -> Vec<Seat> {
+        let count = self.tenancy.seats().len();
+        let first = self.id.0 as usize % count;
+        let mut seats: Vec<Seat> = self.voters(cx, Health::Ailing).iter().collect();
+        seats.sort_by_key(|seat| (!self.is_fit(cx, *seat), (seat.index() + count - first) % count));
+        seats
+    }
+
+    fn is_fit(&self, cx: &Context, seat: Seat) -> bool {
+        cx.health(self.tenancy.node(seat)) == Health::Well && !self.tenancy.is_leaving(seat)
+    }
+
+    /// `arrived` are the seats that have just come into reach.
+    pub fn tick_election(&mut self, cx: &mut Context, arrived: Seats) {
+        let Some(me) = self.tenancy.seat.filter(|_| self.is_rejoined()) else { return };
+        if self.group.leading_term().is_some() {
+            self.election.leaderless = None;
+            self.prod_followers(cx, arrived);
+            return self.consider_handover(cx, me);
+        }
+        self.election.handover = None;
+        let leader = self.group.leader();
+        if leader.is_some_and(|leader| self.is_sound(cx, leader)) || !self.has_majority(cx) {
+            return self.election.leaderless = None;
+        }
+        let (now, term) = (cx.now(), self.group.term());
+        let step = 2 * self.round_trip(cx, self.tenancy.seats()) + SLACK;
+        if self.election.leaderless.is_none_or(|(since_term, _)| since_term != term) {
+            let rank = self.candidates(cx).iter().position(|seat| *seat == me).unwrap_or(0) as u32;
+            let ailing = leader.is_some_and(|leader| cx.reaches(self.tenancy.node(leader)));
+            // In a term that has not had a leader, some candidate is counting its votes.
+            let voting = leader.is_none() && term > self.group.log().end().term;
+            let wait = step * (rank + u32::from(voting)) + if ailing { AILING_GRACE } else { Duration::ZERO };
+            let jitter = if voting { step.mul_f32(cx.rng.random()) / 2 } else { Duration::ZERO };
+            (self.election.leaderless, self.election.next_try) = (Some((term, now)), now + wait + jitter);
+        }
+        if now >= self.election.next_try && self.may_lead() && cx.can_write() {
+            cx.counters.campaigns += u64::from(self.group.raft().state != StateRole::PreCandidate);
+            self.election.next_try = now
+                + PRE_VOTE_AGAIN
+                + cx.since(self.election.leaderless.map_or(now, |it| it.1)).min(step * 8) / 16;
+            // Starting over would throw away the pre-votes already granted, so they are only asked for again.
+            let granted: Vec<u64> = self.granted_pre_votes();
+            let _ = self.group.node_mut().campaign();
+            for voter in granted {
+                self.group.raft_mut().mut_prs().record_vote(voter, true);
+            }
+        }
+    }
+
+    fn granted_pre_votes(&self) -> Vec<u64> {
+        let raft = self.group.raft();
+        let granted = raft
+            .prs()
+            .votes()
+            .iter()
+            .filter(|(_, granted)| **granted && raft.state == StateRole::PreCandidate);
+        granted.map(|(voter, _)| *voter).collect()
+    }
+
+    /// How far a follower has come, if that is short of this leader.
+    fn lag(&self, seat: Seat) -> Option<(u64, u64)> {
+        let raft = self.group.raft();
+        let follower = raft.prs().get(raft_id(seat))?;
+        let behind = follower.matched < raft.raft_log.last_index()
+            || follower.committed_index < raft.raft_log.committed;
+        behind.then_some((follower.matched, follower.committed_index))
+    }
+
+    pub fn has_leader_chores(&self, cx: &Context) -> bool {
+        let me = self.tenancy.seat;
+        self.group.leading_term().is_some()
+            && (self.is_taking_office()
+                || self.election.is_handing_over()
+                || self.candidates(cx).first().copied() != me
+                || self.peers_in_reach(cx).iter().any(|seat| self.lag(seat).is_some()))
+    }
+
+    fn prod_followers(&mut self, cx: &mut Context, arrived: Seats) {
+        let mut prod = !arrived.is_empty();
+        for seat in self.peers_in_reach(cx).iter() {
+            let (lag, patience) = (self.lag(seat), self.round_trip(cx, Seats::NONE.with(seat)) + SLACK);
+            let (known, since) = &mut self.election.followers[seat.index()];
+            let stuck = lag == Some(*known);
+            if !stuck || cx.since(*since) > patience {
+                prod |= stuck;
+                (*known, *since) = (lag.unwrap_or((u64::MAX, 0)), cx.now());
+            }
+        }
+        if prod {
+            self.group.raft_mut().ping();
+        }
+    }
+
+    fn consider_handover(&mut self, cx: &mut Context, me: Seat) {
+        let now = cx.now();
+        let near = |seat: &Seat| !self.will_miss_commit(*seat) && self.is_fit(cx, *seat);
+        let best =
+            self.candidates(cx).into_iter().find(near).filter(|best| *best != me && self.is_open_leader());
+        let Some(best) =
+            best.filter(|_| self.election.handover.is_none_or(|(since, _)| now < since + 2 * HANDOVER_LIMIT))
+        else {
+            self.group.raft_mut().abort_leader_transfer();
+            (self.election.handover, self.election.first_fit_since) = (None, None);
+            return;
+        };
+        let steady = now >= *self.election.first_fit_since.get_or_insert(now) + STEADY;
+        let idle = now >= self.election.last_proposal + STEADY;
+        if self.election.handover.is_none() {
+            if self.is_fit(cx, me) && !(steady && (idle || now >= cx.next_rebalance)) {
+                return;
+            }
+            if self.is_fit(cx, me) && !idle {
+                cx.next_rebalance = now + REBALANCE_EVERY;
+            }
+            self.election.handover = Some((now, None));
+        }
+        // Offers that are held are best seen through first, but recovery would also find them.
+        let drain =
+            if self.is_fit(cx, me) { self.round_trip(cx, self.tenancy.seats()) } else { Duration::ZERO };
+        if let Some((since, asked @ None)) = &mut self.election.handover
+            && (self.holds.len() == 0 || now >= *since + drain)
+        {
+            *asked = Some(now);
+            cx.counters.handovers += 1;
+            self.group.node_mut().transfer_leader(raft_id(best));
+        } else if self
+            .election
+            .handover
+            .is_some_and(|(_, asked)| asked.is_some_and(|at| now > at + HANDOVER_LIMIT))
+        {
+            self.group.raft_mut().abort_leader_transfer();
+            (self.election.handover, self.election.first_fit_since) = (None, None);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! One turn of one object, and taking it.
+//!
+//! An entry names its turn, so taking it twice does nothing. That is what lets an object run ahead of the
+//! Raft log, by a confirmed offer or by a fetch, and lets checkpoints ignore the log's position.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use trellis_lattice::{Key, Object, Point, Seen};
+
+use super::offer::{Attempt, Verdict};
+use crate::message::Message;
+use crate::object::edit_ids::{EditId, fingerprint};
+use crate::object::history::{Kept, rank};
+use crate::object::visit::Visit;
+use crate::{Outcome, RequestId, Seat, Seats};
+
+/// The content of a Raft entry.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    Take(Box<Entry>),
+    /// This term's leader has recovered all that earlier terms held.
+    Open,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: Key,
+    pub turn: u64,
+    /// The offer that this is, unchanged.
+    pub tip: Option<Attempt>,
+    /// `merged − agreed` of whoever made it.
+    pub delta: Bytes,
+    /// Of the latest edits in the delta, which may reach a replica this way before their stream does.
+    pub ids: Vec<EditId>,
+    pub fold: Option<Seen>,
+    pub operations: SmallVec<[Operation; 1]>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub attempt: Attempt,
+    pub id: RequestId,
+    pub asker: Seat,
+    /// The asker's clock. Time enters the order in no other way.
+    pub time: u64,
+    pub brief: bool,
+    pub unheard: Seats,
+    /// None for an ordered read.
+    pub step: Option<Bytes>,
+}
+
+impl<O: Object> Visit<'_, O> {
+    /// The delta and the ids for an entry made here.
+    pub fn unagreed(&mut self) -> (Bytes, Vec<EditId>) {
+        const IDS: usize = 8;
+        const SECONDS: u32 = 5;
+        let object = &self.slot.object;
+        let has_edits = object.seen(Point::Agreed) != object.seen(Point::Merged);
+        let ids = if has_edits { self.slot.ids.newest(self.cx, IDS, SECONDS) } else { Vec::new() };
+        (self.cx.bytes(|out| object.unagreed(out)), ids)
+    }
+
+    pub fn on_committed(&mut self, index: u64, entry: &Entry) {
+        self.take_entry(entry);
+        self.slot.changed |= index > self.slot.head.index;
+        self.slot.head.index = self.slot.head.index.max(index);
+        self.replica.group.unapplied.remove(&index);
+    }
+
+    pub fn take_entry(&mut self, entry: &Entry) {
+        if entry.turn <= self.slot.head.turn {
+            return;
+        }
+        assert_eq!(entry.turn, self.slot.head.turn + 1, "an entry skips a turn of {:?}", entry.key);
+        // Bytes that are malformed are so at every replica, and change nothing at any.
+        let _ = self.slot.object.agree(&entry.delta);
+        self.slot.ids.note_all(self.cx, &entry.ids);
+        (self.slot.head.turn, self.slot.head.tip, self.slot.changed) = (entry.turn, entry.tip, true);
+        if self.cx.settings.regions == 1 {
+            // With peers, an entry is on their disks before it is taken. Alone, it is not yet on any.
+            self.slot.written_in = self.cx.outbox.newest();
+        }
+        if let Some(stable) = &entry.fold {
+            self.slot.object.fold(stable);
+        }
+        self.note_tidied(entry.fold.as_ref());
+        for operation in &entry.operations {
+            let outcome = operation.step.as_ref().map(|step| self.step(operation, step));
+            if self.replica.will_miss_commit(operation.asker) {
+                self.send_verdict(operation, outcome.clone(), true);
+            }
+            self.on_taken(operation, outcome);
+        }
+    }
+
+    fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
+        let slot = &mut *self.slot;
+        let bytes = self.cx.bytes(|out| slot.object.step(step, out).unwrap_or(()));
+        slot.head.position += 1;
+        slot.head.stamp = operation.time.max(slot.head.stamp.saturating_add(1));
+        slot.head.newest_id = slot.head.newest_id.max(rank(operation.id));
+        let outcome = Outcome {
+            id: operation.id,
+            fingerprint: fingerprint(step),
+            position: slot.head.position,
+            stamp: slot.head.stamp,
+            unheard: operation.unheard,
+            bytes,
+        };
+        slot.history.recent.reserve_exact(usize::from(slot.history.recent.is_empty()));
+        slot.history.recent.push(Kept { newest_id: slot.head.newest_id, outcome: outcome.clone() });
+        outcome
+    }
+
+    pub fn send_verdict(&mut self, operation: &Operation, outcome: Option<Outcome>, exact: bool) {
+        let verdict = Verdict {
+            id: operation.id,
+            outcome,
+            unheard: operation.unheard,
+            view: (!operation.brief).then(|| self.view(Point::Agreed)),
+            exact,
+            agreed: self.slot.frontier(Point::Agreed),
+        };
+        if Some(operation.asker) == self.replica.tenancy.seat {
+            self.on_verdict(verdict);
+        } else {
+            let message = Message::Verdict(self.slot.key.clone(), Box::new(verdict));
+            self.replica.tell_one(self.cx, operation.asker, &message);
+        }
+    }
+}

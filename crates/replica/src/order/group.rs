@@ -1,0 +1,345 @@
+//! A shard's Raft group: the `raft` crate, joined to the log, the lanes and the objects.
+//!
+//! Raft is told that its writes are durable at once. That is safe because nothing that it sends leaves
+//! the host before they are.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use raft::eraftpb::{self, MessageType};
+use raft::{Config, ProgressState, Raft, RawNode, SnapshotStatus, StateRole, Storage};
+use serde::{Deserialize, Serialize};
+use trellis_mesh::NodeId;
+
+use super::entry::Command;
+use super::raft_log::{Hard, LogEnd, Logged, RaftLog, raft_entry};
+use crate::disk::record::Record;
+use crate::host::context::Context;
+use crate::life::lives::Digest;
+use crate::message::Message;
+use crate::object::task::Task;
+use crate::replica::Replica;
+use crate::{Seat, wire};
+
+/// The kinds of message that cross the wire. Proposals and the library's local messages never do.
+const KINDS: [MessageType; 10] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgSnapshot,
+    MessageType::MsgTimeoutNow,
+];
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    kind: u8,
+    term: u64,
+    /// The entry before `entries`, a candidate's last entry, or a snapshot's.
+    at: LogEnd,
+    commit: u64,
+    reject: Option<u64>,
+    /// Comes with a snapshot.
+    era: u64,
+    entries: Vec<Logged>,
+}
+
+pub fn raft_id(seat: Seat) -> u64 {
+    u64::from(seat.0) + 1
+}
+
+fn seat_of(raft_id: u64) -> Option<Seat> {
+    Some(Seat(raft_id.checked_sub(1)? as u8))
+}
+
+pub struct Group {
+    node: RawNode<RaftLog>,
+    /// Committed entries up to here have been handed to their objects.
+    pub dispatched: u64,
+    /// Of those, the ones whose objects are still being read in.
+    pub unapplied: BTreeSet<u64>,
+    /// Entries whose commit the followers must be told of at once. Others ride on the next message.
+    awaited: VecDeque<u64>,
+    awaited_snapshot: Option<u64>,
+    snapshot_era: u64,
+}
+
+impl Group {
+    pub fn new(seats: usize) -> Self {
+        let mut log = RaftLog::default();
+        log.seats = seats as u64;
+        Self {
+            node: start(log, Seat(0), 0),
+            dispatched: 0,
+            unapplied: BTreeSet::new(),
+            awaited: VecDeque::new(),
+            awaited_snapshot: None,
+            snapshot_era: 0,
+        }
+    }
+
+    /// Starts Raft afresh on the log as it stands, as a follower.
+    pub fn restart(&mut self, seat: Seat) {
+        self.node = start(std::mem::take(self.log_mut()), seat, self.dispatched);
+        self.awaited.clear();
+        self.awaited_snapshot = None;
+    }
+
+    pub fn raft(&self) -> &Raft<RaftLog> {
+        &self.node.raft
+    }
+
+    pub fn raft_mut(&mut self) -> &mut Raft<RaftLog> {
+        &mut self.node.raft
+    }
+
+    pub fn node_mut(&mut self) -> &mut RawNode<RaftLog> {
+        &mut self.node
+    }
+
+    pub fn log(&self) -> &RaftLog {
+        self.node.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut RaftLog {
+        self.node.mut_store()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft().term
+    }
+
+    pub fn leader(&self) -> Option<Seat> {
+        seat_of(self.raft().leader_id)
+    }
+
+    pub fn leading_term(&self) -> Option<u64> {
+        (self.raft().state == StateRole::Leader).then(|| self.term())
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.raft().lead_transferee.is_some()
+    }
+
+    /// Whether the leader has handed every entry of earlier terms to the objects.
+    pub fn has_committed_in_term(&self) -> bool {
+        self.log().term(self.dispatched).is_ok_and(|term| term == self.term())
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.unapplied.first().map_or(self.dispatched, |first| first - 1).max(self.log().start.index)
+    }
+
+    /// The index that the objects must reach before the leader's snapshot can be taken.
+    pub fn awaited_snapshot(&self) -> Option<u64> {
+        self.awaited_snapshot
+    }
+}
+
+fn start(log: RaftLog, seat: Seat, applied: u64) -> RawNode<RaftLog> {
+    let config = Config {
+        id: raft_id(seat),
+        applied,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: 256 << 10,
+        max_inflight_msgs: 512,
+        ..Config::default()
+    };
+    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the settings are valid")
+}
+
+impl Replica {
+    pub fn propose(&mut self, cx: &mut Context, command: &Command, awaited: bool) {
+        self.group.node.propose(Vec::new(), wire::encode(command)).expect("only a leader in office proposes");
+        self.election.note_proposal(cx.now());
+        if awaited {
+            self.group.awaited.push_back(self.group.raft().raft_log.last_index());
+        }
+    }
+
+    /// Whether this is the leader, and that seat's log is too far behind to tell it of a commit soon.
+    pub fn will_miss_commit(&self, seat: Seat) -> bool {
+        self.group.leading_term().is_some()
+            && Some(seat) != self.tenancy.seat
+            && self
+                .group
+                .raft()
+                .prs()
+                .get(raft_id(seat))
+                .is_some_and(|it| it.state != ProgressState::Replicate)
+    }
+
+    pub fn on_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
+        let Some(seat) = self.current_seat(cx, from, lives).filter(|_| self.is_rejoined()) else { return };
+        let Some(&kind) = KINDS.get(usize::from(message.kind)).filter(|_| message.term > 0) else { return };
+        self.standing.rejoined = self.standing.rejoined.with(seat);
+        let RaftMessage { term, at, commit, reject, era, entries, .. } = message;
+        let mut message = eraftpb::Message {
+            msg_type: kind,
+            from: raft_id(seat),
+            to: self.group.raft().id,
+            term,
+            index: at.index,
+            log_term: at.term,
+            commit,
+            reject: reject.is_some(),
+            reject_hint: reject.unwrap_or(0),
+            entries: entries
+                .into_iter()
+                .zip(1..)
+                .map(|(entry, n)| raft_entry(at.index.saturating_add(n), entry))
+                .collect(),
+            ..Default::default()
+        };
+        match kind {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if !self.may_vote(cx, seat, kind, term, at) =>
+            {
+                return;
+            }
+            MessageType::MsgTimeoutNow if !self.may_lead() => return,
+            // The library stops on a commit beyond its log.
+            MessageType::MsgHeartbeat if commit > self.group.raft().raft_log.last_index() => {
+                message.commit = 0
+            }
+            MessageType::MsgSnapshot if at.index > self.copied() => {
+                return self.group.awaited_snapshot = Some(at.index);
+            }
+            MessageType::MsgSnapshot => {
+                self.group.snapshot_era = self.group.snapshot_era.max(era);
+                message.set_snapshot(self.group.log().snapshot_at(at));
+            }
+            _ => {}
+        }
+        // It fails only for a message that no peer sends.
+        let _ = self.group.node.step(message);
+    }
+
+    pub fn forget_met_snapshot(&mut self) {
+        let copied = self.copied();
+        self.group.awaited_snapshot.take_if(|index| *index <= copied);
+    }
+
+    /// Logs, sends and applies what Raft has ready.
+    pub fn drive_raft(&mut self, cx: &mut Context) {
+        while self.tenancy.seat.is_some() {
+            while self.group.node.has_ready() {
+                self.take_ready(cx);
+            }
+            self.advance_office(cx);
+            if !self.group.node.has_ready() {
+                return;
+            }
+        }
+    }
+
+    fn take_ready(&mut self, cx: &mut Context) {
+        let mut ready = self.group.node.ready();
+        if !ready.snapshot().is_empty() {
+            let metadata = ready.snapshot().get_metadata();
+            let (start, era) =
+                (LogEnd { term: metadata.term, index: metadata.index }, self.group.snapshot_era);
+            cx.counters.snapshots += 1;
+            self.write(cx, &Record::Snapshot { start, era });
+            self.skip_to(start, era);
+        }
+        if let Some(first) = ready.entries().first().map(|entry| entry.index) {
+            let entries: Vec<Logged> =
+                ready.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect();
+            self.group.log_mut().append(first, entries.iter().cloned()).expect("Raft appends without gaps");
+            self.write(cx, &Record::Entries { first, entries });
+        }
+        let messages = [ready.take_messages(), ready.take_persisted_messages()];
+        let mut rest = self.group.node.advance(ready);
+        for message in messages.into_iter().flatten().chain(rest.take_messages()) {
+            self.send_raft(cx, message);
+        }
+        let raft = self.group.raft();
+        let hard = Hard { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed };
+        if std::mem::replace(&mut self.group.log_mut().hard, hard) != hard {
+            self.write(cx, &Record::Hard(hard));
+            self.dispatch_committed();
+        }
+        self.group.node.advance_apply();
+        let committed = self.group.awaited.partition_point(|index| *index <= hard.commit);
+        if self.group.leading_term().is_none() {
+            self.group.awaited.clear();
+        } else if self.group.awaited.drain(..committed).count() > 0 {
+            self.group.raft_mut().bcast_append();
+        }
+    }
+
+    pub fn skip_to(&mut self, start: LogEnd, era: u64) {
+        self.group.log_mut().skip_to(start, era);
+        self.group.dispatched = start.index;
+        self.holds.release_before(self.group.log().era);
+    }
+
+    fn send_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
+        let (Some(to), Some(kind)) =
+            (seat_of(message.to), KINDS.iter().position(|kind| *kind == message.msg_type))
+        else {
+            return;
+        };
+        let (mut at, mut era) = (LogEnd { term: message.log_term, index: message.index }, 0);
+        if message.msg_type == MessageType::MsgSnapshot {
+            let metadata = message.get_snapshot().get_metadata();
+            (at, era) = (LogEnd { term: metadata.term, index: metadata.index }, self.group.log().era);
+            // It is a few bytes. If the follower cannot take it yet, the next probe sends another.
+            self.group.node.report_snapshot(message.to, SnapshotStatus::Failure);
+        }
+        if !cx.reaches(self.tenancy.node(to)) {
+            return self.group.node.report_unreachable(message.to);
+        }
+        let message = RaftMessage {
+            kind: kind as u8,
+            term: message.term,
+            at,
+            commit: message.commit,
+            reject: message.reject.then_some(message.reject_hint),
+            era,
+            entries: message.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect(),
+        };
+        self.tell_one(cx, to, &Message::Raft(self.lives.digest(), message));
+    }
+
+    /// Hands the newly committed entries to their objects, and lets go of the holds that they end.
+    pub fn dispatch_committed(&mut self) {
+        while self.group.dispatched < self.group.log().hard.commit {
+            let index = self.group.dispatched + 1;
+            let Some((term, command)) = self.group.log().get(index) else { break };
+            match (*term, wire::decode(command)) {
+                (_, Ok(Command::Take(entry))) => {
+                    self.holds.release(&entry.key, entry.turn, entry.operations.iter().map(|it| it.attempt));
+                    self.group.unapplied.insert(index);
+                    self.tasks.push_back((entry.key.clone(), Task::Apply(index, entry)));
+                }
+                (term, Ok(Command::Open)) => {
+                    self.group.log_mut().era = self.group.log().era.max(term);
+                    self.holds.release_before(term);
+                }
+                // The empty entry with which Raft begins a term.
+                (_, Err(_)) => {}
+            }
+            self.group.dispatched = index;
+        }
+    }
+
+    /// Drops the entries that every seat has. One that lags far, or is away, will catch up instead.
+    pub fn trim_raft_log(&mut self, cx: &Context) {
+        let (applied, most) = (self.group.applied(), cx.settings.limits.raft_entries as u64);
+        let needed_by = |seat| {
+            let node = self.tenancy.node(seat);
+            let copied = self.sources.get(node).map_or(0, |source| source.progress.copied);
+            copied.max(applied.saturating_sub(if cx.reaches(node) { most } else { most / 8 }))
+        };
+        let through = self.tenancy.others().iter().map(needed_by).fold(applied, u64::min);
+        self.group.log_mut().trim(through);
+        self.forget_met_snapshot();
+    }
+}

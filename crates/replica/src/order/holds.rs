@@ -1,0 +1,135 @@
+//! The offers that a replica holds, and when it may let go of them.
+//!
+//! A hold is the only trace of an operation that was answered before Raft recorded it. So it ends only
+//! when Raft has: not when the object takes the turn, and never on a timeout.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use trellis_lattice::Key;
+
+use super::offer::{Attempt, Offer};
+use crate::host::context::Context;
+use crate::message::Message;
+use crate::object::slot::Head;
+use crate::object::task::Task;
+use crate::replica::Replica;
+use crate::{Map, Seats};
+
+/// After this the holder asks the leader what became of it.
+const STALE_AFTER: Duration = Duration::from_millis(1500);
+
+pub struct Hold {
+    pub offer: Offer,
+    /// It comes from an earlier life, or from peers. This replica may once have said no to it,
+    /// so nothing may build on it.
+    pub inherited: bool,
+    since: Duration,
+}
+
+pub struct Holds(Map<Key, Vec<Hold>>);
+
+impl Holds {
+    pub fn new(cx: &mut Context) -> Self {
+        Self(cx.map())
+    }
+
+    /// The number of objects on which something is held.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn on(&self, key: &Key) -> &[Hold] {
+        self.0.get(key).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn at(&self, key: &Key, term: u64, turn: u64) -> Option<&Hold> {
+        self.on(key).iter().find(|hold| (hold.offer.term, hold.offer.turn()) == (term, turn))
+    }
+
+    pub fn to_vec(&self) -> Vec<Offer> {
+        self.0.values().flatten().map(|hold| hold.offer.clone()).collect()
+    }
+
+    /// Holds an offer, in place of any rival.
+    pub fn insert(&mut self, offer: Offer, inherited: bool, since: Duration) {
+        let holds = self.0.entry(offer.key.clone()).or_insert_with(|| Vec::with_capacity(1));
+        holds.retain(|hold| (hold.offer.term, hold.offer.turn()) != (offer.term, offer.turn()));
+        holds.push(Hold { offer, inherited, since });
+    }
+
+    pub fn inherit_all(&mut self) {
+        self.0.values_mut().flatten().for_each(|hold| hold.inherited = true);
+    }
+
+    /// Raft has recorded this turn, and these attempts with it.
+    pub fn release(&mut self, key: &Key, turn: u64, attempts: impl IntoIterator<Item = Attempt>) {
+        let Some(holds) = self.0.get_mut(key) else { return };
+        holds.retain(|hold| hold.offer.turn() > turn);
+        for attempt in attempts {
+            holds.retain(|hold| hold.offer.attempt() != attempt);
+        }
+        if holds.is_empty() {
+            self.0.remove(key);
+        }
+    }
+
+    /// Raft has recorded all that was decided before this term.
+    pub fn release_before(&mut self, term: u64) {
+        self.0.retain(|_, holds| {
+            holds.retain(|hold| hold.offer.term >= term);
+            !holds.is_empty()
+        });
+    }
+
+    /// The offers held for the turns after `head`, if each builds on the one before.
+    pub fn chain(&self, key: &Key, term: u64, head: &Head) -> Option<SmallVec<[&Offer; 4]>> {
+        let open = |hold: &&Hold| hold.offer.term == term && hold.offer.turn() > head.turn;
+        let mut chain: SmallVec<[&Offer; 4]> = SmallVec::new();
+        for turn in (head.turn + 1..).take(self.on(key).iter().filter(open).count()) {
+            let offer = &self.at(key, term, turn).filter(|hold| !hold.inherited)?.offer;
+            let linked = match chain.last() {
+                Some(last) => offer.parent() == Some(last.attempt()),
+                None => offer.parent().is_none_or(|parent| Some(parent) == head.tip),
+            };
+            chain.push(linked.then_some(offer)?);
+        }
+        Some(chain)
+    }
+}
+
+/// The offers that may have been decided, given all that each of some seats holds: those that no witness
+/// among them lacks. The seats must be enough to meet any two fast quorums, so no two of these are rivals.
+pub fn possibly_decided(answers: &[(crate::Seat, &[Offer])]) -> Vec<Offer> {
+    let asked: Seats = answers.iter().map(|(seat, _)| *seat).collect();
+    let mut holders = std::collections::BTreeMap::<Attempt, (&Offer, Seats)>::new();
+    for (seat, offers) in answers {
+        for offer in *offers {
+            let (_, seats) = holders.entry(offer.attempt()).or_insert((offer, Seats::NONE));
+            *seats = seats.with(*seat);
+        }
+    }
+    let unrefuted = holders.into_values().filter(|(offer, seats)| seats.covers(offer.witnesses.and(asked)));
+    unrefuted.map(|(offer, _)| offer.clone()).collect()
+}
+
+impl Replica {
+    pub fn tick_holds(&mut self, cx: &mut Context) {
+        let Some(leader) = self.group.leader().filter(|_| self.holds.len() > 0) else { return };
+        let mut stale = Vec::new();
+        for (key, holds) in &mut self.holds.0 {
+            let lowest = holds.iter_mut().min_by_key(|hold| hold.offer.turn());
+            if let Some(hold) = lowest.filter(|hold| cx.since(hold.since) > STALE_AFTER) {
+                hold.since = cx.now() - STALE_AFTER / 2;
+                stale.push((key.clone(), hold.offer.turn()));
+            }
+        }
+        for (key, turn) in stale {
+            if Some(leader) == self.tenancy.seat {
+                self.tasks.push_back((key, Task::Stale(leader, turn)));
+            } else {
+                self.tell_one(cx, leader, &Message::Stale(key, turn));
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The tail of a shard's Raft log, in memory. Its durable copy is in the node's shared log.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use serde::{Deserialize, Serialize};
+use trellis_lattice::Malformed;
+
+/// Ordered as Raft compares logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hard {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+/// A term and a command.
+pub type Logged = (u64, Bytes);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RaftLog {
+    pub hard: Hard,
+    /// The last term whose `Open` entry is committed.
+    pub era: u64,
+    /// The entry before the first that is kept. All up to it are in the objects.
+    pub start: LogEnd,
+    entries: VecDeque<Logged>,
+    #[serde(skip)]
+    pub seats: u64,
+}
+
+impl RaftLog {
+    pub fn end(&self) -> LogEnd {
+        let index = self.start.index + self.entries.len() as u64;
+        LogEnd { term: self.entries.back().map_or(self.start.term, |(term, _)| *term), index }
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Logged> {
+        self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
+    }
+
+    /// Replaces whatever is at `first` and after.
+    pub fn append(&mut self, first: u64, entries: impl IntoIterator<Item = Logged>) -> Result<(), Malformed> {
+        if first <= self.start.index || first > self.end().index + 1 {
+            return Err(Malformed);
+        }
+        self.entries.truncate((first - self.start.index - 1) as usize);
+        self.entries.extend(entries);
+        Ok(())
+    }
+
+    pub fn trim(&mut self, through: u64) {
+        if let Some(&(term, _)) = self.get(through) {
+            self.entries.drain(..(through - self.start.index) as usize);
+            self.entries.shrink_to(self.entries.len() * 4 + 16);
+            self.start = LogEnd { term, index: through };
+        }
+    }
+
+    /// A copy without the entries up to `applied`.
+    pub fn after(&self, applied: u64) -> Self {
+        let mut log = self.clone();
+        log.trim(applied);
+        log
+    }
+
+    /// The objects hold everything up to `start`, which this log never had.
+    pub fn skip_to(&mut self, start: LogEnd, era: u64) {
+        self.entries.clear();
+        (self.start, self.era) = (start, self.era.max(era));
+        self.hard.commit = self.hard.commit.max(start.index);
+        self.hard.term = self.hard.term.max(start.term);
+    }
+
+    /// A snapshot has no data: the follower installs it when a catch-up has brought the objects.
+    pub fn snapshot_at(&self, at: LogEnd) -> Snapshot {
+        let mut snapshot = Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.index, metadata.term) = (at.index, at.term);
+        metadata.set_conf_state(self.voters());
+        snapshot
+    }
+
+    fn voters(&self) -> ConfState {
+        ConfState { voters: (1..=self.seats).collect(), ..ConfState::default() }
+    }
+}
+
+pub fn raft_entry(index: u64, (term, data): Logged) -> Entry {
+    Entry { index, term, data, ..Entry::default() }
+}
+
+impl Storage for RaftLog {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Hard { term, vote, commit } = self.hard;
+        Ok(RaftState::new(HardState { term, vote, commit, ..HardState::default() }, self.voters()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.start.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let (most, mut size, mut entries) = (max_size.into().unwrap_or(u64::MAX), 0, Vec::new());
+        for index in low..high {
+            let logged = self.get(index).ok_or(StorageError::Unavailable)?;
+            size += logged.1.len() as u64;
+            if size > most && !entries.is_empty() {
+                break;
+            }
+            entries.push(raft_entry(index, logged.clone()));
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get(index) {
+            Some((term, _)) => Ok(*term),
+            None if index == self.start.index => Ok(self.start.term),
+            None if index < self.start.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.start.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.end().index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(self.snapshot_at(self.start))
+    }
+}

@@ -1,0 +1,163 @@
+//! Taking office: a new leader first proposes again whatever may have been decided without Raft.
+//!
+//! It asks a majority, in its own term, what they hold; after answering they hold nothing more for an
+//! earlier term. Only the last *opened* term matters. No offer is decided in a term before that term's
+//! `Open` entry is committed, and that entry follows everything recovered from the terms before.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_lattice::{Key, Object};
+use trellis_mesh::{Lane, NodeId};
+
+use super::entry::Command;
+use super::holds::possibly_decided;
+use super::offer::Offer;
+use crate::host::context::Context;
+use crate::life::lives::Digest;
+use crate::message::Message;
+use crate::object::task::Task;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+use crate::{Seat, Seats};
+
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Office {
+    term: u64,
+    stage: Stage,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Vacant,
+    Recalling {
+        asked: Option<Duration>,
+        answers: Vec<(Seat, Vec<Offer>)>,
+    },
+    /// So many objects have yet to be read in.
+    Recovering(usize),
+    Open,
+}
+
+impl Office {
+    /// Answers from an earlier life may be worth nothing.
+    pub fn forget_answers(&mut self) {
+        if let Stage::Recalling { answers, .. } = &mut self.stage {
+            answers.clear();
+        }
+    }
+}
+
+impl Replica {
+    fn holds_office(&self) -> bool {
+        self.group.leading_term() == Some(self.office.term)
+    }
+
+    pub fn is_open_leader(&self) -> bool {
+        self.holds_office() && matches!(self.office.stage, Stage::Open)
+    }
+
+    pub fn is_taking_office(&self) -> bool {
+        self.group.leading_term().is_some() && !self.is_open_leader()
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.is_open_leader() && !self.group.is_transferring()
+    }
+
+    /// Whether this is a leader that may hold offers.
+    pub fn takes_bids(&self) -> bool {
+        self.can_propose() && self.group.log().era == self.office.term && !self.election.is_handing_over()
+    }
+
+    pub fn advance_office(&mut self, cx: &mut Context) {
+        let Some(term) = self.group.leading_term() else { return self.office = Office::default() };
+        if self.office.term != term {
+            self.office = Office { term, stage: Stage::Recalling { asked: None, answers: Vec::new() } };
+        }
+        let (majority, others) = (self.majority(), self.tenancy.others());
+        let again = ASK_AGAIN + self.round_trip(cx, others);
+        match &mut self.office.stage {
+            Stage::Recalling { answers, .. }
+                if answers.len() + 1 >= majority && self.group.has_committed_in_term() =>
+            {
+                let mut answers = std::mem::take(answers);
+                answers.push((self.tenancy.seat.expect("a leader has a seat"), self.holds.to_vec()));
+                self.start_recovery(&answers);
+                self.advance_office(cx);
+            }
+            Stage::Recalling { asked, answers } if asked.is_none_or(|at| cx.since(at) > again) => {
+                *asked = Some(cx.now());
+                let silent = others.minus(answers.iter().map(|(seat, _)| *seat).collect());
+                self.tell(cx, silent, &Message::Recall { term, lives: self.lives.digest() });
+            }
+            Stage::Recovering(0) => {
+                cx.counters.terms_led += 1;
+                self.propose(cx, &Command::Open, true);
+                self.office.stage = Stage::Open;
+            }
+            _ => {}
+        }
+    }
+
+    fn start_recovery(&mut self, answers: &[(Seat, Vec<Offer>)]) {
+        let answers: Vec<_> = answers.iter().map(|(seat, offers)| (*seat, offers.as_slice())).collect();
+        let mut by_object = BTreeMap::<Key, Vec<Offer>>::new();
+        for offer in possibly_decided(&answers).into_iter().filter(|offer| offer.term == self.group.log().era)
+        {
+            by_object.entry(offer.key.clone()).or_default().push(offer);
+        }
+        self.office.stage = Stage::Recovering(by_object.len());
+        let term = self.office.term;
+        self.tasks.extend(by_object.into_iter().map(|(key, offers)| (key, Task::Recover(term, offers))));
+    }
+
+    pub fn on_recall(&mut self, cx: &mut Context, from: NodeId, term: u64, lives: Digest) {
+        if self.current_seat(cx, from, lives).is_some() && self.is_rejoined() && self.group.term() == term {
+            self.send(cx, from, Lane::Order, &Message::Recalled { term, lives, holds: self.holds.to_vec() });
+        }
+    }
+
+    pub fn on_recalled(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        term: u64,
+        lives: Digest,
+        mut holds: Vec<Offer>,
+    ) {
+        let Some(seat) = self.current_seat(cx, from, lives).filter(|_| term == self.office.term) else {
+            return;
+        };
+        if let Stage::Recalling { answers, .. } = &mut self.office.stage {
+            holds.retain(|offer| offer.bid.is_some());
+            answers.retain(|(earlier, _)| *earlier != seat);
+            answers.push((seat, holds));
+        }
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn recover(&mut self, term: u64, mut offers: Vec<Offer>) {
+        if !self.replica.holds_office() || self.replica.office.term != term {
+            return;
+        }
+        offers.sort_by_key(Offer::turn);
+        for offer in offers {
+            // A turn that this replica has taken may have come to it by word of mouth, not by Raft.
+            let (taken, (tail, tip)) = (offer.turn() <= self.slot.head.turn, self.tail());
+            if taken || offer.turn() == tail + 1 && offer.parent().is_none_or(|parent| tip == Some(parent)) {
+                self.cx.counters.offers_recovered += 1;
+                let mut desk = std::mem::take(self.desk().expect("it leads"));
+                self.propose(&mut desk, offer.entry(self.replica.tenancy.seats(), Seats::NONE), true);
+                self.slot.busy().desk = Some(desk);
+            }
+        }
+        if let Stage::Recovering(left) = &mut self.replica.office.stage {
+            *left -= 1;
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! One shard's protocol state, apart from its objects. Its methods are spread over the folders, by idea.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rand::Rng;
+use smallvec::SmallVec;
+use trellis_lattice::{Key, Origin};
+use trellis_mesh::{Health, Lane, NodeId};
+
+use crate::disk::checkpoint::Checkpoints;
+use crate::disk::record::Record;
+use crate::host::context::Context;
+use crate::life::lives::Lives;
+use crate::life::rejoin::Standing;
+use crate::life::tenancy::Tenancy;
+use crate::message::Message;
+use crate::object::task::Task;
+use crate::order::election::Election;
+use crate::order::group::Group;
+use crate::order::holds::Holds;
+use crate::order::recall::Office;
+use crate::spread::catch_up::Pull;
+use crate::spread::progress::Sources;
+use crate::spread::strays::Strays;
+use crate::spread::stream::Streams;
+use crate::{Seat, Seats, ShardId};
+
+/// An origin carries its node's number in its top bits, and chance in the rest.
+const ORIGIN_NODE_SHIFT: u32 = 48;
+
+pub struct Replica {
+    pub id: ShardId,
+    pub origin: Origin,
+    /// Work for particular objects, which the shard hands to them.
+    pub tasks: VecDeque<(Key, Task)>,
+    pub watched: BTreeSet<Key>,
+
+    pub tenancy: Tenancy,
+    pub lives: Lives,
+    pub standing: Standing,
+
+    pub streams: Streams,
+    pub sources: Sources,
+    pub pull: Option<Pull>,
+    pub strays: Strays,
+
+    pub group: Group,
+    pub election: Election,
+    pub office: Office,
+    pub holds: Holds,
+    /// Objects with piles of edits, to be folded when every replica can be heard.
+    pub unfolded: BTreeSet<Key>,
+
+    pub checkpoints: Checkpoints,
+}
+
+pub fn node_of(origin: Origin) -> NodeId {
+    NodeId((origin.0 >> ORIGIN_NODE_SHIFT) as u16)
+}
+
+impl Replica {
+    pub fn new(cx: &mut Context, id: ShardId) -> Self {
+        let chance = cx.rng.random::<u64>() >> (64 - ORIGIN_NODE_SHIFT);
+        Self {
+            id,
+            origin: Origin(u64::from(cx.settings.node.0) << ORIGIN_NODE_SHIFT | chance),
+            tasks: VecDeque::new(),
+            watched: BTreeSet::new(),
+            tenancy: Tenancy::default(),
+            lives: Lives::new(cx.settings.regions),
+            standing: Standing::default(),
+            streams: Streams::default(),
+            sources: Sources::default(),
+            pull: None,
+            strays: Strays::default(),
+            group: Group::new(cx.settings.regions),
+            election: Election::default(),
+            office: Office::default(),
+            holds: Holds::new(cx),
+            unfolded: BTreeSet::new(),
+            checkpoints: Checkpoints::new(cx),
+        }
+    }
+
+    pub fn watch(&mut self, key: Key, watch: bool) {
+        if watch {
+            self.watched.insert(key);
+        } else {
+            self.watched.remove(&key);
+        }
+    }
+
+    pub fn write(&mut self, cx: &mut Context, record: &Record) {
+        cx.outbox.write(self.id, self.checkpoints.generation, record);
+        self.checkpoints.note_write(cx.outbox.newest());
+    }
+
+    pub fn send(&self, cx: &mut Context, to: NodeId, lane: Lane, message: &Message) {
+        self.send_all(cx, std::iter::once(to), lane, message);
+    }
+
+    /// Sends to other seats, on the lane for ordering.
+    pub fn tell(&self, cx: &mut Context, seats: Seats, message: &Message) {
+        self.send_all(cx, seats.iter().map(|seat| self.tenancy.node(seat)), Lane::Order, message);
+    }
+
+    pub fn tell_one(&self, cx: &mut Context, seat: Seat, message: &Message) {
+        self.tell(cx, Seats::NONE.with(seat), message);
+    }
+
+    pub fn send_all(
+        &self,
+        cx: &mut Context,
+        to: impl Iterator<Item = NodeId>,
+        lane: Lane,
+        message: &Message,
+    ) {
+        if !cx.is_backlogged() {
+            let to: SmallVec<[NodeId; 8]> =
+                to.filter(|node| *node != cx.settings.node && cx.reaches(*node)).collect();
+            cx.outbox.send(to.into_iter(), lane, self.id, message);
+        }
+    }
+
+    pub fn majority(&self) -> usize {
+        self.tenancy.seats().len() / 2 + 1
+    }
+
+    /// The seats whose nodes are at least this healthy, this one's included.
+    pub fn seats_at_least(&self, cx: &Context, health: Health) -> Seats {
+        self.tenancy.seats().iter().filter(|seat| cx.health(self.tenancy.node(*seat)) >= health).collect()
+    }
+
+    /// The other seats that are in reach.
+    pub fn peers_in_reach(&self, cx: &Context) -> Seats {
+        self.seats_at_least(cx, Health::Ailing).and(self.tenancy.others())
+    }
+
+    /// The seats that count towards a majority, and are at least this healthy.
+    pub fn voters(&self, cx: &Context, health: Health) -> Seats {
+        self.seats_at_least(cx, health).and(self.standing.rejoined)
+    }
+
+    pub fn has_majority(&self, cx: &Context) -> bool {
+        self.is_rejoined() && self.voters(cx, Health::Ailing).len() >= self.majority()
+    }
+
+    /// The longest round trip to any of these seats.
+    pub fn round_trip(&self, cx: &Context, seats: Seats) -> std::time::Duration {
+        let links = seats.iter().map(|seat| cx.peers.link(self.tenancy.node(seat)));
+        links.filter(|link| link.health != Health::Down).map(|link| link.round_trip).max().unwrap_or_default()
+    }
+}

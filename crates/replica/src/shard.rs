@@ -1,0 +1,247 @@
+//! One shard on one node: its protocol state and its cache of objects, and the routing of inputs to them.
+
+use std::time::Duration;
+
+use trellis_lattice::{Key, Object};
+use trellis_mesh::{Health, NodeId};
+
+use crate::disk::job::JobResult;
+use crate::host::context::Context;
+use crate::message::Message;
+use crate::object::cache::Cache;
+use crate::object::task::Task;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+use crate::{Answer, Refusal, Request, Seats, ShardId, ShardStatus};
+
+/// How often a shard with nothing waiting looks after its peers, its log and its checkpoint.
+const CHORES_EVERY: Duration = Duration::from_millis(100);
+/// A shard that has had no input for this long, and wants nothing, looks only now and then.
+const DOZE_AFTER: Duration = Duration::from_secs(2);
+const DOZING_CHORES_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Shard<O> {
+    pub replica: Replica,
+    pub cache: Cache<O>,
+    /// It has had input in this turn.
+    pub stirred: bool,
+    last_input: Duration,
+    next_chores: Duration,
+    /// Who was in reach, and who was well, at the last chores.
+    health: (Seats, Seats),
+}
+
+impl<O: Object> Shard<O> {
+    pub fn new(cx: &mut Context, id: ShardId) -> Self {
+        Self {
+            replica: Replica::new(cx, id),
+            cache: Cache::new(cx),
+            stirred: false,
+            last_input: cx.now(),
+            next_chores: Duration::ZERO,
+            health: Default::default(),
+        }
+    }
+
+    pub fn request(&mut self, cx: &mut Context, request: Request) {
+        self.last_input = cx.now();
+        let Request { ticket, key, session, action, .. } = request;
+        if self.replica.tenancy.seat.is_none() {
+            cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
+        } else if !cx.can_load() && self.cache.get(&key).is_none() {
+            cx.outbox.answer(ticket, Answer::Refused(Refusal::Overloaded));
+        } else {
+            self.run(cx, &key, Task::request(ticket, session, action, cx.now()));
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+        if !self.replica.is_open() {
+            return;
+        }
+        self.last_input = cx.now();
+        let replica = &mut self.replica;
+        match (message, replica.tenancy.seat_of(from)) {
+            (Message::Change(change), _) => self.on_change(cx, &change),
+            (Message::Progress(progress), _) => replica.on_progress(cx, from, progress),
+            (Message::Fetch(fetch), _) if cx.can_load() || self.cache.get(&fetch.key).is_some() => {
+                self.run(cx, &fetch.key.clone(), Task::Serve(from, Box::new(fetch)));
+            }
+            (Message::Fetched(fetched), _) if fetched.echo.asker == replica.origin && !cx.is_backlogged() => {
+                self.run(cx, &fetched.key.clone(), Task::Fetched(from, fetched));
+            }
+            (Message::ListChanged(query), _) => self.list_changed(cx, from, query),
+            (Message::Listed(listed), _) => replica.on_listed(cx, listed),
+
+            // Whatever follows would be written to the log.
+            _ if !cx.can_write() => {}
+            (Message::Rejoin(lives), _) => replica.on_rejoin(cx, from, &lives),
+            (Message::Rejoined(answer), _) => replica.on_rejoined(cx, from, *answer),
+            (Message::Lives(lives), _) => replica.on_lives(cx, from, &lives),
+
+            (Message::Raft(lives, message), _) => replica.on_raft(cx, from, lives, message),
+            (Message::Recall { term, lives }, _) => replica.on_recall(cx, from, term, lives),
+            (Message::Recalled { term, lives, holds }, _) => {
+                replica.on_recalled(cx, from, term, lives, holds)
+            }
+
+            (Message::Offer(offer), Some(_)) if offer.is_well_formed(replica.tenancy.seats()) => {
+                self.run(cx, &offer.key.clone(), Task::Offer(Box::new(offer)));
+            }
+            (Message::Report(key, report), Some(seat)) => self.run(cx, &key, Task::Report(seat, report)),
+            (Message::Confirmed(key, confirmed), _) => self.run(cx, &key, Task::Confirmed(confirmed)),
+            (Message::Verdict(key, verdict), _) => self.run(cx, &key, Task::Verdict(verdict)),
+            (Message::Stale(key, turn), Some(seat)) => self.run(cx, &key, Task::Stale(seat, turn)),
+            (Message::Released(key, turn), _) => replica.holds.release(&key, turn, []),
+            (
+                Message::Fetch(_)
+                | Message::Fetched(_)
+                | Message::Offer(_)
+                | Message::Report(..)
+                | Message::Stale(..),
+                _,
+            ) => {}
+        }
+    }
+
+    pub fn finished(&mut self, cx: &mut Context, result: JobResult) {
+        self.last_input = cx.now();
+        match result {
+            JobResult::Loaded(rows) => {
+                for (key, row) in rows {
+                    for task in self.cache.loaded(cx, &key, row.as_deref()) {
+                        self.run(cx, &key, task);
+                    }
+                }
+            }
+            JobResult::Continue(key, task) => self.run(cx, &key, task),
+            JobResult::Scanned(to, listed) => self.replica.send_listed(cx, to, listed),
+            JobResult::Checkpointed => self.checkpointed(cx),
+            JobResult::Erased => self.erased(cx),
+        }
+    }
+
+    /// Runs `work` on the object if it is in memory, and says whether it was.
+    pub fn visit(&mut self, cx: &mut Context, key: &Key, work: impl FnOnce(&mut Visit<O>)) -> bool {
+        let Some(slot) = self.cache.slots.get_mut(key) else { return false };
+        let mut visit = Visit { replica: &mut self.replica, cx, slot };
+        work(&mut visit);
+        if visit.slot.busy.is_some() && !std::mem::replace(&mut visit.slot.stirred, true) {
+            self.cache.lists.stirred.push(key.clone());
+        }
+        visit.finish(&mut self.cache.lists);
+        true
+    }
+
+    /// Runs the task now, or as soon as its object has been read. Tasks for one object keep their order.
+    pub fn run(&mut self, cx: &mut Context, key: &Key, task: Task) {
+        let mut task = Some(task);
+        self.visit(cx, key, |visit| visit.run(task.take().expect("runs once")));
+        if let Some(task) = task.filter(|_| !self.replica.tenancy.is_gone()) {
+            self.cache.park(cx, key, task);
+        }
+    }
+
+    pub fn run_tasks(&mut self, cx: &mut Context) {
+        while let Some((key, task)) = self.replica.tasks.pop_front() {
+            self.run(cx, &key, task);
+        }
+    }
+
+    /// Ends a turn: looks again at whatever waits on the objects that were visited, and drives Raft.
+    pub fn flush(&mut self, cx: &mut Context) {
+        loop {
+            self.replica.drive_raft(cx);
+            let had_tasks = !self.replica.tasks.is_empty();
+            self.run_tasks(cx);
+            if self.cache.lists.stirred.is_empty() && !had_tasks {
+                break;
+            }
+            for key in std::mem::take(&mut self.cache.lists.stirred) {
+                let Some(slot) = self.cache.slots.get_mut(&key) else { continue };
+                slot.stirred = false;
+                let mut visit = Visit { replica: &mut self.replica, cx, slot };
+                visit.advance();
+                visit.finish(&mut self.cache.lists);
+            }
+        }
+        self.cache.start_loads(cx, self.replica.id);
+        self.stirred = false;
+    }
+
+    pub fn is_due(&self, cx: &Context) -> bool {
+        !self.replica.tenancy.is_gone()
+            && (!self.cache.lists.busy.is_empty()
+                || cx.now() >= self.next_chores
+                || cx.since(self.last_input) < DOZE_AFTER
+                || self.health != self.current_health(cx)
+                || self.replica.is_restless(cx))
+    }
+
+    fn current_health(&self, cx: &Context) -> (Seats, Seats) {
+        (self.replica.seats_at_least(cx, Health::Ailing), self.replica.seats_at_least(cx, Health::Well))
+    }
+
+    /// Runs the timers, and says whether the shard is catching up.
+    pub fn tick(&mut self, cx: &mut Context, may_pull: bool) -> bool {
+        self.cache.stir_busy();
+        if !self.replica.is_open() {
+            return false;
+        }
+        let health = self.current_health(cx);
+        let arrived = health.0.minus(self.health.0);
+        let changed = std::mem::replace(&mut self.health, health) != health;
+        let awake = cx.since(self.last_input) < DOZE_AFTER || self.replica.is_restless(cx);
+        let overdue = cx.now() >= self.next_chores || awake && self.next_chores > cx.now() + CHORES_EVERY;
+        if changed || overdue || !self.replica.can_order(cx) {
+            self.replica.tick_rejoin(cx, arrived);
+            self.replica.tick_election(cx, arrived);
+        }
+        if changed || overdue {
+            self.next_chores = cx.now() + if awake || changed { CHORES_EVERY } else { DOZING_CHORES_EVERY };
+            self.cache.expire_parked(cx);
+            self.replica.tick_progress(cx, arrived);
+            self.replica.tick_catch_up(cx, may_pull);
+            self.replica.tick_holds(cx);
+            self.tick_checkpoint(cx);
+            self.tick_departure(cx);
+        }
+        self.replica.pull.is_some()
+    }
+
+    pub fn status(&self, cx: &Context) -> ShardStatus {
+        let replica = &self.replica;
+        ShardStatus {
+            shard: replica.id,
+            seat: replica.tenancy.seat,
+            rejoined: replica.is_rejoined(),
+            settled: replica.is_settled(),
+            ordering: replica.can_order(cx),
+            leader: replica.group.leader(),
+            term: replica.group.term(),
+            applied: replica.group.applied(),
+            copied: replica.sources.has_copy,
+            handed_over: replica.has_handed_over(),
+            edits_behind: replica.edits_behind(cx),
+            catching_up: replica.is_catching_up(),
+            unfolded: replica.unfolded.len(),
+            collection_waits_for: replica.tenancy.seats().minus(replica.voters(cx, Health::Well)),
+            pending: replica.holds.len() + replica.strays.len() + self.cache.pending(),
+        }
+    }
+}
+
+impl Replica {
+    /// Whether it has something to see through, whatever arrives.
+    fn is_restless(&self, cx: &Context) -> bool {
+        let unsettled = self.tenancy.seat.is_some() && !(self.can_order(cx) && self.is_settled());
+        let departing = self.tenancy.seat.is_none();
+        unsettled
+            || departing
+            || !self.unfolded.is_empty()
+            || self.is_catching_up()
+            || self.holds.len() + self.strays.len() > 0
+            || self.has_news(cx)
+            || self.has_leader_chores(cx)
+    }
+}

@@ -1,0 +1,165 @@
+//! Replicas tell each other how far they have come, until they agree. A quiet shard says nothing.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::Seen;
+use trellis_mesh::{Lane, NodeId};
+
+use crate::Seats;
+use crate::host::context::Context;
+use crate::life::lives::Digest;
+use crate::message::Message;
+use crate::replica::Replica;
+
+const EVERY: Duration = Duration::from_secs(1);
+/// A node that is neither in the map nor heard from is no longer spoken to.
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    pub have: Seen,
+    /// Its objects include every Raft entry up to here.
+    pub copied: u64,
+    pub lives: Digest,
+    pub seated: bool,
+    pub rejoined: bool,
+    pub wants_reply: bool,
+}
+
+/// A node that holds the shard too.
+pub struct Source {
+    pub node: NodeId,
+    pub progress: Progress,
+    heard: Duration,
+    owed_reply: bool,
+    /// It had this, which was lacking here, at this time.
+    pub ahead: Option<(Seen, Duration)>,
+}
+
+#[derive(Default)]
+pub struct Sources {
+    pub known: Vec<Source>,
+    /// Catch-ups have brought in the effect of every Raft entry up to here.
+    pub copied: u64,
+    /// A catch-up has finished since this start.
+    pub has_copy: bool,
+    /// A catch-up is needed, and waits for its turn.
+    pub wants_pull: bool,
+    /// Counts catch-ups, so that each tries another source first.
+    pub attempts: usize,
+    next_round: Duration,
+}
+
+impl Sources {
+    pub fn get(&self, node: NodeId) -> Option<&Source> {
+        self.known.iter().find(|source| source.node == node)
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.known.retain(|source| source.node != node);
+    }
+
+    pub fn speak_soon(&mut self) {
+        self.next_round = Duration::ZERO;
+    }
+}
+
+impl Replica {
+    pub fn copied(&self) -> u64 {
+        self.sources.copied.max(self.group.applied())
+    }
+
+    pub fn progress(&self) -> Progress {
+        Progress {
+            have: self.streams.have(),
+            copied: self.copied(),
+            lives: self.lives.digest(),
+            seated: self.tenancy.seat.is_some(),
+            rejoined: self.is_rejoined(),
+            wants_reply: false,
+        }
+    }
+
+    /// Whether `node` is known to be where this replica is.
+    fn agrees_with(&self, node: NodeId, mine: &Progress) -> bool {
+        self.sources.get(node).is_some_and(|Source { progress: theirs, .. }| {
+            let both_seated = mine.seated && self.tenancy.seat_of(node).is_some();
+            theirs.have == mine.have
+                && (!both_seated
+                    || theirs.rejoined && (theirs.copied, theirs.lives) == (mine.copied, mine.lives))
+        })
+    }
+
+    fn correspondents(&self, cx: &Context) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.tenancy.listeners().chain(self.tenancy.predecessors()).collect();
+        nodes.extend(self.sources.known.iter().map(|source| source.node));
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes.retain(|node| *node != cx.settings.node && cx.reaches(*node));
+        nodes
+    }
+
+    pub fn has_news(&self, cx: &Context) -> bool {
+        let mine = self.progress();
+        self.sources.known.iter().any(|source| source.owed_reply && cx.reaches(source.node))
+            || self.correspondents(cx).into_iter().any(|node| !self.agrees_with(node, &mine))
+    }
+
+    pub fn tick_progress(&mut self, cx: &mut Context, arrived: Seats) {
+        if cx.now() < self.sources.next_round && arrived.is_empty() {
+            return;
+        }
+        self.sources.next_round = cx.now() + EVERY;
+        let tenancy = &self.tenancy;
+        self.sources
+            .known
+            .retain(|source| tenancy.names(source.node) || cx.since(source.heard) < FORGET_AFTER);
+        let mine = self.progress();
+        for node in self.correspondents(cx) {
+            let wants_reply = !self.agrees_with(node, &mine);
+            let source = self.sources.known.iter_mut().find(|source| source.node == node);
+            if source.is_some_and(|source| std::mem::take(&mut source.owed_reply)) || wants_reply {
+                self.send(cx, node, Lane::Live, &Message::Progress(Progress { wants_reply, ..mine.clone() }));
+            }
+        }
+        self.streams.forget_old(cx.now(), self.pull.is_some());
+        self.tick_strays(cx);
+        self.tick_salvage(cx);
+        self.tick_folds(cx);
+        self.trim_raft_log(cx);
+    }
+
+    pub fn on_progress(&mut self, cx: &mut Context, from: NodeId, progress: Progress) {
+        if progress.seated
+            && cx.can_write()
+            && let Some(seat) = self.current_seat(cx, from, progress.lives)
+            && progress.rejoined
+        {
+            self.standing.rejoined = self.standing.rejoined.with(seat);
+        }
+        self.note_source(cx, from, progress);
+    }
+
+    pub fn note_source(&mut self, cx: &Context, node: NodeId, progress: Progress) {
+        let earlier = self.sources.known.iter().position(|source| source.node == node);
+        let earlier = earlier.map(|at| self.sources.known.swap_remove(at));
+        let owed_reply = progress.wants_reply || earlier.as_ref().is_some_and(|source| source.owed_reply);
+        let still_ahead =
+            earlier.and_then(|source| source.ahead).filter(|(had, _)| progress.have.covers(had));
+        let ahead = still_ahead.or_else(|| Some((progress.have.clone(), cx.now())));
+        self.sources.known.push(Source { node, progress, heard: cx.now(), owed_reply, ahead });
+    }
+
+    /// How many edits the furthest peer in reach has that are lacking here.
+    pub fn edits_behind(&self, cx: &Context) -> u64 {
+        if !self.is_catching_up() {
+            return 0;
+        }
+        let (have, mut theirs) = (self.streams.have(), Seen::default());
+        for source in self.sources.known.iter().filter(|source| cx.reaches(source.node)) {
+            theirs.join(&source.progress.have);
+        }
+        theirs.iter().map(|dot| dot.number.saturating_sub(have.get(dot.origin))).fold(0, u64::saturating_add)
+    }
+}

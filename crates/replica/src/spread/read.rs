@@ -1,0 +1,107 @@
+//! Reads: from `merged`, at once, unless the token is ahead or this disk is not yet known to be current.
+
+use std::time::Duration;
+
+use trellis_lattice::{Object, Point};
+
+use crate::object::history::Recorded;
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::replica::node_of;
+use crate::{Answer, Refusal, RequestId, Seats};
+
+/// How long a request waits for a peer that seems to be in reach, beyond the round trip.
+const PATIENCE: Duration = Duration::from_millis(2000);
+
+pub struct Reader {
+    caller: Caller,
+    wants: Wants,
+}
+
+#[derive(Clone, Copy)]
+pub enum Wants {
+    View,
+    Outcome(RequestId),
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn read(&mut self, caller: Caller, wants: Wants) {
+        let reader = Reader { caller, wants };
+        if self.try_read(&reader) {
+            return;
+        }
+        if self.slot.busy().readers.len() < self.cx.settings.limits.waiters {
+            self.slot.busy().readers.push(reader);
+        } else {
+            self.refuse(&reader.caller, Refusal::Overloaded);
+        }
+    }
+
+    pub fn advance_readers(&mut self) {
+        let mut readers = std::mem::take(&mut self.slot.busy().readers);
+        readers.retain(|reader| !self.try_read(reader));
+        self.slot.busy().readers = readers;
+    }
+
+    /// Answers if it can, and otherwise asks for what it lacks.
+    fn try_read(&mut self, Reader { caller, wants }: &Reader) -> bool {
+        let answer = match wants {
+            _ if self.replica.tenancy.seat.is_none() => Some(Answer::Refused(Refusal::NotHere)),
+            Wants::View => self.try_view(caller),
+            Wants::Outcome(id) => self.try_outcome(caller, *id),
+        };
+        let late = || (self.cx.now() >= caller.deadline()).then_some(Answer::Refused(Refusal::Behind));
+        answer.or_else(late).map(|answer| self.answer(caller, answer)).is_some()
+    }
+
+    fn try_view(&mut self, caller: &Caller) -> Option<Answer> {
+        if !self.slot.covers(&caller.session) {
+            return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
+        }
+        let unverified = !self.replica.standing.verified && self.hear_all_in_reach(caller)?.is_empty();
+        let token = self.slot.frontier(Point::Merged);
+        Some(Answer::Shown { token, view: self.view(Point::Merged), unverified, unheard: Seats::NONE })
+    }
+
+    fn try_outcome(&mut self, caller: &Caller, id: RequestId) -> Option<Answer> {
+        if id.unix_millis() < self.cx.horizon {
+            return Some(Answer::Refused(Refusal::IdExpired));
+        }
+        let refusal = match self.recorded(id) {
+            Recorded::Yes(outcome) => {
+                return Some(Answer::Recorded {
+                    token: caller.token(self.slot.frontier(Point::Agreed)),
+                    outcome,
+                });
+            }
+            Recorded::NotKnownYet => return None,
+            Recorded::No if !self.slot.covers(&caller.session) => {
+                self.seek_session(caller, Refusal::Behind)?
+            }
+            // A peer may have taken it a moment ago.
+            Recorded::No => self.hear_all_in_reach(caller).map(|_| Refusal::NotFound)?,
+        };
+        Some(Answer::Refused(refusal))
+    }
+
+    /// Fetches the object from every peer in reach. When that is over, says which of them answered.
+    pub fn hear_all_in_reach(&mut self, caller: &Caller) -> Option<Seats> {
+        let in_reach = self.replica.peers_in_reach(self.cx);
+        let heard = self.hear_from(in_reach, caller.arrived);
+        let waited = self.cx.since(caller.arrived) > PATIENCE + self.replica.round_trip(self.cx, in_reach);
+        let may_yet_come = self.cx.is_greeting() && in_reach != self.replica.tenancy.others();
+        (waited || heard.covers(in_reach) && !may_yet_come).then_some(heard)
+    }
+
+    /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
+    pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
+        let heard = self.hear_all_in_reach(caller)?;
+        let destroyed = |dot: trellis_lattice::Dot| self.cx.destroyed.contains(&node_of(dot.origin));
+        let lost = caller.session.seen.iter().any(|dot| !self.slot.seen().has(dot) && destroyed(dot));
+        Some(if lost && heard.covers(self.replica.tenancy.others()) {
+            Refusal::SessionLost
+        } else {
+            out_of_reach
+        })
+    }
+}

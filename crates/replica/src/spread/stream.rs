@@ -1,0 +1,251 @@
+//! Live changes. Each origin numbers its edits to a shard, and sends each once to every peer.
+//!
+//! Nothing is acknowledged or sent again. A replica that misses a number keeps what follows for a while,
+//! and catches up. A change is merged only on top of all that its author had seen of the object, so every
+//! state is closed under "happened before".
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Dot, Key, Object, Origin, Seen};
+
+use crate::disk::record::Record;
+use crate::host::context::Context;
+use crate::object::edit_ids::EditId;
+use crate::object::task::Task;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+use crate::shard::Shard;
+use crate::{Frontier, wire};
+
+/// What a change lacks is usually on its way from a third replica.
+const FETCH_AFTER: Duration = Duration::from_millis(120);
+/// After this the change is left to a catch-up.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// A stream that has moved this lately is only slow, not broken.
+const FLOWING: Duration = Duration::from_millis(400);
+/// Changes behind a gap are kept this long while no catch-up is there to close it.
+const KEEP_EARLY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change<'a> {
+    pub key: Key,
+    pub dot: Dot,
+    pub author: Frontier,
+    pub id: EditId,
+    #[serde(serialize_with = "as_bytes")]
+    pub payload: &'a [u8],
+}
+
+fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl<'a> Change<'a> {
+    pub fn to_bytes(&self) -> Bytes {
+        Bytes::copy_from_slice(&wire::encode(self))
+    }
+
+    pub fn from_bytes(bytes: &'a [u8]) -> Self {
+        wire::decode(bytes).expect("this replica encoded it")
+    }
+}
+
+/// A change that waits in its object's slot.
+pub struct Delayed {
+    encoded: Bytes,
+    author: Frontier,
+    since: Duration,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    /// For each origin, the last change that came with none missing before it.
+    received: Seen,
+    /// Received, but still waiting for their objects.
+    unmerged: BTreeSet<Dot>,
+    /// Came after a gap. Without bytes, it is known from the log to be merged already.
+    early: BTreeMap<Dot, (Duration, Option<Bytes>)>,
+    /// When each stream last moved, if that was lately.
+    moved: Vec<(Origin, Duration)>,
+}
+
+fn all_of(origin: Origin) -> std::ops::RangeInclusive<Dot> {
+    Dot { origin, number: 0 }..=Dot { origin, number: u64::MAX }
+}
+
+impl Streams {
+    /// The edits that are merged into every object of the shard.
+    pub fn have(&self) -> Seen {
+        let merged = |last: Dot| match self.unmerged.range(all_of(last.origin)).next() {
+            Some(waiting) => Dot { number: last.number.min(waiting.number - 1), ..last },
+            None => last,
+        };
+        self.received.iter().map(merged).collect()
+    }
+
+    pub fn next_own(&mut self, origin: Origin) -> u64 {
+        let number = self.received.get(origin) + 1;
+        self.received.add(Dot { origin, number });
+        number
+    }
+
+    /// Whether this dot can be expected without a catch-up.
+    pub fn is_coming(&self, dot: Dot, now: Duration) -> bool {
+        self.received.has(dot)
+            || self.moved.iter().any(|(origin, at)| *origin == dot.origin && now < *at + FLOWING)
+    }
+
+    pub fn replayed(&mut self, dot: Dot) {
+        if !self.received.has(dot) {
+            self.early.insert(dot, (Duration::ZERO, None));
+            while self.take_next(dot.origin).is_some() {}
+        }
+    }
+
+    /// Takes the change that follows what was received, if it came early.
+    fn take_next(&mut self, origin: Origin) -> Option<(Dot, Option<Bytes>)> {
+        let dot = Dot { origin, number: self.received.get(origin) + 1 };
+        let (_, encoded) = self.early.remove(&dot)?;
+        self.received.add(dot);
+        Some((dot, encoded))
+    }
+
+    fn note_moved(&mut self, origin: Origin, now: Duration) {
+        match self.moved.iter_mut().find(|(known, _)| *known == origin) {
+            Some((_, at)) => *at = now,
+            None => self.moved.push((origin, now)),
+        }
+    }
+
+    /// Treats a received change as missed after all.
+    fn abandon(&mut self, dot: Dot) {
+        if self.unmerged.remove(&dot) {
+            let before = |last: Dot| Dot { number: last.number.min(dot.number - 1), ..last };
+            self.received = self
+                .received
+                .iter()
+                .map(|it| if it.origin == dot.origin { before(it) } else { it })
+                .collect();
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Duration, pulling: bool) {
+        self.moved.retain(|(_, at)| now < *at + FLOWING);
+        if !pulling {
+            self.early.retain(|_, (at, _)| now < *at + KEEP_EARLY);
+        }
+    }
+}
+
+impl Replica {
+    /// Every object now has all of `have`, so the streams go on from there.
+    pub fn resume_streams(&mut self, have: &Seen) {
+        self.streams.received.join(have);
+        self.streams.unmerged.retain(|dot| !have.has(*dot));
+        self.streams.early.retain(|dot, _| !have.has(*dot));
+        for dot in have.iter() {
+            self.take_early(dot.origin);
+        }
+    }
+
+    fn take_early(&mut self, origin: Origin) {
+        while let Some((dot, encoded)) = self.streams.take_next(origin) {
+            if let Some(encoded) = encoded {
+                self.streams.unmerged.insert(dot);
+                self.tasks.push_back((Change::from_bytes(&encoded).key, Task::Change(encoded)));
+            }
+        }
+    }
+}
+
+impl<O: Object> Shard<O> {
+    pub fn on_change(&mut self, cx: &mut Context, change: &Change) {
+        let (dot, streams) = (change.dot, &mut self.replica.streams);
+        let expected = streams.received.get(dot.origin) + 1;
+        if dot.number < expected || !cx.can_write() {
+            return;
+        }
+        if dot.number > expected {
+            if streams.early.len() < cx.settings.limits.early_changes {
+                streams.early.insert(dot, (cx.now(), Some(change.to_bytes())));
+            }
+            return;
+        }
+        if !cx.can_load() && self.cache.get(&change.key).is_none() {
+            return;
+        }
+        streams.received.add(dot);
+        streams.note_moved(dot.origin, cx.now());
+        if !self.visit(cx, &change.key, |visit| visit.on_change(change)) {
+            self.replica.streams.unmerged.insert(dot);
+            self.cache.park(cx, &change.key, Task::Change(change.to_bytes()));
+        }
+        if !self.replica.streams.early.is_empty() {
+            self.replica.take_early(dot.origin);
+        }
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn on_parked_change(&mut self, encoded: &[u8]) {
+        self.on_change(&Change::from_bytes(encoded));
+    }
+
+    pub fn on_change(&mut self, change: &Change) {
+        if self.slot.covers(&change.author) {
+            self.cx.counters.changes_merged += 1;
+            self.replica.write(self.cx, &Record::Change(change.clone()));
+            self.merge_change(change);
+            self.replica.streams.unmerged.remove(&change.dot);
+        } else {
+            self.cx.counters.changes_delayed += 1;
+            self.replica.streams.unmerged.insert(change.dot);
+            let delayed =
+                Delayed { encoded: change.to_bytes(), author: change.author.clone(), since: self.cx.now() };
+            self.slot.busy().delayed.push(delayed);
+        }
+    }
+
+    /// Joins a change whose author's state is covered. It may have come already, by a fetch or an entry.
+    pub fn merge_change(&mut self, change: &Change) {
+        self.slot.ids.note(self.cx, change.id);
+        if !self.slot.seen().has(change.dot) {
+            let (object, author) = (&mut self.slot.object, &change.author.seen);
+            if object.apply(change.dot, change.id.hash, author, change.payload).is_err() {
+                // It is as malformed at every other replica, so all count it as empty.
+                let _ = object.apply(change.dot, change.id.hash, author, &[]);
+            }
+            self.slot.changed = true;
+            self.consider_tidying();
+        }
+    }
+
+    pub fn advance_delayed(&mut self) {
+        let mut delayed = std::mem::take(&mut self.slot.busy().delayed);
+        let mut waiting = usize::MAX;
+        while std::mem::replace(&mut waiting, delayed.len()) > delayed.len() && !delayed.is_empty() {
+            delayed.retain(|change| {
+                let ready = self.slot.covers(&change.author);
+                if ready {
+                    self.on_parked_change(&change.encoded);
+                }
+                !ready
+            });
+        }
+        let excess = delayed.len().saturating_sub(self.cx.settings.limits.waiters);
+        let stale = delayed.partition_point(|change| self.cx.since(change.since) > GIVE_UP_AFTER);
+        for change in delayed.drain(..stale.max(excess)) {
+            self.replica.streams.abandon(Change::from_bytes(&change.encoded).dot);
+        }
+        if let Some(oldest) = delayed.first().filter(|change| self.cx.since(change.since) > FETCH_AFTER) {
+            let author = crate::replica::node_of(Change::from_bytes(&oldest.encoded).dot.origin);
+            let in_reach = self.replica.peers_in_reach(self.cx);
+            let author = self.replica.tenancy.seat_of(author).filter(|seat| in_reach.has(*seat));
+            self.hear_from(author.map_or(in_reach, |seat| crate::Seats::NONE.with(seat)), oldest.since);
+        }
+        self.slot.busy().delayed = delayed;
+    }
+}

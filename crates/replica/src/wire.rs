@@ -1,0 +1,83 @@
+//! Framing, the same for frames between nodes and for log batches: a run of pieces, each a length,
+//! a shard and a body. The version of the format is carried by the connection and by the log file.
+
+use std::fmt::Debug;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::Malformed;
+
+use crate::ShardId;
+use crate::disk::record::Record;
+use crate::message::Message;
+
+const HEADER: usize = 6;
+
+pub fn append(out: &mut Vec<u8>, value: &impl Serialize) {
+    *out = postcard::to_extend(value, std::mem::take(out)).expect("writing to memory cannot fail");
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut out = Vec::with_capacity(128);
+    append(&mut out, value);
+    out
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(|_| Malformed)
+}
+
+/// Decodes a value from the front of `bytes`, and returns the rest too.
+pub fn decode_front<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|_| Malformed)
+}
+
+/// Appends one piece, and returns where it starts.
+pub fn append_piece(out: &mut Vec<u8>, shard: ShardId, body: &impl Serialize) -> usize {
+    let start = out.len();
+    out.extend_from_slice(&[0; 4]);
+    out.extend_from_slice(&u16::try_from(shard.0).expect("at most 65,536 shards").to_le_bytes());
+    append(out, body);
+    let length = (out.len() - start - HEADER) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+    start
+}
+
+pub fn body(piece: &[u8]) -> &[u8] {
+    &piece[HEADER..]
+}
+
+/// The pieces of a frame or a log batch. Each is a valid frame or batch by itself.
+pub fn split(mut bytes: &[u8]) -> impl Iterator<Item = Result<(ShardId, &[u8]), Malformed>> {
+    std::iter::from_fn(move || {
+        let all = std::mem::take(&mut bytes);
+        if all.is_empty() {
+            return None;
+        }
+        let piece = all.first_chunk::<HEADER>().and_then(|&[a, b, c, d, low, high]| {
+            let (piece, rest) = all.split_at_checked(HEADER + u32::from_le_bytes([a, b, c, d]) as usize)?;
+            bytes = rest;
+            Some((ShardId(u16::from_le_bytes([low, high]).into()), piece))
+        });
+        Some(piece.ok_or(Malformed))
+    })
+}
+
+/// A frame in words, for traces.
+pub fn describe_frame(frame: &[u8]) -> String {
+    describe::<Message>(frame)
+}
+
+/// A log batch in words, for traces.
+pub fn describe_batch(batch: &[u8]) -> String {
+    describe::<(u64, Record)>(batch)
+}
+
+fn describe<'a, T: Deserialize<'a> + Debug>(bytes: &'a [u8]) -> String {
+    let words = |piece: Result<(ShardId, &'a [u8]), Malformed>| match piece
+        .and_then(|(shard, piece)| Ok((shard, decode::<T>(body(piece))?)))
+    {
+        Ok((shard, value)) => format!("shard {}: {value:?}", shard.0),
+        Err(malformed) => malformed.to_string(),
+    };
+    split(bytes).map(words).collect::<Vec<_>>().join("\n")
+}
