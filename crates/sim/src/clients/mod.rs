@@ -1,0 +1,334 @@
+//! Sessions at work, and the record of every request that anybody makes.
+//!
+//! A session talks straight to a replica, chosen by the map that some node of its region has, so the
+//! history says exactly which replica answered. Its patience may end before the answer comes; the answer
+//! is recorded all the same.
+
+mod tally;
+mod translation;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tally::{Books, CounterSession};
+pub use translation::api_answer;
+use trellis_api::request::Call;
+use trellis_api::response::Answer as ApiAnswer;
+use trellis_check::history::{Attempt, Route};
+use trellis_check::workload;
+use trellis_lattice::{Key, counter, list};
+use trellis_mesh::NodeId;
+use trellis_replica::{Action, Answer, Frontier, Refusal, Request, RequestId, ShardId, Ticket};
+
+use crate::dice::{Dice, ms};
+use crate::failure::{Checked, Failure, demand};
+use crate::shape::{REGIONS, Shape};
+use crate::storm::{Kind, Moment};
+use crate::world::{self, Ailment, Input, Step, World};
+
+const LONGEST_WAIT: Duration = ms(5000);
+/// What the simulated shell may add to that.
+const SHELL_DELAY: Duration = ms(3);
+
+pub enum Event {
+    Speak { session: usize },
+    GiveUp { session: usize, ticket: Ticket },
+}
+
+pub struct Clients {
+    /// Every list, then every counter.
+    pub keys: Vec<Key>,
+    pub books: BTreeMap<Key, Books>,
+    /// While set, any failure or unheard region ends the run.
+    pub expect_perfection: bool,
+    at_work: bool,
+    sessions: Vec<Session>,
+    tickets_issued: u64,
+    open: BTreeMap<u64, OpenRequest>,
+    /// To requests that no session made. `Unknown` stands for a node that died first.
+    answers: BTreeMap<u64, Answer>,
+}
+
+enum Session {
+    List(Box<workload::Session>),
+    Counter(CounterSession),
+}
+
+struct OpenRequest {
+    node: NodeId,
+    request: Request,
+    sent: Duration,
+    arrives: Duration,
+    asker: Asker,
+    /// Where it stands in the history, if it is about a list.
+    attempt: Option<usize>,
+    /// Of an addition to a counter.
+    amount: i64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asker {
+    Session(usize),
+    GaveUp,
+    Examiner,
+}
+
+impl Clients {
+    pub fn new(shape: &Shape, dice: &mut Dice) -> Self {
+        let lists = (0..shape.lists).map(|number| Key::new(list::KIND, &format!("list{number}")));
+        let counters = (0..shape.counters).map(|number| Key::new(counter::KIND, &format!("counter{number}")));
+        let keys: Vec<_> = lists.chain(counters).collect();
+        let mut sessions = Vec::new();
+        for key in keys.iter().flat_map(|key| std::iter::repeat_n(key, shape.sessions_per_object)) {
+            sessions.push(if key.kind() == Some(list::KIND) {
+                let (number, mix) = (sessions.len() as u64, shape.mix.clone());
+                Session::List(
+                    workload::Session::new(key.name(), number, shape.regions, mix, dice.number()).into(),
+                )
+            } else {
+                Session::Counter(CounterSession::new(key.clone(), dice.within(0..=shape.regions - 1)))
+            });
+        }
+        Self {
+            books: keys[shape.lists..].iter().map(|key| (key.clone(), Books::default())).collect(),
+            keys,
+            expect_perfection: false,
+            at_work: false,
+            sessions,
+            tickets_issued: 0,
+            open: BTreeMap::new(),
+            answers: BTreeMap::new(),
+        }
+    }
+
+    pub fn describe_open_requests(&self) -> Option<String> {
+        let describe =
+            |open: &OpenRequest| format!("n{} since {:?}: {:?}\n", open.node.0, open.sent, open.request);
+        (!self.open.is_empty()).then(|| self.open.values().map(describe).collect())
+    }
+}
+
+impl World {
+    pub fn start_sessions(&mut self) {
+        self.clients.at_work = true;
+        (0..self.clients.sessions.len()).for_each(|session| self.rest(session));
+    }
+
+    pub fn stop_sessions(&mut self) {
+        self.clients.at_work = false;
+    }
+
+    pub fn shard_of(&self, key: &Key) -> ShardId {
+        ShardId(trellis_api::shard_of(key.name(), self.shape.shards as u32))
+    }
+
+    pub fn new_id(&mut self) -> uuid::Uuid {
+        let mut random = [0; 10];
+        random[2..].copy_from_slice(&self.dice.number().to_le_bytes());
+        uuid::Builder::from_unix_timestamp_millis(self.unix_micros() / 1000, &random).into_uuid()
+    }
+
+    /// Sends a call about a list, outside any session.
+    pub fn call(&mut self, node: NodeId, call: &Call) -> Ticket {
+        self.send_call(node, call, Asker::Examiner)
+    }
+
+    /// The same for a request that stays out of the history.
+    pub fn ask(&mut self, node: NodeId, key: &Key, action: Action) -> Ticket {
+        self.send(node, (key.clone(), Frontier::default(), action), Asker::Examiner, None, 0)
+    }
+
+    pub fn await_answer(&mut self, ticket: Ticket) -> Checked<Answer> {
+        self.run_until(ms(1), LONGEST_WAIT * 2, |world| world.clients.answers.contains_key(&ticket.0))?;
+        let open = || self.clients.describe_open_requests().unwrap_or_default();
+        let never = || Failure::new("a request was never answered", open());
+        let answer = self.clients.answers.get(&ticket.0).cloned().ok_or_else(never)?;
+        self.clients.answers.remove(&ticket.0);
+        Ok(answer)
+    }
+
+    pub fn handle_client(&mut self, event: Event) {
+        match event {
+            Event::Speak { session } if self.clients.at_work => self.speak(session),
+            Event::Speak { .. } => {}
+            Event::GiveUp { session, ticket } => {
+                if let Some(open) = self.clients.open.get_mut(&ticket.0) {
+                    open.asker = Asker::GaveUp;
+                    self.resume(session, None, None);
+                }
+            }
+        }
+    }
+
+    fn speak(&mut self, session: usize) {
+        let (unix_ms, id) = (self.unix_micros() / 1000, RequestId(self.new_id().into_bytes()));
+        let ticket = match &mut self.clients.sessions[session] {
+            Session::List(shopper) => {
+                let workload::Plan { node: region, call } = shopper.next(unix_ms);
+                let node = self.replica_in(region, &translation::request_of(&call).0);
+                self.send_call(node, &call, Asker::Session(session))
+            }
+            Session::Counter(counter) => {
+                if self.dice.chance(self.shape.mix.roam) {
+                    counter.region = self.dice.within(0..=self.shape.regions - 1);
+                }
+                let (action, amount) = counter.next(id, &mut self.dice);
+                let (region, key, token) = (counter.region, counter.key.clone(), counter.token.clone());
+                let node = self.replica_in(region, &key);
+                self.send(node, (key, token, action), Asker::Session(session), None, amount)
+            }
+        };
+        self.agenda.after(self.shape.patience, world::Event::Client(Event::GiveUp { session, ticket }));
+    }
+
+    fn replica_in(&mut self, region: usize, key: &Key) -> NodeId {
+        let asked = self.dice.any(self.shape.nodes_in(region)).expect("every region has a node");
+        let map = if self.is_running(asked) { &self.machine(asked).map } else { &self.map };
+        map.tenants(self.shard_of(key))[region].node
+    }
+
+    fn send_call(&mut self, node: NodeId, call: &Call, asker: Asker) -> Ticket {
+        let session = if let Asker::Session(session) = asker { session } else { self.clients.sessions.len() };
+        let (name, region) = (self.shape.name_of(node), REGIONS[self.shape.region_of(node)]);
+        let route =
+            Route { session: session as u64, node: name.into(), region: region.into(), passed_on: false };
+        let attempt = Attempt::sent(route, self.now().as_micros() as u64, call);
+        let index = self.history.attempts.len();
+        self.history.push(attempt);
+        self.send(node, translation::request_of(call), asker, Some(index), 0)
+    }
+
+    fn send(
+        &mut self,
+        node: NodeId,
+        (key, session, action): (Key, Frontier, Action),
+        asker: Asker,
+        attempt: Option<usize>,
+        amount: i64,
+    ) -> Ticket {
+        self.clients.tickets_issued += 1;
+        let (ticket, sent) = (Ticket(self.clients.tickets_issued), self.now());
+        let request = Request { ticket, shard: self.shard_of(&key), key, session, action };
+        self.trace.event(sent, || {
+            let token = translation::token_from(&request.session);
+            let what = match attempt.map(|index| &self.history.attempts[index]) {
+                Some(attempt) => format!("{:?} {}", attempt.call, attempt.id),
+                None => format!("{:?}", request.action),
+            };
+            format!("#{} asks n{} {} {what} token {token}", ticket.0, node.0, request.key.name())
+        });
+        // Now and then a request is so late that its own retry comes first.
+        let is_late =
+            asker != Asker::Examiner && self.shape.faults.contains(&Kind::Reorder) && self.dice.chance(0.03);
+        let delay = if is_late { self.dice.span(ms(10), ms(3000)) } else { Duration::from_micros(20) };
+        self.plan(node, delay, Step::Input(Input::Request(request.clone())));
+        let open = OpenRequest { node, request, sent, arrives: sent + delay, asker, attempt, amount };
+        self.clients.open.insert(ticket.0, open);
+        if !self.is_running(node) {
+            self.abandon_requests_at(node);
+        }
+        ticket
+    }
+
+    pub fn abandon_requests_at(&mut self, node: NodeId) {
+        let lost: Vec<_> = self.clients.open.extract_if(.., |_, open| open.node == node).collect();
+        for (_, open) in lost {
+            self.close(&open, Answer::Unknown).expect("no answer is no wrong answer");
+        }
+    }
+
+    pub fn take_answer(&mut self, ticket: Ticket, answer: Answer) -> Checked {
+        let Some(open) = self.clients.open.remove(&ticket.0) else {
+            return Err(Failure::new("a request was answered twice", format!("{ticket:?}: {answer:?}")));
+        };
+        let (node, request) = (open.node, &open.request);
+        // A paused node's five seconds begin when it can run again.
+        let due = open.arrives.max(self.machine(node).resumed_at) + LONGEST_WAIT + SHELL_DELAY;
+        let in_time = self.now() <= due || self.troubles.suffers(node, Ailment::Paused);
+        demand!(in_time, "a request waited more than five seconds", "{request:?}: {answer:?}");
+        let (kind, token) = classify(&answer);
+        demand!(
+            token.is_none_or(|it| it.covers(&request.session)),
+            "a token went back",
+            "{request:?}: {answer:?}"
+        );
+        let is_acceptable = !self.clients.expect_perfection || is_perfect(&answer);
+        demand!(is_acceptable, format!("a healthy cluster fell short: {kind}"), "{request:?}: {answer:?}");
+        self.trace.counts.add(&format!("answer: {kind}"), 1);
+        self.trace.absorb(self.now(), kind.as_bytes());
+        match answer {
+            Answer::Decided { .. } => self.spring_ambush(node, Moment::Decided),
+            Answer::Edited { .. } => self.spring_ambush(node, Moment::Edited),
+            _ => {}
+        }
+        self.close(&open, answer)
+    }
+
+    fn close(&mut self, open: &OpenRequest, answer: Answer) -> Checked {
+        let (now, Request { ticket, key, action, .. }) = (self.now(), &open.request);
+        let mut translated = None;
+        if let Some(attempt) = open.attempt.map(|index| &mut self.history.attempts[index]) {
+            let unreadable = |_| Failure::new("a list's bytes are malformed", format!("{answer:?}"));
+            let said = translated.insert(api_answer(key, &attempt.id, &answer).map_err(unreadable)?);
+            *attempt = attempt.clone().answered(now.as_micros() as u64, said);
+        } else if let Some(books) = self.clients.books.get_mut(key) {
+            books.enter(
+                (action, open.amount),
+                &answer,
+                self.shape.name_of(open.node).into(),
+                (open.sent, now),
+            )?;
+        }
+        self.trace.event(now, || match open.attempt {
+            Some(index) => {
+                format!("#{} n{} says {:?}", ticket.0, open.node.0, self.history.attempts[index].answer)
+            }
+            None => format!("#{} n{} says {answer:?}", ticket.0, open.node.0),
+        });
+        match open.asker {
+            Asker::Session(session) => self.resume(session, Some(&answer), translated.as_ref()),
+            Asker::Examiner => drop(self.clients.answers.insert(ticket.0, answer)),
+            Asker::GaveUp => {}
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, session: usize, answer: Option<&Answer>, translated: Option<&ApiAnswer>) {
+        match &mut self.clients.sessions[session] {
+            Session::List(shopper) => shopper.observe(translated),
+            Session::Counter(counter) => counter.observe(answer),
+        }
+        self.rest(session);
+    }
+
+    fn rest(&mut self, session: usize) {
+        let longest = if self.dice.chance(0.3) { ms(1) } else { self.shape.rest };
+        let rest = Duration::from_micros(5) + self.dice.up_to(longest);
+        self.agenda.after(rest, world::Event::Client(Event::Speak { session }));
+    }
+}
+
+/// An answer's name, and its token if it has one.
+fn classify(answer: &Answer) -> (&'static str, Option<&Frontier>) {
+    match answer {
+        Answer::Edited { token } => ("edited", Some(token)),
+        Answer::Shown { token, unverified: true, .. } => ("shown, unverified", Some(token)),
+        Answer::Shown { token, unheard, .. } if unheard.is_empty() => ("shown", Some(token)),
+        Answer::Shown { token, .. } => ("shown, some unheard", Some(token)),
+        Answer::Decided { token, outcome, .. } if outcome.unheard.is_empty() => ("decided", Some(token)),
+        Answer::Decided { token, .. } => ("decided, some unheard", Some(token)),
+        Answer::Recorded { token, .. } => ("recorded", Some(token)),
+        Answer::Refused(refusal) => (translation::code_from(*refusal).name(), None),
+        Answer::Unknown => ("unknown", None),
+    }
+}
+
+fn is_perfect(answer: &Answer) -> bool {
+    match answer {
+        Answer::Edited { .. } | Answer::Recorded { .. } => true,
+        Answer::Shown { unverified, unheard, .. } => !unverified && unheard.is_empty(),
+        Answer::Decided { outcome, .. } => outcome.unheard.is_empty(),
+        Answer::Refused(refusal) => *refusal == Refusal::NotFound,
+        Answer::Unknown => false,
+    }
+}

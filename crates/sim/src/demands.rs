@@ -1,0 +1,218 @@
+//! What a cluster owes once enough of it is healthy: progress, convergence, rest, and a clean history.
+
+use std::time::Duration;
+
+use trellis_api::request::Call;
+use trellis_api::{ClaimRequest, ReadRequest};
+use trellis_lattice::{Key, list};
+use trellis_mesh::NodeId;
+use trellis_replica::{Action, Answer, Refusal, View};
+
+use crate::dice::ms;
+use crate::failure::{Checked, Failure, demand};
+use crate::world::{Ailment, Hazard, Links, Trouble, World};
+
+const LOOK_EVERY: Duration = ms(100);
+/// For a healed cluster to settle, to converge, or to fall quiet.
+const TIME_TO_RECOVER: Duration = ms(30_000);
+/// The contract's age of a cut after which it is known, and how soon a refusal must then come.
+const TIME_TO_NOTICE: Duration = ms(3000);
+const TIME_TO_REFUSE: Duration = ms(1000);
+/// For a claim that is retried under its id while faults go on elsewhere.
+const TIME_TO_DECIDE: Duration = ms(10_000);
+
+impl World {
+    pub fn demand_settling(&mut self) -> Checked {
+        let is_settled = |world: &World| {
+            let mut nodes = world.shape.nodes().filter(|node| !world.map.destroyed.contains(node));
+            !world.map.is_moving() && nodes.all(|node| world.is_settled_everywhere(node))
+        };
+        let settled = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, is_settled)?;
+        demand!(settled, "a healthy cluster did not settle", "{}", self.describe_nodes());
+        Ok(())
+    }
+
+    /// Heals a bare majority of regions, perhaps only by way of one of them, and leaves the rest as the
+    /// storm left them, or worse. Every list whose replicas there are settled must go on taking claims.
+    pub fn demand_order_from_a_majority(&mut self) -> Checked {
+        let mut regions = self.dice.shuffled(0..self.shape.regions);
+        let others = regions.split_off(self.shape.majority());
+        let nodes_in = |regions: &[usize]| -> Vec<NodeId> {
+            regions.iter().flat_map(|region| self.shape.nodes_in(*region)).collect()
+        };
+        let (core, hub, outside) = (nodes_in(&regions), nodes_in(&regions[..1]), nodes_in(&others));
+        let links = Links::between(if self.dice.chance(0.3) { &hub } else { &core }, &core);
+        self.trace.event(self.now(), || format!("SPARE {core:?} {links:?}"));
+        self.spare(core.clone(), links)?;
+        let is_cut_off = self.dice.chance(0.4);
+        if is_cut_off {
+            let everyone: Vec<_> = self.shape.nodes().collect();
+            let cut = Links::between(&core, &everyone).minus(links);
+            self.begin(Trouble::Network(cut, Hazard::Cut))?;
+        }
+        self.run_for(TIME_TO_NOTICE)?;
+
+        let key = self.clients.keys[self.dice.within(0..=self.shape.lists - 1)].clone();
+        let (shard, epoch, replicas) = (self.shard_of(&key), self.map.epoch, self.replicas_of(&key));
+        let (inside, beyond): (Vec<_>, Vec<_>) = replicas.into_iter().partition(|node| core.contains(node));
+        let is_able =
+            |node: &&NodeId| outside.contains(node) && self.troubles.ailments(**node).next().is_none();
+        if let Some(&node) = beyond.iter().find(is_able).filter(|_| is_cut_off) {
+            self.demand_refusal(node, &key)?;
+        }
+        if inside.iter().all(|node| self.is_settled(*node, shard)) {
+            self.trace.counts.add("demand: order from a bare majority", 1);
+            let result = self.demand_claims(&key, &inside, "a connected majority did not order");
+            // A seat that changed hands meanwhile was no settled replica.
+            return result.or_else(|failure| if self.map.epoch == epoch { Err(failure) } else { Ok(()) });
+        }
+        Ok(())
+    }
+
+    fn demand_refusal(&mut self, node: NodeId, key: &Key) -> Checked {
+        self.trace.counts.add("demand: refusal from a minority", 1);
+        let (claim, sent) = (self.new_claim(key), self.now());
+        let ticket = self.call(node, &claim);
+        let answer = self.await_answer(ticket)?;
+        let (is_refused, waited) = (matches!(answer, Answer::Refused(_)), self.now() - sent);
+        demand!(
+            is_refused && waited <= TIME_TO_REFUSE,
+            "a minority did not refuse in time",
+            "{answer:?} after {waited:?}"
+        );
+        Ok(())
+    }
+
+    /// A claim at each of these nodes, all at once, each retried under its id until it is decided.
+    fn demand_claims(&mut self, key: &Key, nodes: &[NodeId], otherwise: &str) -> Checked {
+        let mut claims: Vec<_> = nodes.iter().map(|node| (*node, self.new_claim(key))).collect();
+        let deadline = self.now() + TIME_TO_DECIDE;
+        while !claims.is_empty() {
+            demand!(self.now() < deadline, otherwise, "{claims:?}\n{}", self.describe_nodes());
+            let tickets: Vec<_> = claims.iter().map(|(node, claim)| self.call(*node, claim)).collect();
+            let answers = tickets.into_iter().map(|ticket| self.await_answer(ticket));
+            let mut answers = answers.collect::<Checked<Vec<_>>>()?.into_iter();
+            claims.retain(|_| !matches!(answers.next(), Some(Answer::Decided { .. })));
+            self.run_for(LOOK_EVERY)?;
+        }
+        Ok(())
+    }
+
+    fn new_claim(&mut self, key: &Key) -> Call {
+        let (list, id) = (key.name().into(), self.new_id().to_string());
+        Call::Claim(ClaimRequest {
+            list,
+            id,
+            item: "probe".into(),
+            shopper: "examiner".into(),
+            ..Default::default()
+        })
+    }
+
+    pub fn demand_a_good_end(&mut self) -> Checked {
+        let is_over = |world: &World| world.clients.describe_open_requests().is_none();
+        let answered = self.run_until(LOOK_EVERY, ms(9000), is_over)?;
+        demand!(answered, "a request was never answered", "{:?}", self.clients.describe_open_requests());
+        self.demand_settling()?;
+        // First without a claim, whose gather would make up for edits that failed to spread.
+        self.demand_convergence()?;
+        for key in self.clients.keys.clone().into_iter().take(self.shape.lists) {
+            let nodes = self.dice.shuffled(self.replicas_of(&key));
+            self.demand_claims(&key, &nodes[..nodes.len().min(2)], "a healed cluster did not order")?;
+        }
+        self.demand_rest()?;
+        let views = self.demand_convergence()?;
+        if self.dice.chance(0.2) {
+            self.demand_survival_of_power_loss(&views)?;
+        }
+        self.balance_books(&views)?;
+        self.demand_a_clean_history()
+    }
+
+    fn replicas_of(&self, key: &Key) -> Vec<NodeId> {
+        self.map.tenants(self.shard_of(key)).iter().map(|tenant| tenant.node).collect()
+    }
+
+    /// Waits until all replicas of each object give one answer to a read, and returns what they show.
+    fn demand_convergence(&mut self) -> Checked<Vec<View>> {
+        let deadline = self.now() + TIME_TO_RECOVER;
+        let mut views = Vec::new();
+        for key in self.clients.keys.clone() {
+            views.push(loop {
+                let replicas = self.replicas_of(&key).into_iter();
+                let tickets: Vec<_> = replicas.map(|node| self.ask(node, &key, Action::Read)).collect();
+                let answers =
+                    tickets.into_iter().map(|it| self.await_answer(it)).collect::<Checked<Vec<_>>>()?;
+                match &answers[0] {
+                    Answer::Shown { view, .. } if answers.iter().all(|it| *it == answers[0]) => {
+                        break view.clone();
+                    }
+                    _ => self.run_for(LOOK_EVERY * 3)?,
+                }
+                demand!(
+                    self.now() < deadline,
+                    "replicas did not converge",
+                    "{answers:#?}\n{}",
+                    self.describe_nodes()
+                );
+            });
+        }
+        Ok(views)
+    }
+
+    /// With no requests, nothing may stay pending, and replicas must stop talking.
+    fn demand_rest(&mut self) -> Checked {
+        let rests = |world: &World| world.now() >= world.last_frame_at + ms(1000) && world.is_idle();
+        let rested = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, rests)?;
+        let what =
+            if self.is_idle() { "idle replicas keep talking" } else { "work is left pending for ever" };
+        demand!(rested, what, "{}", self.describe_nodes());
+        Ok(())
+    }
+
+    fn demand_survival_of_power_loss(&mut self, before: &[View]) -> Checked {
+        self.clients.expect_perfection = false;
+        for node in self.shape.nodes() {
+            self.begin(Trouble::Node(node, Ailment::Down))?;
+        }
+        self.heal()?;
+        self.demand_settling()?;
+        let after = self.demand_convergence()?;
+        demand!(after == before, "a power loss at rest changed an object", "{before:?}\n{after:?}");
+        Ok(())
+    }
+
+    fn balance_books(&mut self, views: &[View]) -> Checked {
+        for (key, view) in self.clients.keys.clone().iter().zip(views).skip(self.shape.lists) {
+            for id in self.clients.books[key].unanswered() {
+                let ticket = self.ask(self.replicas_of(key)[0], key, Action::Outcome { id });
+                let answer = self.await_answer(ticket)?;
+                let is_clear = matches!(answer, Answer::Recorded { .. } | Answer::Refused(Refusal::NotFound));
+                demand!(is_clear, "a healed cluster did not say what became of an id", "{answer:?}");
+            }
+            self.clients.books[key].balance(view, &self.history.faults)?;
+        }
+        Ok(())
+    }
+
+    fn demand_a_clean_history(&mut self) -> Checked {
+        for key in self.clients.keys.clone().iter().filter(|key| key.kind() == Some(list::KIND)) {
+            for node in self.replicas_of(key) {
+                let ticket = self
+                    .call(node, &Call::Read(ReadRequest { list: key.name().into(), ..Default::default() }));
+                self.await_answer(ticket)?;
+                self.history.attempts.last_mut().into_iter().for_each(|read| read.is_final = true);
+            }
+        }
+        let report = trellis_check::check(&self.history);
+        for (promise, tally) in &report.promises {
+            self.trace.counts.add(&format!("checked: {promise:?}"), tally.checked);
+        }
+        match report.violations.first() {
+            None => Ok(()),
+            Some(violation) => {
+                Err(Failure::new(format!("the history breaks {:?}", violation.promise), report.to_string()))
+            }
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! A deterministic simulator: whole clusters on one thread, with every chance drawn from one seed.
+//!
+//! The protocol, the mesh and the log with its recovery are the real ones. The network, the disk, the
+//! object store, the clocks, the cluster map and the shell around them are simulated (`world`).
+//! A seed picks a cluster and some kinds of fault (`shape`), and `run` takes it through a storm
+//! (`storm`) with shoppers at work (`clients`), then heals it and demands that all is well.
+//! [`tell`] runs a written story in the same world.
+//!
+//! Left out: threads, sockets, the real object store, and passing requests on between nodes.
+
+mod agenda;
+mod clients;
+mod demands;
+mod dice;
+mod failure;
+mod run;
+mod shape;
+mod storm;
+mod story;
+mod sweep;
+mod trace;
+mod world;
+
+pub use failure::Failure;
+pub use run::{Run, run};
+pub use story::tell;
+pub use sweep::{Sweep, sweep};
+pub use trace::{Counts, Detail};

@@ -1,0 +1,53 @@
+//! The simulator's command line.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use trellis_sim::Detail;
+
+/// Runs Trellis clusters on a seeded network, disk and clock, and checks every promise.
+#[derive(Parser)]
+struct Args {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many to run at once. By default, one for each core.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Replay this one seed, and print its faults, requests and answers.
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// With --seed: print every message between replicas and every log record too.
+    #[arg(long, requires = "seed")]
+    messages: bool,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let clean = match args.seed {
+        Some(seed) => replay(seed, if args.messages { Detail::Messages } else { Detail::Events }),
+        None => {
+            let threads = args.threads.or(std::thread::available_parallelism().ok());
+            let began = Instant::now();
+            let seeds = args.from..args.from.saturating_add(args.seeds);
+            let sweep = trellis_sim::sweep(seeds, threads.map_or(1, NonZeroUsize::get));
+            println!("{}\n{sweep}in {:.1?}", sweep.counts, began.elapsed());
+            sweep.failures.is_empty()
+        }
+    };
+    if clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, detail: Detail) -> bool {
+    let run = trellis_sim::run(seed, detail);
+    match &run.failure {
+        None => println!("{}\nseed {seed} is clean; its trace is {:016x}", run.counts, run.digest),
+        Some(failure) => println!("seed {seed} failed: {failure}"),
+    }
+    run.failure.is_none()
+}

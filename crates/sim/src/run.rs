@@ -1,0 +1,59 @@
+//! One seed from start to end: found a cluster, put it through a storm, then hold it to every demand.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use crate::dice::{Dice, ms};
+use crate::failure::{Checked, Failure};
+use crate::shape::Shape;
+use crate::trace::{Counts, Detail};
+use crate::world::World;
+
+pub struct Run {
+    pub failure: Option<Failure>,
+    /// Of every frame, log batch and answer, and its time.
+    pub digest: u64,
+    pub counts: Counts,
+}
+
+pub fn run(seed: u64, detail: Detail) -> Run {
+    let mut dice = Dice::new(seed);
+    let mut world = World::new(Shape::draw(&mut dice), dice, detail);
+    world.trace.event(world.now(), || format!("{:?}", world.shape));
+    let failure = match catch_unwind(AssertUnwindSafe(|| live(&mut world))) {
+        Ok(result) => {
+            world.finish_counts();
+            result.err()
+        }
+        Err(panic) => {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            let text = text.unwrap_or_default();
+            let gist: String = text.chars().take_while(|letter| !letter.is_ascii_digit()).collect();
+            Some(Failure::new(format!("a panic: {gist}"), text))
+        }
+    };
+    Run { failure, digest: world.trace.digest, counts: world.trace.counts }
+}
+
+fn live(world: &mut World) -> Checked {
+    let is_calm = world.shape.faults.is_empty();
+    world.boot()?;
+    // Some storms break while the cluster is still being founded.
+    if is_calm || world.dice.chance(0.9) {
+        world.demand_settling()?;
+    }
+    if is_calm {
+        world.run_for(ms(2000))?;
+        world.clients.expect_perfection = true;
+    }
+    world.start_sessions();
+    world.begin_storm();
+    world.run_for(world.shape.storm)?;
+    if !is_calm && world.shape.regions > 1 && world.dice.chance(0.4) {
+        world.demand_order_from_a_majority()?;
+    }
+    world.end_storm()?;
+    let aftermath = world.dice.up_to(ms(1000));
+    world.run_for(aftermath)?;
+    world.stop_sessions();
+    world.demand_a_good_end()
+}

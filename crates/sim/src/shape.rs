@@ -1,0 +1,188 @@
+//! What a seed decides before its run begins.
+//!
+//! Each seed switches on only some kinds of fault and leans the traffic its own way (swarm testing):
+//! with everything on at once, the common faults would keep the cluster from ever meeting the rare ones.
+
+use std::time::Duration;
+
+use trellis_check::workload::Mix;
+use trellis_mesh::NodeId;
+
+use crate::dice::{Dice, ms};
+use crate::storm::Kind;
+
+pub const REGIONS: [&str; 5] = ["west", "central", "north", "south", "east"];
+const REAL_ROUND_TRIPS_MS: [[u64; 5]; 5] = [
+    [0, 60, 80, 120, 150],
+    [60, 0, 70, 100, 140],
+    [80, 70, 0, 90, 130],
+    [120, 100, 90, 0, 75],
+    [150, 140, 130, 75, 0],
+];
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub regions: usize,
+    pub nodes_per_region: usize,
+    pub shards: usize,
+    pub hosts: usize,
+
+    pub tiny_limits: bool,
+    pub cache_bytes: usize,
+    pub checkpoint_every: Duration,
+    /// The log is kept this long, so only a short one lets a run free any of it.
+    pub edit_id_life: Duration,
+    pub outcome_life: Duration,
+
+    pub round_trips_ms: [[u64; 5]; 5],
+    /// The most that each of these takes while nothing is wrong.
+    pub jitter: Duration,
+    pub sync_time: Duration,
+    pub job_time: Duration,
+    /// How long inputs may pile up before a node takes them all in one turn.
+    pub turn_delay: Duration,
+
+    pub lists: usize,
+    pub counters: usize,
+    pub sessions_per_object: usize,
+    /// The longest that a session rests between requests, and waits for an answer.
+    pub rest: Duration,
+    pub patience: Duration,
+    pub mix: Mix,
+
+    /// Empty for a calm run.
+    pub faults: Vec<Kind>,
+    pub storm: Duration,
+    pub fault_gap: Duration,
+    pub longest_fault: Duration,
+    /// The chance that a fault waits for a delicate moment.
+    pub aim: f64,
+}
+
+impl Shape {
+    /// Five regions at their real distances, with nothing shrunk and no traffic of its own.
+    pub fn plain() -> Self {
+        Self {
+            regions: 5,
+            nodes_per_region: 1,
+            shards: 1,
+            hosts: 1,
+            tiny_limits: false,
+            cache_bytes: 1 << 24,
+            checkpoint_every: ms(30_000),
+            edit_id_life: ms(65_000),
+            outcome_life: ms(3_600_000),
+            round_trips_ms: REAL_ROUND_TRIPS_MS,
+            jitter: Duration::ZERO,
+            sync_time: ms(1),
+            job_time: ms(1),
+            turn_delay: Duration::ZERO,
+            lists: 1,
+            counters: 0,
+            sessions_per_object: 0,
+            rest: ms(100),
+            patience: ms(6000),
+            mix: Mix::default(),
+            faults: Vec::new(),
+            storm: Duration::ZERO,
+            fault_gap: ms(1000),
+            longest_fault: ms(1000),
+            aim: 0.0,
+        }
+    }
+
+    pub fn draw(dice: &mut Dice) -> Self {
+        let regions = dice.one_of(&[5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 3, 3, 1]);
+        let nodes_per_region = if regions > 1 && dice.chance(0.25) { 2 } else { 1 };
+        let share = dice.one_of(&[0.0, 0.15, 0.15, 0.15, 0.3, 0.3, 0.3, 0.3, 0.5, 0.5, 0.5, 1.0]);
+        let is_on = |kind: &Kind| match kind {
+            Kind::Move | Kind::Replace => nodes_per_region > 1 && dice.chance(f64::min(share * 2.5, 1.0)),
+            _ => (regions > 1 || kind.suits_one_node()) && dice.chance(share),
+        };
+        let faults: Vec<_> = Kind::ALL.into_iter().filter(is_on).collect();
+        let (lists, counters) = (dice.one_of(&[1, 1, 2, 3, 5]), dice.one_of(&[0, 0, 1]));
+        let sessions_per_object = dice.within(2..=(10 / lists).min(6));
+        let mut shape = Self {
+            regions,
+            nodes_per_region,
+            shards: dice.one_of(&[1, 1, 2, 3]),
+            hosts: dice.one_of(&[1, 1, 2]),
+            tiny_limits: dice.chance(0.75),
+            cache_bytes: dice.one_of(&[0, 2000, 20_000, 1 << 24]),
+            checkpoint_every: dice.span(ms(150), ms(30_000)),
+            edit_id_life: dice.one_of(&[ms(65_000), ms(2000)]),
+            outcome_life: ms(3_600_000),
+            round_trips_ms: draw_round_trips(dice),
+            jitter: dice.one_of(&[ms(0), ms(1), ms(3)]),
+            sync_time: dice.one_of(&[ms(1), ms(3), ms(8)]),
+            job_time: dice.one_of(&[ms(1), ms(3)]),
+            turn_delay: dice.one_of(&[ms(0), ms(0), ms(1)]),
+            lists,
+            counters,
+            sessions_per_object,
+            rest: dice.span(ms(20), ms(800)),
+            patience: if faults.is_empty() { ms(6000) } else { dice.span(ms(200), ms(6000)) },
+            mix: draw_mix(dice),
+            storm: if faults.is_empty() { ms(3000) } else { dice.span(ms(2000), ms(14_000)) },
+            faults,
+            fault_gap: dice.span(ms(200), ms(3000)),
+            longest_fault: dice.span(ms(500), ms(8000)),
+            aim: dice.one_of(&[0.0, 0.5, 0.9]),
+        };
+        // Now and then a long, slow run, in which outcomes expire and leave the store.
+        if !shape.faults.is_empty() && dice.chance(0.02) {
+            (shape.storm, shape.outcome_life, shape.counters) = (ms(90_000), ms(12_000), 0);
+            (shape.rest, shape.fault_gap) = (shape.rest.max(ms(300)) * 6, shape.fault_gap * 4);
+        }
+        shape
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..(self.regions * self.nodes_per_region) as u16).map(NodeId)
+    }
+
+    pub fn region_of(&self, node: NodeId) -> usize {
+        usize::from(node.0) % self.regions
+    }
+
+    pub fn nodes_in(&self, region: usize) -> impl Iterator<Item = NodeId> + use<> {
+        self.nodes().skip(region).step_by(self.regions)
+    }
+
+    pub fn name_of(&self, node: NodeId) -> String {
+        format!("{}-{}", REGIONS[self.region_of(node)], usize::from(node.0) / self.regions + 1)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.regions / 2 + 1
+    }
+}
+
+fn draw_round_trips(dice: &mut Dice) -> [[u64; 5]; 5] {
+    let Some(range) = dice.one_of(&[None, None, Some(2..=10), Some(10..=60), Some(40..=300)]) else {
+        return REAL_ROUND_TRIPS_MS;
+    };
+    let mut round_trips = [[0; 5]; 5];
+    for (a, b) in (0..5).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        round_trips[a][b] = dice.within(range.clone()) as u64;
+        round_trips[b][a] = round_trips[a][b];
+    }
+    round_trips
+}
+
+fn draw_mix(dice: &mut Dice) -> Mix {
+    let mut mix = Mix {
+        roam: dice.one_of(&[0.0, 0.05, 0.15, 0.8]),
+        forget: dice.one_of(&[0.0, 0.02, 0.3]),
+        shared_name_ms: dice.one_of(&[1000, 1000, 60_000]),
+        ..Mix::default()
+    };
+    let Mix { change, set, remove, release, checkout, read, ordered_read, get_outcome, repeat, .. } =
+        &mut mix;
+    for weight in [change, set, remove, release, checkout, read, ordered_read, get_outcome, repeat] {
+        *weight *= dice.one_of(&[0, 1, 1, 1, 4]);
+    }
+    // Claims that meet no edit take the fast path, so some runs have little else.
+    mix.claim *= dice.one_of(&[0, 1, 1, 1, 4, 20]);
+    mix
+}

@@ -1,0 +1,206 @@
+//! Each kind of fault, and what it does to its victim.
+
+use std::time::Duration;
+
+use trellis_mesh::NodeId;
+
+use super::Event;
+use crate::dice::ms;
+use crate::failure::Checked;
+use crate::world::{self, Ailment, Forgetting, Hazard, Input, Links, Step, Trouble, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Loss,
+    Reorder,
+    Lag,
+    Partition,
+    OneWayCut,
+    PartialCut,
+    Flap,
+    Pause,
+    SlowLog,
+    SlowStore,
+    Stall,
+    FullDisk,
+    WrongClock,
+    Crash,
+    PowerLoss,
+    FlippedBit,
+    OldDisk,
+    EmptyDisk,
+    Vouch,
+    Move,
+    Replace,
+}
+
+impl Kind {
+    pub const ALL: [Self; 21] = {
+        use Kind::*;
+        [
+            Loss, Reorder, Lag, Partition, OneWayCut, PartialCut, Flap, Pause, SlowLog, SlowStore, Stall,
+            FullDisk, WrongClock, Crash, PowerLoss, FlippedBit, OldDisk, EmptyDisk, Vouch, Move, Replace,
+        ]
+    };
+
+    /// A node alone has nobody to make up for what it forgets, or to correct its clock.
+    pub fn suits_one_node(self) -> bool {
+        use Kind::*;
+        matches!(self, Pause | SlowLog | SlowStore | Stall | FullDisk | Crash | PowerLoss)
+    }
+}
+
+impl World {
+    pub(super) fn strike(&mut self, kind: Kind, victim: NodeId) -> Checked {
+        self.trace.counts.add(&format!("storm: {kind:?}"), 1);
+        let ail = |ailment| Trouble::Node(victim, ailment);
+        let trouble = match kind {
+            Kind::Loss => Trouble::Network(self.some_links(victim), Hazard::Loss(self.some_share())),
+            Kind::Reorder => {
+                let hazard = Hazard::Reorder(self.some_share(), self.dice.span(ms(10), ms(8000)));
+                Trouble::Network(self.some_links(victim), hazard)
+            }
+            Kind::Lag => {
+                Trouble::Network(self.some_links(victim), Hazard::Lag(self.dice.span(ms(20), ms(3000))))
+            }
+            Kind::Flap => {
+                Trouble::Network(self.some_links(victim), Hazard::Flap(self.dice.span(ms(20), ms(1500))))
+            }
+            Kind::Partition => {
+                let (side, rest) = self.sides(victim);
+                Trouble::Network(Links::between(&side, &rest), Hazard::Cut)
+            }
+            Kind::OneWayCut => {
+                let (side, rest) = self.sides(victim);
+                let links = self.dice.one_of(&[Links::from_to(&side, &rest), Links::from_to(&rest, &side)]);
+                Trouble::Network(links, Hazard::Cut)
+            }
+            Kind::PartialCut => Trouble::Network(self.scattered_links(), Hazard::Cut),
+            Kind::Pause => ail(Ailment::Paused),
+            Kind::SlowLog => ail(Ailment::SlowLog(self.dice.span(ms(20), ms(1000)))),
+            Kind::SlowStore => ail(Ailment::SlowStore(self.dice.span(ms(20), ms(3000)))),
+            Kind::Stall => ail(self.dice.one_of(&[Ailment::StalledLog, Ailment::StalledDisk])),
+            Kind::FullDisk => ail(Ailment::FullDisk),
+            Kind::Crash => ail(Ailment::Down),
+            Kind::WrongClock => return self.set_clock_wrong(victim),
+            Kind::PowerLoss => {
+                return self
+                    .shape
+                    .nodes()
+                    .try_for_each(|node| self.afflict(Trouble::Node(node, Ailment::Down)));
+            }
+            Kind::FlippedBit => return self.spoil_disk(victim, Forgetting::FlipBit),
+            Kind::EmptyDisk => return self.spoil_disk(victim, Forgetting::Wipe),
+            Kind::OldDisk => return self.swap_disk(victim),
+            Kind::Vouch => return self.vouch_for(victim),
+            Kind::Move => return self.move_seat_of(victim),
+            Kind::Replace => return self.give_up_on(victim),
+        };
+        self.afflict(trouble)
+    }
+
+    fn afflict(&mut self, trouble: Trouble) -> Checked {
+        let id = self.begin(trouble)?;
+        let least = if matches!(trouble, Trouble::Node(_, Ailment::Down)) { ms(10) } else { ms(100) };
+        let span = self.dice.span(least, self.shape.longest_fault);
+        self.agenda.after(span, world::Event::Storm(Event::End(id)));
+        Ok(())
+    }
+
+    /// Only the clocks of a minority of regions are ever wrong.
+    fn set_clock_wrong(&mut self, victim: NodeId) -> Checked {
+        let minority = self.shape.regions - self.shape.majority();
+        let node = NodeId(victim.0 - (self.shape.region_of(victim) / minority * minority) as u16);
+        let off = self.dice.span(ms(10), Duration::from_secs(30 * 3600)).as_micros() as i64;
+        self.history.setup.node_clocks_skewed = true;
+        let ahead_micros = self.dice.one_of(&[off, -off]);
+        self.afflict(Trouble::Node(node, Ailment::WrongClock { ahead_micros }))
+    }
+
+    fn spoil_disk(&mut self, victim: NodeId, how: Forgetting) -> Checked {
+        if self.can_forget(victim, how) && !self.map.destroyed.contains(&victim) {
+            self.afflict(Trouble::Node(victim, Ailment::Down))?;
+            self.forget(victim, how);
+        }
+        Ok(())
+    }
+
+    fn swap_disk(&mut self, victim: NodeId) -> Checked {
+        let away = self.shape.nodes().find(|node| self.can_forget(*node, Forgetting::RollForward));
+        match away {
+            Some(node) if self.dice.chance(0.4) => self.spoil_disk(node, Forgetting::RollForward)?,
+            _ => self.spoil_disk(victim, Forgetting::RollBack)?,
+        }
+        let next = self.some_node();
+        self.copy_disk(next);
+        Ok(())
+    }
+
+    /// The operator vouches only for a disk that is sound.
+    fn vouch_for(&mut self, node: NodeId) -> Checked {
+        if self.forgetful != Some(node) {
+            self.trace.event(self.now(), || format!("n{} is vouched for", node.0));
+            self.plan(node, ms(0), Step::Input(Input::Vouch));
+        }
+        Ok(())
+    }
+
+    fn move_seat_of(&mut self, victim: NodeId) -> Checked {
+        if let Some(shard) = self.dice.any(self.map.shards()) {
+            self.begin_move(shard, self.shape.region_of(victim));
+        }
+        Ok(())
+    }
+
+    /// Replaces a node that is dead, or only seems so and carries on behind a cut.
+    fn give_up_on(&mut self, victim: NodeId) -> Checked {
+        let destroyed = self.dice.chance(0.25);
+        if self.forgetful.is_some() || !self.replace(victim, destroyed) {
+            return Ok(());
+        }
+        self.trace.counts.add("world: nodes replaced", 1);
+        if destroyed {
+            self.note_disk_lost(victim, Duration::ZERO);
+        }
+        let everyone: Vec<_> = self.shape.nodes().collect();
+        let is_dead = destroyed || self.dice.chance(0.6);
+        self.afflict(if is_dead {
+            Trouble::Node(victim, Ailment::Down)
+        } else {
+            Trouble::Network(Links::between(&[victim], &everyone), Hazard::Cut)
+        })
+    }
+
+    fn some_share(&mut self) -> f64 {
+        self.dice.one_of(&[0.02, 0.1, 0.3, 0.6])
+    }
+
+    /// The victim's region, perhaps with another, and everyone else.
+    fn sides(&mut self, victim: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
+        let ally = if self.dice.chance(0.5) { self.some_node() } else { victim };
+        let regions = [victim, ally].map(|node| self.shape.region_of(node));
+        self.shape.nodes().partition(|node| regions.contains(&self.shape.region_of(*node)))
+    }
+
+    fn some_links(&mut self, victim: NodeId) -> Links {
+        let everyone: Vec<_> = self.shape.nodes().collect();
+        let choices = [
+            Links::between(&everyone, &everyone),
+            Links::between(&[victim], &everyone),
+            Links::from_to(&[victim], &everyone),
+            self.scattered_links(),
+        ];
+        self.dice.one_of(&choices)
+    }
+
+    fn scattered_links(&mut self) -> Links {
+        let (share, one_way) = (self.dice.one_of(&[0.15, 0.4, 0.6]), self.dice.chance(0.3));
+        let mut links = Vec::new();
+        for (a, b) in self.shape.nodes().flat_map(|a| (0..a.0).map(move |b| (a, NodeId(b)))) {
+            let forth = self.dice.chance(share);
+            let back = if one_way { self.dice.chance(share) } else { forth };
+            links.extend(forth.then_some((a, b)).into_iter().chain(back.then_some((b, a))));
+        }
+        links.into_iter().collect()
+    }
+}

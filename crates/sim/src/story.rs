@@ -1,0 +1,248 @@
+//! Tests that read as stories. Each line is one thing that happens, with the answer that it must get:
+//!
+//! ```text
+//! ann@west add milk 2     -> ok
+//! cut west
+//! ann@west claim milk     -> no_majority
+//! bob@east claim milk     -> won 2, unheard west
+//! ```
+//!
+//! | Line | Meaning |
+//! |---|---|
+//! | `NAME@NODE add\|change\|set ITEM N`, `remove ITEM` | an edit by that session, which keeps its token |
+//! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
+//! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
+//! | a request without `->` | is sent, and the story goes on without its answer |
+//! | `cut NODE…`, `cut NODE… from NODE…`, `mute NODE…` | from everyone else; from those; only what they send |
+//! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
+//! | `copy NODE`, `wipe\|flip\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
+//! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
+//! | `wait MILLISECONDS`, `settle` | lets time pass; until every replica is settled |
+//! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS` | opens a story |
+//!
+//! A node is `west`, `west-2` or `leader`. Every story ends healed, and is held to all of `demands`.
+
+use std::collections::BTreeMap;
+
+use trellis_api::request::Call;
+use trellis_api::response::Answer;
+use trellis_api::{self as api};
+use trellis_mesh::NodeId;
+use trellis_replica::ShardId;
+
+use crate::clients::api_answer;
+use crate::dice::{Dice, ms};
+use crate::failure::{Checked, Failure, demand};
+use crate::shape::{REGIONS, Shape};
+use crate::trace::Detail;
+use crate::world::{Ailment, Forgetting, Hazard, Input, Links, Step, Trouble, World};
+
+/// A story must come true however the small delays fall.
+const TELLINGS: u64 = 8;
+
+/// Panics unless the story comes true, after printing the trace of the telling that did not.
+pub fn tell(story: &str) {
+    for seed in 0..TELLINGS {
+        if let Err(failure) = tell_once(story, seed, Detail::Silent) {
+            let _ = tell_once(story, seed, Detail::Events);
+            panic!("{failure}");
+        }
+    }
+}
+
+fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
+    let lines = story.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
+    let (opening, plot): (Vec<_>, Vec<_>) =
+        lines.filter(|it| !it.is_empty()).partition(|it| it.starts_with("with "));
+    let mut shape = Shape::plain();
+    for line in opening {
+        match line.split_whitespace().collect::<Vec<_>>()[1..] {
+            ["tiny", "limits"] => shape.tiny_limits = true,
+            ["no", "cache"] => shape.cache_bytes = 0,
+            ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,
+            [regions, "regions"] => shape.regions = number(regions)?,
+            ["checkpoints", "every", millis] => shape.checkpoint_every = ms(number(millis)?),
+            _ => return Err(nonsense(line)),
+        }
+    }
+    let mut teller = Teller { world: World::new(shape, Dice::new(seed), detail), sessions: BTreeMap::new() };
+    teller.world.boot()?;
+    teller.world.demand_settling()?;
+    teller.world.run_for(ms(2000))?;
+    for line in plot {
+        teller.world.trace.event(teller.world.now(), || format!("STORY {line}"));
+        teller.act(line)?;
+    }
+    teller.world.heal()?;
+    teller.world.demand_a_good_end()
+}
+
+struct Teller {
+    world: World,
+    /// Each session's token and last request.
+    sessions: BTreeMap<String, (String, Option<Call>)>,
+}
+
+impl Teller {
+    fn act(&mut self, line: &str) -> Checked {
+        let (deed, expected) =
+            line.split_once("->").map_or((line, None), |(deed, it)| (deed, Some(it.trim())));
+        let words: Vec<_> = deed.split_whitespace().collect();
+        let Some((name, node)) = words[0].split_once('@') else { return self.befall(&words) };
+        let (node, call) = (self.node(node)?, self.compose(name, &words[1..])?);
+        let ticket = self.world.call(node, &call);
+        self.sessions.entry(name.into()).or_default().1 = Some(call);
+        let Some(expected) = expected else { return self.world.run_for(ms(0)) };
+        let answer = self.world.await_answer(ticket)?;
+        let answer = api_answer(&self.world.clients.keys[0], "", &answer).map_err(|_| nonsense(line))?;
+        let (said, token) = retell(answer);
+        if let Some(token) = token {
+            self.sessions.entry(name.into()).or_default().0 = token;
+        }
+        demand!(said == expected, "the story went otherwise", "{line}\nbut it was: {said}");
+        Ok(())
+    }
+
+    fn compose(&mut self, name: &str, words: &[&str]) -> Checked<Call> {
+        let (token, last) = self.sessions.get(name).cloned().unwrap_or_default();
+        let (list, id) = (self.world.clients.keys[0].name().to_owned(), self.world.new_id().to_string());
+        let (words, sync) = match words {
+            [words @ .., "all"] => (words, api::Sync::All),
+            [words @ .., "session"] => (words, api::Sync::Session),
+            _ => (words, api::Sync::Reachable),
+        };
+        let item = words.get(1).copied().unwrap_or_default().to_owned();
+        let (shopper, sync, brief) = (name.to_owned(), sync.into(), false);
+        Ok(match words {
+            ["add", _, amount] => {
+                Call::Add(api::AddRequest { list, id, token, item, quantity: Some(number(amount)?) })
+            }
+            ["change", _, by] => Call::Change(api::ChangeRequest { list, id, token, item, by: number(by)? }),
+            ["set", _, amount] => {
+                Call::Set(api::SetRequest { list, id, token, item, quantity: number(amount)? })
+            }
+            ["remove", _] => Call::Remove(api::RemoveRequest { list, id, token, item }),
+            ["claim", _] => Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief }),
+            ["release", _] => {
+                Call::Release(api::ReleaseRequest { list, id, token, item, shopper, sync, brief })
+            }
+            ["checkout", round] => Call::Checkout(api::CheckoutRequest {
+                list,
+                id,
+                token,
+                round: number(round)?,
+                shopper,
+                sync,
+                brief,
+            }),
+            ["read"] | ["read", "ordered"] => {
+                Call::Read(api::ReadRequest { list, token, ordered: words.len() > 1 })
+            }
+            ["again"] => last.ok_or_else(|| nonsense("again"))?,
+            _ => return Err(nonsense(&words.join(" "))),
+        })
+    }
+
+    fn befall(&mut self, words: &[&str]) -> Checked {
+        match words {
+            ["wait", millis] => return self.world.run_for(ms(number(millis)?)),
+            ["settle"] => return self.world.demand_settling(),
+            ["heal"] => return self.world.heal(),
+            _ => {}
+        }
+        let mut sides = words[1..].split(|word| *word == "from");
+        let mut side = || {
+            sides.next().map(|names| names.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>())
+        };
+        let (nodes, others) = (side().transpose()?.unwrap_or_default(), side().transpose()?);
+        let others =
+            others.unwrap_or_else(|| self.world.shape.nodes().filter(|it| !nodes.contains(it)).collect());
+        match words[0] {
+            "cut" => {
+                self.world.begin(Trouble::Network(Links::between(&nodes, &others), Hazard::Cut)).map(drop)
+            }
+            "mute" => {
+                self.world.begin(Trouble::Network(Links::from_to(&nodes, &others), Hazard::Cut)).map(drop)
+            }
+            verb => nodes.into_iter().try_for_each(|node| self.befall_node(verb, node)),
+        }
+    }
+
+    fn befall_node(&mut self, verb: &str, node: NodeId) -> Checked {
+        let world = &mut self.world;
+        match verb {
+            "crash" => drop(world.begin(Trouble::Node(node, Ailment::Down))?),
+            "pause" => drop(world.begin(Trouble::Node(node, Ailment::Paused))?),
+            "stall" => drop(world.begin(Trouble::Node(node, Ailment::StalledLog))?),
+            "fill" => drop(world.begin(Trouble::Node(node, Ailment::FullDisk))?),
+            "mend" => {
+                for (id, trouble) in world.troubles.all() {
+                    if matches!(trouble, Trouble::Node(sufferer, _) if sufferer == node) {
+                        world.end(id)?;
+                    }
+                }
+            }
+            "copy" => world.copy_disk(node),
+            "wipe" => world.forget(node, Forgetting::Wipe),
+            "flip" => world.forget(node, Forgetting::FlipBit),
+            "rollback" => world.forget(node, Forgetting::RollBack),
+            "rollforward" => world.forget(node, Forgetting::RollForward),
+            "vouch" => world.plan(node, ms(0), Step::Input(Input::Vouch)),
+            "move" if world.begin_move(ShardId(0), world.shape.region_of(node)) => {}
+            "replace" if world.replace(node, false) => {}
+            _ => return Err(nonsense(verb)),
+        }
+        Ok(())
+    }
+
+    fn node(&self, name: &str) -> Checked<NodeId> {
+        let shape = &self.world.shape;
+        let named = shape
+            .nodes()
+            .find(|node| shape.name_of(*node) == name || REGIONS[shape.region_of(*node)] == name);
+        let node = if name == "leader" { self.world.leader_of(ShardId(0)) } else { named };
+        node.ok_or_else(|| nonsense(name))
+    }
+}
+
+/// An answer in a story's words, and its token.
+fn retell(answer: Answer) -> (String, Option<String>) {
+    let items = |items: &[api::Item]| {
+        items.iter().map(|it| format!("{} {}", it.name, it.quantity)).collect::<Vec<_>>()
+    };
+    let (mut parts, unheard, token) = match answer {
+        Answer::Error(error) => return (error.code().name().into(), None),
+        Answer::Edited(api::Edited { token, .. }) | Answer::Recorded(api::Recorded { token, .. }) => {
+            return ("ok".into(), Some(token));
+        }
+        Answer::Shown(shown) => {
+            let list = shown.list.unwrap_or_default();
+            let mut parts = items(&list.items);
+            parts.extend(list.claims.iter().map(|claim| format!("{} has {}", claim.shopper, claim.item)));
+            parts.extend(parts.is_empty().then(|| "empty".into()));
+            parts.extend(shown.unverified.then(|| "unverified".into()));
+            (parts, shown.unheard, shown.token)
+        }
+        Answer::Decided(decided) => {
+            let outcome = decided.outcome.unwrap_or_default();
+            let verdict = outcome.verdict().as_str_name().trim_start_matches("VERDICT_").to_lowercase();
+            let mut parts = vec![match (outcome.quantity, outcome.holder) {
+                (Some(quantity), _) => format!("{verdict} {quantity}"),
+                (None, Some(holder)) => format!("{verdict} to {holder}"),
+                (None, None) => verdict,
+            }];
+            parts.extend(items(&outcome.receipt.unwrap_or_default().items));
+            (parts, decided.unheard, decided.token)
+        }
+    };
+    parts.extend((!unheard.is_empty()).then(|| format!("unheard {}", unheard.join(" "))));
+    (parts.join(", "), Some(token))
+}
+
+fn number<T: std::str::FromStr>(word: &str) -> Checked<T> {
+    word.parse().map_err(|_| nonsense(word))
+}
+
+fn nonsense(words: &str) -> Failure {
+    Failure::new("the story makes no sense", words)
+}

@@ -1,0 +1,115 @@
+//! Looking inside the nodes: what they say of themselves, and whether they agree.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use trellis_lattice::{Object, Point, Seen};
+use trellis_mesh::NodeId;
+use trellis_replica::{Host, ShardId, ShardStatus, Status};
+
+use super::World;
+use crate::failure::{Checked, demand};
+
+#[derive(Default)]
+pub struct AgreedStates {
+    /// By object and turn: who was there first, with what view and edits.
+    first: BTreeMap<(usize, u64), (NodeId, Vec<u8>, Seen)>,
+    /// By node and object: the life and turn at which it was last compared.
+    compared: BTreeMap<(NodeId, usize), (u64, u64)>,
+}
+
+impl World {
+    /// Equal turns must mean equal agreed states, at any two replicas and any two times.
+    pub(super) fn compare_agreed_states(&mut self, node: NodeId, host: usize) -> Checked {
+        // A node alone may take a turn before its log is synced, lose it, and take another in its place.
+        let machine = &self.machines[usize::from(node.0)];
+        let Some(process) = machine.process().filter(|_| self.shape.regions > 1) else { return Ok(()) };
+        for (number, key) in self.clients.keys.iter().enumerate() {
+            let Some((turn, object)) = process.hosts[host].peek(self.shard_of(key), key) else { continue };
+            let AgreedStates { first, compared } = &mut self.agreed_states;
+            let before = compared.insert((node, number), (machine.life, turn));
+            if before == Some((machine.life, turn)) {
+                continue;
+            }
+            let (mut view, seen) = (Vec::new(), object.seen(Point::Agreed));
+            object.view(Point::Agreed, &mut view);
+            let (other, its_view, its_seen) =
+                first.entry((number, turn)).or_insert((node, view.clone(), seen.clone()));
+            demand!(
+                (&view, seen) == (its_view, its_seen),
+                "two replicas agreed on different states",
+                "{key:?} at turn {turn}:\nn{} {seen:?} {}\nn{} {its_seen:?} {}",
+                node.0,
+                view.escape_ascii(),
+                other.0,
+                its_view.escape_ascii()
+            );
+        }
+        Ok(())
+    }
+
+    fn statuses(&self, node: NodeId) -> impl Iterator<Item = Status> {
+        self.machine(node).process().into_iter().flat_map(|process| process.hosts.iter().map(Host::status))
+    }
+
+    /// What a running node says of a shard, if it has acted on the latest map's word on that shard.
+    fn shard_status(&self, node: NodeId, shard: ShardId) -> Option<ShardStatus> {
+        let process = self.machine(node).process()?;
+        if process.map.tenants(shard) != self.map.tenants(shard) {
+            return None;
+        }
+        process.hosts[shard.host(self.shape.hosts)].status().shards.into_iter().find(|it| it.shard == shard)
+    }
+
+    pub fn is_settled(&self, node: NodeId, shard: ShardId) -> bool {
+        self.shard_status(node, shard).is_some_and(|status| status.seat.is_some() && status.settled)
+    }
+
+    pub fn is_settled_everywhere(&self, node: NodeId) -> bool {
+        let is_seated = |shard: &ShardId| self.map.tenants(*shard).iter().any(|tenant| tenant.node == node);
+        self.machine(node).process().is_some_and(|process| process.map.epoch == self.map.epoch)
+            && self.map.shards().filter(is_seated).all(|shard| self.is_settled(node, shard))
+    }
+
+    pub(super) fn has_copy(&self, node: NodeId, shard: ShardId) -> bool {
+        self.shard_status(node, shard).is_some_and(|status| status.copied)
+    }
+
+    /// A node that holds nothing of the shard has nothing to hand over.
+    pub(super) fn has_handed_over(&self, node: NodeId, shard: ShardId) -> bool {
+        self.machine(node).process().is_some_and(|it| it.map.tenants(shard) == self.map.tenants(shard))
+            && self.shard_status(node, shard).is_none_or(|status| status.handed_over)
+    }
+
+    /// The node that leads in the highest term.
+    pub fn leader_of(&self, shard: ShardId) -> Option<NodeId> {
+        let statuses = self.shape.nodes().filter_map(|node| Some((self.shard_status(node, shard)?, node)));
+        let leaders = statuses.filter(|(status, _)| status.seat.is_some() && status.leader == status.seat);
+        leaders.max_by_key(|(status, _)| status.term).map(|(_, node)| node)
+    }
+
+    /// Nothing waits anywhere, and no node keeps a shard in which it has no seat.
+    pub fn is_idle(&self) -> bool {
+        let rests = |it: &ShardStatus| it.ordering && it.pending + it.unfolded == 0 && !it.catching_up;
+        let mut statuses = self.shape.nodes().flat_map(|node| self.statuses(node));
+        statuses.all(|status| status.unsynced_bytes == 0 && status.shards.iter().all(rests))
+    }
+
+    pub fn describe_nodes(&self) -> String {
+        let mut text = format!("at {:?}: {:?}\n{:?}\n", self.now(), self.map, self.troubles.all());
+        for node in self.shape.nodes() {
+            for shard in self.statuses(node).flat_map(|status| status.shards) {
+                writeln!(text, "n{} {shard:?}", node.0).expect("a string takes any text");
+            }
+        }
+        text
+    }
+
+    pub(super) fn count_paths_of(&mut self, node: NodeId) {
+        for status in self.statuses(node).collect::<Vec<_>>() {
+            for (name, _, count) in status.counters.all() {
+                self.trace.counts.add(&format!("replica: {name}"), count);
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! A machine: its disk, which outlives its processes, and the ways in which both are lost.
+//!
+//! The protocol allows for one forgetful disk in a shard at a time. `World::forgetful` names the node
+//! that has the last one until it is settled again, and nobody else forgets meanwhile.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use trellis_check::history::Fault;
+use trellis_mesh::{NodeId, Now};
+use trellis_storage::SimulatedDisk;
+
+use super::map::Map;
+use super::process::{Input, Process};
+use super::store::MemoryStore;
+use super::{Ailment, Step, World};
+use crate::dice::ms;
+use crate::failure::Checked;
+
+/// What the true clock reads when a run begins.
+pub const FIRST_UNIX_MICROS: u64 = 1_800_000_000_000_000;
+
+pub struct Machine {
+    pub state: State,
+    pub store: MemoryStore,
+    /// The latest that it has learnt, which it keeps on its disk.
+    pub map: Rc<Map>,
+    pub life: u64,
+    /// A life that ended before all that it had sent was on the wire.
+    pub muffled_life: Option<u64>,
+    pub resumed_at: Duration,
+    copy: Option<DiskImage>,
+    /// The disk that an old copy replaced, with the span of time that only it knows.
+    set_aside: Option<(DiskImage, Duration)>,
+}
+
+pub enum State {
+    Running(Box<Process>),
+    Stopped(SimulatedDisk),
+}
+
+struct DiskImage {
+    log: SimulatedDisk,
+    store: MemoryStore,
+    map: Rc<Map>,
+    taken: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Forgetting {
+    Wipe,
+    FlipBit,
+    /// Puts the copy made by `copy_disk` in the disk's place.
+    RollBack,
+    /// Puts back the disk that the last `RollBack` took out.
+    RollForward,
+}
+
+impl Machine {
+    pub fn new(seed: u64, map: Rc<Map>) -> Self {
+        let (state, store) = (State::Stopped(SimulatedDisk::new(seed)), MemoryStore::default());
+        let resumed_at = Duration::ZERO;
+        Self { state, store, map, life: 0, muffled_life: None, resumed_at, copy: None, set_aside: None }
+    }
+
+    pub fn process(&self) -> Option<&Process> {
+        if let State::Running(process) = &self.state { Some(process) } else { None }
+    }
+
+    pub fn process_mut(&mut self) -> Option<&mut Process> {
+        if let State::Running(process) = &mut self.state { Some(process) } else { None }
+    }
+
+    pub fn disk(&mut self) -> &mut SimulatedDisk {
+        match &mut self.state {
+            State::Running(process) => process.log.disk_mut(),
+            State::Stopped(disk) => disk,
+        }
+    }
+
+    fn image(&mut self, taken: Duration) -> DiskImage {
+        let mut log = self.disk().clone();
+        log.lose_power();
+        DiskImage { log, store: self.store.clone(), map: self.map.clone(), taken }
+    }
+
+    fn install(&mut self, image: DiskImage) {
+        (self.state, self.store, self.map) = (State::Stopped(image.log), image.store, image.map);
+    }
+}
+
+impl World {
+    pub fn clock_of(&self, node: NodeId, started: Duration) -> Now {
+        let wrong = self.troubles.ailments(node).find_map(|ailment| match ailment {
+            Ailment::WrongClock { ahead_micros } => Some(ahead_micros),
+            _ => None,
+        });
+        Now {
+            uptime: self.now() - started,
+            system_micros: self.unix_micros().saturating_add_signed(wrong.unwrap_or(0)),
+        }
+    }
+
+    pub fn unix_micros(&self) -> u64 {
+        FIRST_UNIX_MICROS + self.now().as_micros() as u64
+    }
+
+    pub(super) fn start(&mut self, node: NodeId) -> Checked {
+        let clocks = (self.now(), self.clock_of(node, self.now()));
+        let machine = &mut self.machines[usize::from(node.0)];
+        let disk = (machine.disk().clone(), &machine.store, &machine.map);
+        let (process, recovery) = Process::start(node, &self.shape, disk, clocks, &mut self.dice)?;
+        machine.state = State::Running(Box::new(process));
+        machine.life += 1;
+        self.trace.event(self.now(), || format!("n{} starts: {recovery:?}", node.0));
+        self.trace.counts.add("world: starts", 1);
+        self.trace.counts.add("world: starts from a damaged log", u64::from(recovery.damaged));
+        self.send_map(node);
+        self.wake(node, self.now());
+        Ok(())
+    }
+
+    /// Mostly the power goes too. When it does not, what was written but not synced may yet be lost later.
+    pub(super) fn crash(&mut self, node: NodeId) {
+        self.count_paths_of(node);
+        let (loses_power, muffled) = (self.dice.chance(0.8), self.dice.chance(0.5));
+        let machine = self.machine_mut(node);
+        let mut disk = machine.disk().clone();
+        if loses_power {
+            disk.lose_power();
+        }
+        machine.state = State::Stopped(disk);
+        machine.muffled_life = muffled.then_some(machine.life);
+        self.abandon_requests_at(node);
+        if !loses_power {
+            self.close_connections_of(node);
+        }
+    }
+
+    fn close_connections_of(&mut self, node: NodeId) {
+        for peer in self.shape.nodes().filter(|peer| *peer != node) {
+            if self.troubles.hazards(node, peer).next().is_none() {
+                let round_trip =
+                    self.shape.round_trips_ms[self.shape.region_of(node)][self.shape.region_of(peer)];
+                self.plan(peer, ms(round_trip) / 2, Step::Input(Input::ConnectionClosed(node)));
+            }
+        }
+    }
+
+    pub fn copy_disk(&mut self, node: NodeId) {
+        let now = self.now();
+        self.trace.event(now, || format!("n{}'s disk is copied", node.0));
+        let machine = self.machine_mut(node);
+        machine.copy = Some(machine.image(now));
+    }
+
+    pub fn can_forget(&self, node: NodeId, how: Forgetting) -> bool {
+        let machine = self.machine(node);
+        self.forgetful.is_none_or(|forgetful| forgetful == node)
+            && match how {
+                Forgetting::Wipe | Forgetting::FlipBit => true,
+                Forgetting::RollBack => machine.copy.is_some(),
+                Forgetting::RollForward => machine.set_aside.is_some(),
+            }
+    }
+
+    /// Spoils the disk of a node that is down.
+    pub fn forget(&mut self, node: NodeId, how: Forgetting) {
+        let (now, seed, founding) = (self.now(), self.dice.number(), Rc::new(Map::founding(&self.shape)));
+        self.trace.event(now, || format!("n{}'s disk: {how:?}", node.0));
+        self.trace.counts.add(&format!("world: disks, {how:?}"), 1);
+        self.forgetful = Some(node);
+        let machine = &mut self.machines[usize::from(node.0)];
+        let mut lost_since = Duration::ZERO;
+        match how {
+            Forgetting::Wipe => {
+                let (log, store) = (SimulatedDisk::new(seed), MemoryStore::default());
+                machine.install(DiskImage { log, store, map: founding, taken: now });
+            }
+            Forgetting::FlipBit => drop(machine.disk().flip_bit()),
+            Forgetting::RollBack => {
+                let Some(copy) = machine.copy.take() else { return };
+                lost_since = copy.taken;
+                machine.set_aside = Some((machine.image(now), lost_since));
+                machine.install(copy);
+            }
+            Forgetting::RollForward => {
+                let Some((newer, away_since)) = machine.set_aside.take() else { return };
+                // A copy of the stand-in would take the returned edits away again.
+                machine.copy = None;
+                lost_since = newer.taken;
+                let kept_its_seats = newer.map.epoch == self.map.epoch && !self.map.is_moving();
+                machine.install(newer);
+                if kept_its_seats {
+                    self.note_disk_returned(node, away_since, lost_since);
+                }
+            }
+        }
+        self.note_disk_lost(node, lost_since);
+    }
+
+    pub fn note_disk_lost(&mut self, node: NodeId, since: Duration) {
+        let (since_us, at_us) = (since.as_micros() as u64, self.now().as_micros() as u64);
+        self.history.push(Fault::DiskLost { node: self.shape.name_of(node).into(), since_us, at_us });
+    }
+
+    fn note_disk_returned(&mut self, node: NodeId, since: Duration, at: Duration) {
+        let name = self.shape.name_of(node);
+        let (since_us, at_us) = (since.as_micros() as u64, at.as_micros() as u64);
+        let lost = Fault::DiskLost { node: name.as_str().into(), since_us, at_us };
+        if let Some(fault) = self.history.faults.iter_mut().find(|fault| **fault == lost) {
+            *fault = Fault::DiskAway { node: name.into(), since_us, at_us };
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The simulated world: machines, the network between them, and one agenda of all that is to happen.
+
+mod inspection;
+mod machine;
+mod map;
+mod network;
+mod process;
+mod store;
+mod troubles;
+mod turn;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use inspection::AgreedStates;
+pub use machine::Forgetting;
+use machine::Machine;
+use map::Map;
+use network::Packet;
+pub use process::Input;
+use process::Process;
+use trellis_check::history::{History, Setup};
+use trellis_mesh::NodeId;
+use troubles::Troubles;
+pub use troubles::{Ailment, Hazard, Links, Trouble, TroubleId};
+pub use turn::Step;
+
+use crate::agenda::Agenda;
+use crate::clients::{self, Clients};
+use crate::dice::{Dice, ms};
+use crate::failure::{Checked, Failure};
+use crate::shape::Shape;
+use crate::storm::{self, Storm};
+use crate::trace::{Detail, Trace};
+
+const REVIEW_EVERY: Duration = ms(100);
+/// Many times what any sound run takes.
+const MOST_EVENTS: u64 = 5_000_000;
+/// A node cannot start on a disk without room for an empty log.
+const LEAST_DISK_BYTES: u64 = 4096;
+
+pub enum Event {
+    Arrival {
+        from: NodeId,
+        to: NodeId,
+        packet: Packet,
+    },
+    Step {
+        node: NodeId,
+        life: u64,
+        step: Step,
+    },
+    Map(NodeId, Rc<Map>),
+    /// The operator looks at the cluster.
+    Review,
+    Client(clients::Event),
+    Storm(storm::Event),
+}
+
+pub struct World {
+    pub shape: Shape,
+    pub dice: Dice,
+    pub agenda: Agenda<Event>,
+    pub trace: Trace,
+    pub history: History,
+    pub clients: Clients,
+    pub storm: Storm,
+    pub troubles: Troubles,
+    pub map: Rc<Map>,
+    /// The longest that a node may take to learn of a new map.
+    pub map_delay: Duration,
+    /// The node with the last forgetful disk or new seat, until it is settled.
+    pub forgetful: Option<NodeId>,
+    pub last_frame_at: Duration,
+    machines: Vec<Machine>,
+    /// By link, then by lane.
+    last_arrivals: Vec<[Duration; 3]>,
+    agreed_states: AgreedStates,
+    relayed: u64,
+    events: u64,
+}
+
+impl World {
+    /// No node runs until `boot`.
+    pub fn new(shape: Shape, mut dice: Dice, detail: Detail) -> Self {
+        let map = Rc::new(Map::founding(&shape));
+        let machines: Vec<_> = shape.nodes().map(|_| Machine::new(dice.number(), map.clone())).collect();
+        let setup = Setup {
+            edit_memory_us: Some(shape.edit_id_life.min(ms(60_000)).as_micros() as u64),
+            outcome_memory_us: Some(shape.outcome_life.as_micros() as u64),
+            ..Setup::default()
+        };
+        Self {
+            clients: Clients::new(&shape, &mut dice),
+            agenda: Agenda::new(),
+            trace: Trace::new(detail),
+            history: History { setup, ..History::default() },
+            storm: Storm::default(),
+            troubles: Troubles::default(),
+            map_delay: ms(100),
+            forgetful: None,
+            last_frame_at: Duration::ZERO,
+            last_arrivals: vec![[Duration::ZERO; 3]; machines.len().pow(2)],
+            agreed_states: AgreedStates::default(),
+            relayed: 0,
+            events: 0,
+            machines,
+            map,
+            shape,
+            dice,
+        }
+    }
+
+    pub fn boot(&mut self) -> Checked {
+        self.agenda.after(REVIEW_EVERY, Event::Review);
+        for node in self.dice.shuffled(self.shape.nodes()) {
+            self.start(node)?;
+            let gap = self.dice.up_to(ms(40));
+            self.run_for(gap)?;
+        }
+        Ok(())
+    }
+
+    pub fn now(&self) -> Duration {
+        self.agenda.now()
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Checked {
+        let end = self.now() + span;
+        while let Some(event) = self.agenda.next_until(end) {
+            self.handle(event)?;
+        }
+        Ok(())
+    }
+
+    /// Runs until `is_done`, which is asked at every `step`, and says whether that came within `limit`.
+    pub fn run_until(
+        &mut self,
+        step: Duration,
+        limit: Duration,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> Checked<bool> {
+        let end = self.now() + limit;
+        while !is_done(self) {
+            if self.now() >= end {
+                return Ok(false);
+            }
+            self.run_for(step)?;
+        }
+        Ok(true)
+    }
+
+    fn handle(&mut self, event: Event) -> Checked {
+        self.events += 1;
+        if self.events > MOST_EVENTS {
+            return Err(Failure::new("the cluster is busy without end", self.describe_nodes()));
+        }
+        match event {
+            Event::Arrival { from, to, packet } => self.arrive(from, to, packet),
+            Event::Step { node, life, step } if self.machine(node).life == life => self.step(node, step)?,
+            Event::Step { .. } => {}
+            Event::Map(node, map) => self.learn_map(node, map),
+            Event::Review => {
+                self.forgetful = self.forgetful.filter(|node| !self.is_settled_everywhere(*node));
+                self.review_moves();
+                self.agenda.after(REVIEW_EVERY, Event::Review);
+            }
+            Event::Client(event) => self.handle_client(event),
+            Event::Storm(event) => self.handle_storm(event)?,
+        }
+        Ok(())
+    }
+
+    pub fn begin(&mut self, trouble: Trouble) -> Checked<TroubleId> {
+        self.trace.event(self.now(), || format!("BEGIN {trouble:?}"));
+        let id = self.troubles.insert(self.now(), trouble);
+        self.feel(trouble)?;
+        Ok(id)
+    }
+
+    pub fn end(&mut self, id: TroubleId) -> Checked {
+        let Some(trouble) = self.troubles.remove(id) else { return Ok(()) };
+        self.trace.event(self.now(), || format!("END {trouble:?}"));
+        if let Trouble::Network(links, Hazard::Cut) = trouble {
+            self.note_partition(links, id.began);
+        }
+        self.feel(trouble)
+    }
+
+    pub fn heal(&mut self) -> Checked {
+        self.map_delay = ms(100);
+        self.troubles.all().into_iter().try_for_each(|(id, _)| self.end(id))
+    }
+
+    /// Brings a node into line with a trouble that has just begun or ended.
+    fn feel(&mut self, trouble: Trouble) -> Checked {
+        let Trouble::Node(node, ailment) = trouble else { return Ok(()) };
+        let is_down = self.troubles.suffers(node, Ailment::Down) || self.map.destroyed.contains(&node);
+        if is_down && self.is_running(node) {
+            self.crash(node);
+        }
+        let is_full = self.troubles.suffers(node, Ailment::FullDisk);
+        let disk = self.machine_mut(node).disk();
+        disk.set_capacity(if is_full { (disk.used() * 33 / 32).max(LEAST_DISK_BYTES) } else { 1 << 40 });
+        if !is_down && !self.is_running(node) {
+            self.start(node)?;
+        }
+        if ailment == Ailment::Paused {
+            self.machine_mut(node).resumed_at = self.now();
+            self.wake(node, self.now());
+        }
+        Ok(())
+    }
+
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.machine(node).process().is_some()
+    }
+
+    pub fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[usize::from(node.0)]
+    }
+
+    fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[usize::from(node.0)]
+    }
+
+    fn process(&mut self, node: NodeId) -> &mut Process {
+        self.machine_mut(node).process_mut().expect("only a running node takes turns")
+    }
+
+    /// Adds what is counted only at the end of a run.
+    pub fn finish_counts(&mut self) {
+        self.shape.nodes().for_each(|node| self.count_paths_of(node));
+        self.trace.counts.add("world: events", self.events);
+        self.trace.counts.add("world: frames relayed", self.relayed);
+        self.trace.counts.add("world: simulated seconds", self.now().as_secs());
+    }
+}

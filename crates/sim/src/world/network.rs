@@ -1,0 +1,96 @@
+//! Packets between nodes. One may be lost, delayed or overtaken, but is never damaged or delivered twice.
+//!
+//! A frame follows the route that its sender's mesh chose, and meets the hazards of every hop.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use trellis_check::history::Fault;
+use trellis_mesh::{Lane, NodeId};
+
+use super::process::Input;
+use super::{Ailment, Event, Hazard, Links, World};
+use crate::dice::ms;
+use crate::shape::REGIONS;
+
+const SHORTEST_HOP: Duration = Duration::from_micros(100);
+
+pub struct Packet {
+    pub sender: NodeId,
+    pub sender_life: u64,
+    /// None for a heartbeat.
+    pub lane: Option<Lane>,
+    /// The nodes that it has yet to reach, the last one first.
+    pub hops: Vec<NodeId>,
+    pub bytes: Vec<u8>,
+}
+
+impl World {
+    pub(super) fn transmit(&mut self, from: NodeId, mut packet: Packet) {
+        let Some(to) = packet.hops.pop() else { return };
+        if self.is_cut(from, to) {
+            return;
+        }
+        let round_trip = ms(self.shape.round_trips_ms[self.shape.region_of(from)][self.shape.region_of(to)]);
+        let mut arrival = self.now() + SHORTEST_HOP + round_trip / 2 + self.dice.up_to(self.shape.jitter);
+        let mut held_up = Duration::ZERO;
+        for hazard in self.troubles.hazards(from, to) {
+            match hazard {
+                Hazard::Loss(chance) if self.dice.chance(chance) => return,
+                Hazard::Reorder(chance, most) if self.dice.chance(chance) => {
+                    held_up += self.dice.span(ms(1), most);
+                }
+                Hazard::Lag(lag) => arrival += lag,
+                _ => {}
+            }
+        }
+        // Each lane is one connection, which keeps its order.
+        let lane = packet.lane.unwrap_or(Lane::Order) as usize;
+        let nodes = self.machines.len();
+        let last = &mut self.last_arrivals[usize::from(from.0) * nodes + usize::from(to.0)][lane];
+        *last = arrival.max(*last);
+        self.agenda.at(*last + held_up, Event::Arrival { from, to, packet });
+    }
+
+    pub(super) fn arrive(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+        let never_left = from == packet.sender
+            && self.machine(from).muffled_life == Some(packet.sender_life)
+            && self.dice.chance(0.5);
+        if never_left || self.is_cut(from, to) || !self.is_running(to) {
+            return;
+        }
+        if packet.hops.is_empty() {
+            let Packet { sender, lane, bytes, .. } = packet;
+            self.give(
+                to,
+                if lane.is_some() { Input::Frame(sender, bytes) } else { Input::Heartbeat(sender, bytes) },
+            );
+        } else if self.troubles.suffers(to, Ailment::Paused) {
+            self.agenda.after(ms(50), Event::Arrival { from, to, packet });
+        } else {
+            self.relayed += 1;
+            self.transmit(to, packet);
+        }
+    }
+
+    /// Tells the checker of a cut that has ended, if it parted the regions completely.
+    pub(super) fn note_partition(&mut self, links: Links, since: Duration) {
+        let (far, near): (Vec<_>, Vec<_>) = self.shape.nodes().partition(|node| links.has(NodeId(0), *node));
+        let regions =
+            |side: &[NodeId]| -> BTreeSet<_> { side.iter().map(|it| self.shape.region_of(*it)).collect() };
+        let sides = [regions(&near), regions(&far)];
+        if !far.is_empty() && links == Links::between(&near, &far) && sides[0].is_disjoint(&sides[1]) {
+            let sides = sides.map(|side| side.into_iter().map(|region| REGIONS[region].into()).collect());
+            let (since_us, until_us) = (since.as_micros() as u64, self.now().as_micros() as u64);
+            self.history.push(Fault::Cut { sides, since_us, until_us });
+        }
+    }
+
+    fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.troubles.hazards(from, to).any(|hazard| match hazard {
+            Hazard::Cut => true,
+            Hazard::Flap(period) => (self.now().as_micros() / period.as_micros()).is_multiple_of(2),
+            _ => false,
+        })
+    }
+}

@@ -1,0 +1,239 @@
+//! One life of one node: the real hosts, mesh and log, wired together as the node's shell wires them.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use trellis_lattice::{AnyObject, Malformed};
+use trellis_mesh::{Condition, Mesh, NodeId, Now, Region};
+use trellis_replica::store::Table;
+use trellis_replica::{BatchId, Done, Host, Job, Limits, Output, Request, Settings};
+use trellis_storage::{Log, LogError, LogOptions, Reading, Recovery, SimulatedDisk};
+
+use super::map::Map;
+use super::store::MemoryStore;
+use crate::dice::{Dice, ms};
+use crate::failure::{Checked, Failure};
+use crate::shape::Shape;
+
+const CONDITION_EVERY: Duration = ms(100);
+
+pub enum Input {
+    Heartbeat(NodeId, Vec<u8>),
+    ConnectionClosed(NodeId),
+    Frame(NodeId, Vec<u8>),
+    Request(Request),
+    Synced { host: usize, batch: BatchId },
+    Finished { host: usize, done: Done },
+    Map(Rc<Map>),
+    Vouch,
+}
+
+pub struct Process {
+    id: NodeId,
+    pub started: Duration,
+    pub hosts: Vec<Host<AnyObject>>,
+    pub mesh: Mesh,
+    /// The one that its hosts have been given.
+    pub map: Rc<Map>,
+    pub neighbours: Vec<NodeId>,
+    pub log: Log<SimulatedDisk>,
+    pub inbox: VecDeque<Input>,
+    pub next_turn: Duration,
+    /// When the sync in progress began, as uptime.
+    pub syncing_since: Option<Duration>,
+    /// Each host's store writes. The first is under way.
+    pub writes: Vec<VecDeque<Job>>,
+    /// Which hosts have had input since they were last flushed.
+    stirred: Vec<bool>,
+    slowest_sync: Option<Duration>,
+    next_condition: Duration,
+    disk_full: bool,
+}
+
+impl Process {
+    pub fn start(
+        id: NodeId,
+        shape: &Shape,
+        (disk, store, map): (SimulatedDisk, &MemoryStore, &Rc<Map>),
+        (started, now): (Duration, Now),
+        dice: &mut Dice,
+    ) -> Checked<(Self, Recovery)> {
+        let (regions, region) = (shape.regions, Region(shape.region_of(id) as u8));
+        let mesh = Mesh::new(trellis_mesh::Settings { node: id, region, regions, life: dice.number() }, now);
+        let limits = if shape.tiny_limits { Limits::tiny() } else { Limits::default() };
+        let settings = |index| Settings {
+            node: id,
+            index,
+            hosts: shape.hosts,
+            regions,
+            seed: dice.number(),
+            cache_bytes: shape.cache_bytes,
+            checkpoint_every: shape.checkpoint_every,
+            outcome_life: shape.outcome_life,
+            limits: Limits { edit_id_life: shape.edit_id_life, ..limits.clone() },
+        };
+        let mut hosts: Vec<_> =
+            (0..shape.hosts).map(settings).map(|it| Host::new(it, mesh.clock(now))).collect();
+        for row in store.values(Table::Bases) {
+            hosts.iter_mut().try_for_each(|host| host.restore(&row)).map_err(unreadable("base row"))?;
+        }
+        let mut replayed = Ok(());
+        let mut read = |how: Reading, batch: &[u8]| {
+            for host in &mut hosts {
+                match how {
+                    Reading::Replay => replayed = replayed.and(host.replay(batch)),
+                    Reading::Salvage => host.salvage(batch),
+                }
+            }
+        };
+        let (log, recovery) =
+            Log::recover(disk, LogOptions::tiny(shape.hosts), &mut read).map_err(log_failed)?;
+        replayed.map_err(unreadable("log batch"))?;
+        let mut process = Self {
+            id,
+            started,
+            hosts,
+            mesh,
+            map: map.clone(),
+            neighbours: Vec::new(),
+            log,
+            inbox: VecDeque::new(),
+            next_turn: Duration::MAX,
+            syncing_since: None,
+            writes: (0..shape.hosts).map(|_| VecDeque::new()).collect(),
+            stirred: vec![true; shape.hosts],
+            slowest_sync: None,
+            next_condition: Duration::ZERO,
+            disk_full: false,
+        };
+        process.place(map);
+        let peers = process.mesh.peers().clone();
+        process.tell_all(|host| host.set_peers(peers.clone()));
+        Ok((process, recovery))
+    }
+
+    /// Takes all that is in the inbox, and returns the heartbeats to send.
+    pub fn take_inputs(&mut self, now: Now) -> Checked<Vec<(NodeId, Vec<u8>)>> {
+        let clock = self.mesh.clock(now);
+        self.hosts.iter_mut().for_each(|host| host.set_clock(clock));
+        while let Some(input) = self.inbox.pop_front() {
+            self.take(now, input)?;
+        }
+        if now.uptime >= self.next_condition {
+            self.report_condition(now)?;
+        }
+        let mut heartbeats = Vec::new();
+        if self.mesh.tick(now, &mut heartbeats) {
+            let peers = self.mesh.peers().clone();
+            self.tell_all(|host| host.set_peers(peers.clone()));
+        }
+        Ok(heartbeats)
+    }
+
+    fn take(&mut self, now: Now, input: Input) -> Checked {
+        match input {
+            Input::Heartbeat(from, bytes) => {
+                self.mesh.receive(now, from, &bytes).map_err(|_| unreadable("heartbeat")(Malformed))?;
+            }
+            Input::ConnectionClosed(peer) => self.mesh.connection_closed(now, peer),
+            Input::Frame(from, frame) => {
+                for piece in trellis_replica::split(&frame) {
+                    let (shard, piece) = piece.map_err(unreadable("frame"))?;
+                    self.stir(shard.host(self.hosts.len()))
+                        .receive(from, piece)
+                        .map_err(unreadable("frame"))?;
+                }
+            }
+            Input::Request(request) => self.stir(request.shard.host(self.hosts.len())).request(request),
+            Input::Synced { host, batch } => self.stir(host).synced(batch),
+            Input::Finished { host, done } => self.stir(host).finished(done),
+            Input::Map(map) => self.place(&map),
+            Input::Vouch => self.tell_all(Host::vouch),
+        }
+        Ok(())
+    }
+
+    /// Flushes a host only if it had input or asked for it, so that a wrong `next_wake` shows.
+    pub fn flush(&mut self, host: usize, uptime: Duration, output: &mut Output) -> bool {
+        if !std::mem::take(&mut self.stirred[host]) && self.hosts[host].next_wake() > uptime {
+            return false;
+        }
+        self.hosts[host].flush(output);
+        true
+    }
+
+    /// Writes what is queued for the log unless a sync is under way, and says whether one has begun.
+    pub fn begin_sync(&mut self, uptime: Duration) -> Checked<bool> {
+        let begins = self.syncing_since.is_none() && self.log.write().map_err(log_failed)?;
+        if begins {
+            self.syncing_since = Some(uptime);
+        }
+        Ok(begins)
+    }
+
+    pub fn finish_sync(&mut self, uptime: Duration) -> Checked {
+        let synced = self.log.sync().map_err(log_failed)?;
+        self.inbox.extend(synced.into_iter().map(|(host, id)| Input::Synced { host, batch: BatchId(id) }));
+        self.slowest_sync = self.slowest_sync.max(self.syncing_since.take().map(|since| uptime - since));
+        self.tend_log()
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        let hosts = self.hosts.iter().map(Host::next_wake);
+        hosts.fold(self.mesh.next_wake().min(self.next_condition + CONDITION_EVERY / 2), Duration::min)
+    }
+
+    fn report_condition(&mut self, now: Now) -> Checked {
+        self.next_condition = now.uptime + CONDITION_EVERY;
+        if self.syncing_since.is_none() && self.slowest_sync.is_none() {
+            self.log.seal().map_err(log_failed)?;
+            self.tend_log()?;
+        }
+        let condition = Condition {
+            finished_sync: self.slowest_sync.take(),
+            sync_in_progress: self.syncing_since.map_or(Duration::ZERO, |since| now.uptime - since),
+            disk_full: self.disk_full,
+            ..Condition::default()
+        };
+        self.mesh.set_condition(now, condition);
+        Ok(())
+    }
+
+    fn tend_log(&mut self) -> Checked {
+        while self.log.upkeep().map_err(log_failed)? {}
+        let full = self.log.is_full();
+        if std::mem::replace(&mut self.disk_full, full) != full {
+            self.tell_all(|host| host.set_disk_full(full));
+        }
+        Ok(())
+    }
+
+    fn place(&mut self, map: &Rc<Map>) {
+        self.map = map.clone();
+        self.neighbours = map.neighbours(self.id);
+        self.mesh.set_neighbours(&self.neighbours);
+        self.tell_all(|host| host.set_destroyed(&map.destroyed));
+        for shard in map.shards() {
+            self.stir(shard.host(self.hosts.len())).place(shard, map.tenants(shard));
+        }
+    }
+
+    fn stir(&mut self, host: usize) -> &mut Host<AnyObject> {
+        self.stirred[host] = true;
+        &mut self.hosts[host]
+    }
+
+    fn tell_all(&mut self, tell: impl FnMut(&mut Host<AnyObject>)) {
+        self.stirred.fill(true);
+        self.hosts.iter_mut().for_each(tell);
+    }
+}
+
+fn unreadable(what: &'static str) -> impl Fn(Malformed) -> Failure {
+    move |_| Failure::new(format!("a sound {what} was taken for malformed"), "")
+}
+
+fn log_failed(error: LogError) -> Failure {
+    Failure::new("the log failed", error.to_string())
+}

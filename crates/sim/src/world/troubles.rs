@@ -1,0 +1,134 @@
+//! What is wrong with the world right now. Troubles overlap freely, and each ends by itself.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use trellis_mesh::NodeId;
+
+const MOST_NODES: u16 = 10;
+
+/// A set of one-way links.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Links(u128);
+
+impl Links {
+    pub fn from_to(from: &[NodeId], to: &[NodeId]) -> Self {
+        from.iter().flat_map(|a| to.iter().map(move |b| (*a, *b))).collect()
+    }
+
+    pub fn between(these: &[NodeId], those: &[NodeId]) -> Self {
+        Self(Self::from_to(these, those).0 | Self::from_to(those, these).0)
+    }
+
+    pub fn has(self, from: NodeId, to: NodeId) -> bool {
+        self.0 & Self::bit(from, to) != 0
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    fn bit(from: NodeId, to: NodeId) -> u128 {
+        u128::from(from != to) << (from.0 * MOST_NODES + to.0)
+    }
+}
+
+impl FromIterator<(NodeId, NodeId)> for Links {
+    fn from_iter<I: IntoIterator<Item = (NodeId, NodeId)>>(links: I) -> Self {
+        Self(links.into_iter().fold(0, |bits, (from, to)| bits | Self::bit(from, to)))
+    }
+}
+
+impl fmt::Debug for Links {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for from in 0..MOST_NODES {
+            let to = (0..MOST_NODES).filter(|to| self.has(NodeId(from), NodeId(*to)));
+            let to: String = to.map(|to| to.to_string()).collect();
+            if !to.is_empty() {
+                write!(f, "[{from}>{to}]")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trouble {
+    Network(Links, Hazard),
+    Node(NodeId, Ailment),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Hazard {
+    Cut,
+    /// Cut for this long, whole for as long, and so on.
+    Flap(Duration),
+    Loss(f64),
+    /// Some packets are held up, and later ones pass them.
+    Reorder(f64, Duration),
+    /// Every packet is held up, in order.
+    Lag(Duration),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ailment {
+    Down,
+    Paused,
+    SlowLog(Duration),
+    SlowStore(Duration),
+    StalledLog,
+    /// Neither the log nor the store finishes anything.
+    StalledDisk,
+    FullDisk,
+    WrongClock {
+        ahead_micros: i64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TroubleId {
+    number: u64,
+    pub began: Duration,
+}
+
+#[derive(Default)]
+pub struct Troubles {
+    begun: u64,
+    active: BTreeMap<TroubleId, Trouble>,
+}
+
+impl Troubles {
+    pub fn insert(&mut self, now: Duration, trouble: Trouble) -> TroubleId {
+        self.begun += 1;
+        let id = TroubleId { number: self.begun, began: now };
+        self.active.insert(id, trouble);
+        id
+    }
+
+    pub fn remove(&mut self, id: TroubleId) -> Option<Trouble> {
+        self.active.remove(&id)
+    }
+
+    pub fn all(&self) -> Vec<(TroubleId, Trouble)> {
+        self.active.iter().map(|(id, trouble)| (*id, *trouble)).collect()
+    }
+
+    pub fn hazards(&self, from: NodeId, to: NodeId) -> impl Iterator<Item = Hazard> {
+        self.active.values().filter_map(move |trouble| match trouble {
+            Trouble::Network(links, hazard) if links.has(from, to) => Some(*hazard),
+            _ => None,
+        })
+    }
+
+    pub fn ailments(&self, node: NodeId) -> impl Iterator<Item = Ailment> {
+        self.active.values().filter_map(move |trouble| match trouble {
+            Trouble::Node(sufferer, ailment) if *sufferer == node => Some(*ailment),
+            _ => None,
+        })
+    }
+
+    pub fn suffers(&self, node: NodeId, ailment: Ailment) -> bool {
+        self.ailments(node).any(|suffered| suffered == ailment)
+    }
+}

@@ -1,0 +1,191 @@
+//! One turn of a node's loop, and the disk work that it sets going.
+
+use std::time::Duration;
+
+use trellis_mesh::NodeId;
+use trellis_replica::{Job, JobKind, Output};
+
+use super::network::Packet;
+use super::process::Input;
+use super::{Ailment, Event, World};
+use crate::dice::ms;
+use crate::failure::Checked;
+use crate::storm::Moment;
+
+/// No turn is free, so time passes even if a host keeps asking to be flushed.
+const SHORTEST_TURN: Duration = Duration::from_micros(10);
+const SHORTEST_DISK_WAIT: Duration = Duration::from_micros(100);
+const STALL_POLL: Duration = ms(40);
+
+/// What happens within one life of a node, and not at all if that has ended.
+pub enum Step {
+    Turn,
+    Input(Input),
+    SyncEnds,
+    ReadEnds { host: usize, job: Job },
+    WriteEnds { host: usize },
+}
+
+impl World {
+    pub(super) fn give(&mut self, node: NodeId, input: Input) {
+        if let Some(process) = self.machine_mut(node).process_mut() {
+            process.inbox.push_back(input);
+            let delay = self.dice.up_to(self.shape.turn_delay);
+            self.wake(node, self.now() + delay);
+        }
+    }
+
+    pub(super) fn wake(&mut self, node: NodeId, at: Duration) {
+        let at = at.max(self.now() + SHORTEST_TURN);
+        if let Some(process) = self.machine_mut(node).process_mut().filter(|it| at < it.next_turn) {
+            process.next_turn = at;
+            self.plan(node, at - self.now(), Step::Turn);
+        }
+    }
+
+    pub fn plan(&mut self, node: NodeId, wait: Duration, step: Step) {
+        self.agenda.after(wait, Event::Step { node, life: self.machine(node).life, step });
+    }
+
+    pub(super) fn step(&mut self, node: NodeId, step: Step) -> Checked {
+        if self.troubles.ailments(node).any(|ailment| holds_up(ailment, &step)) {
+            self.plan(node, STALL_POLL, step);
+            return Ok(());
+        }
+        let now = self.now();
+        let Some(process) = self.machine_mut(node).process_mut() else { return Ok(()) };
+        match step {
+            Step::Turn if process.next_turn == now => {
+                process.next_turn = Duration::MAX;
+                let started = process.started;
+                if !self.troubles.suffers(node, Ailment::Paused) {
+                    self.turn(node, started)?;
+                }
+            }
+            Step::Turn => {}
+            Step::Input(input) => self.give(node, input),
+            Step::SyncEnds => {
+                process.finish_sync(now - process.started)?;
+                self.trace.message(now, || format!("n{} has synced", node.0));
+                self.wake(node, now);
+            }
+            Step::ReadEnds { host, job } => self.run_job(node, host, job),
+            Step::WriteEnds { host } => {
+                let Some(job) = process.writes[host].pop_front() else { return Ok(()) };
+                if !process.writes[host].is_empty() {
+                    self.plan_job(node, Step::WriteEnds { host });
+                }
+                self.trace.message(now, || format!("n{} has written to its store", node.0));
+                self.run_job(node, host, job);
+                self.spring_ambush(node, Moment::Checkpointed);
+            }
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, node: NodeId, started: Duration) -> Checked {
+        let clock = self.clock_of(node, started);
+        self.show_inbox(node);
+        for (to, bytes) in self.process(node).take_inputs(clock)? {
+            let sender_life = self.machine(node).life;
+            self.transmit(node, Packet { sender: node, sender_life, lane: None, hops: vec![to], bytes });
+        }
+        let mut output = Output::default();
+        for host in 0..self.shape.hosts {
+            if self.process(node).flush(host, clock.uptime, &mut output) {
+                self.compare_agreed_states(node, host)?;
+                self.carry_out(node, host, &mut output)?;
+            }
+        }
+        if self.process(node).begin_sync(clock.uptime)? {
+            let slowness = self.troubles.ailments(node).find_map(|ailment| match ailment {
+                Ailment::SlowLog(wait) => Some(wait),
+                _ => None,
+            });
+            let wait = SHORTEST_DISK_WAIT + self.dice.up_to(slowness.unwrap_or(self.shape.sync_time));
+            self.plan(node, wait, Step::SyncEnds);
+            self.spring_ambush(node, Moment::Syncing);
+        }
+        let next_wake = self.process(node).next_wake();
+        self.wake(node, started + next_wake);
+        Ok(())
+    }
+
+    fn carry_out(&mut self, node: NodeId, host: usize, output: &mut Output) -> Checked {
+        let now = self.now();
+        for (id, batch) in output.log.drain(..) {
+            self.trace.absorb(now, &batch);
+            self.trace
+                .message(now, || format!("n{} logs {}", node.0, trellis_replica::describe_batch(&batch)));
+            self.process(node).log.append(host, id.0, &batch);
+        }
+        if let Some(before) = output.release.take() {
+            self.process(node).log.release(host, before.0);
+        }
+        for (to, lane, bytes) in output.frames.drain(..) {
+            self.trace.absorb(now, &bytes);
+            let process = self.process(node);
+            // A node that is no neighbour is simply dialled.
+            let relays = process.mesh.route(to).or((!process.neighbours.contains(&to)).then_some(&[]));
+            let hops = relays.map(|relays| relays.iter().copied().chain([to]).rev().collect());
+            let arrow = if hops.is_some() { "->" } else { "has no route to" };
+            self.trace.message(now, || {
+                format!("n{} {arrow} n{} {}", node.0, to.0, trellis_replica::describe_frame(&bytes))
+            });
+            let (sender_life, hops) = (self.machine(node).life, hops.unwrap_or_default());
+            self.last_frame_at = now;
+            self.transmit(node, Packet { sender: node, sender_life, lane: Some(lane), hops, bytes });
+        }
+        for job in output.jobs.drain(..) {
+            if job.kind() != JobKind::Write {
+                self.plan_job(node, Step::ReadEnds { host, job });
+                continue;
+            }
+            let writes = &mut self.process(node).writes[host];
+            writes.push_back(job);
+            if writes.len() == 1 {
+                self.plan_job(node, Step::WriteEnds { host });
+            }
+        }
+        output.changed.clear();
+        output.answers.drain(..).try_for_each(|(ticket, answer)| self.take_answer(ticket, answer))
+    }
+
+    fn plan_job(&mut self, node: NodeId, step: Step) {
+        let wait = self.job_time(node);
+        self.plan(node, wait, step);
+    }
+
+    fn job_time(&mut self, node: NodeId) -> Duration {
+        let slowness = self.troubles.ailments(node).find_map(|ailment| match ailment {
+            Ailment::SlowStore(wait) => Some(wait),
+            _ => None,
+        });
+        SHORTEST_DISK_WAIT + self.dice.up_to(slowness.unwrap_or(self.shape.job_time) / 2)
+    }
+
+    /// A read's result takes as long again to come back, so that it may be stale by then.
+    fn run_job(&mut self, node: NodeId, host: usize, job: Job) {
+        let wait = if job.kind() == JobKind::Write { Duration::ZERO } else { self.job_time(node) };
+        let Ok(done) = job.run(&self.machine(node).store);
+        self.plan(node, wait, Step::Input(Input::Finished { host, done }));
+    }
+
+    fn show_inbox(&self, node: NodeId) {
+        for input in self.machine(node).process().into_iter().flat_map(|process| &process.inbox) {
+            if let Input::Frame(from, frame) = input {
+                let describe = trellis_replica::describe_frame;
+                self.trace.message(self.now(), || format!("n{} <- n{} {}", node.0, from.0, describe(frame)));
+            }
+        }
+    }
+}
+
+fn holds_up(ailment: Ailment, step: &Step) -> bool {
+    match step {
+        Step::Turn | Step::Input(_) => false,
+        Step::SyncEnds => matches!(ailment, Ailment::StalledLog | Ailment::StalledDisk),
+        Step::ReadEnds { .. } => ailment == Ailment::StalledDisk,
+        Step::WriteEnds { .. } => matches!(ailment, Ailment::StalledDisk | Ailment::FullDisk),
+    }
+}

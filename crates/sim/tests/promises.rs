@@ -1,0 +1,243 @@
+//! One short story for each promise. The language is explained in `src/story.rs`.
+
+use trellis_sim::tell;
+
+#[test]
+fn a_claim_sees_an_edit_made_a_moment_ago_on_the_far_side_of_the_world() {
+    tell(
+        "
+        ann@west add milk 2  -> ok
+        bob@east claim milk  -> won 2
+        ann@west claim milk  -> lost to bob
+    ",
+    );
+}
+
+#[test]
+fn a_minority_takes_edits_and_refuses_claims() {
+    tell(
+        "
+        ann@west add milk 2  -> ok
+        wait 500
+        cut west
+        wait 3000
+        ann@west add milk 1  -> ok
+        ann@west claim milk  -> no_majority
+        bob@east claim milk all  -> not_all_heard
+        bob@east claim milk  -> won 2, unheard west
+        heal
+        wait 4000
+        cat@north read       -> milk 3, bob has milk
+    ",
+    );
+}
+
+#[test]
+fn a_late_edit_goes_to_the_next_round() {
+    tell(
+        "
+        ann@west add milk 5     -> ok
+        wait 500
+        cut west
+        wait 3000
+        ann@west change milk 1  -> ok
+        bob@east checkout 0     -> won, milk 5, unheard west
+        heal
+        wait 4000
+        bob@east read           -> milk 1
+    ",
+    );
+}
+
+#[test]
+fn a_session_whose_edits_are_cut_off_is_told_so_and_others_carry_on() {
+    tell(
+        "
+        cut west
+        wait 3000
+        ann@west add milk 1   -> ok
+        ann@east read         -> behind
+        ann@east claim milk   -> session_unreachable
+        bob@east claim milk   -> absent, unheard west
+        ann@east remove milk  -> ok
+        heal
+        wait 4000
+        cat@west read         -> empty
+    ",
+    );
+}
+
+#[test]
+fn a_claim_sent_again_to_another_node_gets_the_same_outcome() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        ann@west claim milk  -> won 1
+        ann@east again       -> won 1
+        ann@east claim milk  -> lost to ann
+    ",
+    );
+}
+
+#[test]
+fn an_answered_claim_outlives_its_asker_and_the_leader() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        ann@east claim milk  -> won 1
+        crash east leader
+        wait 3000
+        heal
+        settle
+        wait 2000
+        bob@north claim milk -> lost to ann
+    ",
+    );
+}
+
+#[test]
+fn a_node_restarted_behind_a_cut_shows_what_it_acknowledged() {
+    tell(
+        "
+        cut west
+        ann@west add milk 2  -> ok
+        crash west
+        mend west
+        ann@west add milk 1  -> ok
+        bob@west read        -> milk 3, unverified
+    ",
+    );
+}
+
+#[test]
+fn the_whole_cluster_comes_back_from_a_power_loss() {
+    tell(
+        "
+        ann@west add milk 2  -> ok
+        ann@west claim milk  -> won 2
+        crash west central north south east
+        heal
+        settle
+        wait 2000
+        bob@east claim milk  -> lost to ann
+    ",
+    );
+}
+
+#[test]
+fn edits_that_only_a_replaced_disk_holds_reach_everyone_when_it_returns() {
+    tell(
+        "
+        copy west
+        cut west
+        ann@west add milk 2  -> ok
+        crash west
+        rollback west
+        heal
+        settle
+        bob@west add milk 5  -> ok
+        wait 1000
+        crash west
+        rollforward west
+        heal
+        settle
+        wait 4000
+        cat@east read        -> milk 7
+    ",
+    );
+}
+
+#[test]
+fn an_empty_disk_forgets_no_outcome() {
+    tell(
+        "
+        ann@west add milk 2  -> ok
+        ann@west claim milk  -> won 2
+        crash west
+        wipe west
+        heal
+        settle
+        wait 2000
+        ann@west again       -> won 2, unheard central north south east
+    ",
+    );
+}
+
+#[test]
+fn three_regions_that_connect_only_through_one_of_them_keep_ordering() {
+    tell(
+        "
+        ann@west add milk 2  -> ok
+        crash central south
+        cut west from east
+        wait 3000
+        bob@east claim milk  -> won 2, unheard central south
+        ann@west claim milk  -> lost to bob, unheard central south
+    ",
+    );
+}
+
+#[test]
+fn a_restart_among_three_regions_needs_an_operator() {
+    tell(
+        "
+        crash central south west
+        mend west
+        wait 3000
+        ann@east claim milk  -> no_majority
+        vouch west
+        wait 3000
+        ann@east claim milk  -> absent, unheard central south
+    ",
+    );
+}
+
+#[test]
+fn a_full_disk_refuses_edits_serves_reads_and_recovers() {
+    tell(
+        "
+        ann@west add milk 2  -> ok
+        fill west
+        wait 500
+        ann@west add milk 1  -> disk_full
+        ann@west read        -> milk 2
+        heal
+        wait 500
+        ann@west add milk 1  -> ok
+    ",
+    );
+}
+
+#[test]
+fn a_replaced_node_that_returns_hands_over_its_edits() {
+    tell(
+        "
+        with two nodes a region
+        cut west-1
+        ann@west-1 add milk 2  -> ok
+        replace west-1
+        wait 3000
+        bob@west-2 add milk 5  -> ok
+        heal
+        settle
+        wait 3000
+        cat@east read          -> milk 7
+    ",
+    );
+}
+
+#[test]
+fn a_seat_moves_with_its_claims() {
+    tell(
+        "
+        with two nodes a region
+        ann@west-1 add milk 2  -> ok
+        ann@west-1 claim milk  -> won 2
+        move west
+        settle
+        wait 2000
+        bob@west-2 claim milk  -> lost to ann
+    ",
+    );
+}
