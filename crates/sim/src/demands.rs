@@ -12,6 +12,8 @@ use crate::dice::ms;
 use crate::failure::{Checked, Failure, demand};
 use crate::world::{Ailment, Hazard, Links, Trouble, World};
 
+/// One wrong answer tends to break many promises after it.
+const VIOLATIONS_SHOWN: usize = 2;
 const LOOK_EVERY: Duration = ms(100);
 /// For a healed cluster to settle, to converge, or to fall quiet.
 const TIME_TO_RECOVER: Duration = ms(30_000);
@@ -204,7 +206,8 @@ impl World {
                 self.history.attempts.last_mut().into_iter().for_each(|read| read.is_final = true);
             }
         }
-        let report = trellis_check::check(&self.history);
+        let mut report = trellis_check::check(&self.history);
+        report.violations.truncate(VIOLATIONS_SHOWN);
         for (promise, tally) in &report.promises {
             self.trace.counts.add(&format!("checked: {promise:?}"), tally.checked);
         }

@@ -95,7 +95,11 @@ impl Teller {
         let Some(expected) = expected else { return self.world.run_for(ms(0)) };
         let answer = self.world.await_answer(ticket)?;
         let answer = api_answer(&self.world.clients.keys[0], "", &answer).map_err(|_| nonsense(line))?;
-        let (said, token) = retell(answer);
+        let (mut said, token) = retell(answer);
+        if words[1..] == ["again"] {
+            // Who was heard is no part of an outcome: a repeated answer may vouch for fewer regions.
+            said.truncate(said.find(", unheard").unwrap_or(said.len()));
+        }
         if let Some(token) = token {
             self.sessions.entry(name.into()).or_default().0 = token;
         }

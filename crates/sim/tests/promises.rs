@@ -159,7 +159,7 @@ fn an_empty_disk_forgets_no_outcome() {
         heal
         settle
         wait 2000
-        ann@west again       -> won 2, unheard central north south east
+        ann@west again       -> won 2
     ",
     );
 }
