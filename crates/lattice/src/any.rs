@@ -52,6 +52,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.heap_bytes(), Self::Unknown(_) => 0)
     }
 
+    fn prefetch(&self) {
+        dispatch!(self, object => object.prefetch(), Self::Unknown(_) => ())
+    }
+
     fn seen(&self, point: Point) -> &Seen {
         dispatch!(self, object => object.seen(point), Self::Unknown(nothing) => nothing)
     }

@@ -19,6 +19,10 @@ pub trait Object: Sized + Send + 'static {
     /// Roughly how much memory it takes. Costs the same however large it is.
     fn heap_bytes(&self) -> usize;
 
+    /// Starts to pull it into the processor's cache. Called for each of a batch of objects before any is used,
+    /// it lets their waits for memory overlap.
+    fn prefetch(&self) {}
+
     fn seen(&self, point: Point) -> &Seen;
     fn view(&self, point: Point, out: &mut Vec<u8>);
 

@@ -8,14 +8,17 @@
 //! A dot that the receiver has already seen is never taken again. That is what makes a stale delta safe:
 //! it cannot bring back what a checkout bought, or undo a fold.
 
+use std::cmp::Ordering;
+
 use smallvec::SmallVec;
 
+use super::early::Early;
 use super::packed::{Packed, PackedDot, put_dot};
 use super::pile::{Pile, Run, Standing};
 use super::shelf::Stored;
 use super::{Bag, is_name};
 use crate::points::Points;
-use crate::table::{Body, Row, Rows, Stamp, compare, put_row};
+use crate::table::{Body, Name, Row, Rows, Stamp, compare, put_row};
 use crate::wire::{Put, Reader};
 use crate::{Dot, Malformed, Point, Seen};
 
@@ -69,7 +72,7 @@ impl Bag {
 
         let before = self.seen.clone();
         self.see(span.merged.iter());
-        let news = self.seen.unagreed();
+        let news = span.merged.iter().filter(|&dot| !before.merged.has(dot)).collect();
         self.seen.join(&span.merged, point);
         if has_early {
             self.keep_early(rows, &span, point);
@@ -77,15 +80,16 @@ impl Bag {
 
         let Self { seen, shelf, agreed_early, merged_early } = self;
         let stamp = Stamp { news: &news, all: &seen.merged };
-        let join = Join { span: &span, before: &before, point, agreed_early, merged_early };
+        let mut join =
+            Join { span: &span, before: &before, point, agreed_early, merged_early, outlived: Vec::new() };
         // One pass over the recent items finds those that the span has removed, and most that the delta names.
         let (mut rows, mut elsewhere) = (rows.peekable(), SmallVec::<[Row; 8]>::new());
         let select = |item: &[u8], stored: Stored| {
             while let Some(row) = rows.peek() {
                 match compare(row.name, item) {
-                    std::cmp::Ordering::Less => elsewhere.extend(rows.next()),
-                    std::cmp::Ordering::Equal => return rows.next().map(|row| row.body),
-                    std::cmp::Ordering::Greater => break,
+                    Ordering::Less => elsewhere.extend(rows.next()),
+                    Ordering::Equal => return rows.next().map(|row| row.body),
+                    Ordering::Greater => break,
                 }
             }
             stored.may_meet(&span).then_some(UNLISTED)
@@ -93,6 +97,9 @@ impl Bag {
         shelf.sweep(Some(&span.agreed), stamp, select, |item, body, pile| join.item(item, body, pile));
         for row in elsewhere.into_iter().chain(rows) {
             shelf.update(row.name, stamp, |pile| join.item(row.name, row.body, pile));
+        }
+        for item in join.outlived {
+            shelf.update(&item, Stamp { news: &seen.merged, ..stamp }, |_| {});
         }
 
         for dot in span.merged.iter() {
@@ -159,30 +166,37 @@ struct Join<'a> {
     /// What the receiver had seen until now.
     before: &'a Points,
     point: Point,
-    agreed_early: &'a super::Early,
-    merged_early: &'a super::Early,
+    agreed_early: &'a Early,
+    merged_early: &'a Early,
+    /// Items that have gained an agreed dot that `merged` had already removed. The edits behind that
+    /// are no news, so these rows need a stamp of their own.
+    outlived: Vec<Name>,
 }
 
 impl Join<'_> {
-    fn item(&self, item: &[u8], body: &[u8], pile: &mut Pile) {
+    fn item(&mut self, item: &[u8], body: &[u8], pile: &mut Pile) {
         let Ok((floor, fresh)) = read_item(body, self.span) else { return };
         if self.point == Point::Agreed {
             pile.remove(Point::Agreed, |run| self.removed_through(run, Point::Agreed, &floor, fresh));
         }
         pile.remove(Point::Merged, |run| self.removed_through(run, Point::Merged, &floor, fresh));
 
+        let mut is_outlived = false;
         for listed in fresh.filter(|listed| !floor.has(listed.dot())) {
             let dot = listed.dot();
             let is_news = !self.before.merged.has(dot) && !self.merged_early.removes(item, dot);
             match self.point {
                 Point::Merged if is_news => pile.push(dot.origin, Standing::Fresh, listed.entry),
                 Point::Agreed if !self.before.agreed.has(dot) && !self.agreed_early.removes(item, dot) => {
-                    pile.agree(dot.origin, listed.entry, is_news);
+                    is_outlived |= pile.agree(dot.origin, listed.entry, is_news) == Standing::Dropped;
                 }
                 _ => {}
             }
         }
 
+        if is_outlived {
+            self.outlived.push(Name::from_slice(item));
+        }
         if self.point == Point::Agreed {
             // No sound delta leaves a dot fresh that `agreed` has now seen, but the bytes came from outside.
             pile.remove(Point::Merged, |run| {

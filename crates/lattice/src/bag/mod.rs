@@ -72,6 +72,10 @@ impl Bag {
         self.seen.heap_bytes() + self.shelf.heap_bytes() + early
     }
 
+    pub fn prefetch(&self) {
+        self.shelf.prefetch();
+    }
+
     pub fn seen(&self, point: Point) -> &Seen {
         self.seen.at(point)
     }

@@ -212,22 +212,27 @@ impl Pile {
     /// Makes live in `agreed` a dot that is later than all its origin's agreed ones.
     /// `is_news` says that `merged` has neither seen it nor removed it ahead of time.
     #[inline]
-    pub fn agree(&mut self, origin: Origin, entry: Entry, is_news: bool) {
+    pub fn agree(&mut self, origin: Origin, entry: Entry, is_news: bool) -> Standing {
         let at = self.run_of(origin);
-        match self.runs[at].fresh().first() {
-            None if is_news => return self.push(origin, Standing::Agreed, entry),
-            Some(next) if *next == entry => {}
+        let standing = match self.runs[at].fresh().first() {
+            None if is_news => {
+                self.push(origin, Standing::Fresh, entry);
+                Standing::Agreed
+            }
+            Some(next) if *next == entry => Standing::Agreed,
             _ => {
                 self.remove_from_run(at, Point::Merged, entry.number);
                 let run = &mut self.runs[at];
                 run.entries.insert(run.agreed, entry);
                 run.dropped += 1;
+                Standing::Dropped
             }
-        }
+        };
         self.runs[at].agreed += 1;
         if let Some(tallies) = &mut self.tallies {
             tallies.agreed.include(&entry);
         }
+        standing
     }
 
     /// Whether folding could save more than [`TALL`] dots, once they are all agreed and stable.

@@ -94,6 +94,10 @@ impl Shelf {
             + self.ledger.tall.as_ref().map_or(0, |tall| tall.dots * 4 * size_of::<Entry>())
     }
 
+    pub fn prefetch(&self) {
+        self.table.prefetch();
+    }
+
     pub fn tall(&self) -> impl Iterator<Item = (&Name, &Pile)> {
         self.ledger.tall.iter().flat_map(|tall| &tall.piles).map(|(name, pile)| (name, &**pile))
     }

@@ -104,6 +104,11 @@ impl Object for List {
         self.items.heap_bytes() + self.claims.heap_bytes()
     }
 
+    fn prefetch(&self) {
+        self.items.prefetch();
+        self.claims.prefetch();
+    }
+
     fn seen(&self, point: Point) -> &Seen {
         self.items.seen(point)
     }

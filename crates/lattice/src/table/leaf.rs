@@ -76,9 +76,20 @@ pub(crate) fn compare(mut left: &[u8], mut right: &[u8]) -> Ordering {
     left.iter().cmp(right)
 }
 
+/// Each row's place depends on the row before, so a walk over a cold leaf would wait for memory once for
+/// every row. These loads depend on nothing, so the processor waits for all of them at once.
+#[inline]
+pub(super) fn prefetch(leaf: &[u8]) {
+    const CACHE_LINE: usize = 64;
+    for &byte in leaf.iter().step_by(CACHE_LINE) {
+        std::hint::black_box(byte);
+    }
+}
+
 /// Where the row of that name is, with its body; or the empty place where it would go.
 #[inline]
 pub(super) fn find<'a>(leaf: &'a [u8], name: &[u8]) -> (Range<usize>, Option<&'a [u8]>) {
+    prefetch(leaf);
     let (mut rows, mut start) = (Rows(leaf), 0);
     while let Some(row) = rows.next() {
         let end = leaf.len() - rows.0.len();
@@ -109,6 +120,7 @@ pub(super) fn update(
 
 /// Like [`update`], for every row in turn.
 pub(super) fn sweep(leaf: &mut Vec<u8>, decide: &mut impl FnMut(Row, &mut Body) -> Verdict) -> Option<isize> {
+    prefetch(leaf);
     let (mut start, mut grown, mut body) = (0, None, Body::new());
     loop {
         let mut rows = Rows(&leaf[start..]);
@@ -125,6 +137,7 @@ pub(super) fn sweep(leaf: &mut Vec<u8>, decide: &mut impl FnMut(Row, &mut Body) 
     }
 }
 
+#[inline(always)]
 fn size(bytes: &[u8]) -> smallvec::SmallVec<[u8; 16]> {
     let mut size = smallvec::SmallVec::new();
     size.put_ascii_number(bytes.len() as u64);

@@ -13,9 +13,9 @@ use crate::Seen;
 pub(crate) use leaf::{Row, Rows, compare, put_row};
 
 /// A table is one leaf up to this many bytes, and again once it has shrunk to half of that.
-const FLAT_BYTES: usize = 2048;
-const LEAF_BYTES: usize = 512;
-const FANOUT: usize = 16;
+const FLAT_BYTES: usize = 8192;
+const LEAF_BYTES: usize = 256;
+const FANOUT: usize = 8;
 
 /// A name to keep. Most fit inline.
 pub(crate) type Name = SmallVec<[u8; 24]>;
@@ -76,6 +76,13 @@ impl Table {
         match &self.root {
             Node::Leaf(leaf) => leaf.capacity(),
             Node::Branch(_) => self.bytes + self.bytes / 2,
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Node::Leaf(leaf) = &self.root {
+            leaf::prefetch(leaf);
         }
     }
 
@@ -148,7 +155,10 @@ impl Default for Node {
 impl Node {
     fn visit<'a>(&'a self, since: Option<&Seen>, visit: &mut impl FnMut(Rows<'a>)) {
         match self {
-            Self::Leaf(leaf) => visit(Rows(leaf)),
+            Self::Leaf(leaf) => {
+                leaf::prefetch(leaf);
+                visit(Rows(leaf));
+            }
             Self::Branch(children) => {
                 children
                     .iter()

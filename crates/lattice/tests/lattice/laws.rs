@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use trellis_lattice::{Object, Point, counter, list, register};
 
-use crate::world::{Member, Script, World, scripts};
+use crate::world::{Member, Move, Script, World, scripts};
 
 fn check_laws(kind: char, script: &Script) {
     let mut past = Vec::new();
@@ -56,7 +56,8 @@ pub fn list_scripts() -> impl Strategy<Value = Script> {
         prop_oneof![
             4 => Just("milk".to_owned()),
             1 => Just("crème fraîche".to_owned()),
-            5 => (0..24).prop_map(|number| format!("{number:-<250}")),
+            4 => (0..4_usize).prop_map(long_name),
+            2 => (0..48_usize).prop_map(long_name),
         ]
     };
     let edits = (item(), 0..12, 1..100_i64).prop_map(|(item, kind, amount)| {
@@ -78,7 +79,18 @@ pub fn list_scripts() -> impl Strategy<Value = Script> {
         }
         .encode()
     });
-    scripts(edits, operations)
+    (prop_oneof![Just(0), 28..48_usize], scripts(edits, operations)).prop_map(|(stocked, script)| {
+        let stock = |number| {
+            let edit = list::Edit::Add { item: &long_name(number), quantity: 1 }.encode().to_vec();
+            (0, Move::Edit { edit, session: 0, times: 1 })
+        };
+        let spread = (1..3).map(|at| (at, Move::JoinWhole(0)));
+        (0..stocked).map(stock).chain(spread).chain(script).collect()
+    })
+}
+
+fn long_name(number: usize) -> String {
+    format!("{number:-<250}")
 }
 
 pub fn counter_scripts() -> impl Strategy<Value = Script> {

@@ -1,0 +1,183 @@
+//! What a list's operations cost on one core: `cargo run --release -p trellis-lattice --example costs [LISTS]`.
+//!
+//! First on single lists that stay in the processor's cache, to compare sizes.
+//! Then on a cache full of lists, picked at random, as a node meets them.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::time::Instant;
+
+use rand::prelude::*;
+use trellis_lattice::list::{self, Edit, Operation, View};
+use trellis_lattice::{AnyObject, Dot, EditBytes, Key, Object, Origin, Point, Seen};
+
+const ORIGIN: Origin = Origin(0x5eed);
+/// Numbers run across a whole shard, so after some hours they take three bytes.
+const FIRST_NUMBER: u64 = 1_000_000;
+
+/// Twenty bytes, in no particular order.
+fn name(number: usize) -> String {
+    format!("{:016x} jar", (number as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+#[derive(Default)]
+struct Scratch {
+    change: Vec<u8>,
+    out: Vec<u8>,
+    edits: u64,
+}
+
+impl Scratch {
+    fn edit(&mut self, list: &mut AnyObject, edit: &[u8]) {
+        self.change.clear();
+        list.prepare(edit, &Seen::default(), true, &mut self.change).unwrap();
+        self.edits += 1;
+        let author = list.seen(Point::Merged).clone();
+        let dot = Dot { origin: ORIGIN, number: author.get(ORIGIN).max(FIRST_NUMBER) + 1 };
+        list.apply(dot, self.edits.wrapping_mul(0x9e37_79b9_7f4a_7c15), &author, &self.change).unwrap();
+    }
+
+    fn settle(&mut self, list: &mut AnyObject) {
+        list.unagreed(self.out());
+        list.agree(&self.out).unwrap();
+    }
+
+    fn out(&mut self) -> &mut Vec<u8> {
+        self.out.clear();
+        &mut self.out
+    }
+
+    fn list(&mut self, names: &[String]) -> AnyObject {
+        let mut list = AnyObject::empty(&Key::new(list::KIND, "home"));
+        for item in names {
+            self.edit(&mut list, &Edit::Add { item, quantity: 1 }.encode());
+        }
+        self.settle(&mut list);
+        list
+    }
+}
+
+fn nanos_each(times: usize, run: impl FnMut(usize)) -> f64 {
+    let start = Instant::now();
+    (0..times).for_each(run);
+    start.elapsed().as_nanos() as f64 / times as f64
+}
+
+/// Each turn sets one item (or adds to the first, if that is to be tall), and claims or releases it
+/// in an entry that is taken two turns later. Prints the best of five runs.
+fn one_list(label: &str, names: &[String], extra_dots: usize) {
+    const TURNS: usize = 20_000;
+    let mut best = [f64::MAX; 4];
+    for _ in 0..5 {
+        let mut scratch = Scratch::default();
+        let mut list = scratch.list(names);
+        for _ in 0..extra_dots {
+            scratch.edit(&mut list, &Edit::Change { item: &names[0], by: 1 }.encode());
+        }
+        scratch.settle(&mut list);
+        let (mut random, mut in_flight, mut spent) = (SmallRng::seed_from_u64(1), VecDeque::new(), [0.0; 4]);
+        for turn in 0..TURNS {
+            let item = if extra_dots > 0 { &names[0] } else { names.choose(&mut random).unwrap() };
+            let edit =
+                if extra_dots > 0 { Edit::Change { item, by: 1 } } else { Edit::Set { item, quantity: 2 } };
+            let (edit, mut delta) = (edit.encode(), Vec::with_capacity(256));
+            let clock = nanos_each(1, |_| ());
+            spent[0] += nanos_each(1, |_| scratch.edit(&mut list, &edit)) - clock;
+            spent[1] += nanos_each(1, |_| list.unagreed(&mut delta)) - clock;
+            in_flight.push_back((delta, item));
+            if turn >= 2 {
+                let (delta, item) = in_flight.pop_front().unwrap();
+                let claim = Operation::Claim { item, shopper: "ann" }.encode();
+                spent[2] += nanos_each(1, |_| list.agree(&delta).unwrap()) - clock;
+                spent[3] += nanos_each(1, |_| list.step(&claim, scratch.out()).unwrap()) - clock;
+                list.step(&Operation::Release { item, shopper: "ann" }.encode(), scratch.out()).unwrap();
+            }
+        }
+        best = std::array::from_fn(|at| best[at].min(spent[at] / TURNS as f64));
+    }
+    println!("{label:<24}{}", best.map(|nanos| format!("{nanos:>16.0}")).concat());
+}
+
+fn many_lists(count: usize, names: &[String]) {
+    const TIMES: usize = 2_000_000;
+    const BATCH: usize = 16;
+    let (mut random, mut scratch) = (SmallRng::seed_from_u64(1), Scratch::default());
+    // Log-normal, with a median of 12 and a mean of 25.
+    let mut size = || {
+        let normal = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+        ((12.0 * (1.21 * normal).exp()).round() as usize).clamp(1, 1000)
+    };
+    let sizes: Vec<usize> = (0..count).map(|_| size()).collect();
+    let mut lists: Vec<_> = sizes.iter().map(|&size| scratch.list(&names[..size])).collect();
+    let stored = lists.iter().map(|list| {
+        list.encode(scratch.out());
+        scratch.out.len()
+    });
+    let (stored, heap): (usize, usize) = (stored.sum(), lists.iter().map(Object::heap_bytes).sum());
+    println!(
+        "\n{count} lists of {:.1} items: each {} bytes encoded, {} + {} in memory",
+        sizes.iter().sum::<usize>() as f64 / count as f64,
+        stored / count,
+        size_of::<AnyObject>(),
+        heap / count
+    );
+
+    let picks = (0..TIMES).map(|_| {
+        let at = random.random_range(0..count);
+        let item = &names[random.random_range(0..=sizes[at])];
+        let edit = match random.random_range(0..4) {
+            0 => Edit::Remove { item },
+            1 => Edit::Change { item, by: 1 },
+            _ => Edit::Add { item, quantity: 1 },
+        };
+        (at, edit.encode(), Operation::Claim { item, shopper: "ann" }.encode())
+    });
+    let picks: Vec<_> = picks.collect();
+    println!("{:<32}{:>16}{:>16}", "ns", "one by one", "prefetched");
+    let mut report = |label: &str, run: &mut dyn FnMut(&mut AnyObject, &mut Scratch, &[u8], &[u8])| {
+        let mut half = |picks: &[(usize, EditBytes, Vec<u8>)], prefetches| {
+            let nanos = nanos_each(picks.len() / BATCH, |turn| {
+                let batch = &picks[turn * BATCH..][..BATCH];
+                if prefetches {
+                    batch.iter().for_each(|(at, ..)| _ = black_box(lists[*at].heap_bytes()));
+                    batch.iter().for_each(|(at, ..)| lists[*at].prefetch());
+                }
+                batch.iter().for_each(|(at, edit, claim)| run(&mut lists[*at], &mut scratch, edit, claim));
+            });
+            nanos / BATCH as f64
+        };
+        let (first, second) = picks.split_at(TIMES / 2);
+        println!("{label:<32}{:>16.0}{:>16.0}", half(first, false), half(second, true));
+    };
+    report("prepare + apply", &mut |list, scratch, edit, _| scratch.edit(list, edit));
+    report("view", &mut |list, scratch, _, _| list.view(Point::Merged, scratch.out()));
+    report("view + decode it + iterate", &mut |list, scratch, _, _| {
+        list.view(Point::Merged, scratch.out());
+        View::decode(&scratch.out).unwrap().items().for_each(|item| _ = black_box(item));
+    });
+    report("unagreed + agree + claim", &mut |list, scratch, _, claim| {
+        scratch.settle(list);
+        list.step(claim, scratch.out()).unwrap();
+    });
+    report("encode", &mut |list, scratch, _, _| list.encode(scratch.out()));
+    let key = Key::new(list::KIND, "home");
+    report("encode + decode", &mut |list, scratch, _, _| {
+        list.encode(scratch.out());
+        black_box(AnyObject::decode(&key, &scratch.out).unwrap());
+    });
+}
+
+fn main() {
+    let names: Vec<_> = (0..25_000).map(name).collect();
+    let columns = ["prepare + apply", "unagreed", "agree", "claim"];
+    println!("{:<24}{}", "ns, one list", columns.map(|column| format!("{column:>16}")).concat());
+    one_list("12 items", &names[..12], 0);
+    one_list("100 items", &names[..100], 0);
+    one_list("500 items", &names[..500], 0);
+    one_list("25,000 items", &names, 0);
+    one_list("an item of 50,000 dots", &names[..12], 50_000);
+    many_lists(
+        std::env::args().nth(1).map_or(2_000_000, |count| count.parse().expect("a number of lists")),
+        &names,
+    );
+}
