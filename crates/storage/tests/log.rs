@@ -255,6 +255,22 @@ fn a_released_log_does_not_grow_with_its_history() {
 }
 
 #[test]
+fn a_log_with_little_time_for_upkeep_does_not_begin_a_segment_for_every_frame() {
+    for steps_of_upkeep in [0, 1] {
+        let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+        for number in 1..=400 {
+            log.append(0, number, &batch(number));
+            assert!(log.write().unwrap());
+            log.sync().unwrap();
+            if steps_of_upkeep > 0 {
+                log.upkeep().unwrap();
+            }
+        }
+        assert!(log.disk_mut().list().unwrap().len() < 80);
+    }
+}
+
+#[test]
 fn full_is_known_before_a_write_fails_and_ends_with_a_release() {
     let mut disk = SimulatedDisk::new(1);
     disk.set_capacity(200_000);
@@ -307,6 +323,22 @@ fn the_writer_syncs_every_hosts_batches_in_order_to_real_files() {
     let (_, mut readings) = recover(FileDisk::open(folder.path()).unwrap(), 1);
     readings.sort_by_key(|(_, number)| (number - 1) / 100);
     assert_eq!(readings, replayed(1..=300));
+}
+
+#[test]
+fn real_files_are_resumed_and_recycled_at_any_offset() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut owed = 1..1;
+    for run in 0..30 {
+        let (mut log, readings) = recover(FileDisk::open(folder.path()).unwrap(), 1);
+        assert!(readings.ends_with(&replayed(owed.clone())) && !readings.contains(&DAMAGE));
+        if run % 10 == 9 {
+            owed.start = owed.end;
+            log.release(0, owed.start);
+        }
+        commit(&mut log, 0, owed.end..owed.end + 9);
+        owed.end += 9;
+    }
 }
 
 #[test]

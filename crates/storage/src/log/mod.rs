@@ -188,20 +188,17 @@ impl<D: Disk> Log<D> {
                     return Ok(false);
                 }
             }
-            return Ok(true);
         }
 
         let LogOptions { least_segment_bytes: least, most_segment_bytes: most, .. } = self.options;
         let expected_bytes = if self.is_full() { 0 } else { self.live_bytes() };
-        if self.segments.trim_spares(&mut self.disk, expected_bytes)? {
-            return Ok(true);
-        }
+        let trimmed = self.segments.trim_spares(&mut self.disk, expected_bytes)?;
         let segment_bytes = (expected_bytes / 8).next_power_of_two().clamp(least, most);
         let grown = unless_out_of_room(self.segments.prepare(&mut self.disk, segment_bytes))?.flatten();
         if let Some(name) = grown {
             self.disk.sync(name)?;
         }
-        Ok(grown.is_some())
+        Ok(trimmed || grown.is_some())
     }
 
     /// Notes how far the log has got, so that damage to the last frame cannot pass for a torn write.
@@ -241,10 +238,7 @@ impl<D: Disk> Log<D> {
     /// Returns whether there was room.
     fn write_frame(&mut self) -> Result<bool, LogError> {
         let (position, bytes) = (self.written_end, self.queued.frame_bytes());
-        // A frame that is too large for an unused segment makes the file grow.
-        let fits =
-            |last: &segments::Segment| last.start == position || position + bytes <= last.start + last.length;
-        if !(self.resumable && self.segments.written.back().is_some_and(fits)) {
+        if self.needs_new_segment(bytes) {
             if unless_out_of_room(self.segments.begin(&mut self.disk, position))?.is_none() {
                 return Ok(false);
             }
@@ -260,6 +254,18 @@ impl<D: Disk> Log<D> {
             segment.length = segment.length.max(offset + bytes);
         }
         Ok(written)
+    }
+
+    fn needs_new_segment(&self, frame_bytes: u64) -> bool {
+        let Some(last) = self.segments.written.back().filter(|_| self.resumable) else { return true };
+        let used = self.written_end - last.start;
+        if used == 0 || used + frame_bytes <= last.length {
+            return false;
+        }
+        // Growing this file is no slower than growing the next, so wait for a spare that is worth the change.
+        self.segments.next_spare_bytes() >= frame_bytes.max(self.options.least_segment_bytes)
+            || used >= self.options.most_segment_bytes
+            || self.write_found_no_room
     }
 
     fn needed_from(&self) -> u64 {

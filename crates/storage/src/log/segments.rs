@@ -60,6 +60,10 @@ impl Segments {
         self.spares.iter().map(|spare| spare.length).sum()
     }
 
+    pub(super) fn next_spare_bytes(&self) -> u64 {
+        self.spares.last().map_or(0, |spare| spare.length)
+    }
+
     fn new_spare_name(&mut self) -> String {
         self.last_spare_number += 1;
         format!("{:016x}{SPARE_SUFFIX}", self.last_spare_number)
