@@ -1,6 +1,7 @@
 //! The `trellis` binary. It only parses the command line and turns results into exit codes; each
 //! subcommand lives in the crate or module that knows its subject.
 
+mod status;
 mod target;
 mod verbs;
 
@@ -23,8 +24,12 @@ struct Cli {
 enum Command {
     /// Run five regions on this machine, or disturb the ones that are running
     Demo(trellis_demo::DemoArgs),
+    /// Run one node
+    Serve(Box<trellis_node::ServeArgs>),
     #[command(flatten)]
     Verb(verbs::Verb),
+    /// Show how each node is doing
+    Status(status::StatusArgs),
     /// Hold a recorded history against the promises; fails if one is violated
     Check(trellis_check::Args),
     /// Send a scenario's load to a cluster, check every answer, and report the waits
@@ -36,7 +41,9 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(args) => trellis_demo::demo(args)?,
+        Command::Serve(args) => trellis_node::serve(*args)?,
         Command::Verb(verb) => return verb.run(),
+        Command::Status(args) => return status::run(args),
         Command::Check(args) => {
             if !trellis_check::run(args)?.is_clean() {
                 return Ok(ExitCode::FAILURE);

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
+use trellis_client::api::Member;
 use trellis_client::{Client, Error, Observer, Options, Route, Session};
 use trellis_demo::{DEFAULT_DIR, Manifest};
 
@@ -35,6 +36,12 @@ impl Target {
         running.dedup_by_key(|node| &node.region);
         anyhow::ensure!(!running.is_empty(), "every node is down; start one with `trellis demo start NODE`");
         Ok(running.iter().map(|node| node.grpc.to_string()).collect())
+    }
+
+    /// Whether `--region` and `--node` allow this member.
+    pub fn includes(&self, member: &Member) -> bool {
+        self.region.as_ref().is_none_or(|region| *region == member.region)
+            && self.node.as_ref().is_none_or(|node| *node == member.name)
     }
 
     pub async fn session(

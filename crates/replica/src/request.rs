@@ -52,7 +52,7 @@ pub struct Request {
 /// An edit as its object's type encodes it. Most fit inline.
 pub type EditBytes = SmallVec<[u8; 40]>;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
     Edit {
         id: RequestId,
@@ -73,7 +73,7 @@ pub enum Action {
 }
 
 /// Whose edits an ordered operation sees, beyond its session's and those of earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncLevel {
     Reachable,
     All,

@@ -1,0 +1,137 @@
+//! `trellis status`: what every node says of itself, side by side.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anstyle::{AnsiColor, Style};
+use anyhow::Result;
+use futures_util::StreamExt;
+use serde_json::json;
+use trellis_client::api::Member;
+use trellis_node::{NodeStatus, PeerStatus};
+
+use crate::target::Target;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+const ASKED_AT_ONCE: usize = 64;
+const HEADINGS: [&str; 9] = ["NODE", "REGION", "TAKES", "SHARDS", "LEADS", "BEHIND", "DISK", "UP", "NOTES"];
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    /// Print all that each node says, as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+struct Asked {
+    member: Member,
+    status: Result<NodeStatus, String>,
+}
+
+/// Succeeds whenever the cluster could be asked, however it is doing.
+pub fn run(args: StatusArgs) -> Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let nodes = runtime.block_on(ask_all(&args.target))?;
+    let mut out = anstream::stdout().lock();
+    if args.json {
+        let node = |Asked { member, status }: &Asked| match status {
+            Ok(status) => json!(status),
+            Err(error) => json!({"name": member.name, "region": member.region, "error": error}),
+        };
+        writeln!(out, "{}", json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>()}))?;
+    } else {
+        write_table(&mut out, &nodes)?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn ask_all(target: &Target) -> Result<Vec<Asked>> {
+    let map = trellis_client::fetch_map(&target.addresses()?).await?;
+    let members: Vec<_> = map.members.into_iter().filter(|member| target.includes(member)).collect();
+    anyhow::ensure!(!members.is_empty(), "the cluster has no such node or region");
+    let http: ureq::Agent =
+        ureq::Agent::config_builder().proxy(None).timeout_global(Some(PATIENCE)).build().into();
+    let ask = async |member: Member| {
+        let request = http.get(format!("http://{}/v1/status", member.http));
+        let status = tokio::task::spawn_blocking(|| request.call()?.body_mut().read_json()).await?;
+        anyhow::Ok(Asked { member, status: status.map_err(|error: ureq::Error| error.to_string()) })
+    };
+    let asked: Vec<_> = futures_util::stream::iter(members).map(ask).buffered(ASKED_AT_ONCE).collect().await;
+    asked.into_iter().collect()
+}
+
+fn write_table(out: &mut impl Write, nodes: &[Asked]) -> io::Result<()> {
+    let mut rows = vec![(Style::new().dimmed(), HEADINGS.map(String::from))];
+    rows.extend(nodes.iter().map(row));
+    let widths: [usize; 9] =
+        std::array::from_fn(|column| rows.iter().map(|(_, row)| row[column].len()).max().unwrap_or(0));
+    for (style, row) in &rows {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        writeln!(out, "{style}{}{style:#}", cells.collect::<String>().trim_end())?;
+    }
+    let count = |test: fn(&NodeStatus) -> bool| {
+        nodes.iter().flat_map(|node| &node.status).filter(|it| test(it)).count()
+    };
+    let (edits, claims) = (count(|node| node.takes_edits), count(|node| node.takes_claims));
+    writeln!(out, "\n{edits} of {} nodes take edits, and {claims} take claims.", nodes.len())
+}
+
+fn row(Asked { member, status }: &Asked) -> (Style, [String; 9]) {
+    let (name, region, dash) = (member.name.clone(), member.region.clone(), || "-".to_owned());
+    let status = match status {
+        Ok(status) => status,
+        Err(error) => {
+            let note = format!("no answer at {}: {error}", member.http);
+            let cells = [name, region, "down".into(), dash(), dash(), dash(), dash(), dash(), note];
+            return (AnsiColor::Red.on_default(), cells);
+        }
+    };
+    let (style, takes) = match (status.takes_edits, status.takes_claims) {
+        (true, true) => (Style::new(), "edits, claims"),
+        (true, false) => (AnsiColor::Yellow.on_default(), "edits"),
+        (false, _) => (AnsiColor::Red.on_default(), "reads"),
+    };
+    let cells = [
+        name,
+        region,
+        takes.into(),
+        status.shards.to_string(),
+        status.leading.to_string(),
+        status.edits_behind.to_string(),
+        format!("{:.1} MiB", (status.log_bytes + status.store_bytes) as f64 / f64::from(1 << 20)),
+        age(status.uptime_s as u64),
+        notes(status).join("; "),
+    ];
+    (style, cells)
+}
+
+fn notes(status: &NodeStatus) -> Vec<String> {
+    let peers = |what: &str, test: fn(&PeerStatus) -> bool| {
+        let names: Vec<_> = status.peers.iter().filter(|peer| test(peer)).map(|peer| &*peer.name).collect();
+        (!names.is_empty()).then(|| format!("{what} {}", names.join(", ")))
+    };
+    let shards = |count: usize, doing: &str| (count > 0).then(|| format!("{count} shards {doing}"));
+    let notes = [
+        status.stopping.then(|| "stopping".into()),
+        status.disk_full.then(|| "disk full".into()),
+        peers("cannot reach", |peer| peer.health == "down"),
+        peers("does not wait for", |peer| peer.health == "ailing"),
+        peers("needs a relay to", |peer| !peer.via.is_empty()),
+        shards(status.rejoining, "rejoining"),
+        shards(status.catching_up, "catching up"),
+        shards(status.moving, "moving"),
+    ];
+    notes.into_iter().flatten().collect()
+}
+
+fn age(seconds: u64) -> String {
+    match seconds {
+        0..120 => format!("{seconds} s"),
+        120..7200 => format!("{} min", seconds / 60),
+        7200..172_800 => format!("{} h", seconds / 3600),
+        _ => format!("{} days", seconds / 86_400),
+    }
+}

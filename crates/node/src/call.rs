@@ -1,0 +1,220 @@
+//! From a client's request to a call on the core. Every rule of what is `invalid` is here, for every way in.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use trellis_api::{Error, Sync, request};
+use trellis_lattice::list::{self, Edit, Operation};
+use trellis_lattice::{Key, MAX_AMOUNT};
+use trellis_mesh::NodeId;
+use trellis_replica::{Action, Frontier, RequestId, SyncLevel};
+use uuid::{Uuid, Variant, Version};
+
+use crate::errors::invalid;
+use crate::token::Seal;
+
+/// An id from further ahead would have to be remembered for that much longer.
+const FURTHEST_AHEAD_MILLIS: u64 = 24 * 60 * 60 * 1000;
+
+/// A request that has passed every check. It goes on to other nodes in this form, with its id settled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub key: Key,
+    pub session: Frontier,
+    pub action: Action,
+    /// Of a read: if the object has nothing beyond `session`, wait for a change. Such a wait ends in an
+    /// answer with nothing in it, which means "ask again".
+    pub awaits_change: bool,
+    /// The nodes that have had it and could not serve it.
+    pub tried: SmallVec<[NodeId; 4]>,
+}
+
+impl Call {
+    pub fn may_take_effect(&self) -> bool {
+        matches!(self.action, Action::Edit { .. } | Action::Order { .. })
+    }
+
+    pub fn id(&self) -> Option<RequestId> {
+        match self.action {
+            Action::Edit { id, .. } | Action::Order { id, .. } | Action::Outcome { id } => Some(id),
+            Action::Read | Action::OrderedRead => None,
+        }
+    }
+}
+
+pub struct Rules<'a> {
+    pub seal: &'a Seal,
+    pub now_unix_millis: u64,
+}
+
+impl Rules<'_> {
+    pub fn check(&self, request: &request::Call) -> Result<Call, Error> {
+        use request::Call::*;
+        let (list, token, action) = match request {
+            Add(add) => {
+                let quantity = amount("quantity", add.quantity.unwrap_or(1), 1)?;
+                let edit = Edit::Add { item: name("item", &add.item)?, quantity };
+                (&add.list, &add.token, self.edit(&add.id, edit)?)
+            }
+            Change(change) => {
+                let by = amount("by", change.by, -MAX_AMOUNT)?;
+                let edit = Edit::Change { item: name("item", &change.item)?, by };
+                (&change.list, &change.token, self.edit(&change.id, edit)?)
+            }
+            Set(set) => {
+                let quantity = amount("quantity", set.quantity, 1)?;
+                let edit = Edit::Set { item: name("item", &set.item)?, quantity };
+                (&set.list, &set.token, self.edit(&set.id, edit)?)
+            }
+            Remove(remove) => {
+                let edit = Edit::Remove { item: name("item", &remove.item)? };
+                (&remove.list, &remove.token, self.edit(&remove.id, edit)?)
+            }
+            Claim(claim) => {
+                let (item, shopper) = (name("item", &claim.item)?, name("shopper", &claim.shopper)?);
+                let operation = Operation::Claim { item, shopper };
+                (&claim.list, &claim.token, self.order(&claim.id, operation, claim.sync, claim.brief)?)
+            }
+            Release(release) => {
+                let (item, shopper) = (name("item", &release.item)?, name("shopper", &release.shopper)?);
+                let operation = Operation::Release { item, shopper };
+                (
+                    &release.list,
+                    &release.token,
+                    self.order(&release.id, operation, release.sync, release.brief)?,
+                )
+            }
+            Checkout(out) => {
+                let operation =
+                    Operation::Checkout { shopper: name("shopper", &out.shopper)?, round: out.round };
+                (&out.list, &out.token, self.order(&out.id, operation, out.sync, out.brief)?)
+            }
+            Read(read) => {
+                (&read.list, &read.token, if read.ordered { Action::OrderedRead } else { Action::Read })
+            }
+            Outcome(outcome) => {
+                (&outcome.list, &outcome.token, Action::Outcome { id: parse_id(&outcome.id)? })
+            }
+        };
+        self.call(Key::new(list::KIND, name("list", list)?), token, action)
+    }
+
+    fn call(&self, key: Key, token: &str, action: Action) -> Result<Call, Error> {
+        let session = self.seal.open(&key, token).ok_or_else(|| {
+            invalid(
+                "the token is damaged, or about another list or cluster; send this list's latest, or none",
+            )
+        })?;
+        Ok(Call { key, session, action, awaits_change: false, tried: SmallVec::new() })
+    }
+
+    fn edit(&self, id: &str, edit: Edit) -> Result<Action, Error> {
+        Ok(Action::Edit { id: self.id(id)?, edit: edit.encode() })
+    }
+
+    fn order(&self, id: &str, operation: Operation, sync: i32, brief: bool) -> Result<Action, Error> {
+        let sync = match Sync::try_from(sync) {
+            Ok(Sync::Reachable) => SyncLevel::Reachable,
+            Ok(Sync::All) => SyncLevel::All,
+            Ok(Sync::Session) => SyncLevel::Session,
+            Err(_) => return Err(invalid("sync must be reachable, all or session")),
+        };
+        Ok(Action::Order { id: self.id(id)?, operation: Bytes::from(operation.encode()), sync, brief })
+    }
+
+    fn id(&self, text: &str) -> Result<RequestId, Error> {
+        if text.is_empty() {
+            let made = uuid::Builder::from_unix_timestamp_millis(self.now_unix_millis, &rand::random());
+            return Ok(RequestId(made.into_uuid().into_bytes()));
+        }
+        let id = parse_id(text)?;
+        if id.unix_millis() > self.now_unix_millis + FURTHEST_AHEAD_MILLIS {
+            return Err(invalid(
+                "the id was made more than a day from now; set your clock, or leave the id out",
+            ));
+        }
+        Ok(id)
+    }
+}
+
+fn parse_id(text: &str) -> Result<RequestId, Error> {
+    let is_v7 =
+        |id: &Uuid| id.get_version() == Some(Version::SortRand) && id.get_variant() == Variant::RFC4122;
+    match Uuid::try_parse(text).ok().filter(is_v7) {
+        Some(id) => Ok(RequestId(id.into_bytes())),
+        None => {
+            Err(invalid("the id must be a UUID of version 7, such as 01943a6e-7c00-7d3b-9f41-5b2c8e6a1d07"))
+        }
+    }
+}
+
+fn name<'a>(field: &str, name: &'a str) -> Result<&'a str, Error> {
+    match name.len() {
+        1..=list::MAX_NAME => Ok(name),
+        length => {
+            Err(invalid(format!("give the {field} a name of 1 to {} bytes, not {length}", list::MAX_NAME)))
+        }
+    }
+}
+
+fn amount(field: &str, amount: i64, least: i64) -> Result<i64, Error> {
+    if (least..=MAX_AMOUNT).contains(&amount) {
+        Ok(amount)
+    } else {
+        Err(invalid(format!("`{field}` must be from {least} to {MAX_AMOUNT}, not {amount}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_api::{AddRequest, ChangeRequest, ErrorCode};
+
+    use super::*;
+
+    const NOW: u64 = 1_800_000_000_000;
+
+    fn check(request: request::Call) -> Result<Call, ErrorCode> {
+        Rules { seal: &Seal::new(&[1; 16]), now_unix_millis: NOW }
+            .check(&request)
+            .map_err(|error| error.code())
+    }
+
+    fn add(change: impl FnOnce(&mut AddRequest)) -> Result<Call, ErrorCode> {
+        let mut add = AddRequest { list: "home".into(), item: "milk".into(), ..AddRequest::default() };
+        change(&mut add);
+        check(request::Call::Add(add))
+    }
+
+    fn id_at(millis: u64) -> String {
+        uuid::Builder::from_unix_timestamp_millis(millis, &[0; 10]).into_uuid().to_string()
+    }
+
+    #[test]
+    fn names_and_amounts_are_checked_at_their_bounds() {
+        assert!(add(|add| add.item = "é".repeat(128)).is_ok());
+        assert!(add(|add| add.quantity = Some(MAX_AMOUNT)).is_ok());
+        let change =
+            |by| ChangeRequest { list: "home".into(), item: "milk".into(), by, ..Default::default() };
+        assert!(check(request::Call::Change(change(-MAX_AMOUNT))).is_ok());
+        for refused in [
+            add(|add| add.item = "é".repeat(129)),
+            add(|add| add.list.clear()),
+            add(|add| add.quantity = Some(0)),
+            add(|add| add.quantity = Some(MAX_AMOUNT + 1)),
+            add(|add| add.token = "made-up".into()),
+            check(request::Call::Change(change(i64::MIN))),
+        ] {
+            assert_eq!(refused.err(), Some(ErrorCode::Invalid));
+        }
+    }
+
+    #[test]
+    fn an_id_is_made_now_or_else_must_be_a_v7_from_no_further_than_tomorrow() {
+        let made = add(|_| ()).unwrap().id().unwrap();
+        assert_eq!(made.unix_millis(), NOW);
+        assert_eq!(parse_id(&Uuid::from_bytes(made.0).to_string()), Ok(made));
+        assert!(add(|add| add.id = id_at(NOW + FURTHEST_AHEAD_MILLIS)).is_ok());
+        assert!(add(|add| add.id = id_at(NOW + FURTHEST_AHEAD_MILLIS + 1)).is_err());
+        assert!(add(|add| add.id = "01943a6e-7c00-4d3b-9f41-5b2c8e6a1d07".into()).is_err());
+    }
+}

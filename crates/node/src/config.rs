@@ -1,0 +1,254 @@
+//! What an operator tells a node: a TOML file, flags, or both. A flag wins over the file.
+
+use std::collections::HashSet;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::{Deserialize, Serialize};
+use trellis_replica::Seat;
+
+const MOST_THREADS: usize = 256;
+const MOST_SHARDS: u32 = 65_536;
+const LEAST_MEMORY_MIB: usize = 16;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct ServeArgs {
+    /// A TOML file with the settings below. With no file and no members, the node runs alone on loopback
+    #[arg(long, value_name = "FILE", env = "TRELLIS_CONFIG")]
+    pub config: Option<PathBuf>,
+    /// This node's name among the members
+    #[arg(long)]
+    pub name: Option<String>,
+    /// The folder for this node's data [default: trellis-data]
+    #[arg(long, value_name = "FOLDER")]
+    pub data: Option<PathBuf>,
+    /// The cluster's name [default: trellis]
+    #[arg(long)]
+    pub cluster: Option<String>,
+    /// A file of at least 16 random bytes, the same on every node
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+    /// A founding member. Give the same ones, in the same order, to every node
+    #[arg(long = "member", value_name = "NAME,REGION,HTTP,GRPC,PEER")]
+    pub members: Vec<Member>,
+    /// How many threads share the shards [default: half of the cores]
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// The memory budget [default: 1024]
+    #[arg(long, value_name = "MIB")]
+    pub memory_mib: Option<usize>,
+    /// How many shards the cluster has, for good [default: 1024]
+    #[arg(long)]
+    pub shards: Option<u32>,
+    /// Where to listen for HTTP [default: this member's address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen_http: Option<String>,
+    /// Where to listen for gRPC [default: this member's address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen_grpc: Option<String>,
+    /// Where to listen for other nodes [default: this member's address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen_peer: Option<String>,
+    /// Dial other nodes through this HTTP CONNECT proxy
+    #[arg(long, value_name = "HOST:PORT")]
+    pub peer_proxy: Option<String>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Config {
+    pub name: String,
+    pub data: PathBuf,
+    pub cluster: String,
+    /// A node that runs alone may leave it out, and keeps a secret of its own in its data folder.
+    pub secret_file: Option<PathBuf>,
+    pub threads: usize,
+    pub memory_mib: usize,
+    pub shards: u32,
+    pub peer_proxy: Option<String>,
+    pub listen: Listen,
+    pub members: Vec<Member>,
+}
+
+/// Where to listen, if not on the addresses by which others know this node.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub http: Option<String>,
+    pub grpc: Option<String>,
+    pub peer: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    pub region: String,
+    pub http: String,
+    pub grpc: String,
+    pub peer: String,
+}
+
+impl FromStr for Member {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parts: Vec<String> = text.split(',').map(str::to_owned).collect();
+        let [name, region, http, grpc, peer] =
+            parts.try_into().map_err(|_| "a member has five parts, joined by commas")?;
+        Ok(Self { name, region, http, grpc, peer })
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            data: "trellis-data".into(),
+            cluster: "trellis".into(),
+            secret_file: None,
+            threads: std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2)),
+            memory_mib: 1024,
+            shards: 1024,
+            peer_proxy: None,
+            listen: Listen::default(),
+            members: Vec::new(),
+        }
+    }
+}
+
+impl Config {
+    pub fn load(args: ServeArgs) -> Result<Self> {
+        let file = match &args.config {
+            None => Self::default(),
+            Some(path) => {
+                let context = || format!("cannot use the config file {}", path.display());
+                Self::parse(&std::fs::read_to_string(path).with_context(context)?).with_context(context)?
+            }
+        };
+        let mut config = Self {
+            name: args.name.unwrap_or(file.name),
+            data: args.data.unwrap_or(file.data),
+            cluster: args.cluster.unwrap_or(file.cluster),
+            secret_file: args.secret_file.or(file.secret_file),
+            threads: args.threads.unwrap_or(file.threads),
+            memory_mib: args.memory_mib.unwrap_or(file.memory_mib),
+            shards: args.shards.unwrap_or(file.shards),
+            peer_proxy: args.peer_proxy.or(file.peer_proxy),
+            listen: Listen {
+                http: args.listen_http.or(file.listen.http),
+                grpc: args.listen_grpc.or(file.listen.grpc),
+                peer: args.listen_peer.or(file.listen.peer),
+            },
+            members: if args.members.is_empty() { file.members } else { args.members },
+        };
+        if config.members.is_empty() {
+            config.run_alone();
+        }
+        config.validate()?;
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            anyhow!("line {}: {}", 1 + before.matches('\n').count(), error.message().replace('\n', "; "))
+        })
+    }
+
+    fn run_alone(&mut self) {
+        if self.name.is_empty() {
+            self.name = "local-1".into();
+        }
+        let address = |given: &Option<String>, port| given.clone().unwrap_or(format!("127.0.0.1:{port}"));
+        self.members.push(Member {
+            name: self.name.clone(),
+            region: "local".into(),
+            http: address(&self.listen.http, 7001),
+            grpc: address(&self.listen.grpc, 7002),
+            peer: address(&self.listen.peer, 7003),
+        });
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!((1..=MOST_THREADS).contains(&self.threads), "threads must be from 1 to {MOST_THREADS}");
+        ensure!((1..=MOST_SHARDS).contains(&self.shards), "shards must be from 1 to {MOST_SHARDS}");
+        ensure!(self.memory_mib >= LEAST_MEMORY_MIB, "memory_mib must be at least {LEAST_MEMORY_MIB}");
+        ensure!(self.members.len() <= usize::from(u16::MAX), "a cluster has at most {} members", u16::MAX);
+        check_name("cluster", &self.cluster)?;
+        let (mut names, mut regions) = (HashSet::new(), HashSet::new());
+        for member in &self.members {
+            member.validate()?;
+            ensure!(names.insert(&member.name), "two members are named {}; rename one", member.name);
+            regions.insert(&member.region);
+        }
+        ensure!(regions.len() <= Seat::MOST, "a cluster has at most {} regions", Seat::MOST);
+        ensure!(!self.name.is_empty(), "say which member this node is, with `name` or --name");
+        ensure!(names.contains(&self.name), "{} is not among the members; check `name`", self.name);
+        ensure!(
+            self.secret_file.is_some() || self.members.len() == 1,
+            "the nodes of a cluster need a shared secret; put 16 or more random bytes in a file, and name it as `secret_file`"
+        );
+        Ok(())
+    }
+}
+
+impl Member {
+    pub fn validate(&self) -> Result<()> {
+        check_name("member", &self.name)?;
+        check_name("region", &self.region)?;
+        for address in [&self.http, &self.grpc, &self.peer] {
+            match address.rsplit_once(':') {
+                Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {}
+                _ => bail!("the address {address:?} of {} must have the form HOST:PORT", self.name),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// These names go into headers and metrics' labels as they are.
+fn check_name(kind: &str, name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    ensure!(
+        is_plain && (1..=64).contains(&name.len()),
+        "the {kind} name {name:?} must be 1 to 64 letters, digits, dots, dashes and underscores"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn complaint(name: &str, members: &[&str]) -> String {
+        let members = members.iter().map(|member| member.parse().unwrap()).collect();
+        let args = ServeArgs { name: Some(name.into()), members, ..ServeArgs::default() };
+        Config::load(args).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn a_node_that_is_told_nothing_runs_alone() {
+        let config = Config::load(ServeArgs::default()).unwrap();
+        assert_eq!(
+            config.members,
+            ["local-1,local,127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003".parse().unwrap()]
+        );
+    }
+
+    #[test]
+    fn a_mistake_in_the_file_is_one_line_that_says_where() {
+        let error = Config::parse("name = \"a\"\nthread = 2\n").unwrap_err().to_string();
+        assert!(error.starts_with("line 2: unknown field `thread`") && !error.contains('\n'), "{error}");
+    }
+
+    #[test]
+    fn members_must_make_sense() {
+        let (a, b) = ("a,west,h:1,h:2,h:3", "b,east,i:1,i:2,i:3");
+        assert!(complaint("c", &[a, b]).contains("not among the members"));
+        assert!(complaint("a", &[a, a]).contains("two members are named a"));
+        assert!(complaint("a", &["a,west,h,h:2,h:3"]).contains("HOST:PORT"));
+        assert!(complaint("a", &[a, b]).contains("secret_file"));
+    }
+}

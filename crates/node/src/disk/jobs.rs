@@ -1,0 +1,75 @@
+//! The threads that do the hosts' work on the object store, so that no worker ever waits for a disk.
+//!
+//! Each kind of job has threads of its own: a checkpoint or a scan never delays the read of a cold list.
+//! The queues are bounded by the hosts, which limit how many jobs they have out.
+
+use std::io;
+use std::sync::Arc;
+
+use crossbeam_channel::{Sender, unbounded};
+use trellis_replica::{Job, JobKind};
+use trellis_storage::{DataFolder, ObjectStore};
+
+use super::store_failed;
+use crate::worker::{Event, Inboxes};
+
+/// One wake-up serves this many reads, and a burst still spreads over all the threads.
+const READS_AT_A_TIME: usize = 8;
+
+type Queue = Sender<(usize, Vec<Job>)>;
+
+pub struct JobThreads {
+    reads: Queue,
+    bulk: Queue,
+    /// One thread each, which keeps a host's writes in order.
+    writes: Vec<Queue>,
+}
+
+impl JobThreads {
+    pub fn start(
+        folder: &Arc<DataFolder>,
+        store: &Arc<ObjectStore>,
+        inboxes: &Arc<Inboxes>,
+    ) -> io::Result<Self> {
+        let pool = |name: &str, threads| -> io::Result<Queue> {
+            let (queue, jobs) = unbounded::<(usize, Vec<Job>)>();
+            for _ in 0..threads {
+                let (jobs, folder, store, inboxes) =
+                    (jobs.clone(), folder.clone(), store.clone(), inboxes.clone());
+                std::thread::Builder::new().name(name.into()).spawn(move || {
+                    for (worker, jobs) in jobs {
+                        for job in jobs {
+                            let done = job.run(&*store).unwrap_or_else(|error| store_failed(&folder, &error));
+                            inboxes.all()[worker].post(Event::Finished(done));
+                        }
+                    }
+                })?;
+            }
+            Ok(queue)
+        };
+        let workers = inboxes.all().len();
+        Ok(Self {
+            reads: pool("store-read", workers.max(2))?,
+            bulk: pool("store-bulk", workers.div_ceil(4))?,
+            writes: (0..workers.div_ceil(2)).map(|_| pool("store-write", 1)).collect::<io::Result<_>>()?,
+        })
+    }
+
+    pub fn run(&self, worker: usize, jobs: impl Iterator<Item = Job>) {
+        let send = |queue: &Queue, jobs| queue.send((worker, jobs)).expect("these threads never end");
+        let mut reads = Vec::new();
+        for job in jobs {
+            match job.kind() {
+                JobKind::Read => reads.push(job),
+                JobKind::Bulk => send(&self.bulk, vec![job]),
+                JobKind::Write => send(&self.writes[worker % self.writes.len()], vec![job]),
+            }
+            if reads.len() == READS_AT_A_TIME {
+                send(&self.reads, std::mem::take(&mut reads));
+            }
+        }
+        if !reads.is_empty() {
+            send(&self.reads, reads);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The node's disk at work: the log, the object store, and what happens when either fails.
+
+mod jobs;
+mod recovery;
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use trellis_replica::BatchId;
+use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, StoreError, StoreOptions};
+
+use self::jobs::JobThreads;
+use crate::worker::{Event, Host, Inboxes};
+
+const TIDY_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Disk {
+    pub log: LogWriter,
+    pub store: Arc<ObjectStore>,
+    pub jobs: JobThreads,
+    news: Arc<LogNews>,
+}
+
+#[derive(Default)]
+struct LogNews {
+    is_full: AtomicBool,
+    /// Zero if no sync has ended since this was last taken.
+    slowest_sync_nanos: AtomicU64,
+}
+
+impl Disk {
+    /// Brings `hosts` back to where the last run left them.
+    pub fn open(
+        folder: Arc<DataFolder>,
+        store_memory_bytes: usize,
+        hosts: &mut [Host],
+        inboxes: Arc<Inboxes>,
+    ) -> Result<Self> {
+        let store = Arc::new(folder.open_store(StoreOptions { memory_bytes: store_memory_bytes })?);
+        let log = recovery::recover(&folder, &store, hosts)?;
+        let jobs = JobThreads::start(&folder, &store, &inboxes)?;
+        let news = Arc::new(LogNews::default());
+        let writer_news = news.clone();
+        let log = LogWriter::start(log, move |event| writer_news.take_in(event, &inboxes))?;
+        let untidy = store.clone();
+        std::thread::Builder::new().name("store-tidy".into()).spawn(move || {
+            loop {
+                std::thread::sleep(TIDY_EVERY);
+                untidy.tidy().unwrap_or_else(|error| store_failed(&folder, &error));
+            }
+        })?;
+        Ok(Self { log, store, jobs, news })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.news.is_full.load(Relaxed)
+    }
+
+    /// The slowest of the syncs that have ended since the last call.
+    pub fn take_slowest_sync(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.news.slowest_sync_nanos.swap(0, Relaxed)))
+            .filter(|took| !took.is_zero())
+    }
+}
+
+impl LogNews {
+    fn take_in(&self, event: LogEvent, inboxes: &Inboxes) {
+        match event {
+            LogEvent::Synced { host, batch, took } => {
+                self.slowest_sync_nanos.fetch_max(took.as_nanos() as u64, Relaxed);
+                inboxes.all()[host].post(Event::Synced(BatchId(batch)));
+            }
+            LogEvent::Full(is_full) => {
+                if is_full {
+                    tracing::error!("the disk is full, so this node takes no edits; make room on it");
+                } else {
+                    tracing::info!("the disk has room again");
+                }
+                self.is_full.store(is_full, Relaxed);
+                inboxes.tell_all(|| Event::Look);
+            }
+            LogEvent::Failed(error) => stop(&error),
+        }
+    }
+}
+
+/// After a failed write nobody knows what the disk holds, so nothing more may be answered from it.
+fn stop(error: &dyn std::fmt::Display) -> ! {
+    tracing::error!("stopping: {error}");
+    std::process::exit(1)
+}
+
+/// A damaged store needs no operator: the process starts again in place, without it, and catches up.
+fn store_failed(folder: &DataFolder, error: &StoreError) -> ! {
+    if matches!(error, StoreError::Damaged(_))
+        && folder.mark_store_damaged().is_ok()
+        && let Ok(program) = std::env::current_exe()
+    {
+        tracing::error!("{error}; starting again without it");
+        stop(&Command::new(program).args(std::env::args_os().skip(1)).exec());
+    }
+    stop(error)
+}

@@ -1,0 +1,119 @@
+//! Where every client's request comes in: it is checked, and goes to the worker that owns its shard.
+//!
+//! A batch stays a batch, with one message for each worker concerned. Whatever is refused here has cost no
+//! worker anything.
+
+use prost::Message;
+use tokio::sync::oneshot;
+use trellis_api::response::Answer;
+use trellis_api::{Error, ErrorCode, Request, Responses, request};
+
+use crate::call::{Call, Rules};
+use crate::node::{Node, Phase};
+use crate::outlet::Outlet;
+use crate::worker::{Asker, Sorter};
+use crate::{errors, render};
+
+pub const MOST_REQUEST_BYTES: usize = 1 << 20;
+/// A larger batch is taken in slices, so that a client can be made to read its answers in between.
+const SLICE: usize = 1024;
+
+/// What can still be read of a request that is malformed or too large.
+#[derive(Message)]
+struct Tag {
+    #[prost(uint64, tag = "1")]
+    tag: u64,
+}
+
+pub struct Door<'a> {
+    node: &'a Node,
+    rules: Rules<'a>,
+    is_closed: bool,
+}
+
+impl Node {
+    /// Good for one request or batch: it has read the clock.
+    pub fn door(&self) -> Door<'_> {
+        let rules = Rules { seal: &self.seal, now_unix_millis: self.clock().wall_micros / 1000 };
+        Door { node: self, rules, is_closed: *self.phase.borrow() == Phase::Draining }
+    }
+}
+
+impl Door<'_> {
+    pub fn check(&self, request: &request::Call) -> Result<Call, Error> {
+        let checked = if self.is_closed { Err(errors::stopping()) } else { self.rules.check(request) };
+        checked.map_err(|error| self.refuse(error))
+    }
+
+    /// Counts an error that comes from no worker.
+    pub fn refuse(&self, error: Error) -> Error {
+        self.node.errors.count(error.code());
+        error
+    }
+
+    /// Never `Answer::Error`.
+    pub async fn ask(&self, request: &request::Call) -> Result<Answer, Error> {
+        self.submit(self.check(request)?).await?.ok_or_else(errors::unknown)
+    }
+
+    /// `None` only ends a wait for a change.
+    pub async fn submit(&self, call: Call) -> Result<Option<Answer>, Error> {
+        let (sender, receiver) = oneshot::channel();
+        self.node.inboxes.offer_one(call, sender).map_err(|error| self.refuse(error))?;
+        let responses = receiver.await.ok().and_then(|bytes| Responses::decode(&*bytes).ok());
+        match responses.and_then(|mut batch| batch.responses.pop()).ok_or_else(errors::unknown)?.answer {
+            Some(Answer::Error(error)) => Err(error),
+            answer => Ok(answer),
+        }
+    }
+
+    /// Takes a slice of requests off the bytes of a `Requests` message. Fails if it is no such thing.
+    pub fn submit_slice(&self, requests: &mut &[u8], outlet: &Outlet) -> Result<(), Error> {
+        let mut sorter = Sorter::new(&self.node.inboxes, requests.len());
+        let mut at_once = Vec::new();
+        for _ in 0..SLICE {
+            if requests.is_empty() {
+                break;
+            }
+            let bytes = render::take_message(requests).ok_or_else(|| self.refuse(malformed()))?;
+            match decode::<Request>(bytes) {
+                // A request for nothing is a ping.
+                Ok(Request { tag: 0, call: None }) => render::encoded(&mut at_once, 0, &[]),
+                Ok(Request { tag, call: None }) => {
+                    let error = errors::invalid("the request has no call that this node knows; set one");
+                    render::error(&mut at_once, tag, &self.refuse(error));
+                }
+                Ok(Request { tag, call: Some(request) }) => match self.check(&request) {
+                    Ok(call) => sorter.push(tag, call),
+                    Err(error) => render::error(&mut at_once, tag, &error),
+                },
+                Err(error) => {
+                    let Tag { tag } = Tag::decode(bytes).map_err(|_| self.refuse(malformed()))?;
+                    render::error(&mut at_once, tag, &self.refuse(error));
+                }
+            }
+        }
+        for tag in sorter.offer(|| Asker::Stream(outlet.clone())) {
+            render::error(&mut at_once, tag, &self.refuse(errors::busy()));
+        }
+        if !at_once.is_empty() {
+            outlet.send(at_once);
+        }
+        Ok(())
+    }
+}
+
+pub fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M, Error> {
+    if bytes.len() > MOST_REQUEST_BYTES {
+        return Err(too_large());
+    }
+    M::decode(bytes).map_err(|_| malformed())
+}
+
+pub fn too_large() -> Error {
+    Error::new(ErrorCode::TooLarge, "a request may have at most 1 MiB; send less")
+}
+
+fn malformed() -> Error {
+    errors::invalid("the message cannot be decoded; build it from trellis.proto, with text in UTF-8")
+}

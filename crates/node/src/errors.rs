@@ -1,0 +1,84 @@
+//! What clients are told when a request fails. Every message says what to do next.
+
+use trellis_api::{Error, ErrorCode};
+use trellis_replica::Refusal;
+
+pub fn invalid(message: impl Into<String>) -> Error {
+    Error::new(ErrorCode::Invalid, message)
+}
+
+pub fn unknown() -> Error {
+    let message =
+        "no answer came in time, so this may or may not take effect; send it again under the same id";
+    Error::new(ErrorCode::Unknown, message)
+}
+
+pub fn overloaded(cause: &str) -> Error {
+    Error::new(ErrorCode::Overloaded, format!("{cause}; wait a moment and try again"))
+}
+
+pub fn busy() -> Error {
+    overloaded("this node has more requests than it can serve")
+}
+
+pub fn unread() -> Error {
+    overloaded("this stream has too many answers that you have not read")
+}
+
+pub fn stopping() -> Error {
+    Error::new(ErrorCode::NoReplica, "this node is stopping; ask another")
+}
+
+pub fn refused(refusal: Refusal) -> Error {
+    let (code, message) = match refusal {
+        Refusal::NotHere => (
+            ErrorCode::NoReplica,
+            "this node reaches no replica that can serve the list; ask a node in another region, or try again soon",
+        ),
+        Refusal::Invalid => {
+            (ErrorCode::Invalid, "the list cannot take this request; check its fields and its token")
+        }
+        Refusal::NotFound => (
+            ErrorCode::NotFound,
+            "no outcome is recorded under this id so far; to settle it, send the operation again under the same id",
+        ),
+        Refusal::IdReused => {
+            (ErrorCode::IdReused, "this id belongs to a different request; make a new id for each operation")
+        }
+        Refusal::IdExpired => (
+            ErrorCode::IdExpired,
+            "this id is too old to judge, and will never run again; read the list, and use a new id if need be",
+        ),
+        Refusal::TooLarge => {
+            (ErrorCode::TooLarge, "the list already shows 50,000 items; remove some, or check it out")
+        }
+        Refusal::Overloaded => return overloaded("this list has too many requests under way"),
+        Refusal::NoMajority => (
+            ErrorCode::NoMajority,
+            "a majority of the regions is out of reach, so nothing can be ordered here, though edits still work; \
+             ask another region, or try again later",
+        ),
+        Refusal::NotAllHeard => (
+            ErrorCode::NotAllHeard,
+            "not every region answered; try again later, or use sync \"reachable\" to go on without them",
+        ),
+        Refusal::SessionUnreachable => (
+            ErrorCode::SessionUnreachable,
+            "some of this session's edits are in a region that is out of reach; \
+             try again later, or drop the token to go on without them",
+        ),
+        Refusal::SessionLost => {
+            (ErrorCode::SessionLost, "the token names edits whose only disk was destroyed; drop the token")
+        }
+        Refusal::Behind => (
+            ErrorCode::Behind,
+            "no replica in reach has all that the token covers; \
+             ask the region that gave it, try again later, or drop it to read an older state",
+        ),
+        Refusal::DiskFull => (
+            ErrorCode::DiskFull,
+            "this node's disk is full; ask another region, and have an operator make room",
+        ),
+    };
+    Error::new(code, message)
+}

@@ -1,0 +1,77 @@
+//! What nodes say to each other over the transport, and how it reaches the right worker.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use trellis_lattice::Malformed;
+use trellis_mesh::NodeId;
+use trellis_transport::{Channel, Frame};
+
+use crate::call::Call;
+use crate::worker::{Asker, Event, Inboxes, Sorter};
+use crate::{errors, render};
+
+/// From host to host.
+pub const CORE: Channel = Channel(0);
+/// Calls that are passed on, each with its ticket; then the asking worker's number.
+pub const CALLS: Channel = Channel(1);
+/// A `Responses` message whose tags are those tickets; then that number again.
+pub const ANSWERS: Channel = Channel(2);
+
+pub fn append_call(calls: &mut Vec<u8>, ticket: u64, call: &Call) {
+    postcard::to_io(&(ticket, call), calls).expect("a call can be written to memory");
+}
+
+pub fn of_worker(mut payload: Vec<u8>, worker: u16) -> Vec<u8> {
+    payload.extend_from_slice(&worker.to_le_bytes());
+    payload
+}
+
+/// Returns answers to send back, if some calls found no room.
+pub fn deliver(inboxes: &Inboxes, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed> {
+    let Frame { from, channel, ref payload, .. } = *frame;
+    if channel == CORE {
+        return deliver_to_hosts(inboxes, from, payload).map(|()| None);
+    }
+    let (body, &worker) = payload.split_last_chunk().ok_or(Malformed)?;
+    let worker = u16::from_le_bytes(worker);
+    match channel {
+        CALLS => deliver_calls(inboxes, from, worker, body),
+        ANSWERS => {
+            let inbox = inboxes.all().get(usize::from(worker)).ok_or(Malformed)?;
+            inbox.post(Event::Answers { from, responses: payload.slice_ref(body) });
+            Ok(None)
+        }
+        _ => Err(Malformed),
+    }
+}
+
+/// Nodes may have different numbers of workers, so one frame may concern several here. Each skips the others' parts.
+fn deliver_to_hosts(inboxes: &Inboxes, from: NodeId, frame: &Bytes) -> Result<(), Malformed> {
+    let mut concerned = SmallVec::<[bool; 32]>::from_elem(false, inboxes.all().len());
+    for piece in trellis_replica::split(frame) {
+        concerned[piece?.0.host(inboxes.all().len())] = true;
+    }
+    for (inbox, _) in inboxes.all().iter().zip(concerned).filter(|(_, concerned)| *concerned) {
+        inbox.post(Event::Frame { from, frame: frame.clone() });
+    }
+    Ok(())
+}
+
+fn deliver_calls(
+    inboxes: &Inboxes,
+    node: NodeId,
+    worker: u16,
+    mut calls: &[u8],
+) -> Result<Option<Vec<u8>>, Malformed> {
+    let mut sorter = Sorter::new(inboxes, calls.len());
+    while !calls.is_empty() {
+        let ((ticket, call), rest) = postcard::take_from_bytes(calls).map_err(|_| Malformed)?;
+        sorter.push(ticket, call);
+        calls = rest;
+    }
+    let mut refusals = Vec::new();
+    for ticket in sorter.offer(|| Asker::Peer { node, worker }) {
+        render::error(&mut refusals, ticket, &errors::busy());
+    }
+    Ok((!refusals.is_empty()).then(|| of_worker(refusals, worker)))
+}

@@ -1,0 +1,148 @@
+//! The gRPC services of `trellis.proto`.
+//!
+//! They are routed by hand instead of through the generated server, which would decode a whole batch before it
+//! is checked, could not send answers that are already bytes, and would call a malformed request an internal error.
+
+mod codec;
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Request as HttpRequest, State};
+use axum::response::IntoResponse;
+use axum::routing::{MethodRouter, post};
+use bytes::Bytes;
+use futures_util::{FutureExt, Stream, StreamExt};
+use prost::Message;
+use tokio::net::TcpListener;
+use tonic::server::Grpc;
+use tonic::service::Routes;
+use tonic::transport::Server;
+use tonic::transport::server::TcpIncoming;
+use tonic::{Request, Response, Status, Streaming};
+use tower::service_fn;
+use trellis_api::request::Call;
+use trellis_api::response::Answer;
+
+use self::codec::{Parts, Raw};
+use crate::node::Node;
+use crate::outlet::Outlet;
+use crate::{door, watch};
+
+const MOST_BATCH_BYTES: usize = 4 << 20;
+const WINDOW_BYTES: u32 = 2 << 20;
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
+    let router = Router::new()
+        .route("/trellis.v1.Lists/Add", single(Call::Add))
+        .route("/trellis.v1.Lists/Change", single(Call::Change))
+        .route("/trellis.v1.Lists/Set", single(Call::Set))
+        .route("/trellis.v1.Lists/Remove", single(Call::Remove))
+        .route("/trellis.v1.Lists/Claim", single(Call::Claim))
+        .route("/trellis.v1.Lists/Release", single(Call::Release))
+        .route("/trellis.v1.Lists/Checkout", single(Call::Checkout))
+        .route("/trellis.v1.Lists/Read", single(Call::Read))
+        .route("/trellis.v1.Lists/GetOutcome", single(Call::Outcome))
+        .route("/trellis.v1.Lists/Watch", post(watch))
+        .route("/trellis.v1.Lists/Pipeline", post(pipeline))
+        .route("/trellis.v1.Cluster/GetMap", post(get_map))
+        .fallback(async || {
+            Status::unimplemented("this node has no such method").into_http::<axum::body::Body>()
+        })
+        .with_state(node);
+    let server = Server::builder()
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(2 * WINDOW_BYTES)
+        .http2_keepalive_interval(Some(KEEPALIVE))
+        .add_routes(Routes::from(router));
+    Ok(server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await?)
+}
+
+fn grpc() -> Grpc<Raw> {
+    Grpc::new(Raw).max_decoding_message_size(MOST_BATCH_BYTES)
+}
+
+fn whole(message: &impl Message) -> Parts {
+    vec![message.encode_to_vec()]
+}
+
+fn single<M: Message + Default + 'static>(call: fn(M) -> Call) -> MethodRouter<Arc<Node>> {
+    post(async move |State(node): State<Arc<Node>>, request: HttpRequest| {
+        let serve = |request: Request<Bytes>| answer_single(&node, door::decode(request.get_ref()).map(call));
+        grpc().unary(service_fn(serve), request).await
+    })
+}
+
+async fn answer_single(
+    node: &Node,
+    request: Result<Call, trellis_api::Error>,
+) -> Result<Response<Parts>, Status> {
+    let door = node.door();
+    Ok(Response::new(match door.ask(&request.map_err(|error| door.refuse(error))?).await? {
+        Answer::Edited(edited) => whole(&edited),
+        Answer::Decided(decided) => whole(&decided),
+        Answer::Shown(shown) => whole(&shown),
+        Answer::Recorded(recorded) => whole(&recorded),
+        Answer::Error(error) => return Err(error.into()),
+    }))
+}
+
+async fn get_map(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
+    let map = node.map.borrow().clone();
+    let serve = |_| std::future::ready(Ok(Response::new(whole(&map.for_clients(node.id)))));
+    grpc().unary(service_fn(serve), request).await
+}
+
+async fn watch(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
+    let serve = |request: Request<Bytes>| {
+        let node = node.clone();
+        async move {
+            let states = watch::open(node, door::decode(request.get_ref())?).await?;
+            Ok(Response::new(states.map(|shown| Ok(whole(&shown?)))))
+        }
+    };
+    grpc().server_streaming(service_fn(serve), request).await
+}
+
+async fn pipeline(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
+    let serve = |request: Request<Streaming<Bytes>>| {
+        std::future::ready(Ok(Response::new(answer_stream(node.clone(), request.into_inner()))))
+    };
+    grpc().streaming(service_fn(serve), request).await
+}
+
+/// Ends once every request that was taken has its answer, with an error if the requests ended in one.
+fn answer_stream(node: Arc<Node>, requests: Streaming<Bytes>) -> impl Stream<Item = Result<Parts, Status>> {
+    let (outlet, mut outflow) = Outlet::new(node.unread.clone());
+    let mut reading = Some(tokio::spawn(take_requests(node, requests, outlet)));
+    futures_util::stream::poll_fn(move |context| {
+        if let Some(message) = std::task::ready!(outflow.poll_message(context)) {
+            return Poll::Ready(Some(Ok(message)));
+        }
+        let Some(task) = &mut reading else { return Poll::Ready(None) };
+        let ended = std::task::ready!(task.poll_unpin(context));
+        reading = None;
+        Poll::Ready(ended.ok().and_then(Result::err).map(Err))
+    })
+}
+
+async fn take_requests(
+    node: Arc<Node>,
+    mut requests: Streaming<Bytes>,
+    outlet: Outlet,
+) -> Result<(), Status> {
+    while let Some(batch) = requests.message().await? {
+        let mut rest = &*batch;
+        while !rest.is_empty() {
+            if !outlet.has_room().await {
+                return Ok(());
+            }
+            node.door().submit_slice(&mut rest, &outlet)?;
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+    Ok(())
+}

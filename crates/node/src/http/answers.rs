@@ -1,0 +1,115 @@
+//! Answers as JSON. Fields and names keep one order, so equal answers are equal byte for byte.
+
+use serde::ser::{Serialize, SerializeMap, Serializer};
+use trellis_api::response::Answer;
+use trellis_api::{Claim, Error, Item, List, Outcome, Receipt, Shown};
+
+/// Gives a message of the API its shape in JSON.
+pub struct Json<'a, T: ?Sized>(pub &'a T);
+
+pub fn text<T>(message: &T) -> String
+where
+    for<'a> Json<'a, T>: Serialize,
+{
+    serde_json::to_string(&Json(message)).expect("every key is a string")
+}
+
+fn entry_if_any<M: SerializeMap>(
+    map: &mut M,
+    key: &str,
+    value: Option<impl Serialize>,
+) -> Result<(), M::Error> {
+    value.map_or(Ok(()), |value| map.serialize_entry(key, &value))
+}
+
+impl Serialize for Json<'_, Answer> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            Answer::Error(error) => Json(error).serialize(serializer),
+            Answer::Shown(shown) => Json(shown).serialize(serializer),
+            Answer::Edited(edited) => serializer.collect_map([("id", &edited.id), ("token", &edited.token)]),
+            Answer::Decided(decided) => {
+                let mut map = serializer.serialize_map(None)?;
+                map.serialize_entry("id", &decided.id)?;
+                map.serialize_entry("token", &decided.token)?;
+                entry_if_any(&mut map, "outcome", decided.outcome.as_ref().map(Json))?;
+                map.serialize_entry("unheard", &decided.unheard)?;
+                entry_if_any(&mut map, "list", decided.list.as_ref().map(Json))?;
+                map.end()
+            }
+            Answer::Recorded(recorded) => {
+                let mut map = serializer.serialize_map(None)?;
+                map.serialize_entry("token", &recorded.token)?;
+                entry_if_any(&mut map, "outcome", recorded.outcome.as_ref().map(Json))?;
+                map.end()
+            }
+        }
+    }
+}
+
+impl Serialize for Json<'_, Error> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let error = serde_json::json!({"code": self.0.code().name(), "message": self.0.message});
+        serializer.collect_map([("error", error)])
+    }
+}
+
+impl Serialize for Json<'_, Shown> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Shown { token, list, unverified, unheard } = self.0;
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("token", token)?;
+        entry_if_any(&mut map, "list", list.as_ref().map(Json))?;
+        entry_if_any(&mut map, "unverified", unverified.then_some(true))?;
+        entry_if_any(&mut map, "unheard", (!unheard.is_empty()).then_some(unheard))?;
+        map.end()
+    }
+}
+
+impl Serialize for Json<'_, List> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("items", &Json(&*self.0.items))?;
+        map.serialize_entry("claims", &Json(&*self.0.claims))?;
+        map.serialize_entry("round", &self.0.round)?;
+        map.serialize_entry("position", &self.0.position)?;
+        map.end()
+    }
+}
+
+impl Serialize for Json<'_, Outcome> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let outcome = self.0;
+        let verdict = outcome.verdict().as_str_name().trim_start_matches("VERDICT_").to_lowercase();
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("verdict", &verdict)?;
+        map.serialize_entry("position", &outcome.position)?;
+        map.serialize_entry("round", &outcome.round)?;
+        map.serialize_entry("stamp", &outcome.stamp)?;
+        entry_if_any(&mut map, "holder", outcome.holder.as_ref())?;
+        entry_if_any(&mut map, "quantity", outcome.quantity)?;
+        entry_if_any(&mut map, "receipt", outcome.receipt.as_ref().map(Json))?;
+        map.end()
+    }
+}
+
+impl Serialize for Json<'_, Receipt> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("items", &Json(&*self.0.items))?;
+        map.serialize_entry("claims", &Json(&*self.0.claims))?;
+        map.end()
+    }
+}
+
+impl Serialize for Json<'_, [Item]> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|item| (&item.name, item.quantity)))
+    }
+}
+
+impl Serialize for Json<'_, [Claim]> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|claim| (&claim.item, &claim.shopper)))
+    }
+}

@@ -1,0 +1,60 @@
+//! The HTTP API: the operations as JSON, and what operators and their tools ask of a node.
+
+mod answers;
+mod lists;
+mod operator;
+mod requests;
+
+use std::sync::Arc;
+
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::serve::ListenerExt;
+use tokio::net::TcpListener;
+use trellis_api::{Error, ErrorCode};
+
+use crate::errors::invalid;
+use crate::node::Node;
+
+pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
+    let router = lists::routes()
+        .merge(operator::routes())
+        .fallback(no_such_path)
+        .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
+        .with_state(node);
+    let listener = listener.tap_io(|stream| {
+        // This fails only on a connection that is already gone.
+        let _ = stream.set_nodelay(true);
+    });
+    Ok(axum::serve(listener, router).await?)
+}
+
+async fn no_such_path(uri: axum::http::Uri) -> Failure {
+    let hint = "use /v1/lists/{list}, with the list's name percent-encoded and not empty";
+    let code = if uri.path().starts_with("/v1/lists/") { ErrorCode::Invalid } else { ErrorCode::NotFound };
+    Failure(Error::new(code, format!("there is no such path; {hint}")))
+}
+
+fn json(text: String) -> Response {
+    ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], text).into_response()
+}
+
+struct Failure(Error);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let code = self.0.code();
+        let mut response = json(answers::text(&self.0));
+        *response.status_mut() = StatusCode::from_u16(code.http_status()).expect("every code has a status");
+        if code == ErrorCode::Overloaded {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

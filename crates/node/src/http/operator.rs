@@ -1,0 +1,74 @@
+//! The routes for operators, load balancers and monitoring.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+
+use super::Failure;
+use crate::errors;
+use crate::node::Node;
+use crate::observe::{self, NodeStatus};
+use crate::worker::{Event, Report};
+
+const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Shared = State<Arc<Node>>;
+
+pub fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/livez", get(async || "ok\n"))
+        .route("/readyz", get(takes_edits))
+        .route("/readyz/ordered", get(takes_claims))
+        .route("/metrics", get(metrics))
+        .route("/v1/status", get(status))
+        .route("/v1/admin/vouch", post(vouch))
+}
+
+async fn reports(node: &Node) -> Result<Vec<Report>, Failure> {
+    Ok(observe::reports(node).await.ok_or_else(errors::busy)?)
+}
+
+fn verdict(obstacle: Option<String>) -> (StatusCode, String) {
+    obstacle.map_or((StatusCode::OK, "ok\n".into()), |obstacle| {
+        (StatusCode::SERVICE_UNAVAILABLE, obstacle + "\n")
+    })
+}
+
+fn obstacle_to_edits(node: &Node) -> Option<String> {
+    let obstacle = if node.disk.is_full() { "the disk is full" } else { "the node is stopping" };
+    (!node.takes_edits()).then(|| obstacle.into())
+}
+
+async fn takes_edits(State(node): Shared) -> impl IntoResponse {
+    verdict(obstacle_to_edits(&node))
+}
+
+async fn takes_claims(State(node): Shared) -> Result<impl IntoResponse, Failure> {
+    let NodeStatus { shards, ordering, rejoining, .. } = NodeStatus::of(&node, &reports(&node).await?);
+    let lacking = (ordering < shards).then(|| {
+        format!(
+            "{} of {shards} shards cannot order; {rejoining} have yet to rejoin since the start",
+            shards - ordering
+        )
+    });
+    Ok(verdict(obstacle_to_edits(&node).or(lacking)))
+}
+
+async fn metrics(State(node): Shared) -> Result<impl IntoResponse, Failure> {
+    Ok(([(header::CONTENT_TYPE, METRICS_TYPE)], observe::metrics(&node, &reports(&node).await?)))
+}
+
+async fn status(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
+    Ok(Json(NodeStatus::of(&node, &reports(&node).await?)))
+}
+
+/// An operator's word that this disk is no old copy, so that it counts without hearing from three peers.
+async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
+    tracing::warn!("an operator vouches for this node's disk");
+    node.inboxes.tell_all(|| Event::Vouch);
+    status(State(node)).await
+}

@@ -1,0 +1,115 @@
+//! The JSON bodies of the HTTP API, as the requests that gRPC would have carried.
+//!
+//! Only their shape is judged here. What the values may be is the same for both, in `call`.
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use trellis_api::request::Call;
+use trellis_api::{
+    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, Error, ReleaseRequest, RemoveRequest,
+    SetRequest,
+};
+
+use crate::errors::invalid;
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Sync {
+    #[default]
+    Reachable,
+    All,
+    Session,
+}
+
+/// Reads a body with an optional `id` and `token`, the given fields and no others, into local variables.
+macro_rules! read_body {
+    ($body:expr => $id:ident, $token:ident, $($field:ident: $type:ty),*) => {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Body {
+            $id: Option<String>,
+            $token: Option<String>,
+            $($field: $type),*
+        }
+        let Body { $id, $token, $($field),* } = parse($body)?;
+        let ($id, $token) = ($id.unwrap_or_default(), $token.unwrap_or_default());
+    };
+}
+
+/// The request of `POST /v1/lists/{list}/{verb}`.
+pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
+    Ok(match verb {
+        "add" => {
+            read_body!(body => id, token, item: String, quantity: Option<i64>);
+            Call::Add(AddRequest { list, id, token, item, quantity })
+        }
+        "change" => {
+            read_body!(body => id, token, item: String, by: i64);
+            Call::Change(ChangeRequest { list, id, token, item, by })
+        }
+        "set" => {
+            read_body!(body => id, token, item: String, quantity: i64);
+            Call::Set(SetRequest { list, id, token, item, quantity })
+        }
+        "remove" => {
+            read_body!(body => id, token, item: String);
+            Call::Remove(RemoveRequest { list, id, token, item })
+        }
+        "claim" => {
+            read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);
+            let (sync, brief) = manner(sync, brief);
+            Call::Claim(ClaimRequest { list, id, token, item, shopper, sync, brief })
+        }
+        "release" => {
+            read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);
+            let (sync, brief) = manner(sync, brief);
+            Call::Release(ReleaseRequest { list, id, token, item, shopper, sync, brief })
+        }
+        "checkout" => {
+            read_body!(body => id, token, shopper: String, round: u64, sync: Option<Sync>, brief: Option<bool>);
+            let (sync, brief) = manner(sync, brief);
+            Call::Checkout(CheckoutRequest { list, id, token, round, shopper, sync, brief })
+        }
+        _ => {
+            return Err(invalid(
+                "a list takes add, change, set, remove, claim, release and checkout; use one",
+            ));
+        }
+    })
+}
+
+fn manner(sync: Option<Sync>, brief: Option<bool>) -> (i32, bool) {
+    let sync = match sync.unwrap_or_default() {
+        Sync::Reachable => trellis_api::Sync::Reachable,
+        Sync::All => trellis_api::Sync::All,
+        Sync::Session => trellis_api::Sync::Session,
+    };
+    (sync.into(), brief.unwrap_or(false))
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+    // Serde would also fill a struct from an array.
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(invalid("send a JSON object as the body, such as {\"item\": \"milk\"}"));
+    }
+    serde_json::from_slice(body)
+        .map_err(|error| invalid(format!("mend the body: {:.300}", error.to_string())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_must_have_its_verbs_fields_and_no_others() {
+        let complaint = |verb, body: &str| request("home".into(), verb, body.as_bytes()).unwrap_err().message;
+        assert!(complaint("add", r#"{"item": "milk", "by": 1}"#).contains("unknown field `by`"));
+        assert!(complaint("add", r#"{"item": "milk", "item": "tea"}"#).contains("duplicate field"));
+        assert!(complaint("add", r#"{"item": "milk", "quantity": 1.5}"#).contains("invalid type"));
+        assert!(complaint("checkout", r#"{"shopper": "ann"}"#).contains("missing field `round`"));
+        assert!(
+            complaint("claim", r#"{"item": "a", "shopper": "b", "sync": "most"}"#).contains("`reachable`")
+        );
+        assert!(complaint("remove", r#"[null, null, "milk"]"#).contains("JSON object"));
+    }
+}

@@ -1,0 +1,31 @@
+//! A node of Trellis: the threads, sockets and disks around the protocol of `trellis-replica`.
+//!
+//! A request goes one way. `grpc` or `http` reads it, and the `door` checks it (`call`, `token`) and gives it to
+//! the one `worker` that owns its shard. The worker's host answers it, after the `disk` has synced if it changed
+//! anything; or the worker passes it on to a node that the `map` names. `render` writes the answer as protobuf,
+//! which a pipeline sends as it is. Everything moves in batches: see `journal/threading.md`.
+//!
+//! Nothing here decides what an operation means or when it is safe to answer. That is the core's.
+
+mod call;
+mod config;
+mod disk;
+mod door;
+mod errors;
+mod frames;
+mod grpc;
+mod http;
+mod map;
+mod node;
+mod observe;
+mod outlet;
+mod render;
+mod secret;
+mod serve;
+mod token;
+mod watch;
+mod worker;
+
+pub use config::{Config, Listen, Member, ServeArgs};
+pub use observe::{NodeStatus, PeerStatus};
+pub use serve::serve;

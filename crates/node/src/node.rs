@@ -1,0 +1,178 @@
+//! What all the threads of a running node share, and how it is put together.
+
+use std::net::TcpListener;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use tokio::sync::{Semaphore, watch};
+use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
+use trellis_replica::{Limits, Settings};
+use trellis_storage::{DataFolder, Identity};
+use trellis_transport::{Frame, Shell, Transport};
+
+use crate::disk::Disk;
+use crate::map::{ClusterMap, SharedMap};
+use crate::observe::{ErrorCounts, MalformedFrames};
+use crate::outlet::Budget;
+use crate::secret::Secret;
+use crate::token::Seal;
+use crate::watch::MOST_WATCHES;
+use crate::worker::{Event, Host, Inboxes, Worker};
+use crate::{Config, frames};
+
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
+const OUTCOME_LIFE: Duration = Duration::from_secs(60 * 60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Serving,
+    /// Still serving, while peers take over its leaderships and balancers notice.
+    Leaving,
+    /// Takes no new requests from clients.
+    Draining,
+}
+
+pub struct Node {
+    pub id: NodeId,
+    pub cluster: String,
+    pub map: SharedMap,
+    pub phase: watch::Sender<Phase>,
+    pub seal: Seal,
+    pub inboxes: Arc<Inboxes>,
+    pub disk: Disk,
+    pub transport: Transport,
+    pub unread: Arc<Budget>,
+    pub watches: Arc<Semaphore>,
+    pub errors: ErrorCounts,
+    pub malformed_frames: MalformedFrames,
+}
+
+/// How the memory budget is spent. The rest is for queues, buffers and the allocator's slack.
+struct Memory {
+    objects: usize,
+    store: usize,
+    unread: usize,
+}
+
+impl Memory {
+    fn of(config: &Config) -> Self {
+        let bytes = config.memory_mib.saturating_mul(1 << 20);
+        Self { objects: bytes / 2, store: bytes / 4, unread: bytes / 8 }
+    }
+}
+
+impl Node {
+    /// Recovers what the data folder holds, and starts every thread but those that face clients.
+    pub fn start(config: &Config, peer_listener: TcpListener) -> Result<Arc<Self>> {
+        let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
+        let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
+        let folder = Arc::new(DataFolder::open(&config.data, &identity)?);
+        let secret = shared_secret.map_or_else(|| Secret::own(&folder), Ok)?;
+        let map = ClusterMap::found(&config.members, config.shards);
+        map.check_shape(&folder)?;
+        let id = map.node_named(&config.name).context("this node is not among the members")?;
+
+        let memory = Memory::of(config);
+        let mut hosts: Vec<_> = (0..config.threads).map(|index| new_host(config, &map, id, index)).collect();
+        let inboxes = Arc::new(Inboxes::new(config.threads, config.shards));
+        let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
+
+        let listener = Arc::new(PeerListener::default());
+        let transport = trellis_transport::Config {
+            cluster: format!("{} {}", config.cluster, map.shape()),
+            node: id,
+            name: config.name.clone(),
+            region: Region(map.seat_of(id).map_or(0, |seat| seat.0)),
+            regions: map.regions.len(),
+            secret: secret.derive("peers", &config.cluster).to_vec(),
+            tls: None,
+            proxy: config.peer_proxy.clone(),
+            threads: config.threads.div_ceil(8),
+        };
+        let node = Arc::new(Self {
+            id,
+            cluster: config.cluster.clone(),
+            map: SharedMap::new(Arc::new(map.clone())),
+            phase: watch::Sender::new(Phase::Serving),
+            seal: Seal::new(&secret.derive("tokens", &config.cluster)),
+            inboxes,
+            disk,
+            transport: Transport::start(transport, peer_listener, listener.clone())?,
+            unread: Budget::new(memory.unread),
+            watches: Arc::new(Semaphore::new(MOST_WATCHES)),
+            errors: ErrorCounts::default(),
+            malformed_frames: MalformedFrames::default(),
+        });
+        listener.0.get_or_init(|| node.clone());
+        node.adopt(map);
+        for (index, host) in hosts.into_iter().enumerate() {
+            Worker::spawn(node.clone(), index, host)?;
+        }
+        Ok(node)
+    }
+
+    /// Makes `map` the one that the transport, the workers and clients go by.
+    pub fn adopt(&self, map: ClusterMap) {
+        self.transport.set_addresses(map.members.iter().map(|(&node, member)| (node, member.peer.clone())));
+        self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
+        self.map.send_replace(Arc::new(map));
+        self.inboxes.tell_all(|| Event::Look);
+    }
+
+    /// A partition does not change this.
+    pub fn takes_edits(&self) -> bool {
+        *self.phase.borrow() == Phase::Serving && !self.disk.is_full()
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.transport.clock()
+    }
+}
+
+fn new_host(config: &Config, map: &ClusterMap, node: NodeId, index: usize) -> Host {
+    let settings = Settings {
+        node,
+        index,
+        hosts: config.threads,
+        regions: map.regions.len(),
+        seed: rand::random(),
+        cache_bytes: Memory::of(config).objects / config.threads,
+        checkpoint_every: CHECKPOINT_EVERY,
+        outcome_life: OUTCOME_LIFE,
+        limits: Limits::default(),
+    };
+    let wall_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
+    Host::new(settings, Clock { wall_micros, ..Clock::default() })
+}
+
+/// The transport's way into the node, which exists only once the transport does.
+#[derive(Default)]
+struct PeerListener(OnceLock<Arc<Node>>);
+
+impl Shell for PeerListener {
+    fn receive(&self, frame: Frame) {
+        let Some(node) = self.0.get() else { return };
+        match frames::deliver(&node.inboxes, &frame) {
+            Ok(None) => {}
+            Ok(Some(refusals)) => _ = node.transport.send(frame.from, frame.lane, frames::ANSWERS, refusals),
+            Err(_) => node.malformed_frames.note(frame.from),
+        }
+    }
+
+    fn peers_changed(&self, _: &Arc<Peers>) {
+        if let Some(node) = self.0.get() {
+            node.inboxes.tell_all(|| Event::Look);
+        }
+    }
+
+    fn condition(&self) -> Condition {
+        self.0.get().map_or_else(Condition::default, |node| Condition {
+            finished_sync: node.disk.take_slowest_sync(),
+            sync_in_progress: node.disk.log.stats().waiting_for,
+            stuck: node.inboxes.all().iter().map(|inbox| inbox.stuck_for()).max().unwrap_or_default(),
+            disk_full: node.disk.is_full(),
+            stopping: *node.phase.borrow() != Phase::Serving,
+        })
+    }
+}

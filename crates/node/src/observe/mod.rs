@@ -1,0 +1,59 @@
+//! What a node shows of itself. Nothing is computed until somebody asks: then every worker reports.
+
+mod metrics;
+mod status;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use trellis_api::ErrorCode;
+use trellis_mesh::NodeId;
+
+pub use self::metrics::metrics;
+pub use self::status::{NodeStatus, PeerStatus};
+use crate::node::Node;
+use crate::worker::{Event, Report};
+
+const REPORT_PATIENCE: Duration = Duration::from_secs(4);
+
+/// One from each worker, unless one of them is stuck.
+pub async fn reports(node: &Node) -> Option<Vec<Report>> {
+    let asked = node.inboxes.all().iter().map(|inbox| {
+        let (sender, report) = oneshot::channel();
+        inbox.post(Event::Report(sender));
+        report
+    });
+    tokio::time::timeout(REPORT_PATIENCE, futures_util::future::try_join_all(asked)).await.ok()?.ok()
+}
+
+#[derive(Default)]
+pub struct ErrorCounts([AtomicU64; ErrorCode::DiskFull as usize + 1]);
+
+impl ErrorCounts {
+    pub fn count(&self, code: ErrorCode) {
+        self.0[code as usize].fetch_add(1, Relaxed);
+    }
+
+    fn all(&self) -> impl Iterator<Item = (ErrorCode, u64)> {
+        let counts = (0..).zip(&self.0);
+        counts.filter_map(|(code, count)| Some((ErrorCode::try_from(code).ok()?, count.load(Relaxed))))
+    }
+}
+
+#[derive(Default)]
+pub struct MalformedFrames(AtomicU64);
+
+impl MalformedFrames {
+    /// Logs ever more rarely, since a peer that sends one may send millions.
+    pub fn note(&self, from: NodeId) {
+        let count = self.0.fetch_add(1, Relaxed) + 1;
+        if count.is_power_of_two() {
+            tracing::warn!(
+                from = from.0,
+                count,
+                "dropped a malformed frame; do all nodes run compatible builds?"
+            );
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The body of `GET /v1/status`: one node's view of itself and of its neighbours.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trellis_mesh::Health;
+use trellis_replica::{Counters, ShardStatus};
+
+use crate::node::{Node, Phase};
+use crate::worker::{Report, uptime};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub region: String,
+    pub cluster: String,
+    pub version: String,
+    pub uptime_s: f64,
+    /// Of the cluster map.
+    pub epoch: u64,
+    pub takes_edits: bool,
+    pub takes_claims: bool,
+    pub stopping: bool,
+    pub disk_full: bool,
+    /// The shards in which it has a seat. The next five count among those.
+    pub shards: usize,
+    pub leading: usize,
+    pub ordering: usize,
+    /// They do not count towards a majority yet, since the disk might be an old one.
+    pub rejoining: usize,
+    /// They have not yet made up for whatever the disk may have forgotten.
+    pub unsettled: usize,
+    pub catching_up: usize,
+    /// The shards that it is copying in or handing over.
+    pub moving: usize,
+    /// Edits that peers in reach have and this node still lacks.
+    pub edits_behind: u64,
+    pub requests_under_way: usize,
+    pub cached_objects: usize,
+    pub cached_bytes: usize,
+    pub unsynced_bytes: usize,
+    pub log_bytes: u64,
+    pub store_bytes: u64,
+    pub last_sync_ms: f64,
+    pub peers: Vec<PeerStatus>,
+    /// How often each path of the protocol has run. `/metrics` explains them.
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub name: String,
+    pub region: String,
+    /// `well`, `ailing` or `down`.
+    pub health: String,
+    pub round_trip_ms: f64,
+    /// The nodes that carry its traffic around a dead link.
+    pub via: Vec<String>,
+}
+
+impl NodeStatus {
+    pub(crate) fn of(node: &Node, reports: &[Report]) -> Self {
+        let map = node.map.borrow().clone();
+        let me = map.members.get(&node.id);
+        let held = || reports.iter().flat_map(|report| &report.host.shards);
+        let seated = |test: fn(&ShardStatus) -> bool| {
+            held().filter(|shard| shard.seat.is_some() && test(shard)).count()
+        };
+        let sum = |part: fn(&Report) -> usize| reports.iter().map(part).sum();
+        let (log, stopping) = (node.disk.log.stats(), *node.phase.borrow() != Phase::Serving);
+        let (shards, ordering) = (seated(|_| true), seated(|shard| shard.ordering));
+        Self {
+            name: me.map(|me| me.name.clone()).unwrap_or_default(),
+            region: me.map(|me| me.region.clone()).unwrap_or_default(),
+            cluster: node.cluster.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            uptime_s: uptime().as_secs_f64(),
+            epoch: map.epoch,
+            takes_edits: node.takes_edits(),
+            takes_claims: node.takes_edits() && ordering == shards,
+            stopping,
+            disk_full: node.disk.is_full(),
+            shards,
+            leading: seated(|shard| shard.leader == shard.seat),
+            ordering,
+            rejoining: seated(|shard| !shard.rejoined),
+            unsettled: seated(|shard| !shard.settled),
+            catching_up: seated(|shard| shard.catching_up),
+            moving: held().count() - shards,
+            edits_behind: held().map(|shard| shard.edits_behind).sum(),
+            requests_under_way: sum(|report| report.queued + report.under_way),
+            cached_objects: sum(|report| report.host.cached_objects),
+            cached_bytes: sum(|report| report.host.cached_bytes),
+            unsynced_bytes: sum(|report| report.host.unsynced_bytes),
+            log_bytes: log.live_bytes,
+            store_bytes: node.disk.store.stats().disk_bytes,
+            last_sync_ms: log.last_sync.as_secs_f64() * 1e3,
+            peers: peers(node),
+            counters: counters(reports)
+                .all()
+                .into_iter()
+                .map(|(name, _, count)| (name.into(), count))
+                .collect(),
+        }
+    }
+}
+
+pub(super) fn counters(reports: &[Report]) -> Counters {
+    let mut counters = Counters::default();
+    reports.iter().for_each(|report| counters.add(&report.host.counters));
+    counters
+}
+
+fn peers(node: &Node) -> Vec<PeerStatus> {
+    let (map, peers, traffic) = (node.map.borrow().clone(), node.transport.peers(), node.transport.traffic());
+    let status = |peer| {
+        let (member, link) = (map.members.get(&peer)?, peers.link(peer));
+        let relays =
+            traffic.iter().filter(|traffic| traffic.node == peer).filter_map(|it| it.relays.as_ref());
+        let health = match link.health {
+            Health::Well => "well",
+            Health::Ailing => "ailing",
+            Health::Down => "down",
+        };
+        Some(PeerStatus {
+            name: member.name.clone(),
+            region: member.region.clone(),
+            health: health.into(),
+            round_trip_ms: link.round_trip.as_secs_f64() * 1e3,
+            via: relays.flatten().filter_map(|relay| Some(map.members.get(relay)?.name.clone())).collect(),
+        })
+    };
+    map.neighbours(node.id).into_iter().filter_map(status).collect()
+}

@@ -1,0 +1,312 @@
+//! From the core's answer to the bytes of a `Responses` message.
+//!
+//! Most requests are reads, and generated code would spend a string on every item of every list. So answers are
+//! written straight from the core's bytes, and the tests hold that to `trellis.proto`. Messages of this kind can
+//! be joined end to end. Every way out of the node starts from these bytes.
+
+use prost::Message;
+use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
+use trellis_api::{Error, Verdict};
+use trellis_lattice::{Key, Malformed, list};
+use trellis_replica::{Answer, Frontier, Outcome, Seats, View};
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::call::Call;
+use crate::errors;
+use crate::map::ClusterMap;
+use crate::token::Seal;
+
+/// The key of field 1, when that is a number and when it is a message.
+const FIRST_NUMBER: u8 = 1 << 3;
+const FIRST_MESSAGE: u8 = 1 << 3 | 2;
+
+pub fn error(out: &mut Vec<u8>, tag: u64, error: &Error) {
+    Fields(out).response(tag, |response| response.bytes(2, &error.encode_to_vec()));
+}
+
+/// A response whose answer is already encoded, or is empty.
+pub fn encoded(out: &mut Vec<u8>, tag: u64, answer: &[u8]) {
+    Fields(out).response(tag, |response| response.0.extend_from_slice(answer));
+}
+
+/// Takes the first message off the bytes of a `Requests` or a `Responses`.
+pub fn take_message<'a>(batch: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let mut rest = batch.strip_prefix(&[FIRST_MESSAGE])?;
+    let length = usize::try_from(decode_varint(&mut rest).ok()?).ok()?;
+    let (message, rest) = rest.split_at_checked(length)?;
+    *batch = rest;
+    Some(message)
+}
+
+/// Takes the first tag and encoded answer off bytes that this module wrote.
+pub fn take_response<'a>(responses: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
+    let mut response = take_message(responses)?.strip_prefix(&[FIRST_NUMBER])?;
+    Some((decode_varint(&mut response).ok()?, response))
+}
+
+pub struct Renderer<'a> {
+    pub seal: &'a Seal,
+    pub map: &'a ClusterMap,
+    pub call: &'a Call,
+}
+
+impl Renderer<'_> {
+    /// Writes nothing if the answer is an error.
+    pub fn answer(&self, out: &mut Vec<u8>, tag: u64, answer: &Answer) -> Result<(), Error> {
+        let start = out.len();
+        let written = Fields(out).response(tag, |response| match answer {
+            Answer::Edited { token } => response.message(3, |edited| {
+                self.id(edited, 1);
+                self.token(edited, 2, token);
+                Ok(())
+            }),
+            Answer::Decided { token, outcome, view } => response.message(4, |decided| {
+                self.id(decided, 1);
+                self.token(decided, 2, token);
+                self.outcome(decided, 3, outcome)?;
+                self.regions(decided, 4, outcome.unheard);
+                view.as_ref().map_or(Ok(()), |view| write_list(decided, 5, view))
+            }),
+            Answer::Shown { token, view, unverified, unheard } => response.message(5, |shown| {
+                self.token(shown, 1, token);
+                write_list(shown, 2, view)?;
+                shown.number_unless_zero(3, u64::from(*unverified));
+                self.regions(shown, 4, *unheard);
+                Ok(())
+            }),
+            Answer::Recorded { token, outcome } => response.message(6, |recorded| {
+                self.token(recorded, 1, token);
+                self.outcome(recorded, 2, outcome)
+            }),
+            Answer::Refused(refusal) => Err(errors::refused(*refusal)),
+            Answer::Unknown => Err(errors::unknown()),
+        });
+        written.inspect_err(|_| out.truncate(start))
+    }
+
+    fn id(&self, fields: &mut Fields, field: u8) {
+        if let Some(id) = self.call.id() {
+            fields.bytes(field, Uuid::from_bytes(id.0).hyphenated().encode_lower(&mut [0; 36]).as_bytes());
+        }
+    }
+
+    fn token(&self, fields: &mut Fields, field: u8, frontier: &Frontier) {
+        let token = self.seal.token(&self.call.key, frontier);
+        fields.header(field, token.text_len());
+        token.write_text(fields.0);
+    }
+
+    fn regions(&self, fields: &mut Fields, field: u8, seats: Seats) {
+        if !seats.is_empty() {
+            self.map.region_names(seats).for_each(|region| fields.bytes(field, region.as_bytes()));
+        }
+    }
+
+    fn outcome(&self, fields: &mut Fields, field: u8, outcome: &Outcome) -> Result<(), Error> {
+        let step = list::Outcome::decode(&outcome.bytes).map_err(unreadable)?;
+        let verdict = match step.verdict {
+            list::Verdict::Won => Verdict::Won,
+            list::Verdict::Lost => Verdict::Lost,
+            list::Verdict::Absent => Verdict::Absent,
+            list::Verdict::Released => Verdict::Released,
+            list::Verdict::NotHeld => Verdict::NotHeld,
+        };
+        fields.message(field, |fields| {
+            fields.number(1, verdict as u64);
+            fields.number(2, outcome.position);
+            fields.number_unless_zero(3, step.round);
+            fields.bytes(4, stamp(&self.call.key, outcome.stamp).as_bytes());
+            if let Some(holder) = step.holder {
+                fields.bytes(5, holder.as_bytes());
+            }
+            if let Some(quantity) = step.quantity {
+                fields.number(6, quantity as u64);
+            }
+            if let Some(receipt) = &step.receipt {
+                fields.message(7, |fields| write_contents(fields, receipt));
+            }
+        });
+        Ok(())
+    }
+}
+
+/// The time sorts stamps, and the object's hash keeps apart those of one microsecond.
+fn stamp(key: &Key, unix_micros: u64) -> String {
+    format!("{unix_micros:016x}-{:016x}", xxh3_64(key.as_bytes()))
+}
+
+fn write_list(fields: &mut Fields, field: u8, view: &View) -> Result<(), Error> {
+    let list = list::View::decode(&view.bytes).map_err(unreadable)?;
+    fields.message(field, |fields| {
+        write_contents(fields, &list);
+        fields.number_unless_zero(3, list.round);
+        fields.number_unless_zero(4, view.position);
+    });
+    Ok(())
+}
+
+fn write_contents(fields: &mut Fields, list: &list::View) {
+    let sized = |text: &str| 1 + encoded_len_varint(text.len() as u64) + text.len();
+    for (name, quantity) in list.items() {
+        if let (length @ ..=123, 0..=127) = (name.len(), quantity) {
+            // Nearly every item: each of its numbers takes one byte.
+            fields.0.extend_from_slice(&[FIRST_MESSAGE, length as u8 + 4, FIRST_MESSAGE, length as u8]);
+            fields.0.extend_from_slice(name.as_bytes());
+            fields.0.extend_from_slice(&[2 << 3, quantity as u8]);
+        } else {
+            fields.header(1, sized(name) + 1 + encoded_len_varint(quantity as u64));
+            fields.bytes(1, name.as_bytes());
+            fields.number(2, quantity as u64);
+        }
+    }
+    for (item, shopper) in list.claims() {
+        fields.header(2, sized(item) + sized(shopper));
+        fields.bytes(1, item.as_bytes());
+        fields.bytes(2, shopper.as_bytes());
+    }
+}
+
+fn unreadable(_: Malformed) -> Error {
+    tracing::error!("an answer of the core could not be read");
+    errors::unknown()
+}
+
+/// Writes protobuf fields with numbers below 16.
+struct Fields<'a>(&'a mut Vec<u8>);
+
+impl Fields<'_> {
+    fn number(&mut self, field: u8, number: u64) {
+        self.0.push(field << 3);
+        encode_varint(number, self.0);
+    }
+
+    fn number_unless_zero(&mut self, field: u8, number: u64) {
+        if number != 0 {
+            self.number(field, number);
+        }
+    }
+
+    fn header(&mut self, field: u8, length: usize) {
+        self.0.push(field << 3 | 2);
+        encode_varint(length as u64, self.0);
+    }
+
+    fn bytes(&mut self, field: u8, bytes: &[u8]) {
+        self.header(field, bytes.len());
+        self.0.extend_from_slice(bytes);
+    }
+
+    /// Leaves two bytes for the length, and fills them in afterwards; a varint may be longer than it needs to be.
+    fn message<T>(&mut self, field: u8, write: impl FnOnce(&mut Self) -> T) -> T {
+        self.0.extend_from_slice(&[field << 3 | 2, 0, 0]);
+        let start = self.0.len();
+        let result = write(self);
+        let length = self.0.len() - start;
+        if length < 1 << 14 {
+            self.0[start - 2..start].copy_from_slice(&[length as u8 | 0x80, (length >> 7) as u8]);
+        } else {
+            let mut varint = Vec::new();
+            encode_varint(length as u64, &mut varint);
+            self.0.splice(start - 2..start, varint);
+        }
+        result
+    }
+
+    fn response<T>(&mut self, tag: u64, write: impl FnOnce(&mut Self) -> T) -> T {
+        self.message(1, |response| {
+            response.number(1, tag);
+            write(response)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use trellis_api::{Claim, Item, Receipt, Responses, response};
+    use trellis_lattice::{AnyObject, Dot, Object, Origin, Point, Seen};
+    use trellis_replica::{Action, RequestId, Seat};
+
+    use super::*;
+
+    fn list_of(key: &Key, items: &BTreeMap<String, i64>) -> AnyObject {
+        let (mut object, mut delta) = (AnyObject::empty(key), Vec::new());
+        for (number, (item, &quantity)) in (1..).zip(items) {
+            let (mut change, author) = (Vec::new(), object.seen(Point::Merged).clone());
+            object
+                .prepare(&list::Edit::Add { item, quantity }.encode(), &Seen::default(), true, &mut change)
+                .unwrap();
+            object.apply(Dot { origin: Origin(1), number }, number, &author, &change).unwrap();
+        }
+        object.unagreed(&mut delta);
+        object.agree(&delta).unwrap();
+        object
+    }
+
+    /// Takes a step, and reads its answer back with the generated code.
+    fn decide(
+        object: &mut AnyObject,
+        key: &Key,
+        tag: u64,
+        operation: list::Operation,
+    ) -> trellis_api::Decided {
+        let (mut outcome, mut view, mut out) = (Vec::new(), Vec::new(), Vec::new());
+        object.step(&operation.encode(), &mut outcome).unwrap();
+        object.view(Point::Agreed, &mut view);
+        let (id, unheard) = (RequestId([0xab; 16]), Seats::NONE.with(Seat(0)));
+        let answer = Answer::Decided {
+            token: Frontier::default(),
+            outcome: Outcome { id, fingerprint: 0, position: 7, stamp: 255, unheard, bytes: outcome.into() },
+            view: Some(View { position: 8, bytes: view.into() }),
+        };
+        let (key, action, tried) = (key.clone(), Action::Outcome { id }, Default::default());
+        let call = Call { key, session: Frontier::default(), action, awaits_change: false, tried };
+        let map = ClusterMap::found(&["a,west,h:1,h:2,h:3".parse().unwrap()], 1);
+        Renderer { seal: &Seal::new(&[1; 16]), map: &map, call: &call }
+            .answer(&mut out, tag, &answer)
+            .unwrap();
+        assert_eq!(take_response(&mut &*out).unwrap().0, tag);
+        match Responses::decode(&*out).unwrap().responses.pop().unwrap().answer {
+            Some(response::Answer::Decided(decided)) => decided,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn generated_code_reads_what_is_written_here(
+            items in prop::collection::btree_map("[a-zé]{1,128}", prop_oneof![1..200i64, 1..1_000_000_000i64], 1..400),
+            tag: u64,
+        ) {
+            let key = Key::new(list::KIND, "home");
+            let (mut object, (item, &quantity)) = (list_of(&key, &items), items.first_key_value().unwrap());
+            let claims = vec![Claim { item: item.clone(), shopper: "ann".into() }];
+            let items: Vec<_> = items.iter().map(|(name, &quantity)| Item { name: name.clone(), quantity }).collect();
+
+            let claimed = decide(&mut object, &key, tag, list::Operation::Claim { item, shopper: "ann" });
+            prop_assert_eq!(claimed.id, "abababab-abab-abab-abab-abababababab");
+            prop_assert_eq!(claimed.unheard, ["west"]);
+            let list = trellis_api::List { items: items.clone(), claims: claims.clone(), round: 0, position: 8 };
+            prop_assert_eq!(claimed.list, Some(list));
+            let won = trellis_api::Outcome {
+                verdict: Verdict::Won.into(), position: 7, stamp: stamp(&key, 255), ..Default::default()
+            };
+            let (holder, quantity) = (Some("ann".into()), Some(quantity));
+            prop_assert_eq!(claimed.outcome, Some(trellis_api::Outcome { holder, quantity, ..won.clone() }));
+
+            let bought = decide(&mut object, &key, tag, list::Operation::Checkout { shopper: "ann", round: 0 });
+            prop_assert_eq!(bought.outcome, Some(trellis_api::Outcome { receipt: Some(Receipt { items, claims }), ..won }));
+            prop_assert_eq!(bought.list, Some(trellis_api::List { round: 1, position: 8, ..Default::default() }));
+        }
+
+        #[test]
+        fn no_bytes_upset_the_readers(bytes: Vec<u8>) {
+            take_response(&mut &*[&[FIRST_MESSAGE], &*bytes].concat());
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! `trellis serve`: the life of the process, from its config to its exit.
+//!
+//! Whatever was answered is on disk, so a node may be killed at any moment. Stopping gracefully only spares
+//! clients the wait for a failover.
+
+use std::io::IsTerminal;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::node::{Node, Phase};
+use crate::worker::uptime;
+use crate::{Config, ServeArgs, grpc, http, observe};
+
+/// Long enough for a heartbeat to tell the farthest peer, and for leaderships to move.
+const LEAVING: Duration = Duration::from_millis(900);
+const LONGEST_DRAIN: Duration = Duration::from_millis(900);
+/// For the last answers and deltas to leave the sockets.
+const LINGER: Duration = Duration::from_millis(100);
+
+pub fn serve(args: ServeArgs) -> Result<()> {
+    uptime();
+    let config = Config::load(args)?;
+    let me = config.members.iter().find(|member| member.name == config.name).context("no such member")?;
+    let http = listen("HTTP", config.listen.http.as_ref().unwrap_or(&me.http))?;
+    let grpc = listen("gRPC", config.listen.grpc.as_ref().unwrap_or(&me.grpc))?;
+    let peer = listen("peers", config.listen.peer.as_ref().unwrap_or(&me.peer))?;
+    start_logging()?;
+    stop_on_panic();
+    allow_many_files();
+    let node = Node::start(&config, peer)?;
+    tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
+
+    // Sockets cost a fraction of what shards do, and a lone thread has nobody to wake in vain.
+    let mut runtime = match config.threads.div_ceil(3) {
+        1 => tokio::runtime::Builder::new_current_thread(),
+        threads => {
+            let mut runtime = tokio::runtime::Builder::new_multi_thread();
+            runtime.worker_threads(threads);
+            runtime
+        }
+    };
+    let runtime = runtime.thread_name("door").enable_all().build()?;
+    let served = runtime.block_on(face_clients(node, http, grpc));
+    runtime.shutdown_background();
+    served
+}
+
+fn listen(what: &str, address: &str) -> Result<TcpListener> {
+    let context = || format!("cannot listen for {what} on {address}");
+    let listener = TcpListener::bind(address).with_context(context)?;
+    // The standard library asks for a backlog of 128, too short for a crowd that reconnects at once.
+    rustix::net::listen(&listener, 4096).with_context(context)?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+async fn face_clients(node: Arc<Node>, http: TcpListener, grpc: TcpListener) -> Result<()> {
+    let http = tokio::spawn(http::serve(node.clone(), http.try_into()?));
+    let grpc = tokio::spawn(grpc::serve(node.clone(), grpc.try_into()?));
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::select! {
+        ended = http => return ended?.context("the HTTP server failed"),
+        ended = grpc => return ended?.context("the gRPC server failed"),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping");
+    if node.map.borrow().members.len() > 1 {
+        node.phase.send_replace(Phase::Leaving);
+        sleep(LEAVING).await;
+    }
+    node.phase.send_replace(Phase::Draining);
+    if timeout(LONGEST_DRAIN, drained(&node)).await.is_err() {
+        tracing::warn!("some requests are left unanswered");
+    }
+    sleep(LINGER).await;
+    Ok(())
+}
+
+async fn drained(node: &Node) {
+    while observe::reports(node).await.is_none_or(|all| all.iter().any(|one| one.queued + one.under_way > 0))
+    {
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// `TRELLIS_LOG` chooses what is logged, such as `debug` or `info,trellis_transport=debug`.
+fn start_logging() -> Result<()> {
+    let targets = match std::env::var("TRELLIS_LOG") {
+        Ok(text) => text.parse().context("TRELLIS_LOG must be a level, such as debug")?,
+        Err(_) => Targets::new().with_default(LevelFilter::WARN).with_target("trellis", LevelFilter::INFO),
+    };
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        // A log on a full disk must not make a panic of it.
+        .log_internal_errors(false);
+    Ok(tracing_subscriber::registry().with(lines).with(targets).try_init()?)
+}
+
+/// A node that has lost a thread would go on sending heartbeats for shards that nobody serves.
+fn stop_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// Each watch over HTTP takes a socket, and the usual soft limit is 1,024.
+fn allow_many_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "the limit on open files stays as it is");
+    }
+}

@@ -1,0 +1,99 @@
+//! Following a list, for gRPC and for server-sent events.
+//!
+//! A watch is a series of reads, each under the token of the last, that wait for a change. So it never goes
+//! backwards, resumes from a token at any node, and works wherever the list lives. The next read is made only
+//! when the client wants the next state, so a slow client gets fewer and later ones, and nothing queues for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::Stream;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep, sleep_until};
+use trellis_api::response::Answer;
+use trellis_api::{Error, ErrorCode, ReadRequest, Shown, WatchRequest, request};
+
+use crate::errors;
+use crate::node::{Node, Phase};
+
+pub const MOST_WATCHES: usize = 100_000;
+/// Changes that come faster than this are folded together.
+const LEAST_GAP: Duration = Duration::from_millis(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// After this long with nothing but failures the watch ends, so that its client tries another node.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+struct Watch {
+    node: Arc<Node>,
+    list: String,
+    last: Shown,
+    not_before: Instant,
+    _place: OwnedSemaphorePermit,
+}
+
+/// The list now, and again whenever it has changed. An error is the stream's last item.
+pub async fn open(
+    node: Arc<Node>,
+    request: WatchRequest,
+) -> Result<impl Stream<Item = Result<Shown, Error>> + Send, Error> {
+    let place = node.watches.clone().try_acquire_owned();
+    let _place =
+        place.map_err(|_| node.door().refuse(errors::overloaded("this node has too many watches")))?;
+    let Answer::Shown(first) = node.door().ask(&read(&request.list, &request.token)).await? else {
+        return Err(errors::unknown());
+    };
+    let watch = Watch { node, list: request.list, last: first.clone(), not_before: Instant::now(), _place };
+    let later = futures_util::stream::unfold(Some(watch), |watch| async {
+        let mut watch = watch?;
+        let next = watch.next().await;
+        let watch = next.is_ok().then_some(watch);
+        Some((next, watch))
+    });
+    Ok(futures_util::StreamExt::chain(futures_util::stream::iter([Ok(first)]), later))
+}
+
+impl Watch {
+    async fn next(&mut self) -> Result<Shown, Error> {
+        let mut phase = self.node.phase.subscribe();
+        let mut failing_since = None;
+        loop {
+            let read = tokio::select! {
+                read = self.read() => read,
+                _ = phase.wait_for(|phase| *phase == Phase::Draining) => return Err(errors::stopping()),
+            };
+            match read {
+                Ok(Some(Answer::Shown(shown))) => {
+                    let is_news = (&shown.list, shown.unverified) != (&self.last.list, self.last.unverified);
+                    self.last = shown;
+                    if is_news {
+                        return Ok(self.last.clone());
+                    }
+                    failing_since = None;
+                }
+                Ok(_) => failing_since = None,
+                Err(error) => {
+                    let is_final = matches!(error.code(), ErrorCode::Invalid | ErrorCode::SessionLost);
+                    if is_final || failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+                        return Err(error);
+                    }
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn read(&mut self) -> Result<Option<Answer>, Error> {
+        sleep_until(self.not_before).await;
+        // A replica becomes verified without any change to wait for.
+        let awaits_change = !self.last.unverified;
+        self.not_before = Instant::now() + if awaits_change { LEAST_GAP } else { RETRY_PAUSE };
+        let door = self.node.door();
+        let mut call = door.check(&read(&self.list, &self.last.token))?;
+        call.awaits_change = awaits_change;
+        door.submit(call).await
+    }
+}
+
+fn read(list: &str, token: &str) -> request::Call {
+    request::Call::Read(ReadRequest { list: list.into(), token: token.into(), ordered: false })
+}

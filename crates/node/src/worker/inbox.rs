@@ -1,0 +1,216 @@
+//! How other threads reach a worker: one lock for each delivery, and a wake-up only if the worker is asleep.
+//!
+//! Events come before requests, because they finish work that is already paid for. Requests and peers' frames
+//! have bounds of their own; every other event answers something that the worker itself has asked for.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Condvar, LazyLock, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use trellis_api::Error;
+use trellis_mesh::NodeId;
+use trellis_replica::{BatchId, Done, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::replies::Asker;
+use super::report::Report;
+use crate::call::Call;
+use crate::errors;
+
+const MOST_QUEUED_REQUESTS: usize = 65_536;
+const MOST_QUEUED_FRAME_BYTES: usize = 64 << 20;
+/// Few requests are shorter on the wire.
+const REQUEST_BYTES: usize = 64;
+
+/// The clock of the shell's own waits.
+pub fn uptime() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
+}
+
+pub enum Event {
+    Frame {
+        from: NodeId,
+        frame: Bytes,
+    },
+    /// A peer's answers to requests that were passed on to it.
+    Answers {
+        from: NodeId,
+        responses: Bytes,
+    },
+    Synced(BatchId),
+    Finished(Done),
+    Vouch,
+    Report(oneshot::Sender<Report>),
+    /// The map, the peers or the disk's state has changed.
+    Look,
+}
+
+pub struct Tagged {
+    pub tag: u64,
+    pub shard: ShardId,
+    /// The hash of the object's name.
+    pub list: u64,
+    pub call: Call,
+}
+
+pub struct Batch {
+    pub asker: Asker,
+    pub arrived: Duration,
+    pub calls: Vec<Tagged>,
+}
+
+#[derive(Default)]
+struct Queue {
+    events: Vec<Event>,
+    frame_bytes: usize,
+    batches: VecDeque<Batch>,
+    requests: usize,
+    is_asleep: bool,
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    queue: Mutex<Queue>,
+    alarm: Condvar,
+    /// The uptime in microseconds at which the worker's turn began, or zero between turns.
+    turn_began: AtomicU64,
+}
+
+impl Inbox {
+    fn lock(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("a panic ends the process")
+    }
+
+    fn wake(&self, mut queue: MutexGuard<Queue>) {
+        if std::mem::take(&mut queue.is_asleep) {
+            drop(queue);
+            self.alarm.notify_one();
+        }
+    }
+
+    /// A peer's frame is dropped if too many are waiting, as the network might have dropped it.
+    pub fn post(&self, event: Event) {
+        let mut queue = self.lock();
+        if let Event::Frame { frame: bytes, .. } | Event::Answers { responses: bytes, .. } = &event {
+            if queue.frame_bytes > MOST_QUEUED_FRAME_BYTES {
+                return;
+            }
+            queue.frame_bytes += bytes.len();
+        }
+        queue.events.push(event);
+        self.wake(queue);
+    }
+
+    /// Gives the calls back if the queue is full.
+    fn offer(&self, asker: Asker, calls: Vec<Tagged>) -> Result<(), Vec<Tagged>> {
+        let arrived = uptime();
+        let mut queue = self.lock();
+        if queue.requests >= MOST_QUEUED_REQUESTS {
+            return Err(calls);
+        }
+        queue.requests += calls.len();
+        queue.batches.push_back(Batch { asker, arrived, calls });
+        self.wake(queue);
+        Ok(())
+    }
+
+    /// Waits at most `patience` for anything to arrive, and swaps the events into the empty `events`.
+    pub(super) fn take_events(&self, events: &mut Vec<Event>, patience: Duration) {
+        let mut queue = self.lock();
+        if queue.events.is_empty() && queue.batches.is_empty() && !patience.is_zero() {
+            queue.is_asleep = true;
+            queue = self.alarm.wait_timeout(queue, patience).expect("a panic ends the process").0;
+            queue.is_asleep = false;
+        }
+        queue.frame_bytes = 0;
+        std::mem::swap(&mut queue.events, events);
+    }
+
+    pub(super) fn take_batch(&self) -> Option<Batch> {
+        let mut queue = self.lock();
+        let batch = queue.batches.pop_front()?;
+        queue.requests -= batch.calls.len();
+        Some(batch)
+    }
+
+    pub(super) fn note_turn(&self, began: Option<Duration>) {
+        self.turn_began.store(began.map_or(0, |began| began.as_micros() as u64), Relaxed);
+    }
+
+    /// How long the worker has been at its present turn.
+    pub fn stuck_for(&self) -> Duration {
+        match self.turn_began.load(Relaxed) {
+            0 => Duration::ZERO,
+            began => uptime().saturating_sub(Duration::from_micros(began)),
+        }
+    }
+
+    pub(super) fn queued_requests(&self) -> usize {
+        self.lock().requests
+    }
+}
+
+/// One inbox for each worker.
+pub struct Inboxes {
+    inboxes: Vec<Inbox>,
+    shards: u32,
+}
+
+impl Inboxes {
+    pub fn new(workers: usize, shards: u32) -> Self {
+        Self { inboxes: (0..workers).map(|_| Inbox::default()).collect(), shards }
+    }
+
+    pub fn all(&self) -> &[Inbox] {
+        &self.inboxes
+    }
+
+    pub fn tell_all(&self, event: impl Fn() -> Event) {
+        self.inboxes.iter().for_each(|inbox| inbox.post(event()));
+    }
+
+    pub fn offer_one(&self, call: Call, client: oneshot::Sender<Vec<u8>>) -> Result<(), Error> {
+        let (worker, call) = self.route(0, call);
+        self.inboxes[worker].offer(Asker::Single(client), vec![call]).map_err(|_| errors::busy())
+    }
+
+    fn route(&self, tag: u64, call: Call) -> (usize, Tagged) {
+        let shard = ShardId(trellis_api::shard_of(call.key.name(), self.shards));
+        (shard.host(self.inboxes.len()), Tagged { tag, shard, list: xxh3_64(call.key.as_bytes()), call })
+    }
+}
+
+/// Splits one batch of calls into one for each worker.
+pub struct Sorter<'a> {
+    inboxes: &'a Inboxes,
+    calls: Vec<Vec<Tagged>>,
+    expected: usize,
+}
+
+impl<'a> Sorter<'a> {
+    /// `bytes` is the batch's size on the wire.
+    pub fn new(inboxes: &'a Inboxes, bytes: usize) -> Self {
+        let expected = (bytes / REQUEST_BYTES / inboxes.all().len()).clamp(1, 256);
+        Self { inboxes, calls: inboxes.all().iter().map(|_| Vec::new()).collect(), expected }
+    }
+
+    pub fn push(&mut self, tag: u64, call: Call) {
+        let (worker, call) = self.inboxes.route(tag, call);
+        let calls = &mut self.calls[worker];
+        if calls.is_empty() {
+            calls.reserve_exact(self.expected);
+        }
+        calls.push(call);
+    }
+
+    /// Returns the tags of the calls for which there was no room.
+    pub fn offer(self, asker: impl Fn() -> Asker) -> Vec<u64> {
+        let batches = self.inboxes.all().iter().zip(self.calls).filter(|(_, calls)| !calls.is_empty());
+        let refused = batches.filter_map(|(inbox, calls)| inbox.offer(asker(), calls).err());
+        refused.flatten().map(|call| call.tag).collect()
+    }
+}

@@ -1,0 +1,255 @@
+//! A worker: one thread, one [`Host`], and all that the shell keeps for that host's shards.
+//!
+//! Its loop takes in events and requests, flushes the host, and hands on what came out: a batch for the log, a
+//! frame for each peer, a buffer of answers for each client. It shares no state with other workers and never
+//! waits for a disk or a socket, so it can always keep its deadlines.
+
+mod admission;
+mod inbox;
+mod pace;
+mod pass_on;
+mod replies;
+mod report;
+mod requests;
+mod tickets;
+mod waiting;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use trellis_lattice::AnyObject;
+use trellis_mesh::{NodeId, Peers};
+use trellis_replica::Output;
+
+use self::admission::Admission;
+pub use self::inbox::{Event, Inboxes, Sorter, uptime};
+use self::inbox::{Inbox, Tagged};
+use self::pace::Pace;
+use self::pass_on::Parcel;
+pub use self::replies::Asker;
+use self::replies::{Replies, ReplyId};
+pub use self::report::{Report, Waits};
+use self::tickets::Tickets;
+use self::waiting::Waiting;
+use crate::frames;
+use crate::map::ClusterMap;
+use crate::node::Node;
+
+pub type Host = trellis_replica::Host<AnyObject>;
+
+/// A turn takes no more requests after this long, so that those it has taken get their answers.
+const LONGEST_INTAKE: Duration = Duration::from_millis(2);
+const REQUESTS_BETWEEN_CLOCK_READINGS: usize = 16;
+const EXPIRE_EVERY: Duration = Duration::from_millis(100);
+const SWEEP_WAITS_EVERY: Duration = Duration::from_secs(1);
+/// With this much waiting for the disk, peers' frames are dropped. Clients' writes are refused at half of it.
+const MOST_UNSYNCED_BYTES: usize = 64 << 20;
+
+pub struct Worker {
+    node: Arc<Node>,
+    index: usize,
+    host: Host,
+    output: Output,
+    /// The uptime, as last read.
+    now: Duration,
+
+    maps: watch::Receiver<Arc<ClusterMap>>,
+    map: Arc<ClusterMap>,
+    /// For each shard, whether this node has a seat in it.
+    seated: Vec<bool>,
+    neighbours: BTreeSet<NodeId>,
+    peers: Arc<Peers>,
+
+    /// The rest of the batch that the last turn had no time for.
+    intake: Option<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
+    admission: Admission,
+    tickets: Tickets,
+    replies: Replies,
+    waiting: Waiting,
+    parcels: BTreeMap<NodeId, Parcel>,
+    next_expiry: Duration,
+    next_sweep: Duration,
+
+    waits: Waits,
+    passed_on: u64,
+}
+
+impl Worker {
+    pub fn spawn(node: Arc<Node>, index: usize, host: Host) -> std::io::Result<()> {
+        let mut maps = node.map.subscribe();
+        let map = maps.borrow().clone();
+        maps.mark_changed();
+        let worker = Self {
+            index,
+            host,
+            output: Output::default(),
+            now: uptime(),
+            maps,
+            map,
+            seated: Vec::new(),
+            neighbours: BTreeSet::new(),
+            peers: Arc::default(),
+            intake: None,
+            admission: Admission::default(),
+            tickets: Tickets::new(),
+            replies: Replies::default(),
+            waiting: Waiting::default(),
+            parcels: BTreeMap::new(),
+            next_expiry: Duration::ZERO,
+            next_sweep: Duration::ZERO,
+            waits: Waits::default(),
+            passed_on: 0,
+            node,
+        };
+        std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || worker.run()).map(drop)
+    }
+
+    fn run(mut self) {
+        let node = self.node.clone();
+        let inbox = &node.inboxes.all()[self.index];
+        let (mut pace, mut events, mut patience) = (Pace::default(), Vec::new(), Duration::ZERO);
+        self.host.set_clock(node.clock());
+        self.look();
+        loop {
+            inbox.take_events(&mut events, patience);
+            let began = uptime();
+            inbox.note_turn(Some(began));
+            self.now = began;
+            self.host.set_clock(node.clock());
+            let mut deliveries = events.len();
+            events.drain(..).for_each(|event| self.take_event(event));
+            deliveries += self.take_requests(inbox);
+            self.flush();
+            inbox.note_turn(None);
+            if self.intake.is_none() {
+                std::thread::sleep(pace.rest(deliveries, began, uptime()));
+            }
+            patience = self.patience();
+        }
+    }
+
+    fn take_event(&mut self, event: Event) {
+        match event {
+            // Nothing can leave the host anyway until the disk has caught up.
+            Event::Frame { .. } if self.host.unsynced_bytes() > MOST_UNSYNCED_BYTES => {}
+            Event::Frame { from, frame } => {
+                if self.host.receive(from, &frame).is_err() {
+                    self.node.malformed_frames.note(from);
+                }
+            }
+            Event::Answers { from, responses } => self.take_peer_answers(from, &responses),
+            Event::Synced(batch) => self.host.synced(batch),
+            Event::Finished(done) => self.host.finished(done),
+            Event::Vouch => self.host.vouch(),
+            Event::Report(asker) => drop(asker.send(self.report())),
+            Event::Look => self.look(),
+        }
+    }
+
+    /// Takes in whatever has changed of the map, the peers and the disk.
+    fn look(&mut self) {
+        if self.maps.has_changed().unwrap_or(false) {
+            self.map = self.maps.borrow_and_update().clone();
+            let (map, me, workers) = (&self.map, self.node.id, self.node.inboxes.all().len());
+            self.seated = map.shard_ids().map(|shard| map.is_seated(me, shard)).collect();
+            self.neighbours = map.neighbours(me);
+            self.host.set_destroyed(&map.destroyed);
+            for shard in map.shard_ids().filter(|shard| shard.host(workers) == self.index) {
+                self.host.place(shard, map.tenants(shard));
+            }
+        }
+        let peers = self.node.transport.peers();
+        if peers != self.peers {
+            self.host.set_peers(Peers::clone(&peers));
+            self.peers = peers;
+            self.next_expiry = Duration::ZERO;
+        }
+        self.host.set_disk_full(self.node.disk.is_full());
+    }
+
+    /// Returns how many batches it began.
+    fn take_requests(&mut self, inbox: &Inbox) -> usize {
+        let (until, mut batches, mut taken) = (uptime() + LONGEST_INTAKE, 0, 0);
+        loop {
+            let (reply, arrived, mut calls) = match self.intake.take() {
+                Some(rest) => rest,
+                None => {
+                    let Some(batch) = inbox.take_batch() else { break };
+                    batches += 1;
+                    (
+                        self.replies.open(batch.asker, batch.calls.len()),
+                        batch.arrived,
+                        batch.calls.into_iter(),
+                    )
+                }
+            };
+            while let Some(call) = calls.next() {
+                self.admit(reply, arrived, call);
+                taken += 1;
+                if taken % REQUESTS_BETWEEN_CLOCK_READINGS == 0 {
+                    self.now = uptime();
+                    if self.now >= until {
+                        self.intake = Some((reply, arrived, calls));
+                        return batches;
+                    }
+                }
+            }
+        }
+        self.admission.queue_ran_empty();
+        batches
+    }
+
+    fn flush(&mut self) {
+        let mut output = std::mem::take(&mut self.output);
+        self.host.flush(&mut output);
+        let Node { disk, transport, .. } = &*self.node;
+        for (batch, bytes) in output.log.drain(..) {
+            disk.log.append(self.index, batch.0, &bytes);
+        }
+        if let Some(batch) = output.release.take() {
+            disk.log.release(self.index, batch.0);
+        }
+        for (to, lane, frame) in output.frames.drain(..) {
+            transport.send(to, lane, frames::CORE, frame);
+        }
+        disk.jobs.run(self.index, output.jobs.drain(..));
+
+        self.now = uptime();
+        for (_, key) in output.changed.drain(..) {
+            let woken = self.waiting.changed(&key, self.now);
+            self.end_waits(woken);
+        }
+        for (ticket, answer) in output.answers.drain(..) {
+            self.take_answer(ticket, &answer);
+        }
+        self.output = output;
+        self.send_parcels();
+        self.keep_deadlines();
+        self.send_replies();
+    }
+
+    fn keep_deadlines(&mut self) {
+        if self.now >= self.next_expiry && !self.tickets.is_empty() {
+            self.next_expiry = self.now + EXPIRE_EVERY;
+            self.expire_requests();
+            self.recall_from_the_lost();
+            self.send_parcels();
+        }
+        if self.now >= self.next_sweep && !self.waiting.is_empty() {
+            self.next_sweep = self.now + SWEEP_WAITS_EVERY;
+            self.sweep_waits();
+        }
+    }
+
+    /// How long the worker may sleep if nothing arrives.
+    fn patience(&self) -> Duration {
+        if self.intake.is_some() {
+            return Duration::ZERO;
+        }
+        let own = [(!self.tickets.is_empty(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];
+        let own = own.into_iter().filter(|(is_due, _)| *is_due).map(|(_, at)| at.saturating_sub(uptime()));
+        own.fold(self.host.next_wake().saturating_sub(self.node.clock().uptime), Duration::min)
+    }
+}

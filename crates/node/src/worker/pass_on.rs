@@ -1,0 +1,114 @@
+//! Requests for lists that this node cannot serve go on to the nearest replica that can.
+//!
+//! A call names the nodes that have had it, so stale maps cost hops but make no loop. The answer comes back the
+//! same way, already rendered. A call that may take effect goes to one node only: once it is sent and that node
+//! has not itself refused it, the only error left is `unknown`.
+
+use trellis_mesh::{Health, Lane, Link, NodeId};
+use trellis_replica::{Refusal, Ticket};
+
+use super::Worker;
+use super::tickets::{Holder, Pending};
+use crate::{errors, frames, render};
+
+const MOST_HOPS: usize = 6;
+/// A client waits for these frames, but they may be large, and must not delay the ordering of other lists.
+const LANE: Lane = Lane::Live;
+
+/// The calls that go to one node at the end of this turn.
+#[derive(Default)]
+pub struct Parcel {
+    calls: Vec<u8>,
+    tickets: Vec<Ticket>,
+}
+
+impl Worker {
+    pub(super) fn pass_on(&mut self, mut pending: Pending) {
+        let (me, tried) = (self.node.id, &mut pending.call.tried);
+        if !tried.contains(&me) {
+            tried.push(me);
+        }
+        let nearest = self.map.nearest_replica(me, pending.shard, tried, |node| self.link(node));
+        let Some(node) = nearest.filter(|_| tried.len() <= MOST_HOPS) else {
+            return self.fail(&pending, &errors::refused(Refusal::NotHere));
+        };
+        pending.with = Holder::Peer(node);
+        let (ticket, pending) = self.tickets.issue(pending);
+        let parcel = self.parcels.entry(node).or_default();
+        frames::append_call(&mut parcel.calls, ticket.0, &pending.call);
+        parcel.tickets.push(ticket);
+        self.passed_on += 1;
+    }
+
+    /// The mesh watches only neighbours. Any other node is taken to be as good as its region, until a dial fails.
+    fn link(&self, node: NodeId) -> Link {
+        if self.neighbours.contains(&node) {
+            return self.peers.link(node);
+        }
+        if self.node.transport.is_failing(node) {
+            return Link::default();
+        }
+        let region = |node: &NodeId| self.map.members.get(node).map(|member| &member.region);
+        if region(&node) == region(&self.node.id) {
+            return Link { health: Health::Well, ..Link::default() };
+        }
+        let compatriots = self.neighbours.iter().filter(|neighbour| region(neighbour) == region(&node));
+        compatriots
+            .map(|&neighbour| self.peers.link(neighbour))
+            .max_by_key(|link| link.health)
+            .unwrap_or_default()
+    }
+
+    pub(super) fn send_parcels(&mut self) {
+        while let Some((node, Parcel { calls, tickets })) = self.parcels.pop_first() {
+            if self.node.transport.send(node, LANE, frames::CALLS, frames::of_worker(calls, self.number())) {
+                continue;
+            }
+            for ticket in tickets {
+                if let Some(pending) = self.tickets.redeem(ticket, Holder::Peer(node)) {
+                    self.pass_elsewhere(pending, node);
+                }
+            }
+        }
+    }
+
+    fn pass_elsewhere(&mut self, mut pending: Pending, failed: NodeId) {
+        pending.call.tried.push(failed);
+        self.pass_on(pending);
+    }
+
+    /// Stops waiting for nodes that have gone out of reach.
+    pub(super) fn recall_from_the_lost(&mut self) {
+        let lost: Vec<NodeId> =
+            self.tickets.peers().into_iter().filter(|&node| self.link(node).health == Health::Down).collect();
+        for node in lost {
+            for pending in self.tickets.take_all(|pending| pending.with == Holder::Peer(node)) {
+                if pending.call.may_take_effect() {
+                    self.fail(&pending, &errors::unknown());
+                } else {
+                    self.pass_elsewhere(pending, node);
+                }
+            }
+        }
+    }
+
+    pub(super) fn take_peer_answers(&mut self, from: NodeId, mut responses: &[u8]) {
+        while let Some((ticket, answer)) = render::take_response(&mut responses) {
+            let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
+            if !self.refuse_if_unread(&pending, answer.len()) {
+                self.replies.write(pending.reply, |out| render::encoded(out, pending.tag, answer));
+                self.finish(&pending);
+            }
+        }
+    }
+
+    pub(super) fn send_replies(&mut self) {
+        for (node, worker, responses) in self.replies.send() {
+            self.node.transport.send(node, LANE, frames::ANSWERS, frames::of_worker(responses, worker));
+        }
+    }
+
+    fn number(&self) -> u16 {
+        self.index as u16
+    }
+}
