@@ -122,6 +122,7 @@ pub(crate) async fn dial(address: &str) -> Result<Channel, Status> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))
         .map_err(|_| Status::unavailable(format!("{address} is not a host:port")))?
         .connect_timeout(DIAL_TIMEOUT)
+        .max_frame_size(WINDOW_BYTES / 4)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES);
     endpoint.connect().await.map_err(|_| Status::unavailable(format!("nothing answers at {address}")))

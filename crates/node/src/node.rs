@@ -1,7 +1,7 @@
 //! What all the threads of a running node share, and how it is put together.
 
 use std::net::TcpListener;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
@@ -13,7 +13,7 @@ use trellis_transport::{Frame, Shell, Transport};
 
 use crate::disk::Disk;
 use crate::map::{ClusterMap, SharedMap};
-use crate::observe::{ErrorCounts, MalformedFrames};
+use crate::observe::{ErrorCounts, MalformedFrames, ReachLog};
 use crate::outlet::Budget;
 use crate::secret::Secret;
 use crate::token::Seal;
@@ -104,7 +104,7 @@ impl Node {
             errors: ErrorCounts::default(),
             malformed_frames: MalformedFrames::default(),
         });
-        listener.0.get_or_init(|| node.clone());
+        listener.node.get_or_init(|| node.clone());
         node.adopt(map);
         for (index, host) in hosts.into_iter().enumerate() {
             Worker::spawn(node.clone(), index, host)?;
@@ -148,11 +148,14 @@ fn new_host(config: &Config, map: &ClusterMap, node: NodeId, index: usize) -> Ho
 
 /// The transport's way into the node, which exists only once the transport does.
 #[derive(Default)]
-struct PeerListener(OnceLock<Arc<Node>>);
+struct PeerListener {
+    node: OnceLock<Arc<Node>>,
+    reach: Mutex<ReachLog>,
+}
 
 impl Shell for PeerListener {
     fn receive(&self, frame: Frame) {
-        let Some(node) = self.0.get() else { return };
+        let Some(node) = self.node.get() else { return };
         match frames::deliver(&node.inboxes, &frame) {
             Ok(None) => {}
             Ok(Some(refusals)) => _ = node.transport.send(frame.from, frame.lane, frames::ANSWERS, refusals),
@@ -160,14 +163,16 @@ impl Shell for PeerListener {
         }
     }
 
-    fn peers_changed(&self, _: &Arc<Peers>) {
-        if let Some(node) = self.0.get() {
+    fn peers_changed(&self, peers: &Arc<Peers>) {
+        if let Some(node) = self.node.get() {
             node.inboxes.tell_all(|| Event::Look);
+            let map = node.map.borrow().clone();
+            self.reach.lock().expect("a panic ends the process").note(&map, node.id, peers);
         }
     }
 
     fn condition(&self) -> Condition {
-        self.0.get().map_or_else(Condition::default, |node| Condition {
+        self.node.get().map_or_else(Condition::default, |node| Condition {
             finished_sync: node.disk.take_slowest_sync(),
             sync_in_progress: node.disk.log.stats().waiting_for,
             stuck: node.inboxes.all().iter().map(|inbox| inbox.stuck_for()).max().unwrap_or_default(),

@@ -3,15 +3,17 @@
 mod metrics;
 mod status;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
 use trellis_api::ErrorCode;
-use trellis_mesh::NodeId;
+use trellis_mesh::{Health, NodeId, Peers};
 
 pub use self::metrics::metrics;
 pub use self::status::{NodeStatus, PeerStatus};
+use crate::map::ClusterMap;
 use crate::node::Node;
 use crate::worker::{Event, Report};
 
@@ -38,6 +40,28 @@ impl ErrorCounts {
     fn all(&self) -> impl Iterator<Item = (ErrorCode, u64)> {
         let counts = (0..).zip(&self.0);
         counts.filter_map(|(code, count)| Some((ErrorCode::try_from(code).ok()?, count.load(Relaxed))))
+    }
+}
+
+/// Logs a neighbour that goes out of reach, and its return. The first contact is no news.
+#[derive(Default)]
+pub struct ReachLog {
+    was_in_reach: BTreeMap<NodeId, bool>,
+}
+
+impl ReachLog {
+    pub fn note(&mut self, map: &ClusterMap, me: NodeId, peers: &Peers) {
+        self.was_in_reach.retain(|node, _| map.members.contains_key(node));
+        for (&node, member) in map.members.iter().filter(|(node, _)| **node != me) {
+            let is_in_reach = peers.link(node).health != Health::Down;
+            match (self.was_in_reach.get(&node), is_in_reach) {
+                (Some(true), false) => tracing::warn!(peer = member.name, "a peer is out of reach"),
+                (Some(false), true) => tracing::info!(peer = member.name, "a peer is back in reach"),
+                (None, true) => {}
+                _ => continue,
+            }
+            self.was_in_reach.insert(node, is_in_reach);
+        }
     }
 }
 
