@@ -98,6 +98,9 @@ fn one_list(label: &str, names: &[String], extra_dots: usize) {
     println!("{label:<24}{}", best.map(|nanos| format!("{nanos:>16.0}")).concat());
 }
 
+/// Something to time, given a list, and an edit and a claim that suit it.
+type Work = fn(&mut AnyObject, &mut Scratch, &[u8], &[u8]);
+
 fn many_lists(count: usize, names: &[String]) {
     const TIMES: usize = 2_000_000;
     const BATCH: usize = 16;
@@ -134,7 +137,7 @@ fn many_lists(count: usize, names: &[String]) {
     });
     let picks: Vec<_> = picks.collect();
     println!("{:<32}{:>16}{:>16}", "ns", "one by one", "prefetched");
-    let mut report = |label: &str, run: &mut dyn FnMut(&mut AnyObject, &mut Scratch, &[u8], &[u8])| {
+    let mut report = |label: &str, run: Work| {
         let mut half = |picks: &[(usize, EditBytes, Vec<u8>)], prefetches| {
             let nanos = nanos_each(picks.len() / BATCH, |turn| {
                 let batch = &picks[turn * BATCH..][..BATCH];
@@ -149,21 +152,20 @@ fn many_lists(count: usize, names: &[String]) {
         let (first, second) = picks.split_at(TIMES / 2);
         println!("{label:<32}{:>16.0}{:>16.0}", half(first, false), half(second, true));
     };
-    report("prepare + apply", &mut |list, scratch, edit, _| scratch.edit(list, edit));
-    report("view", &mut |list, scratch, _, _| list.view(Point::Merged, scratch.out()));
-    report("view + decode it + iterate", &mut |list, scratch, _, _| {
+    report("prepare + apply", |list, scratch, edit, _| scratch.edit(list, edit));
+    report("view", |list, scratch, _, _| list.view(Point::Merged, scratch.out()));
+    report("view + decode it + iterate", |list, scratch, _, _| {
         list.view(Point::Merged, scratch.out());
         View::decode(&scratch.out).unwrap().items().for_each(|item| _ = black_box(item));
     });
-    report("unagreed + agree + claim", &mut |list, scratch, _, claim| {
+    report("unagreed + agree + claim", |list, scratch, _, claim| {
         scratch.settle(list);
         list.step(claim, scratch.out()).unwrap();
     });
-    report("encode", &mut |list, scratch, _, _| list.encode(scratch.out()));
-    let key = Key::new(list::KIND, "home");
-    report("encode + decode", &mut |list, scratch, _, _| {
+    report("encode", |list, scratch, _, _| list.encode(scratch.out()));
+    report("encode + decode", |list, scratch, _, _| {
         list.encode(scratch.out());
-        black_box(AnyObject::decode(&key, &scratch.out).unwrap());
+        black_box(AnyObject::decode(&Key::new(list::KIND, "home"), &scratch.out).unwrap());
     });
 }
 
