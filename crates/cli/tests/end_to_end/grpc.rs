@@ -1,0 +1,191 @@
+//! gRPC through the generated stubs alone: single calls, and the pipelined stream.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+use trellis_api::lists_client::ListsClient;
+use trellis_api::request::Call;
+use trellis_api::response::Answer;
+use trellis_api::*;
+
+use crate::harness::{Cluster, EAST, WEST, block_on, new_id};
+
+async fn connect(cluster: &Cluster, node: &str) -> ListsClient<Channel> {
+    ListsClient::connect(format!("http://{}", cluster.grpc(node))).await.unwrap()
+}
+
+/// Repeats a call for as long as its failure may pass.
+async fn patiently<T>(mut call: impl AsyncFnMut() -> Result<tonic::Response<T>, Status>) -> T {
+    loop {
+        match call().await {
+            Ok(response) => return response.into_inner(),
+            Err(status) => {
+                assert!([Code::Unavailable, Code::DeadlineExceeded].contains(&status.code()), "{status}")
+            }
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}
+
+/// Sends batches on one stream and closes it. Returns the answers by their tags, which count from 1.
+async fn pipeline(lists: &mut ListsClient<Channel>, calls: Vec<Option<Call>>) -> BTreeMap<u64, Answer> {
+    let requests: Vec<_> = (1..).zip(calls).map(|(tag, call)| Request { tag, call }).collect();
+    let batches: Vec<_> = requests.chunks(7).map(|batch| Requests { requests: batch.to_vec() }).collect();
+    let mut responses = lists.pipeline(tokio_stream::iter(batches)).await.unwrap().into_inner();
+    let mut answers = BTreeMap::new();
+    while let Some(batch) = responses.message().await.unwrap() {
+        for response in batch.responses {
+            assert_eq!(answers.insert(response.tag, response.answer.unwrap()), None, "answered twice");
+        }
+    }
+    assert!(answers.keys().eq(requests.iter().map(|request| &request.tag)), "{answers:?}");
+    answers
+}
+
+fn add(list: &str, item: &str) -> AddRequest {
+    AddRequest { list: list.into(), item: item.into(), ..Default::default() }
+}
+
+fn item(name: &str, quantity: i64) -> Item {
+    Item { name: name.into(), quantity }
+}
+
+#[test]
+fn single_calls_do_the_whole_job_and_share_their_tokens_with_http() {
+    let cluster = Cluster::healthy();
+    let over_http = cluster.list();
+    let list = || over_http.name.clone();
+    let token = block_on(async {
+        let (mut west, mut east) = (connect(&cluster, WEST).await, connect(&cluster, EAST).await);
+        let (milk, ann) = (|| "milk".to_owned(), || "ann".to_owned());
+        west.add(add(&list(), "milk")).await.unwrap();
+        west.add(add(&list(), "tea")).await.unwrap();
+        west.change(ChangeRequest { list: list(), item: milk(), by: 2, ..Default::default() }).await.unwrap();
+        west.set(SetRequest { list: list(), item: "eggs".into(), quantity: 6, ..Default::default() })
+            .await
+            .unwrap();
+        let remove = RemoveRequest { list: list(), item: "tea".into(), ..Default::default() };
+        let token = west.remove(remove).await.unwrap().into_inner().token;
+
+        let items = [item("eggs", 6), item("milk", 3)];
+        let read = ReadRequest { list: list(), token: token.clone(), ordered: false };
+        assert_eq!(patiently(async || east.read(read.clone()).await).await.list.unwrap().items, items);
+        let watch = WatchRequest { list: list(), token: token.clone() };
+        let mut states = patiently(async || east.watch(watch.clone()).await).await;
+        assert_eq!(states.message().await.unwrap().unwrap().list.unwrap().items, items);
+
+        let id = new_id();
+        let claim = ClaimRequest {
+            list: list(),
+            id: id.clone(),
+            token,
+            item: milk(),
+            shopper: ann(),
+            ..Default::default()
+        };
+        let won = patiently(async || east.claim(claim.clone()).await).await;
+        let outcome = won.outcome.unwrap();
+        assert_eq!((outcome.verdict(), outcome.holder(), outcome.quantity()), (Verdict::Won, "ann", 3));
+        let lookup = OutcomeRequest { list: list(), id, token: won.token };
+        assert_eq!(patiently(async || west.get_outcome(lookup.clone()).await).await.outcome, Some(outcome));
+
+        let release = ReleaseRequest {
+            list: list(),
+            id: new_id(),
+            item: milk(),
+            shopper: ann(),
+            brief: true,
+            ..Default::default()
+        };
+        let released = patiently(async || west.release(release.clone()).await).await;
+        assert_eq!((released.outcome.unwrap().verdict(), released.list), (Verdict::Released, None));
+        let checkout = CheckoutRequest { list: list(), id: new_id(), shopper: ann(), ..Default::default() };
+        let bought = patiently(async || west.checkout(checkout.clone()).await).await;
+        assert_eq!(bought.outcome.unwrap().receipt.unwrap().items, items);
+        while states.message().await.unwrap().unwrap().list.unwrap().round == 0 {}
+        bought.token
+    });
+    let shown = over_http.get_patiently(EAST, &format!("?token={token}"));
+    assert_eq!(shown["list"], json!({"items": {}, "claims": {}, "round": 1, "position": 3}));
+}
+
+#[test]
+fn a_failed_call_names_its_code_in_a_trailer() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list().name;
+    block_on(async {
+        let mut west = connect(&cluster, WEST).await;
+        let no_such_sync = ClaimRequest {
+            list: list.clone(),
+            item: "milk".into(),
+            shopper: "ann".into(),
+            sync: 9,
+            ..Default::default()
+        };
+        for status in [
+            west.add(add("", "milk")).await.unwrap_err(),
+            west.add(add(&list, "")).await.unwrap_err(),
+            west.add(AddRequest { quantity: Some(0), ..add(&list, "milk") }).await.unwrap_err(),
+            west.claim(no_such_sync).await.unwrap_err(),
+        ] {
+            assert_eq!(status.code(), Code::InvalidArgument, "{status}");
+            assert_eq!(status.metadata().get(ERROR_TRAILER).unwrap(), "invalid");
+        }
+    });
+}
+
+#[test]
+fn a_pipeline_answers_each_request_once_and_a_bad_one_spoils_no_other() {
+    let cluster = Cluster::healthy();
+    let lists: Vec<_> = (0..10).map(|_| cluster.list()).collect();
+    let mut calls = vec![None, Some(Call::Add(add(&lists[0].name, "")))];
+    calls.extend(lists.iter().cycle().take(200).map(|list| Some(Call::Add(add(&list.name, "milk")))));
+    calls.push(Some(Call::Read(ReadRequest { list: lists[0].name.clone(), ..Default::default() })));
+    let answers = block_on(async { pipeline(&mut connect(&cluster, WEST).await, calls).await });
+    for (tag, answer) in answers {
+        match (tag, &answer) {
+            (1 | 2, Answer::Error(error)) => assert_eq!(error.code(), ErrorCode::Invalid),
+            (3..=202, Answer::Edited(_)) | (203, Answer::Shown(_)) => {}
+            _ => panic!("request {tag} got {answer:?}"),
+        }
+    }
+    for list in lists {
+        list.settles_on(json!({"milk": 20}));
+    }
+}
+
+#[test]
+fn of_rival_claims_on_one_pipeline_exactly_one_wins() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    let token = list.add(WEST, "milk", 1).token();
+    let claim = |shopper: usize| {
+        let (list, token, shopper) = (list.name.clone(), token.clone(), shopper.to_string());
+        Some(Call::Claim(ClaimRequest {
+            list,
+            token,
+            id: new_id(),
+            item: "milk".into(),
+            shopper,
+            ..Default::default()
+        }))
+    };
+    let calls: Vec<_> = (0..30).map(claim).collect();
+    let verdicts = block_on(async {
+        let mut east = connect(&cluster, EAST).await;
+        loop {
+            let verdict = |answer| match answer {
+                Answer::Decided(decided) => Some(decided.outcome?.verdict()),
+                _ => None,
+            };
+            let answers = pipeline(&mut east, calls.clone()).await;
+            if let Some(verdicts) = answers.into_values().map(verdict).collect::<Option<Vec<_>>>() {
+                break verdicts;
+            }
+        }
+    });
+    assert_eq!(verdicts.iter().filter(|verdict| **verdict == Verdict::Won).count(), 1);
+    assert_eq!(list.settles_on(json!({"milk": 1}))["position"], 30);
+}

@@ -1,0 +1,22 @@
+//! Trellis from outside: real processes, real disks, and real cuts between five regions.
+//!
+//! Each test has a cluster to itself while it runs, and only as many run at once as the machine has
+//! room for. They check answers, never times. A failing test prints the end of every node's log.
+
+mod harness;
+
+mod bad_input;
+mod concurrent;
+mod demo;
+mod disks;
+mod edits;
+mod grpc;
+mod ids;
+mod ordered;
+mod partitions;
+mod restarts;
+mod rust_client;
+mod serve;
+mod sharding;
+mod tokens;
+mod verbs;
