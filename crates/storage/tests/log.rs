@@ -184,8 +184,7 @@ proptest! {
         commit(&mut log, 0, [100]);
         log.disk_mut().lose_power();
         let (mut log, again) = recover(log.into_disk(), 1);
-        let later = if readings.contains(&DAMAGE) { Reading::Salvage } else { Reading::Replay };
-        prop_assert_eq!(again, [readings, vec![(later, 100)]].concat());
+        prop_assert_eq!(again, [readings, replayed([100])].concat());
 
         log.release(0, 101);
         commit(&mut log, 0, [101]);
@@ -218,6 +217,30 @@ fn any_missing_file_is_damage() {
         let mut disk = disk.clone();
         disk.remove(name).unwrap();
         assert!(recover(disk, 1).1.contains(&DAMAGE), "without {name}");
+    }
+}
+
+#[test]
+fn what_is_written_after_damage_is_replayed_until_that_is_damaged_too() {
+    for seed in 0..200 {
+        let (mut log, _) = recover(SimulatedDisk::new(seed), 1);
+        commit(&mut log, 0, 1..10);
+        let mut disk = log.into_disk();
+        Log::distrust(&mut disk).unwrap();
+        let (mut log, salvaged) = recover(disk, 1);
+        commit(&mut log, 0, 10..20);
+        let (mut log, _) = recover(log.into_disk(), 1);
+        commit(&mut log, 0, 20..30);
+        let (mut log, readings) = recover(log.into_disk(), 1);
+        assert_eq!(readings, [salvaged, replayed(10..30)].concat());
+
+        log.disk_mut().flip_bit();
+        let (mut log, first) = recover(log.into_disk(), 1);
+        let kept: Readings =
+            first.iter().copied().filter(|(reading, _)| *reading == Reading::Replay).collect();
+        assert!(kept.is_empty() || kept == replayed(10..30), "{first:?}");
+        commit(&mut log, 0, [30]);
+        assert_eq!(recover(log.into_disk(), 1).1, [first, replayed([30])].concat());
     }
 }
 

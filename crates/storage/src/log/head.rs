@@ -10,9 +10,9 @@ use crate::disk::Disk;
 
 pub(super) const NAME: &str = "head";
 const FORMAT: u64 = 1;
-const COPY_BYTES: usize = 40;
+const COPY_BYTES: usize = 48;
 const SECOND_COPY: u64 = 4096;
-const UNDAMAGED: u64 = u64::MAX;
+const NONE: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Head {
@@ -20,8 +20,26 @@ pub(super) struct Head {
     pub(super) start: u64,
     /// Everything before this position was synced, so a log that ends sooner is damaged, not torn.
     pub(super) reached: u64,
-    /// The position of the earliest damage.
-    pub(super) salvage_from: Option<u64>,
+    pub(super) salvage: Option<Stretch>,
+}
+
+/// From the earliest damage to where the log went on after it. What follows was written by runs that had
+/// not replayed this stretch, so it continues what comes before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Stretch {
+    pub(super) from: u64,
+    /// `None` until a recovery has stepped over it.
+    pub(super) until: Option<u64>,
+}
+
+impl Stretch {
+    pub(super) fn open(from: u64) -> Option<Self> {
+        Some(Self { from, until: None })
+    }
+
+    pub(super) fn reaches(self, position: u64) -> bool {
+        self.until.is_none_or(|until| position <= until)
+    }
 }
 
 impl Head {
@@ -57,7 +75,8 @@ impl Head {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let words = [FORMAT, self.start, self.reached, self.salvage_from.unwrap_or(UNDAMAGED)];
+        let (from, until) = self.salvage.map_or((NONE, NONE), |it| (it.from, it.until.unwrap_or(NONE)));
+        let words = [FORMAT, self.start, self.reached, from, until];
         let mut bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes
@@ -65,7 +84,7 @@ impl Head {
 
     fn decode(copy: &[u8; COPY_BYTES]) -> Result<Option<Self>, LogError> {
         let (words, _) = copy.as_chunks();
-        let [format, start, reached, damage, checksum] =
+        let [format, start, reached, from, until, checksum] =
             std::array::from_fn(|i| u64::from_le_bytes(words[i]));
         if checksum != xxh3_64(&copy[..COPY_BYTES - 8]) {
             return Ok(None);
@@ -73,8 +92,11 @@ impl Head {
         if format > FORMAT {
             return Err(LogError::NewerFormat(format));
         }
-        let salvage_from = (damage != UNDAMAGED).then_some(damage);
-        let sane = start <= reached && reached.max(salvage_from.unwrap_or(0)) <= LAST_POSITION;
-        Ok(sane.then_some(Self { start, reached, salvage_from }))
+        let salvage = (from != NONE).then_some(Stretch { from, until: (until != NONE).then_some(until) });
+        let sane = start <= reached
+            && reached <= LAST_POSITION
+            && salvage
+                .is_none_or(|it| it.from <= LAST_POSITION && it.until.is_none_or(|until| until <= reached));
+        Ok(sane.then_some(Self { start, reached, salvage }))
     }
 }

@@ -179,7 +179,7 @@ impl<D: Disk> Log<D> {
         self.measure_room()?;
         let head = self.current_head();
         let frees_a_segment = self.segments.oldest_ends_by(head.start);
-        if frees_a_segment || self.head_is_behind || head.salvage_from != self.head.salvage_from {
+        if frees_a_segment || self.head_is_behind || head.salvage != self.head.salvage {
             // The head must give up a segment before the segment goes, or its absence would be damage.
             head.save(&mut self.disk)?;
             (self.head, self.head_is_behind) = (head, false);
@@ -207,7 +207,7 @@ impl<D: Disk> Log<D> {
         let head = self.current_head();
         if head != self.head {
             head.jot(&mut self.disk)?;
-            self.head_is_behind |= head.salvage_from != self.head.salvage_from;
+            self.head_is_behind |= head.salvage != self.head.salvage;
             self.head = head;
         }
         Ok(())
@@ -278,8 +278,8 @@ impl<D: Disk> Log<D> {
 
     fn current_head(&self) -> Head {
         let start = self.needed_from();
-        let salvage_from = self.head.salvage_from.filter(|damage| *damage >= start);
-        Head { start, reached: self.synced_end, salvage_from }
+        let salvage = self.head.salvage.filter(|stretch| stretch.from >= start);
+        Head { start, reached: self.synced_end, salvage }
     }
 
     fn measure_room(&mut self) -> Result<(), LogError> {

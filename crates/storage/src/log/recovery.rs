@@ -2,11 +2,13 @@
 //!
 //! Only one frame is ever unsynced. So an unreadable stretch is a torn tail exactly when nothing was written
 //! after it: no intact frame, no later segment, and no note in the head that the log got further. Anything
-//! else is damage. Its position goes into the head, and stays there until the hosts have released all that
-//! was recovered, so every restart until then reads the log the same way.
+//! else is damage. The stretch from there to the log's end goes into the head, and stays there until the
+//! hosts have released all that was recovered, so every restart until then reads the log the same way.
+//! What is written after that stretch is replayed as usual: a node forgets once for each damage, not at every
+//! start.
 
 use super::frame::{ALIGNMENT, Frame};
-use super::head::{self, Head};
+use super::head::{self, Head, Stretch};
 use super::segments::Segments;
 use super::{Log, LogError, LogOptions};
 use crate::disk::Disk;
@@ -14,7 +16,7 @@ use crate::disk::Disk;
 /// How a recovered batch may be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reading {
-    /// Nothing before it is missing.
+    /// Its writer had been shown, or had written, just the batches that were replayed before it.
     Replay,
     /// It is intact, but something before it is lost. An empty batch marks the place of the first loss.
     Salvage,
@@ -39,26 +41,29 @@ impl<D: Disk> Log<D> {
     ) -> Result<(Self, Recovery), LogError> {
         let files = disk.list()?;
         let mut segments = Segments::from_files(&files);
-        let head = load_head(&mut disk, &files, &mut segments)?;
-
-        let mut reader = Reader { head, position: head.start, recovery: Recovery::default(), visit };
-        reader.read(&mut disk, &segments, options.salt)?;
-        let Reader { mut head, position: end, recovery, .. } = reader;
+        let mut head = load_head(&mut disk, &files, &mut segments)?;
+        if head.salvage.is_some() {
+            // New damage widens the stretch, so it must be found before any batch is shown.
+            head = Reader::new(head, &mut |_, _| {}).read(&mut disk, &segments, options.salt)?.head;
+        }
+        let Reader { mut head, position: end, recovery, .. } =
+            Reader::new(head, visit).read(&mut disk, &segments, options.salt)?;
 
         // After a mere crash of the process, what was just read may not be on the disk yet.
         let last = segments.written.back();
         if let Some(last) = last {
             disk.sync(&last.name)?;
         }
-        let resumable = !recovery.damaged && last.is_some_and(|last| end - last.start <= last.length);
-        head.reached = match head.salvage_from {
-            None => end,
+        head.reached = end;
+        if let Some(Stretch { from, until: until @ None }) = &mut head.salvage {
             // Step over all that was ever used, and past the damage so that a release can clear it.
-            Some(damage) => {
-                let used = end.max(head.reached).max(damage).max(last.map_or(0, |last| last.start));
-                used + ALIGNMENT as u64
-            }
-        };
+            head.reached = end.max(*from).max(last.map_or(0, |last| last.start)) + ALIGNMENT as u64;
+            *until = Some(head.reached);
+        }
+        let resumable = last.is_some_and(|last| {
+            head.salvage.is_none_or(|stretch| !stretch.reaches(last.start + 1))
+                && end - last.start <= last.length
+        });
         disk.sync_names()?;
         head.save(&mut disk)?;
         disk.sync_names()?;
@@ -67,7 +72,7 @@ impl<D: Disk> Log<D> {
 
     /// Marks all of the log for salvage, because what it continues is lost.
     pub fn distrust(disk: &mut D) -> Result<(), LogError> {
-        Self::rewrite_head(disk, |head| Head { salvage_from: Some(head.start), ..head })
+        Self::rewrite_head(disk, |head| Head { salvage: Stretch::open(head.start), ..head })
     }
 
     pub(crate) fn create(disk: &mut D) -> Result<(), LogError> {
@@ -103,7 +108,7 @@ fn load_head(
     Ok(segments.written.front().map_or_else(Head::default, |first| Head {
         start: first.start,
         reached: first.start,
-        salvage_from: Some(first.start),
+        salvage: Stretch::open(first.start),
     }))
 }
 
@@ -115,8 +120,12 @@ struct Reader<'a> {
     visit: &'a mut dyn FnMut(Reading, &[u8]),
 }
 
-impl Reader<'_> {
-    fn read(&mut self, disk: &mut impl Disk, segments: &Segments, salt: u64) -> Result<(), LogError> {
+impl<'a> Reader<'a> {
+    fn new(head: Head, visit: &'a mut dyn FnMut(Reading, &[u8])) -> Self {
+        Self { head, position: head.start, recovery: Recovery::default(), visit }
+    }
+
+    fn read(mut self, disk: &mut impl Disk, segments: &Segments, salt: u64) -> Result<Self, LogError> {
         let mut buffer = Vec::new();
         for (index, segment) in segments.written.iter().enumerate() {
             self.skip_to(segment.start);
@@ -134,23 +143,26 @@ impl Reader<'_> {
                 self.take(&frame);
             }
         }
-        if self.position < self.head.reached || self.head.salvage_from.is_some() {
-            self.note_damage();
+        self.skip_to(self.head.reached);
+        if self.head.salvage.is_some() {
+            self.report_damage();
         }
-        Ok(())
+        Ok(self)
     }
 
     fn take(&mut self, frame: &Frame) {
         self.skip_to(frame.position);
-        if self.head.salvage_from.is_some_and(|damage| damage < frame.end) {
-            self.note_damage();
+        let stretch = self.head.salvage.filter(|stretch| stretch.from < frame.end);
+        if stretch.is_some() {
+            self.report_damage();
         }
-        let reading = if self.recovery.damaged { Reading::Salvage } else { Reading::Replay };
+        let is_salvaged = stretch.is_some_and(|stretch| stretch.reaches(frame.end));
+        let reading = if is_salvaged { Reading::Salvage } else { Reading::Replay };
         for batch in frame.batches() {
             (self.visit)(reading, batch);
             self.recovery.batches += 1;
             self.recovery.bytes += batch.len() as u64;
-            self.recovery.salvaged += u64::from(self.recovery.damaged);
+            self.recovery.salvaged += u64::from(is_salvaged);
         }
         self.position = frame.end;
     }
@@ -158,16 +170,20 @@ impl Reader<'_> {
     /// Something was written at `position`, so whatever is missing before it had been synced.
     fn skip_to(&mut self, position: u64) {
         if position > self.position {
-            self.note_damage();
+            let known = self.head.salvage;
+            if !known.is_some_and(|stretch| stretch.from <= self.position && stretch.reaches(position)) {
+                self.head.salvage =
+                    Stretch::open(known.map_or(self.position, |it| it.from.min(self.position)));
+            }
+            self.report_damage();
             self.position = position;
         }
     }
 
-    fn note_damage(&mut self) {
+    fn report_damage(&mut self) {
         if !self.recovery.damaged {
             tracing::error!(position = self.position, "the log is damaged; salvaging what follows");
             self.recovery.damaged = true;
-            self.head.salvage_from = Some(self.position);
             (self.visit)(Reading::Salvage, &[]);
         }
     }
