@@ -84,7 +84,6 @@ impl<O: Object> Visit<'_, O> {
         if let Some(stable) = &entry.fold {
             self.slot.object.fold(stable);
         }
-        self.note_tidied(entry.fold.as_ref());
         for operation in &entry.operations {
             let outcome = operation.step.as_ref().map(|step| self.step(operation, step));
             if self.replica.will_miss_commit(operation.asker) {
@@ -92,6 +91,7 @@ impl<O: Object> Visit<'_, O> {
             }
             self.on_taken(operation, outcome);
         }
+        self.note_tidied(entry.fold.as_ref());
     }
 
     fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {

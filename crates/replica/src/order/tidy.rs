@@ -42,24 +42,25 @@ impl<O: Object> Visit<'_, O> {
         {
             desk.wants_entry = true;
         }
+        self.note_piles();
+    }
+
+    /// A pile may also vanish without a fold here: it is removed or bought, or a peer's object is adopted.
+    pub fn note_piles(&mut self) {
         let unfolded = &mut self.replica.unfolded;
-        if self.slot.object.wants_folding()
-            && unfolded.len() < MOST_UNFOLDED
-            && !unfolded.contains(&self.slot.key)
-        {
+        if !self.slot.object.wants_folding() {
+            unfolded.remove(&self.slot.key);
+        } else if unfolded.len() < MOST_UNFOLDED && !unfolded.contains(&self.slot.key) {
             unfolded.insert(self.slot.key.clone());
         }
     }
 
     /// Called after each entry, with what it folded.
     pub fn note_tidied(&mut self, folded: Option<&Seen>) {
-        if folded.is_some_and(|stable| stable.covers(self.slot.seen()) || !self.slot.object.wants_folding()) {
+        if folded.is_some_and(|stable| stable.covers(self.slot.seen())) {
             self.replica.unfolded.remove(&self.slot.key);
-        } else if folded.is_none()
-            && self.slot.object.wants_folding()
-            && self.replica.unfolded.len() < MOST_UNFOLDED
-        {
-            self.replica.unfolded.insert(self.slot.key.clone());
+        } else {
+            self.note_piles();
         }
     }
 

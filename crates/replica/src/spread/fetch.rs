@@ -260,5 +260,6 @@ impl<O: Object> Visit<'_, O> {
             .extend(outcomes.iter().filter(|kept| kept.outcome.position > slot.head.position).cloned());
         slot.head = Head { index: slot.head.index, ..head.clone() };
         slot.object = object;
+        self.note_piles();
     }
 }

@@ -84,10 +84,9 @@ impl Replica {
     /// Whether `node` is known to be where this replica is.
     fn agrees_with(&self, node: NodeId, mine: &Progress) -> bool {
         self.sources.get(node).is_some_and(|Source { progress: theirs, .. }| {
-            let both_seated = mine.seated && self.tenancy.seat_of(node).is_some();
-            theirs.have == mine.have
-                && (!both_seated
-                    || theirs.rejoined && (theirs.copied, theirs.lives) == (mine.copied, mine.lives))
+            // A guest too must hear when a seat has rejoined, since only then can it copy from there.
+            let in_step = !mine.seated || (theirs.copied, theirs.lives) == (mine.copied, mine.lives);
+            theirs.have == mine.have && (self.tenancy.seat_of(node).is_none() || theirs.rejoined && in_step)
         })
     }
 

@@ -37,7 +37,7 @@ const REVIEW_EVERY: Duration = ms(100);
 /// Many times what any sound run takes.
 const MOST_EVENTS: u64 = 5_000_000;
 /// A node cannot start on a disk without room for an empty log.
-const LEAST_DISK_BYTES: u64 = 4096;
+const LEAST_DISK_BYTES: u64 = 6000;
 
 pub enum Event {
     Arrival {
