@@ -27,7 +27,8 @@ impl World {
     pub fn demand_settling(&mut self) -> Checked {
         let is_settled = |world: &World| {
             let mut nodes = world.shape.nodes().filter(|node| !world.map.destroyed.contains(node));
-            !world.map.is_moving() && nodes.all(|node| world.is_settled_everywhere(node))
+            !world.map.is_moving()
+                && nodes.all(|node| world.is_settled_everywhere(node) && !world.is_guest(node))
         };
         let settled = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, is_settled)?;
         demand!(settled, "a healthy cluster did not settle", "{}", self.describe_nodes());

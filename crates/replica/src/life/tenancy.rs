@@ -13,8 +13,9 @@ use crate::disk::checkpoint::Base;
 use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
 use crate::order::recall::Office;
-use crate::replica::Replica;
+use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
+use crate::spread::progress::Source;
 use crate::{Seat, Seats, Tenant, wire};
 
 /// A predecessor that is in reach and says nothing has probably lost its copy.
@@ -153,13 +154,32 @@ impl Replica {
         let Some(node) = tenant.and_then(|tenant| tenant.predecessor).filter(|node| cx.reaches(*node)) else {
             return false;
         };
-        let own = |dot: &trellis_lattice::Dot| crate::replica::node_of(dot.origin) == node;
-        let have = self.streams.have();
-        let drained = |progress: &crate::spread::progress::Progress| {
-            !progress.seated && progress.have.iter().filter(own).all(|dot| have.has(dot))
-        };
-        cx.since(self.tenancy.seated_at) < PREDECESSOR_PATIENCE
-            && self.sources.get(node).is_none_or(|it| !drained(&it.progress))
+        cx.since(self.tenancy.seated_at) < PREDECESSOR_PATIENCE && !self.is_drained(node)
+    }
+
+    /// The seats whose last tenants may have acknowledged edits that are lacking here.
+    pub fn undrained(&self) -> Seats {
+        let predecessor = |seat: &Seat| self.tenancy.tenants[seat.index()].predecessor;
+        self.tenancy
+            .seats()
+            .iter()
+            .filter(|seat| predecessor(seat).is_some_and(|it| !self.is_drained(it)))
+            .collect()
+    }
+
+    fn is_drained(&self, node: NodeId) -> bool {
+        self.sources.get(node).is_some_and(|Source { progress, .. }| {
+            let have = self.streams.have();
+            !progress.seated && progress.have.iter().all(|dot| node_of(dot.origin) != node || have.has(dot))
+        })
+    }
+
+    /// Whether the others may still take the last tenant's word for this region. An edit that was
+    /// acknowledged here meanwhile would be missed by claims that name no region as unheard.
+    pub fn is_unannounced_heir(&self) -> bool {
+        let predecessor = self.tenancy.seat.and_then(|seat| self.tenancy.tenants[seat.index()].predecessor);
+        let has_left = |node| self.sources.get(node).is_some_and(|source| !source.progress.seated);
+        !self.standing.founded && !self.is_rejoined() && predecessor.is_some_and(|node| !has_left(node))
     }
 
     pub fn has_handed_over(&self) -> bool {

@@ -24,6 +24,8 @@ use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seat, Seats, SyncLeve
 const REJOIN_PATIENCE: Duration = Duration::from_millis(800);
 /// How long to wait for a majority to find its leader.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
+/// How long `sync: all` waits for the last edits of a node that has just given up its seat.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 /// An offer is taken for lost after this and three round trips.
 const OFFER_AGAIN: Duration = Duration::from_millis(400);
 /// Beyond these, the leader's batches cost less than a bid for each operation.
@@ -53,6 +55,7 @@ struct Offered {
     holding: Seats,
     /// Witnesses that had no edit outside it.
     heard: Seats,
+    undrained: Seats,
 }
 
 enum Next {
@@ -156,7 +159,12 @@ impl<O: Object> Visit<'_, O> {
             match self.hear_all_in_reach(&ask.caller) {
                 None => return Some(Next::Wait),
                 Some(heard) if !heard.covers(others) => return refuse(Refusal::NotAllHeard),
-                Some(_) => {}
+                Some(_) if self.replica.undrained().is_empty() => {}
+                Some(_) => {
+                    let may_drain = self.replica.tenancy.predecessors().all(|node| self.cx.reaches(node));
+                    let waits = may_drain && waited < DRAIN_PATIENCE;
+                    return if waits { Some(Next::Wait) } else { refuse(Refusal::NotAllHeard) };
+                }
             }
         }
         if self.replica.can_order(self.cx) { None } else { wait_until(ELECTION_PATIENCE) }
@@ -194,7 +202,7 @@ impl<O: Object> Visit<'_, O> {
                 asker: me,
                 time: self.cx.clock.wall_micros,
                 brief: ask.brief,
-                unheard: Seats::NONE,
+                unheard: if gather { self.replica.undrained() } else { Seats::NONE },
                 step: ask.step.clone(),
             },
             term: self.replica.group.term(),
@@ -215,6 +223,7 @@ impl<O: Object> Visit<'_, O> {
             turn: offer.bid.as_ref().map(|bid| bid.turn),
             holding: Seats::NONE,
             heard: Seats::NONE,
+            undrained: offer.operation.unheard,
         });
         self.replica.tell(self.cx, witnesses, &Message::Offer(offer.clone()));
         offer
@@ -264,7 +273,7 @@ impl<O: Object> Visit<'_, O> {
         let Some(busy) = &mut self.slot.busy else { return };
         let mut offers = busy.asks.iter_mut().filter_map(|ask| ask.offered.as_mut());
         let Some(offered) = offers.find(|offered| offered.attempt == report.attempt) else { return };
-        if report.unseen.is_empty() {
+        if report.unseen.is_empty() && !offered.undrained.has(witness) {
             offered.heard = offered.heard.with(witness);
         }
         let Some(turn) = offered.turn else { return };
@@ -290,7 +299,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// An operation has just been taken here. Answers whoever asked for it.
     pub fn on_taken(&mut self, operation: &Operation, outcome: Option<Outcome>) {
-        while let Some(ask) = self.take_ask(operation.id) {
+        while let Some(ask) = self.take_ask(|ask| ask.id == operation.id) {
             let own = ask.offered.as_ref().filter(|offered| offered.attempt == operation.attempt);
             self.cx.counters.ordered_fast += u64::from(own.is_some_and(|it| it.holding.covers(it.witnesses)));
             let unheard = operation.unheard.minus(own.map_or(Seats::NONE, |offered| offered.heard));
@@ -301,21 +310,18 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn on_verdict(&mut self, verdict: Verdict) {
-        while let Some(ask) = self.take_ask(verdict.id) {
-            // A later list will do only if the step was certainly not this ask's own.
-            let usable = ask.brief || verdict.view.is_some() && (verdict.exact || ask.offers <= 1);
+        // A later list will do only if the step was certainly not this ask's own. Raft will bring that one.
+        let usable = |ask: &Ask| ask.brief || verdict.view.is_some() && (verdict.exact || ask.offers <= 1);
+        while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
             let view = verdict.view.clone().filter(|_| !ask.brief);
-            let answer = match usable {
-                true => answer(&ask, verdict.outcome.clone(), verdict.unheard, view, verdict.agreed.clone()),
-                false => Answer::Unknown,
-            };
+            let answer = answer(&ask, verdict.outcome.clone(), verdict.unheard, view, verdict.agreed.clone());
             self.answer(&ask.caller, answer);
         }
     }
 
-    fn take_ask(&mut self, id: RequestId) -> Option<Ask> {
+    fn take_ask(&mut self, wanted: impl Fn(&Ask) -> bool) -> Option<Ask> {
         let asks = &mut self.slot.busy.as_mut()?.asks;
-        asks.remove(asks.iter().position(|ask| ask.id == id)?)
+        asks.remove(asks.iter().position(wanted)?)
     }
 }
 

@@ -119,6 +119,10 @@ impl Replica {
     /// `arrived` are the seats that have just come into reach.
     pub fn tick_election(&mut self, cx: &mut Context, arrived: Seats) {
         let Some(me) = self.tenancy.seat.filter(|_| self.is_rejoined()) else { return };
+        if cx.disk_full && self.group.leading_term().is_some() {
+            // It would drop every answer, and its prodding would keep breaking up the others' campaigns.
+            self.forget_leader();
+        }
         if self.group.leading_term().is_some() {
             self.election.leaderless = None;
             self.prod_followers(cx, arrived);
@@ -222,8 +226,8 @@ impl Replica {
             self.election.handover = Some((now, None));
         }
         // Offers that are held are best seen through first, but recovery would also find them.
-        let drain =
-            if self.is_fit(cx, me) { self.round_trip(cx, self.tenancy.seats()) } else { Duration::ZERO };
+        let gather = (2 * self.round_trip(cx, self.tenancy.seats()) + SLACK).min(HANDOVER_LIMIT);
+        let drain = if self.is_fit(cx, me) { gather } else { Duration::ZERO };
         if let Some((since, asked @ None)) = &mut self.election.handover
             && (self.holds.len() == 0 || now >= *since + drain)
         {

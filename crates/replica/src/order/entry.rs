@@ -45,6 +45,7 @@ pub struct Operation {
     /// The asker's clock. Time enters the order in no other way.
     pub time: u64,
     pub brief: bool,
+    /// In an offer, the seats whose last tenants may have edits that no witness speaks for.
     pub unheard: Seats,
     /// None for an ordered read.
     pub step: Option<Bytes>,

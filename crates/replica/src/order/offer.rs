@@ -71,7 +71,7 @@ impl Offer {
     pub fn operation(&self, seats: Seats, heard: Seats) -> Operation {
         let unheard =
             if self.gather { seats.minus(heard).without(self.operation.asker) } else { Seats::NONE };
-        Operation { unheard, ..self.operation.clone() }
+        Operation { unheard: unheard.or(self.operation.unheard), ..self.operation.clone() }
     }
 
     /// The entry that takes it just as it was offered.

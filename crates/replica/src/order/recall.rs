@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_lattice::{Key, Object};
-use trellis_mesh::{Lane, NodeId};
+use trellis_mesh::{Health, Lane, NodeId};
 
 use super::entry::Command;
 use super::holds::possibly_decided;
@@ -26,6 +26,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Office {
     term: u64,
+    since: Duration,
     stage: Stage,
 }
 
@@ -76,19 +77,28 @@ impl Replica {
     pub fn advance_office(&mut self, cx: &mut Context) {
         let Some(term) = self.group.leading_term() else { return self.office = Office::default() };
         if self.office.term != term {
-            self.office = Office { term, stage: Stage::Recalling { asked: None, answers: Vec::new() } };
+            self.office = Office {
+                term,
+                since: cx.now(),
+                stage: Stage::Recalling { asked: None, answers: Vec::new() },
+            };
         }
         let (majority, others) = (self.majority(), self.tenancy.others());
         let again = ASK_AGAIN + self.round_trip(cx, others);
-        match &mut self.office.stage {
-            Stage::Recalling { answers, .. }
-                if answers.len() + 1 >= majority && self.group.has_committed_in_term() =>
-            {
-                let mut answers = std::mem::take(answers);
-                answers.push((self.tenancy.seat.expect("a leader has a seat"), self.holds.to_vec()));
-                self.start_recovery(&answers);
-                self.advance_office(cx);
+        if let Stage::Recalling { answers, .. } = &self.office.stage
+            && answers.len() + 1 >= majority
+            && self.group.has_committed_in_term()
+        {
+            let offers = self.offers_to_recover(answers);
+            // A recovered offer vouches for no region, so a witness that may yet refute it is worth a wait.
+            let silent = others.minus(answers.iter().map(|(seat, _)| *seat).collect());
+            let expected = silent.and(self.voters(cx, Health::Well));
+            let is_refutable = offers.iter().any(|offer| !offer.witnesses.and(expected).is_empty());
+            if !is_refutable || cx.since(self.office.since) > again {
+                self.start_recovery(offers);
             }
+        }
+        match &mut self.office.stage {
             Stage::Recalling { asked, answers } if asked.is_none_or(|at| cx.since(at) > again) => {
                 *asked = Some(cx.now());
                 let silent = others.minus(answers.iter().map(|(seat, _)| *seat).collect());
@@ -103,11 +113,18 @@ impl Replica {
         }
     }
 
-    fn start_recovery(&mut self, answers: &[(Seat, Vec<Offer>)]) {
-        let answers: Vec<_> = answers.iter().map(|(seat, offers)| (*seat, offers.as_slice())).collect();
+    fn offers_to_recover(&self, answers: &[(Seat, Vec<Offer>)]) -> Vec<Offer> {
+        let own = (self.tenancy.seat.expect("a leader has a seat"), self.holds.to_vec());
+        let answers: Vec<_> =
+            answers.iter().chain([&own]).map(|(seat, offers)| (*seat, offers.as_slice())).collect();
+        let mut offers = possibly_decided(&answers);
+        offers.retain(|offer| offer.term == self.group.log().era);
+        offers
+    }
+
+    fn start_recovery(&mut self, offers: Vec<Offer>) {
         let mut by_object = BTreeMap::<Key, Vec<Offer>>::new();
-        for offer in possibly_decided(&answers).into_iter().filter(|offer| offer.term == self.group.log().era)
-        {
+        for offer in offers {
             by_object.entry(offer.key.clone()).or_default().push(offer);
         }
         self.office.stage = Stage::Recovering(by_object.len());

@@ -24,6 +24,9 @@ impl<O: Object> Visit<'_, O> {
 
     fn take_edit(&mut self, caller: &Caller, id: EditId, edit: &[u8]) -> Result<(), Refusal> {
         self.check_room()?;
+        if self.replica.is_unannounced_heir() {
+            return Err(Refusal::NotHere);
+        }
         if let Some(fingerprint) = self.slot.ids.find(id) {
             if fingerprint != id.fingerprint {
                 return Err(Refusal::IdReused);

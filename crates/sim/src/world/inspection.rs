@@ -71,6 +71,11 @@ impl World {
             && self.map.shards().filter(is_seated).all(|shard| self.is_settled(node, shard))
     }
 
+    /// Whether it still holds a shard in which it has no seat.
+    pub fn is_guest(&self, node: NodeId) -> bool {
+        self.statuses(node).flat_map(|status| status.shards).any(|shard| shard.seat.is_none())
+    }
+
     pub(super) fn has_copy(&self, node: NodeId, shard: ShardId) -> bool {
         self.shard_status(node, shard).is_some_and(|status| status.copied)
     }
@@ -88,7 +93,7 @@ impl World {
         leaders.max_by_key(|(status, _)| status.term).map(|(_, node)| node)
     }
 
-    /// Nothing waits anywhere, and no node keeps a shard in which it has no seat.
+    /// Nothing waits anywhere.
     pub fn is_idle(&self) -> bool {
         let rests = |it: &ShardStatus| it.ordering && it.pending + it.unfolded == 0 && !it.catching_up;
         let mut statuses = self.shape.nodes().flat_map(|node| self.statuses(node));

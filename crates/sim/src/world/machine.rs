@@ -189,11 +189,8 @@ impl World {
                 // A copy of the stand-in would take the returned edits away again.
                 machine.copy = None;
                 lost_since = newer.taken;
-                let kept_its_seats = newer.map.epoch == self.map.epoch && !self.map.is_moving();
                 machine.install(newer);
-                if kept_its_seats {
-                    self.note_disk_returned(node, away_since, lost_since);
-                }
+                self.note_disk_returned(node, away_since, lost_since);
             }
         }
         self.note_disk_lost(node, lost_since);
@@ -202,6 +199,12 @@ impl World {
     pub fn note_disk_lost(&mut self, node: NodeId, since: Duration) {
         let (since_us, at_us) = (since.as_micros() as u64, self.now().as_micros() as u64);
         self.history.push(Fault::DiskLost { node: self.shape.name_of(node).into(), since_us, at_us });
+    }
+
+    /// A node that the map no longer names is no replica. Its edits are owed only a merge in the end.
+    pub fn note_edits_away(&mut self, node: NodeId, since: Duration) {
+        let (since_us, at_us) = (since.as_micros() as u64, self.now().as_micros() as u64);
+        self.history.push(Fault::DiskAway { node: self.shape.name_of(node).into(), since_us, at_us });
     }
 
     fn note_disk_returned(&mut self, node: NodeId, since: Duration, at: Duration) {

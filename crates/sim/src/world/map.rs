@@ -1,6 +1,7 @@
 //! The cluster map, and an operator who moves seats by its rules. Each node learns of a change in its own time.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use trellis_mesh::NodeId;
 use trellis_replica::{ShardId, Tenant};
@@ -39,13 +40,16 @@ impl Map {
         self.tenants.iter().flatten().any(|tenant| tenant.successor.or(tenant.predecessor).is_some())
     }
 
-    /// Those that share a shard with `node`.
-    pub fn neighbours(&self, node: NodeId) -> Vec<NodeId> {
-        let concerned = |tenants: &Vec<Tenant>| -> Vec<NodeId> {
-            tenants.iter().flat_map(|it| [Some(it.node), it.successor, it.predecessor]).flatten().collect()
-        };
-        let groups = self.tenants.iter().map(concerned).filter(|group| group.contains(&node));
-        let mut neighbours: Vec<_> = groups.flatten().collect();
+    /// The tenants, successors and predecessors of a shard.
+    pub fn parties(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.tenants(shard).iter().flat_map(|it| [Some(it.node), it.successor, it.predecessor]).flatten()
+    }
+
+    /// Those that share a shard with `node`, by the map or because it still `holds` a copy.
+    pub fn neighbours(&self, node: NodeId, holds: &[ShardId]) -> Vec<NodeId> {
+        let is_shared = |shard: &ShardId| holds.contains(shard) || self.parties(*shard).any(|it| it == node);
+        let mut neighbours: Vec<_> =
+            self.shards().filter(is_shared).flat_map(|it| self.parties(it)).collect();
         neighbours.sort();
         neighbours.dedup();
         neighbours
@@ -111,6 +115,15 @@ impl World {
                 (None, Some(old))
                     if self.is_settled(tenant.node, shard) && self.has_handed_over(old, shard) =>
                 {
+                    Tenant { predecessor: None, ..tenant }
+                }
+                (None, Some(old))
+                    if self.is_settled(tenant.node, shard)
+                        && !self.is_running(old)
+                        && self.dice.chance(0.1) =>
+                {
+                    self.trace.counts.add("world: dead predecessors let go", 1);
+                    self.note_edits_away(old, Duration::ZERO);
                     Tenant { predecessor: None, ..tenant }
                 }
                 _ => continue,

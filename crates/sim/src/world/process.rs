@@ -211,12 +211,14 @@ impl Process {
 
     fn place(&mut self, map: &Rc<Map>) {
         self.map = map.clone();
-        self.neighbours = map.neighbours(self.id);
-        self.mesh.set_neighbours(&self.neighbours);
         self.tell_all(|host| host.set_destroyed(&map.destroyed));
         for shard in map.shards() {
             self.stir(shard.host(self.hosts.len())).place(shard, map.tenants(shard));
         }
+        let holds: Vec<_> =
+            self.hosts.iter().flat_map(|host| host.status().shards).map(|it| it.shard).collect();
+        self.neighbours = map.neighbours(self.id, &holds);
+        self.mesh.set_neighbours(&self.neighbours);
     }
 
     fn stir(&mut self, host: usize) -> &mut Host<AnyObject> {
