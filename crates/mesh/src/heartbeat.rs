@@ -13,6 +13,7 @@ use crate::{NodeId, Region};
 pub const LONGEST_HEARTBEAT: usize = 16 << 10;
 /// Bounds the requests for routes in one heartbeat, and so the offers in the answer.
 pub(crate) const MOST_WANTED: usize = 256;
+pub(crate) const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a heartbeat is malformed")]
@@ -23,9 +24,15 @@ pub struct Malformed;
 pub(crate) struct Pulse {
     pub life: u64,
     pub beat: u64,
+    /// The next beat follows within this time.
+    pub interval_millis: u16,
 }
 
 impl Pulse {
+    pub fn interval(self) -> Duration {
+        Duration::from_millis(self.interval_millis.into()).min(LONGEST_INTERVAL)
+    }
+
     pub fn follows(self, earlier: Self) -> bool {
         self.life != earlier.life || self.beat > earlier.beat
     }
@@ -61,8 +68,6 @@ pub(crate) struct Heartbeat {
     pub sent_micros: u64,
     /// The sender's own clock, uncorrected, so that no correction feeds on another.
     pub system_micros: u64,
-    /// The next heartbeat follows within this time.
-    pub interval_millis: u8,
     pub ailing: bool,
     /// The sender has its own reason to watch the receiver, and is not merely answering.
     pub invites: bool,

@@ -1,7 +1,7 @@
 //! Which nodes can reach which, by what route, and what time they think it is.
 //!
 //! A node watches only its *neighbours*, the few dozen nodes that it shares shards with, and watches each
-//! once however many shards they share. One small heartbeat to each, ten times a second, answers four
+//! once however many shards they share. One small heartbeat to each, normally ten a second, answers four
 //! questions:
 //!
 //! - Does the direct link work both ways, and how long does it take? (`link`)

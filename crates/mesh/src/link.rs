@@ -72,7 +72,7 @@ impl DirectLink {
         self.expire(now);
         let life = heartbeat.pulse.life;
         let earlier = self.heard.replace(Heard { life, sent_micros: heartbeat.sent_micros, at: now });
-        let late = self.silence(now).saturating_sub(self.interval);
+        let late = self.lateness(now);
         match earlier {
             Some(earlier) if earlier.life != life => {
                 self.previous_life = Some(earlier.life);
@@ -85,7 +85,7 @@ impl DirectLink {
             self.stumble(now, late);
         }
         self.quiet_since = now;
-        self.interval = Duration::from_millis(heartbeat.interval_millis.into());
+        self.interval = heartbeat.pulse.interval();
 
         let Some(echo) = heartbeat.echo.filter(|echo| echo.life == own_life) else { return self.lose(now) };
         let held = Duration::from_micros(echo.held_micros);
@@ -144,16 +144,21 @@ impl DirectLink {
     }
 
     pub fn timeout(&self) -> Duration {
-        let for_distance = Duration::from_millis(200) + self.round_trip / 3;
-        self.interval + for_distance.max(2 * self.jitter).clamp(LEAST_SLACK, MOST_SLACK)
+        self.interval + self.slack()
     }
 
-    pub fn silence(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.quiet_since)
+    pub fn slack(&self) -> Duration {
+        let for_distance = Duration::from_millis(200) + self.round_trip / 3;
+        for_distance.max(2 * self.jitter).clamp(LEAST_SLACK, MOST_SLACK)
+    }
+
+    /// How long overdue the next heartbeat is.
+    pub fn lateness(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.quiet_since + self.interval)
     }
 
     pub fn is_hearing(&self, now: Duration) -> bool {
-        self.heard.is_some() && self.silence(now) < self.timeout()
+        self.heard.is_some() && self.lateness(now) < self.slack()
     }
 
     pub fn is_up(&self) -> bool {
@@ -166,11 +171,7 @@ impl DirectLink {
     }
 
     pub fn is_doubted(&self, now: Duration) -> bool {
-        self.peer_doubts || self.silence(now) >= self.interval + DOUBT
-    }
-
-    pub fn interval(&self) -> Duration {
-        self.interval
+        self.peer_doubts || self.lateness(now) >= DOUBT
     }
 
     pub fn round_trip(&self) -> Duration {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
-use crate::heartbeat::{Heartbeat, MOST_WANTED, Pulse, micros};
+use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MOST_WANTED, Pulse, micros};
 use crate::neighbour::Neighbour;
 use crate::{Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Region, route};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// With more than `FEW` neighbours, 50 ms more to notice a failure buys a third off the idle cost.
-const INTERVAL_FOR_MANY: Duration = Duration::from_millis(150);
-const FEW: usize = 16;
+/// Every heartbeat wakes a thread, which is all that an idle node spends. So that one beats more slowly the
+/// more neighbours it has.
+const IDLE_INTERVAL_PER_NEIGHBOUR: Duration = Duration::from_millis(25);
 /// Being called this long after `next_wake` means that the process was not running.
 const PAUSE: Duration = Duration::from_millis(80);
 /// Offers keep coming for this long after a doubt, since one late heartbeat tends to bring more.
@@ -41,7 +41,9 @@ pub struct Mesh {
     clocks: Clocks,
     peers: Peers,
     changed: bool,
+    idle: bool,
     beat: u64,
+    interval: Duration,
     next_round: Duration,
     next_wake: Duration,
     last_called: Duration,
@@ -56,7 +58,9 @@ impl Mesh {
             clocks: Clocks::new(settings.regions),
             peers: Peers::default(),
             changed: true,
+            idle: false,
             beat: 0,
+            interval: INTERVAL,
             next_round: now.uptime,
             next_wake: now.uptime,
             last_called: now.uptime,
@@ -92,6 +96,11 @@ impl Mesh {
         self.fitness.read(now.uptime, condition);
     }
 
+    /// A node that carries next to no traffic may beat more slowly. Its failure is then noticed that much later.
+    pub fn set_idle(&mut self, idle: bool) {
+        self.idle = idle;
+    }
+
     /// Heartbeats can now get through to `node`, so it need not wait for the next round.
     pub fn connection_opened(&mut self, node: NodeId) {
         if let Some(neighbour) = self.neighbours.get_mut(&node) {
@@ -116,7 +125,7 @@ impl Mesh {
         if !(self.neighbours.contains_key(&from) || heartbeat.invites && self.has_room_for_guest(from)) {
             return Ok(());
         }
-        let (life, interval) = (self.settings.life, self.interval());
+        let (life, interval) = (self.settings.life, self.interval);
         let sender = self.admit(from);
         if sender.link.is_outdated(now, &heartbeat) {
             return Ok(());
@@ -138,13 +147,7 @@ impl Mesh {
     pub fn tick(&mut self, now: Now, heartbeats: &mut Vec<(NodeId, Vec<u8>)>) -> bool {
         let uptime = now.uptime;
         self.notice_pause(uptime);
-        let is_round = uptime >= self.next_round;
-        if is_round {
-            self.beat += 1;
-            let on_time = self.next_round + self.interval();
-            self.next_round = if on_time > uptime { on_time } else { uptime + self.interval() };
-            self.dismiss(uptime);
-        }
+        let is_round = self.begin_round_if_due(uptime);
         self.judge(uptime);
         self.choose_routes(uptime);
         if is_round || self.changed {
@@ -173,9 +176,9 @@ impl Mesh {
         Some(&self.neighbours.get(&to)?.route.as_ref()?.relays)
     }
 
-    /// Every neighbour, and for how long nothing has come over the direct link from it.
-    pub fn silences(&self, now: Now) -> impl Iterator<Item = (NodeId, Duration)> {
-        self.neighbours.iter().map(move |(id, neighbour)| (*id, neighbour.link.silence(now.uptime)))
+    /// Every neighbour, and how long overdue its next heartbeat over the direct link is.
+    pub fn neighbours(&self, now: Now) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.neighbours.iter().map(move |(id, neighbour)| (*id, neighbour.link.lateness(now.uptime)))
     }
 
     pub fn clock(&self, now: Now) -> Clock {
@@ -186,8 +189,24 @@ impl Mesh {
         self.clocks.rule()
     }
 
-    fn interval(&self) -> Duration {
-        if self.neighbours.len() <= FEW { INTERVAL } else { INTERVAL_FOR_MANY }
+    fn begin_round_if_due(&mut self, now: Duration) -> bool {
+        // Others count on a relay to pass pulses on at the usual pace.
+        let mut asked_for = self.neighbours.values().flat_map(|neighbour| &neighbour.wants);
+        let interval = if self.idle && !asked_for.any(|node| self.route(*node).is_some()) {
+            (IDLE_INTERVAL_PER_NEIGHBOUR * self.neighbours.len() as u32).clamp(INTERVAL, LONGEST_INTERVAL)
+        } else {
+            INTERVAL
+        };
+        self.next_round = self.next_round.min(now + interval);
+        if now < self.next_round {
+            return false;
+        }
+        self.beat += 1;
+        self.interval = interval;
+        let on_time = self.next_round + interval;
+        self.next_round = if on_time > now { on_time } else { now + interval };
+        self.dismiss(now);
+        true
     }
 
     fn admit(&mut self, node: NodeId) -> &mut Neighbour {
@@ -229,15 +248,15 @@ impl Mesh {
 
     fn take_routing(&mut self, now: Duration, from: NodeId, heartbeat: Heartbeat) {
         let sender = &self.neighbours[&from];
-        let (timeout, interval) = (sender.link.timeout(), sender.link.interval());
+        let slack = sender.link.slack();
         let can_help = heartbeat.wanted.iter().any(|node| {
             !sender.wants.contains(node) && self.neighbours.get(node).is_some_and(|near| near.route.is_some())
         });
         for offer in heartbeat.offers.iter().filter(|offer| offer.to != from) {
             if let Some(target) = self.neighbours.get_mut(&offer.to) {
                 // Each relay may sit on a pulse until its own next round.
-                let waits = interval * (offer.relays.len() as u32 + 1);
-                target.feel(offer.pulse, offer.ailing, now + timeout + waits);
+                let waits = INTERVAL * (offer.relays.len() as u32 + 1);
+                target.feel(offer.pulse, offer.ailing, now + offer.pulse.interval() + waits + slack);
             }
         }
         let sender = self.admit(from);
@@ -313,11 +332,14 @@ impl Mesh {
         }
         let wanted = self.neighbours.iter().filter(|(_, neighbour)| now.uptime < neighbour.wanted_until);
         let mut heartbeat = Heartbeat {
-            pulse: Pulse { life: self.settings.life, beat: self.beat },
+            pulse: Pulse {
+                life: self.settings.life,
+                beat: self.beat,
+                interval_millis: self.interval.as_millis() as u16,
+            },
             region: self.settings.region,
             sent_micros: micros(now.uptime),
             system_micros: now.system_micros,
-            interval_millis: self.interval().as_millis() as u8,
             ailing: self.fitness.is_ailing(now.uptime),
             invites: false,
             echo: None,

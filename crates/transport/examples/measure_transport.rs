@@ -89,7 +89,7 @@ fn idle(neighbours: usize) {
         cluster.start(node, |_| {});
     }
     let cluster = cluster.befriended();
-    sleep(Duration::from_secs(6));
+    sleep(Duration::from_secs(13));
     let sent = || cluster.nodes[0].transport.traffic().iter().map(|peer| peer.sent_bytes).sum::<u64>();
     let before = sent();
     let micros: f64 = cpu_of(|| sleep(Duration::from_secs(10))).values().sum();

@@ -150,6 +150,7 @@ impl Hub {
 
     fn pass(self: &Arc<Self>, next: &Arc<Peer>, lane: Lane, envelope: Envelope) -> bool {
         let track = Track::Lane(lane);
+        next.counters.frames_since_sweep.fetch_add(1, Relaxed);
         next.line(track).send(envelope.seal(), || self.spawn_dial(next, track))
     }
 }

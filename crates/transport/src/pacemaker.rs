@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -20,8 +21,11 @@ use crate::line::Track;
 /// A little under the heartbeats' interval, so that chores share their wake-up.
 const CHORES_EVERY: Duration = Duration::from_millis(90);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
-const REDIAL_AFTER_SILENCE: Duration = Duration::from_millis(500);
-const ABANDON_AFTER_SILENCE: Duration = Duration::from_secs(1);
+/// A node is idle once it has sent no more than this many frames a sweep for this many sweeps.
+const FEW_FRAMES: u64 = 20;
+const IDLE_AFTER_SWEEPS: u32 = 10;
+const REDIAL_WHEN_LATE: Duration = Duration::from_millis(400);
+const ABANDON_WHEN_LATE: Duration = Duration::from_millis(900);
 /// A connection this young has just proved itself by its handshake.
 const FRESH: Duration = Duration::from_secs(1);
 
@@ -32,12 +36,20 @@ pub(crate) struct Pacemaker {
     abandoned: BTreeSet<NodeId>,
     next_chores: Duration,
     next_sweep: Duration,
+    quiet_sweeps: u32,
 }
 
 impl Pacemaker {
     pub fn new(hub: Arc<Hub>) -> Self {
         let (next_chores, next_sweep) = (Duration::ZERO, Duration::ZERO);
-        Self { hub, heartbeats: Vec::new(), abandoned: BTreeSet::new(), next_chores, next_sweep }
+        Self {
+            hub,
+            heartbeats: Vec::new(),
+            abandoned: BTreeSet::new(),
+            next_chores,
+            next_sweep,
+            quiet_sweeps: 0,
+        }
     }
 
     pub async fn run(mut self) {
@@ -65,12 +77,13 @@ impl Pacemaker {
         let now = hub.now();
         if let Some(condition) = condition {
             mesh.set_condition(now, condition);
+            mesh.set_idle(self.quiet_sweeps >= IDLE_AFTER_SWEEPS);
         }
         let changed = mesh.tick(now, &mut self.heartbeats);
-        let silences = (changed || condition.is_some()).then(|| mesh.silences(now).collect::<Vec<_>>());
+        let neighbours = (changed || condition.is_some()).then(|| mesh.neighbours(now).collect::<Vec<_>>());
         let news = changed.then(|| {
             let route = |(node, _)| Some((node, mesh.route(node)?.to_vec()));
-            (mesh.silences(now).filter_map(route).collect(), mesh.peers().clone())
+            (mesh.neighbours(now).filter_map(route).collect(), mesh.peers().clone())
         });
         let (clock_rule, next_wake) = (mesh.clock_rule(), mesh.next_wake());
         drop(mesh);
@@ -95,11 +108,11 @@ impl Pacemaker {
         if condition.is_some() {
             self.next_chores = now.uptime + CHORES_EVERY;
         }
-        if let Some(silences) = silences {
-            silences.iter().for_each(|(node, silence)| self.tend(*node, *silence));
+        if let Some(neighbours) = neighbours {
+            neighbours.iter().for_each(|(node, lateness)| self.tend(*node, *lateness));
             if now.uptime >= self.next_sweep {
                 self.next_sweep = now.uptime + SWEEP_EVERY;
-                self.sweep(&silences.iter().map(|(node, _)| *node).collect());
+                self.sweep(&neighbours.iter().map(|(node, _)| *node).collect());
             }
         }
         next_wake
@@ -114,9 +127,9 @@ impl Pacemaker {
         }
     }
 
-    fn tend(&mut self, node: NodeId, silence: Duration) {
+    fn tend(&mut self, node: NodeId, lateness: Duration) {
         let (hub, peer) = (&self.hub, self.hub.peer(node));
-        if silence < ABANDON_AFTER_SILENCE {
+        if lateness < ABANDON_WHEN_LATE {
             self.abandoned.remove(&node);
         } else if self.abandoned.insert(node) {
             for line in peer.lanes() {
@@ -124,7 +137,7 @@ impl Pacemaker {
             }
         }
         let heartbeats = peer.line(Track::Heartbeats);
-        if !heartbeats.opened().is_some_and(|at| silence < REDIAL_AFTER_SILENCE || at.elapsed() < FRESH) {
+        if !heartbeats.opened().is_some_and(|at| lateness < REDIAL_WHEN_LATE || at.elapsed() < FRESH) {
             return heartbeats.start_dial(|| hub.spawn_dial(&peer, Track::Heartbeats));
         }
         heartbeats.cancel_dial();
@@ -138,8 +151,11 @@ impl Pacemaker {
 
     fn sweep(&mut self, neighbours: &BTreeSet<NodeId>) {
         self.abandoned.retain(|node| neighbours.contains(node));
+        let mut frames = 0;
         for (node, peer) in self.hub.known.load().iter() {
             peer.lines().iter().for_each(|line| line.sweep(neighbours.contains(node)));
+            frames += peer.counters.frames_since_sweep.swap(0, Relaxed);
         }
+        self.quiet_sweeps = if frames > FEW_FRAMES { 0 } else { self.quiet_sweeps.saturating_add(1) };
     }
 }

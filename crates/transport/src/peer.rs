@@ -35,6 +35,7 @@ pub(crate) struct Counters {
     pub received_bytes: AtomicU64,
     pub dropped_frames: AtomicU64,
     pub relayed_frames: AtomicU64,
+    pub frames_since_sweep: AtomicU64,
 }
 
 pub(crate) struct Peer {

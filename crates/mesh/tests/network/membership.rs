@@ -26,10 +26,30 @@ fn a_node_that_makes_contact_is_a_neighbour_until_it_loses_interest() {
 fn an_idle_node_with_thirty_neighbours_sends_little() {
     let mut world = World::new(1, 31, 5);
     world.settle();
+    world.nodes.iter_mut().for_each(|node| node.mesh.set_idle(true));
+    world.throughout(1000, World::all_well);
     (world.heartbeats, world.bytes) = (0, 0);
-    world.throughout(3000, World::all_well);
-    assert_eq!(world.heartbeats, 31 * 30 * 20);
+    world.throughout(2000, World::all_well);
+    assert_eq!(world.heartbeats, 31 * 30 * 5);
     assert!(world.bytes / world.heartbeats <= 56, "{} bytes each", world.bytes / world.heartbeats);
+}
+
+#[test]
+fn idle_and_busy_nodes_mix_and_relay_for_each_other() {
+    for seed in 0..4 {
+        let mut world = World::new(seed, 21, 5);
+        world.settle();
+        for phase in 0..4 {
+            for node in &mut world.nodes {
+                node.mesh.set_idle(world.random.random_bool(0.7));
+            }
+            world.throughout(1000, World::all_well);
+            world.cut(phase, 4 + phase);
+            world.throughout(2000, World::all_well);
+        }
+        world.nodes[20].running = false;
+        world.within(750, |world| world.others_see(20, Down));
+    }
 }
 
 #[test]
