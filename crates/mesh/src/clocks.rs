@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Clock;
 use crate::heartbeat::micros;
+use crate::link::CLOCK_ERROR;
 
 /// The local clock is believed while it is this close to the vote.
 const TOLERANCE_MICROS: i64 = 250_000;
@@ -53,6 +54,8 @@ struct Bounds {
     earliest: i64,
     latest: i64,
     passed: i64,
+    /// A slow link may be slow one way only, which makes a right clock look wrong by half its round trip.
+    tolerance: i64,
 }
 
 impl ClockRule {
@@ -63,7 +66,7 @@ impl ClockRule {
         let at = |offset: i64| u64::try_from(offset + signed(micros(now.uptime))).unwrap_or(0);
         let own = Offset::of(now.system_micros, now.uptime, Duration::ZERO).likely;
         let voted = own.max(bounds.earliest).min(bounds.latest);
-        let wall = if (own - voted).abs() > TOLERANCE_MICROS { voted } else { own };
+        let wall = if (own - voted).abs() > bounds.tolerance { voted } else { own };
         Clock { uptime: now.uptime, wall_micros: at(wall), passed_micros: at(bounds.passed) }
     }
 }
@@ -103,11 +106,24 @@ impl Clocks {
             (new, Some(old)) if (0..=TOLERANCE_MICROS).contains(&(old.passed - new)) => old.passed,
             (new, _) => new,
         };
-        self.rule = ClockRule(Some(Bounds { earliest, latest, passed }));
+        let doubts = known.iter().map(|vote| vote.likely - vote.at_least + signed(micros(CLOCK_ERROR)));
+        let tolerance = doubts.fold(TOLERANCE_MICROS, i64::max);
+        self.rule = ClockRule(Some(Bounds { earliest, latest, passed, tolerance }));
     }
 }
 
 /// Leaves room for a few sums, whatever a peer claims that the time is.
 fn signed(micros: u64) -> i64 {
     micros.min(1 << 60) as i64
+}
+
+#[test]
+fn a_right_clock_is_left_alone_when_its_links_are_slow_one_way() {
+    let now = Now { uptime: Duration::from_secs(9), system_micros: 1 << 50 };
+    let own = Offset::of(now.system_micros, now.uptime, Duration::ZERO);
+    // Readings come at once, but half of a round trip of 800 ms is added to them.
+    let peer = Offset::of(now.system_micros, now.uptime, Duration::from_millis(400));
+    let mut clocks = Clocks::new(3);
+    clocks.count(vec![(Region(0), own), (Region(1), peer), (Region(2), peer)]);
+    assert_eq!(clocks.rule().read(now).wall_micros, now.system_micros);
 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::Link;
 use crate::clocks::Offset;
 use crate::heartbeat::{Echo, Heartbeat, micros};
 use crate::stumbles::Stumbles;
@@ -19,7 +20,7 @@ const STUMBLE: Duration = Duration::from_millis(150);
 /// A longer silence was an outage, and says nothing about jitter.
 const LONGEST_JITTER: Duration = Duration::from_millis(700);
 /// A reading of the peer's clock that was held up longer than this is not used.
-const CLOCK_ERROR: Duration = Duration::from_millis(50);
+pub(crate) const CLOCK_ERROR: Duration = Duration::from_millis(50);
 const PERIOD: Duration = Duration::from_millis(250);
 const PERIODS_KEPT: usize = 8;
 
@@ -165,9 +166,9 @@ impl DirectLink {
         self.up
     }
 
-    /// Up, and has not been coming and going.
+    /// Up, has not been coming and going, and is quick enough for a claim.
     pub fn is_steady(&self, now: Duration) -> bool {
-        self.up && self.stumbles.is_steady(now)
+        self.up && self.round_trip <= Link::SLOWEST_SOUND && self.stumbles.is_steady(now)
     }
 
     pub fn is_doubted(&self, now: Duration) -> bool {

@@ -36,6 +36,11 @@ pub struct Link {
     pub round_trip: Duration,
 }
 
+impl Link {
+    /// A direct link with a longer round trip is gone around if possible, and otherwise counts as ailing.
+    pub const SLOWEST_SOUND: Duration = Duration::from_secs(1);
+}
+
 /// How each node looks from this one, itself included.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Peers(Vec<Link>);

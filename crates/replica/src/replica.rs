@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rand::Rng;
 use smallvec::SmallVec;
 use trellis_lattice::{Key, Origin};
-use trellis_mesh::{Health, Lane, NodeId};
+use trellis_mesh::{Health, Lane, Link, NodeId};
 
 use crate::disk::checkpoint::Checkpoints;
 use crate::disk::record::Record;
@@ -145,9 +145,15 @@ impl Replica {
         self.is_rejoined() && self.voters(cx, Health::Ailing).len() >= self.majority()
     }
 
-    /// The longest round trip to any of these seats.
+    /// The longest round trip to any of these seats. One that crawls is left out if a majority is well.
     pub fn round_trip(&self, cx: &Context, seats: Seats) -> std::time::Duration {
         let links = seats.iter().map(|seat| cx.peers.link(self.tenancy.node(seat)));
-        links.filter(|link| link.health != Health::Down).map(|link| link.round_trip).max().unwrap_or_default()
+        let can_do_without = || self.seats_at_least(cx, Health::Well).len() >= self.majority();
+        let counts = |link: &Link| match link.health {
+            Health::Down => false,
+            Health::Ailing => link.round_trip <= Link::SLOWEST_SOUND || !can_do_without(),
+            Health::Well => true,
+        };
+        links.filter(counts).map(|link| link.round_trip).max().unwrap_or_default()
     }
 }

@@ -171,7 +171,7 @@ impl<O: Object> Shard<O> {
 
     pub fn is_due(&self, cx: &Context) -> bool {
         !self.replica.tenancy.is_gone()
-            && (!self.cache.lists.busy.is_empty()
+            && (self.cache.pending() > 0
                 || cx.now() >= self.next_chores
                 || cx.since(self.last_input) < DOZE_AFTER
                 || self.health != self.current_health(cx)
@@ -191,7 +191,9 @@ impl<O: Object> Shard<O> {
         let health = self.current_health(cx);
         let arrived = health.0.minus(self.health.0);
         let changed = std::mem::replace(&mut self.health, health) != health;
-        let awake = cx.since(self.last_input) < DOZE_AFTER || self.replica.is_restless(cx);
+        let awake = cx.since(self.last_input) < DOZE_AFTER
+            || self.cache.pending() > 0
+            || self.replica.is_restless(cx);
         let overdue = cx.now() >= self.next_chores || awake && self.next_chores > cx.now() + CHORES_EVERY;
         if changed || overdue || !self.replica.can_order(cx) {
             self.replica.tick_rejoin(cx, arrived);

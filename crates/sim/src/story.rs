@@ -14,10 +14,13 @@
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `cut NODE…`, `cut NODE… from NODE…`, `mute NODE…` | from everyone else; from those; only what they send |
+//! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `copy NODE`, `wipe\|flip\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
 //! | `wait MILLISECONDS`, `settle` | lets time pass; until every replica is settled |
+//! | `flawless` | from here on, no request may fail or leave a region unheard |
+//! | `with N sessions` | opens a story in which they shop in the background |
 //! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story ends healed, and is held to all of `demands`.
@@ -60,6 +63,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
             ["tiny", "limits"] => shape.tiny_limits = true,
             ["no", "cache"] => shape.cache_bytes = 0,
             ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,
+            [sessions, "sessions"] => shape.sessions_per_object = number(sessions)?,
             [regions, "regions"] => shape.regions = number(regions)?,
             ["checkpoints", "every", millis] => shape.checkpoint_every = ms(number(millis)?),
             _ => return Err(nonsense(line)),
@@ -69,11 +73,13 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     teller.world.boot()?;
     teller.world.demand_settling()?;
     teller.world.run_for(ms(2000))?;
+    teller.world.start_sessions();
     for line in plot {
         teller.world.trace.event(teller.world.now(), || format!("STORY {line}"));
         teller.act(line)?;
     }
     teller.world.heal()?;
+    teller.world.stop_sessions();
     teller.world.demand_a_good_end()
 }
 
@@ -152,9 +158,10 @@ impl Teller {
             ["wait", millis] => return self.world.run_for(ms(number(millis)?)),
             ["settle"] => return self.world.demand_settling(),
             ["heal"] => return self.world.heal(),
+            ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
         }
-        let mut sides = words[1..].split(|word| *word == "from");
+        let mut sides = words[if words[0] == "lag" { 2 } else { 1 }..].split(|word| *word == "from");
         let mut side = || {
             sides.next().map(|names| names.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>())
         };
@@ -168,6 +175,10 @@ impl Teller {
             "mute" => {
                 self.world.begin(Trouble::Network(Links::from_to(&nodes, &others), Hazard::Cut)).map(drop)
             }
+            "lag" => {
+                let lag = Hazard::Lag(ms(number(words[1])?));
+                self.world.begin(Trouble::Network(Links::between(&nodes, &others), lag)).map(drop)
+            }
             verb => nodes.into_iter().try_for_each(|node| self.befall_node(verb, node)),
         }
     }
@@ -177,7 +188,7 @@ impl Teller {
         match verb {
             "crash" => drop(world.begin(Trouble::Node(node, Ailment::Down))?),
             "pause" => drop(world.begin(Trouble::Node(node, Ailment::Paused))?),
-            "stall" => drop(world.begin(Trouble::Node(node, Ailment::StalledLog))?),
+            "stall" => drop(world.begin(Trouble::Node(node, Ailment::StalledDisk))?),
             "fill" => drop(world.begin(Trouble::Node(node, Ailment::FullDisk))?),
             "mend" => {
                 for (id, trouble) in world.troubles.all() {

@@ -15,7 +15,7 @@ use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
 use crate::object::edit_ids::fingerprint;
-use crate::object::history::Recorded;
+use crate::object::history::{Kept, Recorded};
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seat, Seats, SyncLevel, View};
@@ -26,6 +26,8 @@ const REJOIN_PATIENCE: Duration = Duration::from_millis(800);
 const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
 /// How long `sync: all` waits for the last edits of a node that has just given up its seat.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+/// How long after a request its step may be expected from Raft.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// An offer is taken for lost after this and three round trips.
 const OFFER_AGAIN: Duration = Duration::from_millis(400);
 /// Beyond these, the leader's batches cost less than a bid for each operation.
@@ -295,6 +297,17 @@ impl<O: Object> Visit<'_, O> {
             self.replica.tell(self.cx, witnesses, &Message::Confirmed(self.slot.key.clone(), confirmed));
             self.on_confirmed(confirmed);
         }
+    }
+
+    /// Whether one of these steps is owed to a client here, and Raft should be about to bring it. Adopting a
+    /// peer's object would skip it, and with it the list that the answer must show.
+    pub fn expects_step_among(&self, outcomes: &[Kept]) -> bool {
+        let ahead =
+            &outcomes[outcomes.partition_point(|kept| kept.outcome.position <= self.slot.head.position)..];
+        self.slot.busy.iter().flat_map(|busy| &busy.asks).any(|ask| {
+            let expects = ask.offers > 0 && !ask.brief && self.cx.since(ask.caller.arrived) < COMMIT_PATIENCE;
+            expects && ahead.iter().any(|kept| kept.outcome.id == ask.id)
+        })
     }
 
     /// An operation has just been taken here. Answers whoever asked for it.

@@ -195,6 +195,13 @@ impl<O: Object> Visit<'_, O> {
                 Work::Stage { key: fetched.key, from, bulk: echo.bulk, outcomes: std::mem::take(outcomes) };
             return self.cx.outbox.run(Job { shard: self.replica.id, work });
         }
+        if matches!(&fetched.body, Body::Whole { outcomes, .. } if !echo.bulk && self.expects_step_among(outcomes))
+        {
+            if let Some(seat) = self.replica.tenancy.seat_of(from) {
+                self.slot.busy().fetching.asked[seat.index()] = None;
+            }
+            return;
+        }
         let Ok(changed) = self.merge_fetched(&fetched) else { return };
         if let Some(seat) = self.replica.tenancy.seat_of(from).filter(|_| self.slot.busy.is_some()) {
             let answered = &mut self.slot.busy().fetching.answered[seat.index()];

@@ -1,0 +1,131 @@
+//! One story for each bug that the seeds have found. `journal/simulation.md` tells what was wrong.
+
+use trellis_sim::tell;
+
+#[test]
+fn a_successor_that_first_heard_its_peers_before_they_rejoined_still_copies_the_shard() {
+    tell(
+        "
+        with two nodes a region
+        crash west-1 central north south east
+        lag 300 west-1 central north south east from west-1 central north south east
+        move west
+        wait 500
+        mend west-1 central north south east
+        settle
+    ",
+    );
+}
+
+#[test]
+fn a_pile_that_is_removed_no_longer_waits_to_be_folded() {
+    let pile = "ann@north add milk 1 -> ok\n".repeat(100);
+    tell(&format!(
+        "
+        crash west east
+        {pile}
+        ann@north remove milk -> ok
+        wait 1000
+        mend west
+        wait 9000
+    "
+    ));
+}
+
+#[test]
+fn a_region_is_unheard_while_its_last_tenant_may_have_edits() {
+    tell(
+        "
+        with two nodes a region
+        cut west-1
+        ann@west-1 add milk 2    -> ok
+        replace west-1
+        wait 5000
+        bob@east claim milk      -> absent, unheard west
+        bob@east claim milk all  -> not_all_heard
+        heal
+        settle
+        bob@east claim milk all  -> won 2
+    ",
+    );
+}
+
+#[test]
+fn a_new_tenant_takes_no_edit_before_anyone_knows_of_it() {
+    tell(
+        "
+        with two nodes a region
+        cut west-2
+        replace west-1
+        wait 500
+        ann@west-2 add milk 2  -> no_replica
+    ",
+    );
+}
+
+#[test]
+fn a_leader_with_a_full_disk_does_not_break_up_every_election() {
+    tell(
+        "
+        lag 100 central north south east from central north south east
+        wait 5000
+        ann@west claim milk
+        wait 200
+        fill west
+        wait 5000
+        bob@east claim eggs session  -> absent
+    ",
+    );
+}
+
+#[test]
+fn a_leader_behind_crawling_links_is_not_waited_for() {
+    tell(
+        "
+        lag 2300 west
+        wait 12000
+        bob@east claim milk  -> absent, unheard west
+    ",
+    );
+}
+
+#[test]
+fn a_handover_under_load_fails_no_request_and_leaves_no_region_unheard() {
+    for sessions in [1, 2, 3, 4] {
+        tell(&format!(
+            "
+        with {sessions} sessions
+        crash west
+        wait 1500
+        mend west
+        settle
+        wait 1500
+        flawless
+        wait 4000
+    "
+        ));
+    }
+}
+
+#[test]
+fn a_fetch_does_not_carry_an_asker_past_its_own_step() {
+    tell(
+        "
+        with 20 sessions
+        wait 3000
+        flawless
+        wait 4000
+    ",
+    );
+}
+
+#[test]
+fn a_request_that_waits_for_a_stalled_store_is_answered_in_time_on_a_quiet_shard() {
+    tell(
+        "
+        with 1 regions
+        stall west
+        ann@west add milk 1  -> overloaded
+    ",
+    );
+}
