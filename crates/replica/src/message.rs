@@ -28,8 +28,12 @@ pub enum Message<'a> {
     Verdict(Key, Box<Verdict>),
     /// The sender has held an offer for this turn for a long time.
     Stale(Key, u64),
-    /// Raft has recorded this turn, so no hold up to it is needed.
-    Released(Key, u64),
+    /// Raft has recorded all that was decided up to this turn, in this term or before.
+    Released {
+        key: Key,
+        term: u64,
+        turn: u64,
+    },
 
     Raft(Digest, RaftMessage),
     /// A new leader asks what is held.

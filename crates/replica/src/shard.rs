@@ -92,7 +92,7 @@ impl<O: Object> Shard<O> {
             (Message::Confirmed(key, confirmed), _) => self.run(cx, &key, Task::Confirmed(confirmed)),
             (Message::Verdict(key, verdict), _) => self.run(cx, &key, Task::Verdict(verdict)),
             (Message::Stale(key, turn), Some(seat)) => self.run(cx, &key, Task::Stale(seat, turn)),
-            (Message::Released(key, turn), _) => replica.holds.release(&key, turn, []),
+            (Message::Released { key, term, turn }, _) => replica.holds.release_through(&key, term, turn),
             (
                 Message::Fetch(_)
                 | Message::Fetched(_)

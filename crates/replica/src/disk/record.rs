@@ -18,11 +18,22 @@ pub enum Record<'a> {
     CaughtUp(Mark),
 
     Hold(Offer),
-    Confirmed(Key, Confirmed),
+    /// The object went from the turn `after` to the confirmed one, by the offers held.
+    Confirmed {
+        key: Key,
+        confirmed: Confirmed,
+        after: u64,
+    },
 
-    Entries { first: u64, entries: Vec<Logged> },
+    Entries {
+        first: u64,
+        entries: Vec<Logged>,
+    },
     Hard(Hard),
-    Snapshot { start: LogEnd, era: u64 },
+    Snapshot {
+        start: LogEnd,
+        era: u64,
+    },
 
     Lives(Vec<Life>),
     Founded,

@@ -81,9 +81,8 @@ impl<O: Object> Shard<O> {
             }
             Record::Hold(offer) if offer.bid.is_none() => return Err(Malformed),
             Record::Hold(offer) => replica.holds.insert(offer, true, cx.now()),
-            Record::Confirmed(key, confirmed) => {
-                let before = confirmed.turn.saturating_sub(1);
-                for entry in replica.confirmed_entries(&key, confirmed, before).into_iter().flatten() {
+            Record::Confirmed { key, confirmed, after } => {
+                for entry in replica.confirmed_entries(&key, confirmed, after).into_iter().flatten().rev() {
                     replica.replay_on(key.clone(), Replay::Entry(Box::new(entry)));
                 }
             }

@@ -163,20 +163,22 @@ impl Replica {
         let Some(bar) = logs.get(enough - 1).copied().or_else(everyone) else { return };
         if !self.is_rejoined() {
             self.standing.bar = Some(bar);
-            self.adopt_holds(cx);
+            self.adopt_holds(cx, logs.len() < enough);
             self.rejoin(cx);
         } else if let Some(earlier) = &mut self.standing.bar {
             *earlier = bar.min(*earlier);
         }
     }
 
-    fn adopt_holds(&mut self, cx: &mut Context) {
-        let founded = self.standing.answers.iter().filter(|(_, answer)| answer.founded);
-        let held: Vec<_> = founded.map(|(seat, answer)| (*seat, answer.holds.as_slice())).collect();
+    /// Goes by the same answers as the bar did, since fewer could not tell two rivals apart.
+    fn adopt_holds(&mut self, cx: &mut Context, from_everyone: bool) {
+        let counted = self.standing.answers.iter().filter(|(_, answer)| answer.founded || from_everyone);
+        let held: Vec<_> = counted.map(|(seat, answer)| (*seat, answer.holds.as_slice())).collect();
         let me = self.tenancy.seat.expect("only a seat rejoins");
         for offer in possibly_decided(&held).into_iter().filter(|offer| offer.witnesses.has(me)) {
             let own = self.holds.at(&offer.key, offer.term, offer.turn());
-            if own.is_none_or(|own| own.offer.attempt() != offer.attempt()) {
+            // The old disk may be a peer's, and this one's hold the last trace of a decision.
+            if own.is_none_or(|own| own.offer.attempt() != offer.attempt() && !own.offer.outlasts(&offer)) {
                 cx.counters.holds_adopted += 1;
                 self.write(cx, &Record::Hold(offer.clone()));
                 self.holds.insert(offer, true, cx.now());

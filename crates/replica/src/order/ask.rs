@@ -251,7 +251,8 @@ impl<O: Object> Visit<'_, O> {
         }) else {
             return lose(&mut counters.slow_contended);
         };
-        let turn = self.slot.head.turn + chain.len() as u64 + 1;
+        let depth = chain.len() as u8;
+        let turn = self.slot.head.turn + u64::from(depth) + 1;
         let (parent, inherited) =
             chain.last().map_or((None, Seats::NONE), |last| (Some(last.attempt()), last.witnesses));
         drop(chain);
@@ -260,7 +261,7 @@ impl<O: Object> Visit<'_, O> {
             return lose(&mut self.cx.counters.slow_large);
         }
         self.cx.counters.ordered_chained += u64::from(parent.is_some());
-        Some((Bid { turn, parent, delta, ids }, inherited))
+        Some((Bid { turn, parent, depth, delta, ids }, inherited))
     }
 
     /// `needed`, filled up to a fast quorum from the nearest of `well`.

@@ -63,12 +63,20 @@ impl Holds {
     }
 
     /// Raft has recorded this turn, and these attempts with it.
-    pub fn release(&mut self, key: &Key, turn: u64, attempts: impl IntoIterator<Item = Attempt>) {
+    pub fn release(&mut self, key: &Key, turn: u64, attempts: impl Iterator<Item = Attempt> + Clone) {
+        self.release_if(key, |offer| {
+            offer.turn() <= turn || attempts.clone().any(|it| it == offer.attempt())
+        });
+    }
+
+    /// On the word of the leader of `term`, which may be deposed and cannot speak for later terms.
+    pub fn release_through(&mut self, key: &Key, term: u64, turn: u64) {
+        self.release_if(key, |offer| offer.term <= term && offer.turn() <= turn);
+    }
+
+    fn release_if(&mut self, key: &Key, ended: impl Fn(&Offer) -> bool) {
         let Some(holds) = self.0.get_mut(key) else { return };
-        holds.retain(|hold| hold.offer.turn() > turn);
-        for attempt in attempts {
-            holds.retain(|hold| hold.offer.attempt() != attempt);
-        }
+        holds.retain(|hold| !ended(&hold.offer));
         if holds.is_empty() {
             self.0.remove(key);
         }

@@ -263,8 +263,9 @@ impl<O: Object> Visit<'_, O> {
             self.cx.counters.turns_burnt += 1;
             self.desk().expect("it leads").wants_entry = true;
         } else if self.replica.holds.on(&key).iter().all(|hold| hold.offer.turn() > turn) {
-            // Whatever is decided and not yet in Raft is held here too.
-            self.replica.tell_one(self.cx, holder, &Message::Released(key, turn));
+            // Whatever is decided and not yet in Raft is held here too, unless a later term decided it.
+            let term = self.replica.group.term();
+            self.replica.tell_one(self.cx, holder, &Message::Released { key, term, turn });
         }
     }
 }

@@ -43,6 +43,8 @@ pub struct Bid {
     pub turn: u64,
     /// The undecided offer for the turn before, on which this one builds.
     pub parent: Option<Attempt>,
+    /// How many undecided offers it builds on in all.
+    pub depth: u8,
     pub delta: Bytes,
     pub ids: Vec<EditId>,
 }
@@ -59,6 +61,13 @@ impl Offer {
 
     pub fn parent(&self) -> Option<Attempt> {
         self.bid.as_ref()?.parent
+    }
+
+    /// Whether this is the one to keep, of two offers that one seat has held for the same term and turn.
+    /// The first was let go because Raft broke its chain, so the second began from a later turn.
+    pub fn outlasts(&self, rival: &Offer) -> bool {
+        let depth = |offer: &Offer| offer.bid.as_ref().map(|bid| bid.depth);
+        depth(self) < depth(rival)
     }
 
     pub fn is_well_formed(&self, seats: Seats) -> bool {

@@ -76,14 +76,12 @@ impl<O: Object> Visit<'_, O> {
 
     /// Takes a decided offer, and those that it builds on, without waiting for Raft.
     pub fn on_confirmed(&mut self, confirmed: Confirmed) {
-        let Some(entries) = self.replica.confirmed_entries(&self.slot.key, confirmed, self.slot.head.turn)
-        else {
-            return;
-        };
+        let after = self.slot.head.turn;
+        let entries = self.replica.confirmed_entries(&self.slot.key, confirmed, after).unwrap_or_default();
+        if !entries.is_empty() {
+            self.replica.write(self.cx, &Record::Confirmed { key: self.slot.key.clone(), confirmed, after });
+        }
         for entry in entries.iter().rev() {
-            let attempt = entry.tip.expect("taken as offered");
-            let confirmed = Confirmed { turn: entry.turn, attempt, ..confirmed };
-            self.replica.write(self.cx, &Record::Confirmed(entry.key.clone(), confirmed));
             self.take_entry(entry);
         }
     }
@@ -106,7 +104,9 @@ impl crate::replica::Replica {
                 .filter(|hold| Some(hold.offer.attempt()) == attempt)?
                 .offer;
             attempt = offer.parent();
-            Some(offer.entry(seats, offer.witnesses))
+            // A witness may have had an earlier link from Raft, without ever having reported on it.
+            let heard = if turn == last.turn { offer.witnesses } else { crate::Seats::NONE };
+            Some(offer.entry(seats, heard))
         };
         (turn + 1..=last.turn).rev().map(entry).collect()
     }
