@@ -93,8 +93,10 @@ impl Door<'_> {
                 }
             }
         }
+        let mut busy = None;
         for tag in sorter.offer(|| Asker::Stream(outlet.clone())) {
-            render::error(&mut at_once, tag, &self.refuse(errors::busy()));
+            self.node.errors.count(ErrorCode::Overloaded);
+            render::error(&mut at_once, tag, busy.get_or_insert_with(errors::busy));
         }
         if !at_once.is_empty() {
             outlet.send(at_once);

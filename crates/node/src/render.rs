@@ -4,7 +4,6 @@
 //! written straight from the core's bytes, and the tests hold that to `trellis.proto`. Messages of this kind can
 //! be joined end to end. Every way out of the node starts from these bytes.
 
-use prost::Message;
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use trellis_api::{Error, Verdict};
 use trellis_lattice::{Key, Malformed, list};
@@ -22,7 +21,7 @@ const FIRST_NUMBER: u8 = 1 << 3;
 const FIRST_MESSAGE: u8 = 1 << 3 | 2;
 
 pub fn error(out: &mut Vec<u8>, tag: u64, error: &Error) {
-    Fields(out).response(tag, |response| response.bytes(2, &error.encode_to_vec()));
+    Fields(out).response(tag, |response| prost::encoding::message::encode(2, error, response.0));
 }
 
 /// A response whose answer is already encoded, or is empty.
@@ -226,6 +225,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
+    use prost::Message;
     use trellis_api::{Claim, Item, Receipt, Responses, response};
     use trellis_lattice::{AnyObject, Dot, Object, Origin, Point, Seen};
     use trellis_replica::{Action, RequestId, Seat};

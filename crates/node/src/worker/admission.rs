@@ -19,7 +19,9 @@ const SHED_FLOODS_AFTER: Duration = Duration::from_millis(100);
 const SHED_ALL_AFTER: Duration = Duration::from_millis(300);
 /// The wait at which a queue is held in an overload.
 const TOO_LATE: Duration = Duration::from_millis(60);
-/// Shares are counted over this many late requests, of which one list may have `FAIR_SHARE`.
+/// After shedding a flood, a worker sheds the next without delay for this long.
+const WARY_FOR: Duration = Duration::from_secs(1);
+/// Of this many requests that are let in, one list may have `FAIR_SHARE`.
 const WINDOW: usize = 2048;
 const FAIR_SHARE: u32 = 64;
 
@@ -27,12 +29,39 @@ pub const MOST_UNDER_WAY: usize = 65_536;
 /// What one list may have under way once half of all places are taken.
 const FAIR_UNDER_WAY: u32 = 1024;
 
-/// Lists go by the hash of their names.
+/// Tells a flooded list from its neighbours while there is not room for all. Lists go by their names' hashes.
+#[derive(Default)]
+pub struct Shares {
+    granted: usize,
+    by_list: HashMap<u64, u32>,
+}
+
+impl Shares {
+    pub fn grant(&mut self, list: u64) -> bool {
+        if self.granted == WINDOW {
+            self.forget();
+        }
+        let share = self.by_list.entry(list).or_default();
+        let is_fair = *share < FAIR_SHARE;
+        if is_fair {
+            *share += 1;
+            self.granted += 1;
+        }
+        is_fair
+    }
+
+    pub fn forget(&mut self) {
+        if std::mem::take(&mut self.granted) > 0 {
+            self.by_list.clear();
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Admission {
     late_since: Option<Duration>,
-    window: usize,
-    shares: HashMap<u64, u32>,
+    wary_until: Duration,
+    shares: Shares,
     under_way: usize,
     under_way_by_list: HashMap<u64, u32>,
 }
@@ -65,25 +94,20 @@ impl Admission {
 
     pub fn queue_ran_empty(&mut self) {
         self.late_since = None;
+        self.shares.forget();
     }
 
     fn judge_wait(&mut self, list: u64, waited: Duration, now: Duration) -> Result<(), Error> {
         if waited < LATE {
-            self.late_since = None;
+            self.queue_ran_empty();
             return Ok(());
         }
         let late_for = now - *self.late_since.get_or_insert(now);
-        if late_for < SHED_FLOODS_AFTER {
+        if late_for < SHED_FLOODS_AFTER && now >= self.wary_until {
             return Ok(());
         }
-        self.window += 1;
-        if self.window > WINDOW {
-            self.window = 1;
-            self.shares.clear();
-        }
-        let share = self.shares.entry(list).or_default();
-        *share += 1;
-        if *share > FAIR_SHARE {
+        if !self.shares.grant(list) {
+            self.wary_until = now + WARY_FOR;
             Err(flooded())
         } else if late_for >= SHED_ALL_AFTER && waited >= TOO_LATE {
             Err(errors::busy())

@@ -15,12 +15,15 @@ use trellis_mesh::NodeId;
 use trellis_replica::{BatchId, Done, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::admission::Shares;
 use super::replies::Asker;
 use super::report::Report;
 use crate::call::Call;
 use crate::errors;
 
 const MOST_QUEUED_REQUESTS: usize = 65_536;
+/// In a longer queue, no list gets more than its share of the remaining room.
+const CROWDED: usize = MOST_QUEUED_REQUESTS / 4;
 const MOST_QUEUED_FRAME_BYTES: usize = 64 << 20;
 /// Few requests are shorter on the wire.
 const REQUEST_BYTES: usize = 64;
@@ -69,6 +72,7 @@ struct Queue {
     frame_bytes: usize,
     batches: VecDeque<Batch>,
     requests: usize,
+    shares: Shares,
     is_asleep: bool,
 }
 
@@ -105,17 +109,26 @@ impl Inbox {
         self.wake(queue);
     }
 
-    /// Gives the calls back if the queue is full.
-    fn offer(&self, asker: Asker, calls: Vec<Tagged>) -> Result<(), Vec<Tagged>> {
+    /// Gives back the calls for which there is no room.
+    fn offer(&self, asker: Asker, mut calls: Vec<Tagged>) -> Vec<Tagged> {
         let arrived = uptime();
         let mut queue = self.lock();
-        if queue.requests >= MOST_QUEUED_REQUESTS {
-            return Err(calls);
+        let refused = match queue.requests {
+            ..CROWDED => {
+                queue.shares.forget();
+                Vec::new()
+            }
+            CROWDED..MOST_QUEUED_REQUESTS => {
+                calls.extract_if(.., |call| !queue.shares.grant(call.list)).collect()
+            }
+            _ => return calls,
+        };
+        if !calls.is_empty() {
+            queue.requests += calls.len();
+            queue.batches.push_back(Batch { asker, arrived, calls });
+            self.wake(queue);
         }
-        queue.requests += calls.len();
-        queue.batches.push_back(Batch { asker, arrived, calls });
-        self.wake(queue);
-        Ok(())
+        refused
     }
 
     /// Waits at most `patience` for anything to arrive, and swaps the events into the empty `events`.
@@ -175,7 +188,8 @@ impl Inboxes {
 
     pub fn offer_one(&self, call: Call, client: oneshot::Sender<Vec<u8>>) -> Result<(), Error> {
         let (worker, call) = self.route(0, call);
-        self.inboxes[worker].offer(Asker::Single(client), vec![call]).map_err(|_| errors::busy())
+        let refused = self.inboxes[worker].offer(Asker::Single(client), vec![call]);
+        if refused.is_empty() { Ok(()) } else { Err(errors::busy()) }
     }
 
     fn route(&self, tag: u64, call: Call) -> (usize, Tagged) {
@@ -210,7 +224,30 @@ impl<'a> Sorter<'a> {
     /// Returns the tags of the calls for which there was no room.
     pub fn offer(self, asker: impl Fn() -> Asker) -> Vec<u64> {
         let batches = self.inboxes.all().iter().zip(self.calls).filter(|(_, calls)| !calls.is_empty());
-        let refused = batches.filter_map(|(inbox, calls)| inbox.offer(asker(), calls).err());
-        refused.flatten().map(|call| call.tag).collect()
+        let refused = batches.flat_map(|(inbox, calls)| inbox.offer(asker(), calls));
+        refused.map(|call| call.tag).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_lattice::{Key, list};
+    use trellis_replica::{Action, Frontier};
+
+    use super::*;
+
+    fn has_room(inboxes: &Inboxes, list: &str) -> bool {
+        let (key, session, tried) = (Key::new(list::KIND, list), Frontier::default(), Default::default());
+        let call = Call { key, session, action: Action::Read, awaits_change: false, tried };
+        inboxes.offer_one(call, oneshot::channel().0).is_ok()
+    }
+
+    #[test]
+    fn a_flooded_list_cannot_fill_the_queue_but_a_crowd_of_lists_can() {
+        let inboxes = Inboxes::new(1, 8);
+        while has_room(&inboxes, "flooded") {}
+        assert!(inboxes.all()[0].queued_requests() < 2 * CROWDED);
+        (0..).find(|number| !has_room(&inboxes, &format!("list-{number}")));
+        assert_eq!(inboxes.all()[0].queued_requests(), MOST_QUEUED_REQUESTS);
     }
 }
