@@ -176,7 +176,7 @@ impl Session {
             Some(Answer::Shown(shown)) => (&shown.token, shown.list.as_ref()),
             Some(Answer::Recorded(recorded)) => (&recorded.token, None),
             Some(Answer::Error(error)) => return self.observe_error(error.code()),
-            None => return self.observe_error(ErrorCode::Unknown),
+            _ => return self.observe_error(ErrorCode::Unknown),
         };
         // A repeated request carries its old token, so the answer does not cover the latest one.
         if self.tries > 0 && self.last_write.as_ref().is_some_and(|call| token_of(call) != self.token) {
@@ -327,5 +327,6 @@ fn token_of(call: &Call) -> &str {
         Call::Checkout(request) => &request.token,
         Call::Read(request) => &request.token,
         Call::Outcome(request) => &request.token,
+        _ => unreachable!("the workload is all lists"),
     }
 }

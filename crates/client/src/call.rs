@@ -15,6 +15,7 @@ pub fn new_id() -> String {
 
 /// Reaches the common fields of a call without a match.
 pub trait CallExt {
+    /// The name of the list, or of the counter.
     fn list(&self) -> &str;
     fn token_mut(&mut self) -> &mut String;
     /// `None` for a read.
@@ -22,6 +23,8 @@ pub trait CallExt {
     /// `None` for a read.
     fn id_mut(&mut self) -> Option<&mut String>;
     fn is_edit(&self) -> bool;
+    /// Its id is that of an earlier call.
+    fn asks_for_outcome(&self) -> bool;
 }
 
 macro_rules! with_request {
@@ -36,13 +39,33 @@ macro_rules! with_request {
             Call::Checkout($request) => $with_id,
             Call::Outcome($request) => $with_id,
             Call::Read($read) => $without_id,
+            Call::CounterAdd($request) => $with_id,
+            Call::CounterTake($request) => $with_id,
+            Call::CounterReset($request) => $with_id,
+            Call::CounterOutcome($request) => $with_id,
+            Call::CounterRead($read) => $without_id,
         }
     };
 }
 
 impl CallExt for Call {
     fn list(&self) -> &str {
-        with_request!(self, request => &request.list, read => &read.list)
+        match self {
+            Call::Add(request) => &request.list,
+            Call::Change(request) => &request.list,
+            Call::Set(request) => &request.list,
+            Call::Remove(request) => &request.list,
+            Call::Claim(request) => &request.list,
+            Call::Release(request) => &request.list,
+            Call::Checkout(request) => &request.list,
+            Call::Outcome(request) => &request.list,
+            Call::Read(request) => &request.list,
+            Call::CounterAdd(request) => &request.counter,
+            Call::CounterTake(request) => &request.counter,
+            Call::CounterReset(request) => &request.counter,
+            Call::CounterOutcome(request) => &request.counter,
+            Call::CounterRead(request) => &request.counter,
+        }
     }
 
     fn token_mut(&mut self) -> &mut String {
@@ -58,7 +81,11 @@ impl CallExt for Call {
     }
 
     fn is_edit(&self) -> bool {
-        matches!(self, Call::Add(_) | Call::Change(_) | Call::Set(_) | Call::Remove(_))
+        matches!(self, Call::Add(_) | Call::Change(_) | Call::Set(_) | Call::Remove(_) | Call::CounterAdd(_))
+    }
+
+    fn asks_for_outcome(&self) -> bool {
+        matches!(self, Call::Outcome(_) | Call::CounterOutcome(_))
     }
 }
 
@@ -68,6 +95,9 @@ pub(crate) fn token_of(answer: &Answer) -> &str {
         Answer::Decided(decided) => &decided.token,
         Answer::Shown(shown) => &shown.token,
         Answer::Recorded(recorded) => &recorded.token,
+        Answer::CounterDecided(decided) => &decided.token,
+        Answer::CounterShown(shown) => &shown.token,
+        Answer::CounterRecorded(recorded) => &recorded.token,
         Answer::Error(_) => "",
     }
 }

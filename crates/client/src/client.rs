@@ -9,7 +9,7 @@ use tonic::transport::Channel;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map};
 
-use crate::{CallExt, Error, Options, Pipeline, Route, Session, Submission};
+use crate::{CallExt, Counter, Error, Options, Pipeline, Route, Session, Submission};
 
 const QUEUED_COMMANDS: usize = 1024;
 
@@ -42,6 +42,11 @@ impl Client {
     /// A new session on one list. It has seen nothing so far.
     pub fn session(&self, list: impl Into<Arc<str>>) -> Session {
         Session::new(self.clone(), list.into(), NEXT_SESSION.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// A new session on one counter.
+    pub fn counter(&self, name: impl Into<Arc<str>>) -> Counter {
+        Counter(self.session(name))
     }
 
     /// The cluster's members and shards, as last heard.

@@ -20,6 +20,7 @@
 
 mod call;
 mod client;
+mod counter;
 mod error;
 mod health;
 mod link;
@@ -34,6 +35,7 @@ mod watch;
 
 pub use call::{CallExt, new_id};
 pub use client::Client;
+pub use counter::Counter;
 pub use error::Error;
 pub use operation::Operation;
 pub use options::{Attempt, Observer, Options};

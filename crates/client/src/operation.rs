@@ -5,7 +5,9 @@ use std::pin::Pin;
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
-use trellis_api::{Decided, Edited, ErrorCode, Recorded, Shown};
+use trellis_api::{
+    CounterDecided, CounterRecorded, CounterShown, Decided, Edited, ErrorCode, Recorded, Shown,
+};
 
 use crate::call::token_of;
 use crate::{CallExt, Error, Session, Submission, new_id};
@@ -74,6 +76,18 @@ impl Operation<Decided> {
     }
 }
 
+impl Operation<CounterDecided> {
+    /// Whose additions it must see, beyond the session's own.
+    pub fn sync(mut self, sync: trellis_api::Sync) -> Self {
+        match &mut self.call {
+            Call::CounterTake(request) => request.set_sync(sync),
+            Call::CounterReset(request) => request.set_sync(sync),
+            _ => {}
+        }
+        self
+    }
+}
+
 macro_rules! awaits_to {
     ($($kind:ident),*) => {$(
         impl IntoFuture for Operation<$kind> {
@@ -86,4 +100,4 @@ macro_rules! awaits_to {
         }
     )*};
 }
-awaits_to!(Edited, Decided, Shown, Recorded);
+awaits_to!(Edited, Decided, Shown, Recorded, CounterDecided, CounterShown, CounterRecorded);

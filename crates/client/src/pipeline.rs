@@ -120,7 +120,7 @@ impl<T> Pipeline<T> {
 
     /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
     pub fn submit(&mut self, mut submission: Submission, context: T) {
-        let asks_for_outcome = matches!(submission.call, Call::Outcome(_));
+        let asks_for_outcome = submission.call.asks_for_outcome();
         if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && !asks_for_outcome) {
             *id = new_id();
         }
@@ -386,7 +386,7 @@ impl<T> Pipeline<T> {
         let pending = &mut self.pending[key];
         let (code, call) = (error.code(), &pending.submission.call);
         let is_edit = call.is_edit();
-        pending.in_doubt |= !code.is_refusal() && !matches!(call, Call::Read(_) | Call::Outcome(_));
+        pending.in_doubt |= !code.is_refusal() && call.id().is_some() && !call.asks_for_outcome();
         pending.last_error = Some(Box::new(error));
         let standing =
             Standing { is_edit, attempts: pending.attempts, in_doubt: pending.in_doubt, has_alternative };

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_api::{Error, Sync, request};
 use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{Key, MAX_AMOUNT};
+use trellis_lattice::{Key, MAX_AMOUNT, counter};
 use trellis_mesh::NodeId;
 use trellis_replica::{Action, Frontier, RequestId, SyncLevel};
 use uuid::{Uuid, Variant, Version};
@@ -73,7 +73,11 @@ impl Rules<'_> {
             Claim(claim) => {
                 let (item, shopper) = (name("item", &claim.item)?, name("shopper", &claim.shopper)?);
                 let operation = Operation::Claim { item, shopper };
-                (&claim.list, &claim.token, self.order(&claim.id, operation, claim.sync, claim.brief)?)
+                (
+                    &claim.list,
+                    &claim.token,
+                    self.order(&claim.id, operation.encode(), claim.sync, claim.brief)?,
+                )
             }
             Release(release) => {
                 let (item, shopper) = (name("item", &release.item)?, name("shopper", &release.shopper)?);
@@ -81,22 +85,43 @@ impl Rules<'_> {
                 (
                     &release.list,
                     &release.token,
-                    self.order(&release.id, operation, release.sync, release.brief)?,
+                    self.order(&release.id, operation.encode(), release.sync, release.brief)?,
                 )
             }
             Checkout(out) => {
                 let operation =
                     Operation::Checkout { shopper: name("shopper", &out.shopper)?, round: out.round };
-                (&out.list, &out.token, self.order(&out.id, operation, out.sync, out.brief)?)
+                (&out.list, &out.token, self.order(&out.id, operation.encode(), out.sync, out.brief)?)
             }
-            Read(read) => {
-                (&read.list, &read.token, if read.ordered { Action::OrderedRead } else { Action::Read })
-            }
+            Read(read) => (&read.list, &read.token, reading(read.ordered)),
             Outcome(outcome) => {
                 (&outcome.list, &outcome.token, Action::Outcome { id: parse_id(&outcome.id)? })
             }
+            CounterAdd(add) => {
+                let edit = counter::Edit::Add(amount("amount", add.amount.unwrap_or(1), -MAX_AMOUNT)?);
+                let action = Action::Edit { id: self.id(&add.id)?, edit: edit.encode() };
+                return self.on_counter(&add.counter, &add.token, action);
+            }
+            CounterTake(take) => {
+                let operation = counter::Operation::Take(amount("amount", take.amount, 1)?.unsigned_abs());
+                let action = self.order(&take.id, operation.encode(), take.sync, true)?;
+                return self.on_counter(&take.counter, &take.token, action);
+            }
+            CounterReset(reset) => {
+                let action = self.order(&reset.id, counter::Operation::Reset.encode(), reset.sync, true)?;
+                return self.on_counter(&reset.counter, &reset.token, action);
+            }
+            CounterRead(read) => return self.on_counter(&read.counter, &read.token, reading(read.ordered)),
+            CounterOutcome(outcome) => {
+                let action = Action::Outcome { id: parse_id(&outcome.id)? };
+                return self.on_counter(&outcome.counter, &outcome.token, action);
+            }
         };
         self.call(Key::new(list::KIND, name("list", list)?), token, action)
+    }
+
+    fn on_counter(&self, counter: &str, token: &str, action: Action) -> Result<Call, Error> {
+        self.call(Key::new(counter::KIND, name("counter", counter)?), token, action)
     }
 
     fn call(&self, key: Key, token: &str, action: Action) -> Result<Call, Error> {
@@ -112,14 +137,14 @@ impl Rules<'_> {
         Ok(Action::Edit { id: self.id(id)?, edit: edit.encode() })
     }
 
-    fn order(&self, id: &str, operation: Operation, sync: i32, brief: bool) -> Result<Action, Error> {
+    fn order(&self, id: &str, operation: Vec<u8>, sync: i32, brief: bool) -> Result<Action, Error> {
         let sync = match Sync::try_from(sync) {
             Ok(Sync::Reachable) => SyncLevel::Reachable,
             Ok(Sync::All) => SyncLevel::All,
             Ok(Sync::Session) => SyncLevel::Session,
             Err(_) => return Err(invalid("sync must be reachable, all or session")),
         };
-        Ok(Action::Order { id: self.id(id)?, operation: Bytes::from(operation.encode()), sync, brief })
+        Ok(Action::Order { id: self.id(id)?, operation: Bytes::from(operation), sync, brief })
     }
 
     fn id(&self, text: &str) -> Result<RequestId, Error> {
@@ -135,6 +160,10 @@ impl Rules<'_> {
         }
         Ok(id)
     }
+}
+
+fn reading(ordered: bool) -> Action {
+    if ordered { Action::OrderedRead } else { Action::Read }
 }
 
 fn parse_id(text: &str) -> Result<RequestId, Error> {

@@ -249,6 +249,7 @@ fn retell(answer: Answer) -> (String, Option<String>) {
             parts.extend(items(&outcome.receipt.unwrap_or_default().items));
             (parts, decided.unheard, decided.token)
         }
+        _ => unreachable!("stories are of lists"),
     };
     parts.extend((!unheard.is_empty()).then(|| format!("unheard {}", unheard.join(" "))));
     (parts.join(", "), Some(token))

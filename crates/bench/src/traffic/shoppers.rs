@@ -232,7 +232,7 @@ impl<'a> Shoppers<'a> {
             Answer::Edited(edited) => (edited.token, None),
             Answer::Shown(shown) => (shown.token, shown.list.map(|list| list.position)),
             Answer::Decided(decided) => (decided.token, decided.outcome.map(|outcome| outcome.position)),
-            Answer::Recorded(_) | Answer::Error(_) => return,
+            _ => return,
         };
         session.tokens.answered(sent, token);
         session.seen_position = session.seen_position.max(position.unwrap_or_default());

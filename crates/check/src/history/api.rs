@@ -45,6 +45,7 @@ impl Attempt {
                 (&read.list, "", &read.token, if read.ordered { Call::OrderedRead } else { Call::Read })
             }
             ApiCall::Outcome(ask) => (&ask.list, ask.id.as_str(), &ask.token, Call::GetOutcome),
+            other => panic!("a history is of lists, and {other:?} is not about one"),
         };
         let (list, id, token) = (text(list), text(id), text(token));
         let answer = Answer::None;
@@ -105,6 +106,9 @@ fn convert(answer: &ApiAnswer) -> Result<Answer, Flaw> {
         },
         ApiAnswer::Recorded(recorded) => {
             Answer::Recorded { token: text(&recorded.token), outcome: outcome(recorded.outcome.as_ref())? }
+        }
+        ApiAnswer::CounterDecided(_) | ApiAnswer::CounterShown(_) | ApiAnswer::CounterRecorded(_) => {
+            return Err("an answer about a counter");
         }
     })
 }

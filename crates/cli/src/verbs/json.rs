@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use trellis_client::Error;
 use trellis_client::api::response::Answer;
-use trellis_client::api::{Claim, Item, List, Outcome, Verdict};
+use trellis_client::api::{Claim, CounterOutcome, Item, List, Outcome, Verdict};
 
 pub fn answer(answer: &Answer) -> Value {
     without_nulls(match answer {
@@ -23,6 +23,21 @@ pub fn answer(answer: &Answer) -> Value {
         }),
         Answer::Recorded(recorded) => {
             json!({"token": recorded.token, "outcome": recorded.outcome.as_ref().map(outcome)})
+        }
+        Answer::CounterDecided(decided) => json!({
+            "id": decided.id,
+            "token": decided.token,
+            "outcome": decided.outcome.as_ref().map(counter_outcome),
+            "unheard": decided.unheard,
+        }),
+        Answer::CounterShown(shown) => json!({
+            "token": shown.token,
+            "counter": shown.counter.map(|counter| json!({"value": counter.value, "position": counter.position})),
+            "unverified": shown.unverified.then_some(true),
+            "unheard": (!shown.unheard.is_empty()).then_some(&shown.unheard),
+        }),
+        Answer::CounterRecorded(recorded) => {
+            json!({"token": recorded.token, "outcome": recorded.outcome.as_ref().map(counter_outcome)})
         }
         Answer::Error(error) => failure(&Error::Refused(error.clone())),
     })
@@ -61,6 +76,10 @@ fn outcome(outcome: &Outcome) -> Value {
         "quantity": outcome.quantity,
         "receipt": receipt.map(|receipt| json!({"items": items(&receipt.items), "claims": claims(&receipt.claims)})),
     }))
+}
+
+fn counter_outcome(outcome: &CounterOutcome) -> Value {
+    json!({"taken": outcome.taken, "left": outcome.left, "position": outcome.position, "stamp": outcome.stamp})
 }
 
 fn items(items: &[Item]) -> Value {

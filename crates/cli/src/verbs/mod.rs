@@ -1,6 +1,7 @@
-//! The verbs that edit, read and order a list. Each run is one session, made through the client
+//! The verbs that edit, read and order a list or a counter. Each run is one session, made through the client
 //! library; `--token` carries a session from one run to the next.
 
+mod counter;
 mod json;
 mod output;
 mod text;
@@ -47,7 +48,7 @@ pub enum Verb {
     /// Show a list
     Show {
         #[command(flatten)]
-        on: OnList,
+        on: Subject,
         /// Show what a claim sent now would see. Needs a majority
         #[arg(long)]
         ordered: bool,
@@ -55,7 +56,7 @@ pub enum Verb {
     /// Show a list, and again whenever it changes
     Watch {
         #[command(flatten)]
-        on: OnList,
+        on: Subject,
     },
     /// Claim an item for a shopper. Exactly one claimant wins
     #[command(after_help = EXIT_CODES)]
@@ -87,14 +88,18 @@ pub enum Verb {
     #[command(after_help = EXIT_CODES)]
     Outcome {
         #[command(flatten)]
-        on: OnList,
+        on: Subject,
         id: String,
     },
+    /// Add to, take from, reset or show a counter
+    #[command(subcommand)]
+    Counter(counter::CounterVerb),
 }
 
 #[derive(Args)]
-pub struct OnList {
-    list: String,
+pub struct Subject {
+    /// The name of the list or counter
+    name: String,
     /// Carry on a session: see at least what this token, from an earlier --json answer, covers
     #[arg(long, allow_hyphen_values = true)]
     token: Option<String>,
@@ -108,7 +113,7 @@ pub struct OnList {
 #[derive(Args)]
 pub struct Edit {
     #[command(flatten)]
-    on: OnList,
+    on: Subject,
     item: String,
     /// A UUIDv7. Sent again under the same id within a minute, the edit counts once
     #[arg(long)]
@@ -118,7 +123,7 @@ pub struct Edit {
 #[derive(Args)]
 pub struct Ordered {
     #[command(flatten)]
-    on: OnList,
+    on: Subject,
     /// A UUIDv7. Sent again under the same id, the operation gives its first outcome
     #[arg(long)]
     id: Option<String>,
@@ -138,13 +143,16 @@ enum SyncLevel {
 }
 
 impl Ordered {
-    async fn send(&self, operation: Operation<Decided>) -> Result<Answer, Error> {
-        let sync = match self.sync {
+    fn sync(&self) -> api::Sync {
+        match self.sync {
             SyncLevel::Reachable => api::Sync::Reachable,
             SyncLevel::All => api::Sync::All,
             SyncLevel::Session => api::Sync::Session,
-        };
-        under(&self.id, operation.sync(sync)).await.map(Answer::Decided)
+        }
+    }
+
+    async fn send(&self, operation: Operation<Decided>) -> Result<Answer, Error> {
+        under(&self.id, operation.sync(self.sync())).await.map(Answer::Decided)
     }
 }
 
@@ -155,14 +163,14 @@ impl Verb {
         let output = Output::new(&self, on.json);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let ended = runtime.block_on(async {
-            let session = on.target.session(&addresses, &on.list, output.observer()).await?;
+            let session = on.target.session(&addresses, &on.name, output.observer()).await?;
             let session = session.resume(on.token.as_deref().unwrap_or_default());
             self.perform(&session, &output).await
         });
         Ok(ended.unwrap_or_else(|error| output.failure(&error)))
     }
 
-    fn on(&self) -> &OnList {
+    fn on(&self) -> &Subject {
         match self {
             Self::Add { edit, .. }
             | Self::Change { edit, .. }
@@ -172,6 +180,7 @@ impl Verb {
             Self::Claim { ordered, .. } | Self::Release { ordered, .. } | Self::Checkout { ordered, .. } => {
                 &ordered.on
             }
+            Self::Counter(verb) => verb.on(),
         }
     }
 
@@ -200,6 +209,7 @@ impl Verb {
                 ordered.send(session.checkout(shopper, round)).await?
             }
             Self::Outcome { id, .. } => Answer::Recorded(session.outcome(id).await?),
+            Self::Counter(verb) => verb.perform(session.clone().into()).await?,
         };
         // The operation has happened, whether or not anyone reads about it.
         let _ = output.print(&answer);

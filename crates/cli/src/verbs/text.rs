@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anstyle::{AnsiColor, Style};
 use trellis_client::api::response::Answer;
-use trellis_client::api::{Claim, Item, Outcome, Shown, Verdict};
+use trellis_client::api::{Claim, CounterOutcome, Item, Outcome, Shown, Verdict};
 
 use super::Verb;
+use super::counter::CounterVerb;
 use super::json::verdict_name;
 
 const BOLD: Style = Style::new().bold();
@@ -28,7 +29,7 @@ pub fn write(out: &mut impl Write, verb: &Verb, answer: &Answer, served: Option<
     match answer {
         Answer::Edited(_) => writeln!(out, "{}{served}", edit_summary(verb)),
         Answer::Shown(shown) => {
-            write_list(out, &verb.on().list, shown, &served)?;
+            write_list(out, &verb.on().name, shown, &served)?;
             if matches!(verb, Verb::Watch { .. }) { writeln!(out) } else { Ok(()) }
         }
         Answer::Decided(decided) => {
@@ -38,6 +39,19 @@ pub fn write(out: &mut impl Write, verb: &Verb, answer: &Answer, served: Option<
         }
         Answer::Recorded(recorded) => {
             recorded.outcome.iter().try_for_each(|outcome| write_outcome(out, verb, outcome, &served))
+        }
+        Answer::CounterShown(shown) => {
+            let (name, counter) = (printable(&verb.on().name), shown.counter.unwrap_or_default());
+            writeln!(out, "{BOLD}{name}{BOLD:#}: {}, position {}{served}", counter.value, counter.position)?;
+            write_doubts(out, shown.unverified, &shown.unheard)
+        }
+        Answer::CounterDecided(decided) => {
+            decided.outcome.iter().try_for_each(|outcome| write_taking(out, outcome, &served))?;
+            write_unheard(out, &decided.unheard)?;
+            writeln!(out, "  {DIM}id {}{DIM:#}", decided.id)
+        }
+        Answer::CounterRecorded(recorded) => {
+            recorded.outcome.iter().try_for_each(|outcome| write_taking(out, outcome, &served))
         }
         Answer::Error(error) => writeln!(out, "{error}"),
     }
@@ -49,6 +63,7 @@ fn edit_summary(verb: &Verb) -> String {
         Verb::Change { edit, by } => format!("changed {} by {by:+}", printable(&edit.item)),
         Verb::Set { edit, quantity } => format!("set {} to {quantity}", printable(&edit.item)),
         Verb::Remove { edit } => format!("removed {}", printable(&edit.item)),
+        Verb::Counter(CounterVerb::Add { amount, .. }) => format!("added {amount}"),
         _ => "done".to_owned(),
     }
 }
@@ -58,10 +73,19 @@ fn write_list(out: &mut impl Write, name: &str, shown: &Shown, served: &str) -> 
     let name = printable(name);
     writeln!(out, "{BOLD}{name}{BOLD:#}: round {}, position {}{served}", list.round, list.position)?;
     write_table(out, &list.items, &list.claims)?;
-    if shown.unverified {
+    write_doubts(out, shown.unverified, &shown.unheard)
+}
+
+fn write_doubts(out: &mut impl Write, unverified: bool, unheard: &[String]) -> io::Result<()> {
+    if unverified {
         writeln!(out, "  {BEWARE}unverified:{BEWARE:#} this node has reached no peer since it restarted")?;
     }
-    write_unheard(out, &shown.unheard)
+    write_unheard(out, unheard)
+}
+
+fn write_taking(out: &mut impl Write, outcome: &CounterOutcome, served: &str) -> io::Result<()> {
+    let CounterOutcome { taken, left, position, .. } = outcome;
+    writeln!(out, "{GOOD}took {taken}{GOOD:#} at position {position}: {left} left{served}")
 }
 
 fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &str) -> io::Result<()> {

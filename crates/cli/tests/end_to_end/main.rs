@@ -7,6 +7,7 @@ mod harness;
 
 mod bad_input;
 mod concurrent;
+mod counters;
 mod demo;
 mod disks;
 mod edits;

@@ -48,6 +48,11 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()>
         .route("/trellis.v1.Lists/GetOutcome", single(Call::Outcome))
         .route("/trellis.v1.Lists/Watch", post(watch))
         .route("/trellis.v1.Lists/Pipeline", post(pipeline))
+        .route("/trellis.v1.Counters/Add", single(Call::CounterAdd))
+        .route("/trellis.v1.Counters/Take", single(Call::CounterTake))
+        .route("/trellis.v1.Counters/Reset", single(Call::CounterReset))
+        .route("/trellis.v1.Counters/Read", single(Call::CounterRead))
+        .route("/trellis.v1.Counters/GetOutcome", single(Call::CounterOutcome))
         .route("/trellis.v1.Cluster/GetMap", post(get_map))
         .fallback(async || {
             Status::unimplemented("this node has no such method").into_http::<axum::body::Body>()
@@ -86,6 +91,9 @@ async fn answer_single(
         Answer::Decided(decided) => whole(&decided),
         Answer::Shown(shown) => whole(&shown),
         Answer::Recorded(recorded) => whole(&recorded),
+        Answer::CounterDecided(decided) => whole(&decided),
+        Answer::CounterShown(shown) => whole(&shown),
+        Answer::CounterRecorded(recorded) => whole(&recorded),
         Answer::Error(error) => return Err(error.into()),
     }))
 }

@@ -2,7 +2,7 @@
 
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use trellis_api::response::Answer;
-use trellis_api::{Claim, Error, Item, List, Outcome, Receipt, Shown};
+use trellis_api::{Claim, Counter, CounterOutcome, Error, Item, List, Outcome, Receipt, Shown};
 
 /// Gives a message of the API its shape in JSON.
 pub struct Json<'a, T: ?Sized>(pub &'a T);
@@ -38,6 +38,28 @@ impl Serialize for Json<'_, Answer> {
                 map.end()
             }
             Answer::Recorded(recorded) => {
+                let mut map = serializer.serialize_map(None)?;
+                map.serialize_entry("token", &recorded.token)?;
+                entry_if_any(&mut map, "outcome", recorded.outcome.as_ref().map(Json))?;
+                map.end()
+            }
+            Answer::CounterDecided(decided) => {
+                let mut map = serializer.serialize_map(None)?;
+                map.serialize_entry("id", &decided.id)?;
+                map.serialize_entry("token", &decided.token)?;
+                entry_if_any(&mut map, "outcome", decided.outcome.as_ref().map(Json))?;
+                map.serialize_entry("unheard", &decided.unheard)?;
+                map.end()
+            }
+            Answer::CounterShown(shown) => {
+                let mut map = serializer.serialize_map(None)?;
+                map.serialize_entry("token", &shown.token)?;
+                entry_if_any(&mut map, "counter", shown.counter.as_ref().map(Json))?;
+                entry_if_any(&mut map, "unverified", shown.unverified.then_some(true))?;
+                entry_if_any(&mut map, "unheard", (!shown.unheard.is_empty()).then_some(&shown.unheard))?;
+                map.end()
+            }
+            Answer::CounterRecorded(recorded) => {
                 let mut map = serializer.serialize_map(None)?;
                 map.serialize_entry("token", &recorded.token)?;
                 entry_if_any(&mut map, "outcome", recorded.outcome.as_ref().map(Json))?;
@@ -111,5 +133,25 @@ impl Serialize for Json<'_, [Item]> {
 impl Serialize for Json<'_, [Claim]> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_map(self.0.iter().map(|claim| (&claim.item, &claim.shopper)))
+    }
+}
+
+impl Serialize for Json<'_, Counter> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("value", &self.0.value)?;
+        map.serialize_entry("position", &self.0.position)?;
+        map.end()
+    }
+}
+
+impl Serialize for Json<'_, CounterOutcome> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("taken", &self.0.taken)?;
+        map.serialize_entry("left", &self.0.left)?;
+        map.serialize_entry("position", &self.0.position)?;
+        map.serialize_entry("stamp", &self.0.stamp)?;
+        map.end()
     }
 }

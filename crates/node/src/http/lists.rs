@@ -1,4 +1,4 @@
-//! The routes under `/v1/lists`.
+//! The routes under `/v1/lists`, and their twins under `/v1/counters`.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -15,7 +15,9 @@ use axum::routing::get;
 use futures_util::StreamExt;
 use serde::Deserialize;
 use trellis_api::request::Call;
-use trellis_api::{Error, OutcomeRequest, ReadRequest, WatchRequest};
+use trellis_api::{
+    CounterOutcomeRequest, CounterReadRequest, Error, OutcomeRequest, ReadRequest, WatchRequest,
+};
 
 use super::{Failure, answers, json, requests};
 use crate::door::{self, MOST_REQUEST_BYTES};
@@ -54,6 +56,9 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/lists/{list}/watch", get(follow))
         .route("/v1/lists/{list}/outcomes/{id}", get(outcome))
         .route("/v1/lists/{list}/{verb}", axum::routing::post(write))
+        .route("/v1/counters/{counter}", get(read_counter))
+        .route("/v1/counters/{counter}/outcomes/{id}", get(counter_outcome))
+        .route("/v1/counters/{counter}/{verb}", axum::routing::post(write_counter))
 }
 
 async fn answer(node: &Node, request: Result<Call, Error>) -> Result<Response, Failure> {
@@ -63,8 +68,7 @@ async fn answer(node: &Node, request: Result<Call, Error>) -> Result<Response, F
 }
 
 fn target<N, O>(names: Names<N>, options: Options<O>) -> Result<(N, O), Error> {
-    let Path(names) =
-        names.map_err(|_| invalid("write the list's name in the path as percent-encoded UTF-8"))?;
+    let Path(names) = names.map_err(|_| invalid("write the name in the path as percent-encoded UTF-8"))?;
     let Query(options) =
         options.map_err(|error| invalid(format!("mend the query: {:.300}", error.body_text())))?;
     Ok((names, options))
@@ -92,10 +96,47 @@ async fn write(
     options: Options<NoOptions>,
     body: Body,
 ) -> impl IntoResponse {
-    let body =
-        tokio::time::timeout(BODY_PATIENCE, read_body(body)).await.unwrap_or_else(|_| Err(cut_short()));
+    let body = receive(body).await;
     let request = target(names, options).and_then(|((list, verb), _)| requests::request(list, &verb, &body?));
     answer(&node, request).await
+}
+
+async fn read_counter(
+    State(node): Shared,
+    counter: Names<String>,
+    options: Options<ReadOptions>,
+) -> impl IntoResponse {
+    let request = target(counter, options).map(|(counter, ReadOptions { token, ordered })| {
+        Call::CounterRead(CounterReadRequest { counter, token, ordered })
+    });
+    answer(&node, request).await
+}
+
+async fn counter_outcome(
+    State(node): Shared,
+    names: Names<(String, String)>,
+    options: Options<TokenOnly>,
+) -> impl IntoResponse {
+    let request = target(names, options).map(|((counter, id), TokenOnly { token })| {
+        Call::CounterOutcome(CounterOutcomeRequest { counter, id, token })
+    });
+    answer(&node, request).await
+}
+
+async fn write_counter(
+    State(node): Shared,
+    names: Names<(String, String)>,
+    options: Options<NoOptions>,
+    body: Body,
+) -> impl IntoResponse {
+    let body = receive(body).await;
+    let request = target(names, options)
+        .and_then(|((counter, verb), _)| requests::counter_request(counter, &verb, &body?));
+    answer(&node, request).await
+}
+
+async fn receive(body: Body) -> Result<Vec<u8>, Error> {
+    tokio::time::timeout(BODY_PATIENCE, read_body(body)).await.unwrap_or_else(|_| Err(cut_short()))
 }
 
 async fn read_body(body: Body) -> Result<Vec<u8>, Error> {

@@ -30,8 +30,9 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()>
 }
 
 async fn no_such_path(uri: axum::http::Uri) -> Failure {
-    let hint = "use /v1/lists/{list}, with the list's name percent-encoded and not empty";
-    let code = if uri.path().starts_with("/v1/lists/") { ErrorCode::Invalid } else { ErrorCode::NotFound };
+    let hint = "use /v1/lists/{list} or /v1/counters/{counter}, with the name percent-encoded and not empty";
+    let names_an_object = ["/v1/lists/", "/v1/counters/"].iter().any(|root| uri.path().starts_with(root));
+    let code = if names_an_object { ErrorCode::Invalid } else { ErrorCode::NotFound };
     Failure(Error::new(code, format!("there is no such path; {hint}")))
 }
 

@@ -6,8 +6,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use trellis_api::request::Call;
 use trellis_api::{
-    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, Error, ReleaseRequest, RemoveRequest,
-    SetRequest,
+    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, CounterAddRequest, CounterResetRequest,
+    CounterTakeRequest, Error, ReleaseRequest, RemoveRequest, SetRequest,
 };
 
 use crate::errors::invalid;
@@ -75,6 +75,25 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
                 "a list takes add, change, set, remove, claim, release and checkout; use one",
             ));
         }
+    })
+}
+
+/// The request of `POST /v1/counters/{counter}/{verb}`.
+pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
+    Ok(match verb {
+        "add" => {
+            read_body!(body => id, token, amount: Option<i64>);
+            Call::CounterAdd(CounterAddRequest { counter, id, token, amount })
+        }
+        "take" => {
+            read_body!(body => id, token, amount: i64, sync: Option<Sync>);
+            Call::CounterTake(CounterTakeRequest { counter, id, token, amount, sync: manner(sync, None).0 })
+        }
+        "reset" => {
+            read_body!(body => id, token, sync: Option<Sync>);
+            Call::CounterReset(CounterResetRequest { counter, id, token, sync: manner(sync, None).0 })
+        }
+        _ => return Err(invalid("a counter takes add, take and reset; use one")),
     })
 }
 

@@ -49,6 +49,7 @@ pub fn request_of(call: &Call) -> (Key, Frontier, Action) {
         }
         Call::Read(it) => (&it.list, &it.token, if it.ordered { Action::OrderedRead } else { Action::Read }),
         Call::Outcome(it) => (&it.list, &it.token, Action::Outcome { id: id_from(&it.id) }),
+        _ => unreachable!("the workload is all lists"),
     };
     (Key::new(list::KIND, list), frontier_from(token).expect("sessions send the tokens they got"), action)
 }

@@ -4,9 +4,11 @@
 //! written straight from the core's bytes, and the tests hold that to `trellis.proto`. Messages of this kind can
 //! be joined end to end. Every way out of the node starts from these bytes.
 
+mod counters;
+
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use trellis_api::{Error, Verdict};
-use trellis_lattice::{Key, Malformed, list};
+use trellis_lattice::{Key, Malformed, counter, list};
 use trellis_replica::{Answer, Frontier, Outcome, Seats, View};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
@@ -53,31 +55,36 @@ pub struct Renderer<'a> {
 impl Renderer<'_> {
     /// Writes nothing if the answer is an error.
     pub fn answer(&self, out: &mut Vec<u8>, tag: u64, answer: &Answer) -> Result<(), Error> {
-        let start = out.len();
+        let (start, of_list) = (out.len(), self.call.key.kind() != Some(counter::KIND));
         let written = Fields(out).response(tag, |response| match answer {
             Answer::Edited { token } => response.message(3, |edited| {
                 self.id(edited, 1);
                 self.token(edited, 2, token);
                 Ok(())
             }),
-            Answer::Decided { token, outcome, view } => response.message(4, |decided| {
+            Answer::Decided { token, outcome, view } if of_list => response.message(4, |decided| {
                 self.id(decided, 1);
                 self.token(decided, 2, token);
                 self.outcome(decided, 3, outcome)?;
                 self.regions(decided, 4, outcome.unheard);
                 view.as_ref().map_or(Ok(()), |view| write_list(decided, 5, view))
             }),
-            Answer::Shown { token, view, unverified, unheard } => response.message(5, |shown| {
+            Answer::Shown { token, view, unverified, unheard } if of_list => response.message(5, |shown| {
                 self.token(shown, 1, token);
                 write_list(shown, 2, view)?;
                 shown.number_unless_zero(3, u64::from(*unverified));
                 self.regions(shown, 4, *unheard);
                 Ok(())
             }),
-            Answer::Recorded { token, outcome } => response.message(6, |recorded| {
+            Answer::Recorded { token, outcome } if of_list => response.message(6, |recorded| {
                 self.token(recorded, 1, token);
                 self.outcome(recorded, 2, outcome)
             }),
+            Answer::Decided { token, outcome, .. } => self.counter_decided(response, token, outcome),
+            Answer::Shown { token, view, unverified, unheard } => {
+                self.counter_shown(response, token, view, *unverified, *unheard)
+            }
+            Answer::Recorded { token, outcome } => self.counter_recorded(response, token, outcome),
             Answer::Refused(refusal) => Err(errors::refused(*refusal)),
             Answer::Unknown => Err(errors::unknown()),
         });
