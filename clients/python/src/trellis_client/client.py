@@ -1,0 +1,53 @@
+"""The way in: a cluster's addresses, and how to be let in there."""
+
+import os
+import ssl
+from collections.abc import Sequence
+
+from .counters import Counter
+from .lists import Session
+from .node import Node
+from .retry import Cluster
+
+
+class Client:
+    """Connections to a cluster. Make one for the process: threads may share it.
+
+    `nodes` are HTTP addresses, nearest first, each a `host:port` or a URL. A call goes to the first that works.
+    `credential` is sent as a bearer. `ca_file` names the authority to trust, and makes `host:port` mean TLS.
+    `deadline` is how many seconds a call may take, retries included. Keep it well under the minute for which
+    the ids of edits are remembered.
+    """
+
+    def __init__(
+        self,
+        nodes: str | Sequence[str],
+        *,
+        credential: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        deadline: float = 15.0,
+    ) -> None:
+        addresses = [nodes] if isinstance(nodes, str) else nodes
+        if not addresses:
+            raise ValueError("name at least one node")
+        tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        credential = credential.strip() if credential else None
+        self._cluster = Cluster([Node(address, tls, credential) for address in addresses], deadline)
+
+    def session(self, list: str, *, token: str = "") -> Session:
+        """A session on one list. With the `token` of an earlier one, it carries on from there."""
+        return Session(self._cluster, "lists", list, token)
+
+    def counter(self, name: str, *, token: str = "") -> Counter:
+        return Counter(self._cluster, "counters", name, token)
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        for node in self._cluster.nodes:
+            node.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()

@@ -1,0 +1,36 @@
+// The way in: a cluster's addresses, and how to be let in there.
+
+import { Counter } from "./counters.js";
+import { Session } from "./lists.js";
+import { Node, type Fetch } from "./node.js";
+import { Cluster } from "./retry.js";
+
+export interface ClientOptions {
+  /** Sent as a bearer. */
+  credential?: string;
+  /** How long a call may take, retries included. Keep it well under the minute for which edit ids are remembered. */
+  deadlineMs?: number;
+  /** In place of the global `fetch`. `trusting` from `trellis-client/tls` makes one for a CA file. */
+  fetch?: Fetch;
+}
+
+export class Client {
+  readonly #cluster: Cluster;
+
+  /** `nodes` are URLs such as `http://127.0.0.1:7001`, nearest first. A call goes to the first that works. */
+  constructor(nodes: string | readonly string[], options: ClientOptions = {}) {
+    const urls = typeof nodes === "string" ? [nodes] : nodes;
+    if (urls.length === 0) throw new TypeError("name at least one node");
+    const toNode = (url: string) => new Node(url, options.fetch ?? fetch, options.credential);
+    this.#cluster = new Cluster(urls.map(toNode), options.deadlineMs ?? 15_000);
+  }
+
+  /** A session on one list. With the `token` of an earlier one, it carries on from there. */
+  session(list: string, { token = "" } = {}): Session {
+    return new Session(this.#cluster, "lists", list, token);
+  }
+
+  counter(name: string, { token = "" } = {}): Counter {
+    return new Counter(this.#cluster, "counters", name, token);
+  }
+}

@@ -1,0 +1,57 @@
+// Counters: additions merge freely, while resetting and taking are ordered.
+
+import { Subject, type Edited, type EditOptions, type OrderOptions } from "./subject.js";
+
+/** The operation saw `taken + left`. */
+export interface CounterOutcome {
+  taken: number;
+  left: number;
+  position: number;
+  stamp: string;
+}
+
+export interface CounterDecided {
+  id: string;
+  outcome: CounterOutcome;
+  /** The regions whose latest additions the operation may have missed. */
+  unheard: string[];
+}
+
+export interface CounterShown {
+  /** `position` is how many ordered operations the counter has taken. */
+  counter: { value: number; position: number };
+  unheard: string[];
+  unverified: boolean;
+}
+
+/** A session on one counter. */
+export class Counter extends Subject {
+  /** The amount may be negative. */
+  add(amount = 1, options: EditOptions = {}): Promise<Edited> {
+    return this.edit("add", { amount }, options);
+  }
+
+  /** Takes this much, or what there is if that is less. */
+  take(amount: number, options: OrderOptions = {}): Promise<CounterDecided> {
+    return this.#order("take", { amount }, options);
+  }
+
+  /** Takes away all that it sees. Additions that it does not see count afterwards. */
+  reset(options: OrderOptions = {}): Promise<CounterDecided> {
+    return this.#order("reset", {}, options);
+  }
+
+  async read({ ordered = false } = {}): Promise<CounterShown> {
+    const answer = await this.get<Partial<CounterShown> & Pick<CounterShown, "counter">>("", ordered);
+    return { counter: answer.counter, unheard: answer.unheard ?? [], unverified: answer.unverified ?? false };
+  }
+
+  async outcome(id: string): Promise<CounterOutcome> {
+    return (await this.get<{ outcome: CounterOutcome }>(`/outcomes/${encodeURIComponent(id)}`)).outcome;
+  }
+
+  async #order(verb: string, fields: object, { id, sync }: OrderOptions): Promise<CounterDecided> {
+    const answer = await this.post<CounterDecided>(verb, "ordered", { ...fields, id, sync });
+    return { id: answer.id, outcome: answer.outcome, unheard: answer.unheard };
+  }
+}
