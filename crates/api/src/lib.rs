@@ -2,8 +2,10 @@
 //!
 //! This crate knows nothing of how the store works, so clients and the history checker can share it.
 
+mod access;
 mod error;
 
+pub use access::Access;
 pub use error::ERROR_TRAILER;
 
 #[allow(clippy::large_enum_variant)]

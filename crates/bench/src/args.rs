@@ -53,6 +53,11 @@ pub struct Args {
     /// Start the nodes from another `trellis` binary than this one
     #[arg(long, value_name = "FILE", conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) node_binary: Option<PathBuf>,
+    /// Secure the started cluster: TLS everywhere, and credentials
+    #[arg(long, conflicts_with = "nodes", help_heading = "The cluster")]
+    pub(crate) tls: bool,
+    #[command(flatten)]
+    pub(crate) access: trellis_security::AccessArgs,
     /// Leave out the scenario's faults, as when you cause them by other means
     #[arg(long, help_heading = "The cluster")]
     pub(crate) skip_faults: bool,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use trellis_api::request::Call;
 use trellis_api::{AddRequest, ErrorCode};
-use trellis_client::{Client, Options, Route, Submission};
+use trellis_client::{Client, Route, Submission};
 
 use crate::converge::{self, Stage};
 use crate::ledger::{Checks, Ledger};
@@ -26,7 +26,7 @@ const PLAIN_PROGRESS_EVERY: Duration = Duration::from_secs(10);
 
 /// Whether the first and the last of the lists that this process would load have been used.
 pub async fn ends_loaded(plan: &Plan) -> Result<[bool; 2]> {
-    let client = Client::connect(&plan.nodes, Options::default()).await?;
+    let client = Client::connect(&plan.nodes, plan.options()).await?;
     let is_used = async |side: Option<Side>| {
         let side = side.context("this part has no list; use fewer parts")?;
         let home = plan.routes(Route::Near).swap_remove(side.region.into());

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use trellis_api::Member;
 use trellis_demo::LocalCluster;
+use trellis_security::Http;
 
 use crate::plan::{Plan, Timing, join, sleep_until};
 
@@ -62,19 +63,19 @@ pub fn from_metrics(plan: &Plan, members: &[Member], timing: Timing) -> Option<S
         let followers: Vec<_> = members
             .iter()
             .filter(is_ours)
-            .map(|member| scope.spawn(move || follow(member, timing)))
+            .map(|member| scope.spawn(move || follow(plan, member, timing)))
             .collect();
         followers.into_iter().try_fold(Spent::default(), |sum, follower| Some(sum.plus(join(follower)?)))
     })
 }
 
-fn follow(member: &Member, timing: Timing) -> Option<Spent> {
-    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(SCRAPE_TIMEOUT)).build();
-    let (agent, url) = (ureq::Agent::from(config), format!("http://{}/metrics", member.http));
+fn follow(plan: &Plan, member: &Member, timing: Timing) -> Option<Spent> {
+    let http = Http::new(&plan.access, SCRAPE_TIMEOUT).ok()?;
     let (mut total, mut last, mut due) = (None::<Spent>, None, timing.warm);
     loop {
         sleep_until(due);
-        let text = agent.get(&url).call().and_then(|answer| answer.into_body().read_to_string());
+        let text =
+            http.get(&member.http, "/metrics").call().and_then(|answer| answer.into_body().read_to_string());
         if let Some(now) = text.ok().and_then(|text| parse(&text, &member.region))
             && let Some(before) = last.replace(now)
         {

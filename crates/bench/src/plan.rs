@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use trellis_api::Member;
-use trellis_client::{Options, Pipeline, Route};
+use trellis_client::{Access, Options, Pipeline, Route};
 
 use crate::history::Recorder;
 use crate::population::{Population, Purpose, Region, Side};
@@ -43,6 +43,7 @@ pub struct Plan {
     pub population: Population,
     /// gRPC addresses.
     pub nodes: Vec<String>,
+    pub access: Access,
     /// The one region in which this process stands, if not in all.
     pub region: Option<Region>,
     pub part: Part,
@@ -104,10 +105,13 @@ impl Plan {
         self.scenario.regions.iter().map(|region| route(region.name.as_str().into())).collect()
     }
 
+    pub fn options(&self) -> Options {
+        Options { access: self.access.clone(), ..Options::default() }
+    }
+
     pub async fn connect<T>(&self) -> Result<Pipeline<T>> {
         let observer = self.recorder.as_ref().map(Recorder::observer);
-        let options =
-            Options { deadline: CALL_DEADLINE, max_in_flight: 1 << 18, observer, ..Options::default() };
+        let options = Options { deadline: CALL_DEADLINE, max_in_flight: 1 << 18, observer, ..self.options() };
         Pipeline::connect(&self.nodes, options).await.context("cannot reach the cluster")
     }
 }
@@ -148,7 +152,15 @@ pub mod tests {
     pub fn small_peak(region: Option<Region>, part: Part) -> Plan {
         let scenario = crate::scenario::tests::peak().scaled(0.001).unwrap();
         let population = Population::new(&scenario, 1).unwrap();
-        Plan { scenario, population, nodes: Vec::new(), region, part, recorder: None }
+        Plan {
+            scenario,
+            population,
+            nodes: Vec::new(),
+            access: Access::default(),
+            region,
+            part,
+            recorder: None,
+        }
     }
 
     #[test]

@@ -19,8 +19,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 const READ_DEADLINE: Duration = Duration::from_secs(2);
 
 pub async fn measure(plan: &Plan, timing: Timing) -> Result<Waits> {
-    let client =
-        Client::connect(&plan.nodes, Options { deadline: READ_DEADLINE, ..Options::default() }).await?;
+    let client = Client::connect(&plan.nodes, Options { deadline: READ_DEADLINE, ..plan.options() }).await?;
     let routes = plan.routes(Route::Region);
     let sources: Vec<_> = (0..routes.len()).filter(|region| plan.stands_in(*region as u8)).collect();
     let gap = Duration::from_secs_f64(1.0 / (PROBES_PER_SECOND * plan.share()));

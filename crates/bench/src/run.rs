@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use trellis_api::Member;
 use trellis_check::history::History;
-use trellis_client::{Client, Options, fetch_map};
+use trellis_client::{Client, fetch_map};
 use trellis_demo::{ClusterConfig, LocalCluster};
 
 use crate::args::{Args, Command};
@@ -64,9 +64,10 @@ fn measure(args: &Args) -> Result<Measured> {
     let mut plan = plan(args, seed)?;
     let cluster = args.nodes.is_empty().then(|| launch(args, &plan.scenario)).transpose()?;
     if let Some(cluster) = &cluster {
+        plan.access = cluster.access().clone();
         plan.nodes = cluster.nodes().iter().map(|node| node.grpc.to_string()).collect();
     }
-    let members = block_on(async { Ok(fetch_map(&plan.nodes).await?.members) })?;
+    let members = block_on(async { Ok(fetch_map(&plan.nodes, &plan.access).await?.members) })?;
     let scenario = &plan.scenario;
     for region in &scenario.regions {
         ensure!(
@@ -140,8 +141,15 @@ fn plan(args: &Args, seed: u64) -> Result<Plan> {
     );
     let population = Population::new(&scenario, seed)?;
     let part = args.part.unwrap_or(Part::WHOLE);
-    let mut plan =
-        Plan { scenario, population, nodes: args.nodes.clone(), region: None, part, recorder: None };
+    let mut plan = Plan {
+        scenario,
+        population,
+        nodes: args.nodes.clone(),
+        access: args.access.load()?,
+        region: None,
+        part,
+        recorder: None,
+    };
     if let Some(name) = &args.region {
         plan.region =
             Some(plan.region_named(name).with_context(|| format!("the scenario has no region {name}"))?);
@@ -163,6 +171,7 @@ fn threads(args: &Args, plan: &Plan) -> u32 {
 
 fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
     let mut config = ClusterConfig::new(args.node_binary.clone().map_or_else(std::env::current_exe, Ok)?);
+    config.secured = args.tls;
     config.dir = args.dir.clone();
     config.regions = scenario.regions.iter().map(|region| region.name.clone()).collect();
     config.nodes_per_region = args.nodes_per_region.unwrap_or(scenario.cluster.nodes_per_region);
@@ -185,7 +194,7 @@ fn schedule(plan: &Plan, start_at: Option<u64>, run: &mut Identity) -> Result<Ti
     let start = Instant::now() + wait.context("--start-at must lie within the next day")?;
     run.start_at_ms = start_at.as_millis() as u64;
     let earlier_runs = block_on(async {
-        let client = Client::connect(&plan.nodes, Options::default()).await?;
+        let client = Client::connect(&plan.nodes, plan.options()).await?;
         let runs = client.session(format!("runs-{:06x}", plan.population.tag()));
         runs.add(run.start_at_ms.to_string(), 1).await?;
         Ok(runs.read().await?.list.unwrap_or_default().items.len().saturating_sub(1) as u32)

@@ -1,6 +1,7 @@
 //! The `trellis` binary. It only parses the command line and turns results into exit codes; each
 //! subcommand lives in the crate or module that knows its subject.
 
+mod security;
 mod status;
 mod target;
 mod verbs;
@@ -30,6 +31,10 @@ enum Command {
     Verb(verbs::Verb),
     /// Show how each node is doing
     Status(status::StatusArgs),
+    /// Make the certificates and the secret that secure a cluster
+    Cert(security::CertArgs),
+    /// Print a credential for a client of a secured cluster
+    Credential(security::CredentialArgs),
     /// Hold a recorded history against the promises; fails if one is violated
     Check(trellis_check::Args),
     /// Send a scenario's load to a cluster, check every answer, and report the waits
@@ -44,6 +49,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Serve(args) => trellis_node::serve(*args)?,
         Command::Verb(verb) => return verb.run(),
         Command::Status(args) => return status::run(args),
+        Command::Cert(args) => security::cert(args)?,
+        Command::Credential(args) => security::credential(args)?,
         Command::Check(args) => {
             if !trellis_check::run(args)?.is_clean() {
                 return Ok(ExitCode::FAILURE);

@@ -10,6 +10,7 @@ use futures_util::StreamExt;
 use serde_json::json;
 use trellis_client::api::Member;
 use trellis_node::{NodeStatus, PeerStatus};
+use trellis_security::Http;
 
 use crate::target::Target;
 
@@ -49,15 +50,16 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
 }
 
 async fn ask_all(target: &Target) -> Result<Vec<Asked>> {
-    let map = trellis_client::fetch_map(&target.addresses()?).await?;
+    let access = target.access()?;
+    let map = trellis_client::fetch_map(&target.addresses()?, &access).await?;
     let members: Vec<_> = map.members.into_iter().filter(|member| target.includes(member)).collect();
     anyhow::ensure!(!members.is_empty(), "the cluster has no such node or region");
-    let http: ureq::Agent =
-        ureq::Agent::config_builder().proxy(None).timeout_global(Some(PATIENCE)).build().into();
+    let http = Http::new(&access, PATIENCE)?;
     let ask = async |member: Member| {
-        let request = http.get(format!("http://{}/v1/status", member.http));
-        let status = tokio::task::spawn_blocking(|| request.call()?.body_mut().read_json()).await?;
-        anyhow::Ok(Asked { member, status: status.map_err(|error: ureq::Error| error.to_string()) })
+        let request = http.get(&member.http, "/v1/status");
+        let ask = || anyhow::Ok(Http::body(request.call()?)?.read_json()?);
+        let status = tokio::task::spawn_blocking(ask).await?;
+        anyhow::Ok(Asked { member, status: status.map_err(|error| error.to_string()) })
     };
     let asked: Vec<_> = futures_util::stream::iter(members).map(ask).buffered(ASKED_AT_ONCE).collect().await;
     asked.into_iter().collect()

@@ -6,6 +6,7 @@ use anyhow::{Result, anyhow};
 use trellis_client::api::Member;
 use trellis_client::{Client, Error, Observer, Options, Route, Session};
 use trellis_demo::{DEFAULT_DIR, Manifest};
+use trellis_security::{Access, AccessArgs};
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -22,6 +23,8 @@ pub struct Target {
     /// The folder of the demo
     #[arg(long, env = "TRELLIS_DIR", default_value = DEFAULT_DIR, help_heading = "Cluster")]
     dir: PathBuf,
+    #[command(flatten)]
+    access: AccessArgs,
 }
 
 impl Target {
@@ -38,6 +41,10 @@ impl Target {
         Ok(running.iter().map(|node| node.grpc.to_string()).collect())
     }
 
+    pub fn access(&self) -> Result<Access> {
+        self.access.load()
+    }
+
     /// Whether `--region` and `--node` allow this member.
     pub fn includes(&self, member: &Member) -> bool {
         self.region.as_ref().is_none_or(|region| *region == member.region)
@@ -47,11 +54,13 @@ impl Target {
     pub async fn session(
         &self,
         addresses: &[String],
+        access: Access,
         list: &str,
         observer: Observer,
     ) -> Result<Session, Error> {
         let client =
-            Client::connect(addresses, Options { observer: Some(observer), ..Options::default() }).await?;
+            Client::connect(addresses, Options { access, observer: Some(observer), ..Options::default() })
+                .await?;
         let route = match (&self.node, &self.region) {
             (Some(node), _) => Route::Node(node.as_str().into()),
             (None, Some(region)) => Route::Region(region.as_str().into()),

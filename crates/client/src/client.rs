@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
-use tonic::transport::Channel;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map};
 
+use crate::dial::Channel;
 use crate::{CallExt, Counter, Error, Options, Pipeline, Route, Session, Submission};
 
 const QUEUED_COMMANDS: usize = 1024;

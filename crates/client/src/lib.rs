@@ -21,6 +21,7 @@
 mod call;
 mod client;
 mod counter;
+mod dial;
 mod error;
 mod health;
 mod link;
@@ -44,4 +45,5 @@ pub use routing::{Route, fetch_map};
 pub use session::Session;
 pub use tokens::{Sent, Tokens};
 pub use trellis_api as api;
+pub use trellis_api::Access;
 pub use watch::Watch;

@@ -8,20 +8,18 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
-use tonic::transport::{Channel, Endpoint};
 use trellis_api::lists_client::ListsClient;
-use trellis_api::{Map, Member, Request, Requests, Response};
+use trellis_api::{Access, Map, Member, Request, Requests, Response};
 
+use crate::dial::{Channel, dial};
 use crate::health::Health;
 
 /// A ping is a request without a call. The node refuses it at the door, which is all the answer we need.
 pub(crate) const PING_TAG: u64 = 0;
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const DIAL_PAUSE: Duration = Duration::from_millis(250);
 const QUEUED_BATCHES: usize = 64;
 /// A batch of answers may hold several lists of 50,000 items.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
-const WINDOW_BYTES: u32 = 16 << 20;
 
 pub(crate) enum Event {
     Link { link: usize, dial: u32, news: News },
@@ -78,7 +76,7 @@ impl Link {
     }
 
     /// Drops the connection, if there is one, and makes a new one.
-    pub fn redial(&mut self, link: usize, events: mpsc::Sender<Event>) {
+    pub fn redial(&mut self, link: usize, access: Access, events: mpsc::Sender<Event>) {
         self.close();
         let pause = if self.dial == 1 { Duration::ZERO } else { DIAL_PAUSE };
         let (dial, address) = (self.dial, self.member.grpc.clone());
@@ -86,7 +84,7 @@ impl Link {
             tokio::time::sleep(pause).await;
             let events = &events;
             let tell = |news| async move { drop(events.send(Event::Link { link, dial, news }).await) };
-            let Err(status) = relay(&address, &tell).await;
+            let Err(status) = relay(&address, &access, &tell).await;
             tell(News::Broken(status)).await;
         });
         self.task = Some(task.abort_handle());
@@ -118,25 +116,16 @@ impl Drop for Link {
     }
 }
 
-pub(crate) async fn dial(address: &str) -> Result<Channel, Status> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}"))
-        .map_err(|_| Status::unavailable(format!("{address} is not a host:port")))?
-        .connect_timeout(DIAL_TIMEOUT)
-        .max_frame_size(WINDOW_BYTES / 4)
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES);
-    endpoint.connect().await.map_err(|_| Status::unavailable(format!("nothing answers at {address}")))
-}
-
 pub(crate) fn lists_client(channel: Channel) -> ListsClient<Channel> {
     ListsClient::new(channel).max_decoding_message_size(MAX_ANSWER_BYTES)
 }
 
 async fn relay<F: Future<Output = ()>>(
     address: &str,
+    access: &Access,
     tell: impl Fn(News) -> F,
 ) -> Result<std::convert::Infallible, Status> {
-    let channel = dial(address).await?;
+    let channel = dial(address, access).await?;
     let (batches, outgoing) = mpsc::channel(QUEUED_BATCHES);
     tell(News::Connected(Stream { channel: channel.clone(), batches })).await;
     let mut answers = lists_client(channel).pipeline(ReceiverStream::new(outgoing)).await?.into_inner();

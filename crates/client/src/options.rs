@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use trellis_api::Member;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
+use trellis_api::{Access, Member};
 
 #[derive(Clone)]
 pub struct Options {
+    /// For a secured cluster. When its credential nears its end, connect anew and `resume` the sessions.
+    pub access: Access,
     /// The region to send to while it answers. Left out, it is the one with the shortest measured round trip.
     pub region: Option<String>,
     /// How long a call may take, retries included. Keep it well under the minute for which edit ids are remembered.
@@ -23,6 +25,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
+            access: Access::default(),
             region: None,
             deadline: Duration::from_secs(10),
             patience: Duration::from_millis(300),

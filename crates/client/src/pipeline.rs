@@ -11,11 +11,11 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior};
-use tonic::transport::Channel;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 
+use crate::dial::Channel;
 use crate::health::{Advice, TICK};
 use crate::link::{Event, News, PING_TAG, State};
 use crate::retry::{self, Next, Standing};
@@ -89,7 +89,7 @@ impl<T> Pipeline<T> {
     /// Learns the cluster from any of these gRPC addresses, and connects to its nodes.
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
         let (sender, events) = mpsc::channel(QUEUED_EVENTS);
-        let router = Router::new(fetch_map(addresses).await?, options.region.clone(), sender);
+        let router = Router::new(fetch_map(addresses, &options.access).await?, &options, sender);
         if let Some(region) = &options.region {
             router.check(&Route::Near(region.as_str().into()))?;
         }

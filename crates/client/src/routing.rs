@@ -8,12 +8,12 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tonic::transport::Channel;
 use trellis_api::cluster_client::ClusterClient;
-use trellis_api::{ErrorCode, Map, MapRequest, shard_of};
+use trellis_api::{Access, ErrorCode, Map, MapRequest, shard_of};
 
-use crate::Error;
-use crate::link::{Event, Link, State, dial};
+use crate::dial::{Channel, dial};
+use crate::link::{Event, Link, State};
+use crate::{Error, Options};
 
 const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 /// In a larger cluster, only one node in each region is dialled before a call needs it.
@@ -35,22 +35,27 @@ pub enum Route {
 }
 
 /// The map as told by whichever of these gRPC addresses answers first.
-pub async fn fetch_map(addresses: &[impl AsRef<str>]) -> Result<Map, Error> {
+pub async fn fetch_map(addresses: &[impl AsRef<str>], access: &Access) -> Result<Map, Error> {
     let mut asked = JoinSet::new();
     for address in addresses {
-        let address = address.as_ref().to_owned();
-        asked.spawn(async move { ask_for_map(dial(&address).await?).await });
+        let (address, access) = (address.as_ref().to_owned(), access.clone());
+        asked.spawn(async move { ask_for_map(dial(&address, &access).await?).await });
     }
     let mut last = tonic::Status::unavailable("no address was given");
     while let Some(Ok(answer)) = asked.join_next().await {
         match answer {
             Ok(map) => return Ok(map),
+            // A node that is down says less than one that refuses.
+            Err(_) if last.code() == tonic::Code::Unauthenticated => {}
             Err(status) => last = status,
         }
     }
     Err(match trellis_api::Error::from(last) {
         error if error.code().is_refusal() => Error::Refused(error),
-        error => Error::refused(ErrorCode::NoReplica, format!("{}; is the cluster running?", error.message)),
+        error => Error::refused(
+            ErrorCode::NoReplica,
+            format!("{}; is the cluster running, and does it use TLS?", error.message),
+        ),
     })
 }
 
@@ -70,14 +75,16 @@ pub(crate) struct Router {
     /// Nearest first.
     regions: Vec<String>,
     home: Option<String>,
+    access: Access,
     events: mpsc::Sender<Event>,
 }
 
 impl Router {
-    pub fn new(map: Map, home: Option<String>, events: mpsc::Sender<Event>) -> Self {
+    pub fn new(map: Map, options: &Options, events: mpsc::Sender<Event>) -> Self {
         let (links, member_links, shard_links, regions) = Default::default();
+        let (home, access) = (options.region.clone(), options.access.clone());
         let mut router =
-            Self { links, map: Map::default(), member_links, shard_links, regions, home, events };
+            Self { links, map: Map::default(), member_links, shard_links, regions, home, access, events };
         router.adopt(map);
         router
     }
@@ -168,7 +175,7 @@ impl Router {
     }
 
     pub fn redial(&mut self, link: usize) {
-        self.links[link].redial(link, self.events.clone());
+        self.links[link].redial(link, self.access.clone(), self.events.clone());
     }
 
     fn open(&mut self, link: usize) {

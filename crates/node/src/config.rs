@@ -3,10 +3,14 @@
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use trellis_replica::Seat;
+use trellis_security::{Access, Grant, Rights, Secret, Signer};
+
+use crate::TlsFiles;
 
 const MOST_THREADS: usize = 256;
 const MOST_SHARDS: u32 = 65_536;
@@ -53,6 +57,18 @@ pub struct ServeArgs {
     /// Dial other nodes through this HTTP CONNECT proxy
     #[arg(long, value_name = "HOST:PORT")]
     pub peer_proxy: Option<String>,
+    /// This node's certificate. With it, everyone must speak TLS, and clients must show credentials
+    #[arg(long, value_name = "FILE", requires_all = ["tls_key", "tls_authority"])]
+    pub tls_certificate: Option<PathBuf>,
+    /// The certificate's private key
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    /// The certificate of the authority that signed every node's
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_authority: Option<PathBuf>,
+    /// Listen beyond loopback without TLS, so that whoever reaches the node can read and change every list
+    #[arg(long)]
+    pub insecure: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -67,6 +83,8 @@ pub struct Config {
     pub memory_mib: usize,
     pub shards: u32,
     pub peer_proxy: Option<String>,
+    pub tls: Option<TlsFiles>,
+    pub insecure: bool,
     pub listen: Listen,
     pub members: Vec<Member>,
 }
@@ -112,6 +130,8 @@ impl Default for Config {
             memory_mib: 1024,
             shards: 1024,
             peer_proxy: None,
+            tls: None,
+            insecure: false,
             listen: Listen::default(),
             members: Vec::new(),
         }
@@ -136,6 +156,13 @@ impl Config {
             memory_mib: args.memory_mib.unwrap_or(file.memory_mib),
             shards: args.shards.unwrap_or(file.shards),
             peer_proxy: args.peer_proxy.or(file.peer_proxy),
+            tls: match (args.tls_certificate, args.tls_key, args.tls_authority) {
+                (Some(certificate), Some(key), Some(authority)) => {
+                    Some(TlsFiles { certificate, key, authority })
+                }
+                _ => file.tls,
+            },
+            insecure: args.insecure || file.insecure,
             listen: Listen {
                 http: args.listen_http.or(file.listen.http),
                 grpc: args.listen_grpc.or(file.listen.grpc),
@@ -148,6 +175,15 @@ impl Config {
         }
         config.validate()?;
         Ok(config)
+    }
+
+    /// How this node calls others over HTTP: as an admin, for a day.
+    pub fn access(&self) -> Result<Access> {
+        let (Some(tls), Some(secret)) = (&self.tls, &self.secret_file) else { return Ok(Access::default()) };
+        let authority = std::fs::read(&tls.authority)
+            .with_context(|| format!("cannot read {} for TLS", tls.authority.display()))?;
+        let grant = Grant::new(Rights::Admin, "", Duration::from_secs(24 * 60 * 60));
+        Ok(Access::secured(authority, &Signer::new(&Secret::read(secret)?).mint(&grant)))
     }
 
     fn parse(text: &str) -> Result<Self> {
@@ -177,6 +213,11 @@ impl Config {
         ensure!(self.memory_mib >= LEAST_MEMORY_MIB, "memory_mib must be at least {LEAST_MEMORY_MIB}");
         ensure!(self.members.len() <= usize::from(u16::MAX), "a cluster has at most {} members", u16::MAX);
         check_name("cluster", &self.cluster)?;
+        ensure!(self.tls.is_none() || !self.insecure, "`insecure` and [tls] contradict each other; drop one");
+        ensure!(
+            self.tls.is_none() || self.secret_file.is_some(),
+            "with [tls], name the `secret_file` that signs credentials; `trellis cert init` makes one"
+        );
         let (mut names, mut regions) = (HashSet::new(), HashSet::new());
         for member in &self.members {
             member.validate()?;

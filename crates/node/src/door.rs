@@ -7,12 +7,13 @@ use prost::Message;
 use tokio::sync::oneshot;
 use trellis_api::response::Answer;
 use trellis_api::{Error, ErrorCode, Request, Responses, request};
+use trellis_security::Grant;
 
 use crate::call::{Call, Rules};
 use crate::node::{Node, Phase};
 use crate::outlet::Outlet;
 use crate::worker::{Asker, Sorter};
-use crate::{errors, render};
+use crate::{errors, guard, render};
 
 pub const MOST_REQUEST_BYTES: usize = 1 << 20;
 /// A larger batch is taken in slices, so that a client can be made to read its answers in between.
@@ -28,21 +29,32 @@ struct Tag {
 pub struct Door<'a> {
     node: &'a Node,
     rules: Rules<'a>,
+    grant: Option<&'a Grant>,
     is_closed: bool,
 }
 
 impl Node {
-    /// Good for one request or batch: it has read the clock.
+    /// Good for one request or batch: it has read the clock. A secured node's `check` passes nothing here:
+    /// for a client, use [`guard::Caller::door`].
     pub fn door(&self) -> Door<'_> {
         let rules = Rules { seal: &self.seal, now_unix_millis: self.clock().wall_micros / 1000 };
-        Door { node: self, rules, is_closed: *self.phase.borrow() == Phase::Draining }
+        Door { node: self, rules, grant: None, is_closed: *self.phase.borrow() == Phase::Draining }
     }
 }
 
-impl Door<'_> {
+impl<'a> Door<'a> {
+    pub fn showing(self, grant: Option<&'a Grant>) -> Self {
+        Self { grant, ..self }
+    }
+
     pub fn check(&self, request: &request::Call) -> Result<Call, Error> {
         let checked = if self.is_closed { Err(errors::stopping()) } else { self.rules.check(request) };
-        checked.map_err(|error| self.refuse(error))
+        let call = checked.map_err(|error| self.refuse(error))?;
+        if self.node.signer.is_some() {
+            guard::judge(self.grant, &call, self.rules.now_unix_millis)
+                .map_err(|error| self.refuse(error))?;
+        }
+        Ok(call)
     }
 
     /// Counts an error that comes from no worker.

@@ -1,6 +1,6 @@
 //! A node of Trellis: the threads, sockets and disks around the protocol of `trellis-replica`.
 //!
-//! A request goes one way. `grpc` or `http` reads it, and the `door` checks it (`call`, `token`) and gives it to
+//! A request goes one way. `grpc` or `http` reads it, and the `door` checks it (`call`, `token`, `guard`) and gives it to
 //! the one `worker` that owns its shard. The worker's host answers it, after the `disk` has synced if it changed
 //! anything; or the worker passes it on to a node that the `map` names. `render` writes the answer as protobuf,
 //! which a pipeline sends as it is. Everything moves in batches: see `journal/threading.md`.
@@ -14,6 +14,7 @@ mod door;
 mod errors;
 mod frames;
 mod grpc;
+mod guard;
 mod http;
 mod map;
 mod node;
@@ -22,6 +23,7 @@ mod outlet;
 mod render;
 mod secret;
 mod serve;
+mod tls;
 mod token;
 mod watch;
 mod worker;
@@ -29,3 +31,4 @@ mod worker;
 pub use config::{Config, Listen, Member, ServeArgs};
 pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;
+pub use tls::TlsFiles;

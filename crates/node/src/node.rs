@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use tokio::sync::{Semaphore, watch};
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
 use trellis_replica::{Limits, Settings};
+use trellis_security::Signer;
 use trellis_storage::{DataFolder, Identity};
 use trellis_transport::{Frame, Shell, Transport};
 
@@ -15,7 +16,8 @@ use crate::disk::Disk;
 use crate::map::{ClusterMap, SharedMap};
 use crate::observe::{ErrorCounts, MalformedFrames, ReachLog};
 use crate::outlet::Budget;
-use crate::secret::Secret;
+use crate::secret::{self, Secret};
+use crate::tls::Tls;
 use crate::token::Seal;
 use crate::watch::MOST_WATCHES;
 use crate::worker::{Event, Host, Inboxes, Worker};
@@ -39,6 +41,9 @@ pub struct Node {
     pub map: SharedMap,
     pub phase: watch::Sender<Phase>,
     pub seal: Seal,
+    /// A secured node has both, and any other has neither.
+    pub tls: Option<Tls>,
+    pub signer: Option<Signer>,
     pub inboxes: Arc<Inboxes>,
     pub disk: Disk,
     pub transport: Transport,
@@ -68,11 +73,12 @@ impl Node {
         let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
         let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
         let folder = Arc::new(DataFolder::open(&config.data, &identity)?);
-        let secret = shared_secret.map_or_else(|| Secret::own(&folder), Ok)?;
+        let secret = shared_secret.map_or_else(|| secret::own(&folder), Ok)?;
         let map = ClusterMap::found(&config.members, config.shards);
         map.check_shape(&folder)?;
         let id = map.node_named(&config.name).context("this node is not among the members")?;
 
+        let tls = config.tls.as_ref().map(|files| Tls::load(files, &map.members[&id].peer)).transpose()?;
         let memory = Memory::of(config);
         let mut hosts: Vec<_> = (0..config.threads).map(|index| new_host(config, &map, id, index)).collect();
         let inboxes = Arc::new(Inboxes::new(config.threads, config.shards));
@@ -86,7 +92,7 @@ impl Node {
             region: Region(map.seat_of(id).map_or(0, |seat| seat.0)),
             regions: map.regions.len(),
             secret: secret.derive("peers", &config.cluster).to_vec(),
-            tls: None,
+            tls: tls.as_ref().map(|tls| tls.for_peers.clone()),
             proxy: config.peer_proxy.clone(),
             threads: config.threads.div_ceil(8),
         };
@@ -96,6 +102,8 @@ impl Node {
             map: SharedMap::new(Arc::new(map.clone())),
             phase: watch::Sender::new(Phase::Serving),
             seal: Seal::new(&secret.derive("tokens", &config.cluster)),
+            signer: tls.is_some().then(|| Signer::new(&secret)),
+            tls,
             inboxes,
             disk,
             transport: Transport::start(transport, peer_listener, listener.clone())?,

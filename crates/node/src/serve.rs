@@ -4,11 +4,11 @@
 //! clients the wait for a failover.
 
 use std::io::IsTerminal;
-use std::net::TcpListener;
+use std::net::{TcpListener, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -29,10 +29,13 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
     let config = Config::load(args)?;
     let me = config.members.iter().find(|member| member.name == config.name).context("no such member")?;
-    let http = listen("HTTP", config.listen.http.as_ref().unwrap_or(&me.http))?;
-    let grpc = listen("gRPC", config.listen.grpc.as_ref().unwrap_or(&me.grpc))?;
-    let peer = listen("peers", config.listen.peer.as_ref().unwrap_or(&me.peer))?;
+    let http = listen(&config, "HTTP", config.listen.http.as_ref().unwrap_or(&me.http))?;
+    let grpc = listen(&config, "gRPC", config.listen.grpc.as_ref().unwrap_or(&me.grpc))?;
+    let peer = listen(&config, "peers", config.listen.peer.as_ref().unwrap_or(&me.peer))?;
     start_logging()?;
+    if config.insecure {
+        tracing::warn!("insecure: traffic is in the clear, and clients need no credentials");
+    }
     stop_on_panic();
     allow_many_files();
     let node = Node::start(&config, peer)?;
@@ -53,9 +56,15 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     served
 }
 
-fn listen(what: &str, address: &str) -> Result<TcpListener> {
+fn listen(config: &Config, what: &str, address: &str) -> Result<TcpListener> {
     let context = || format!("cannot listen for {what} on {address}");
-    let listener = TcpListener::bind(address).with_context(context)?;
+    let resolved: Vec<_> = address.to_socket_addrs().with_context(context)?.collect();
+    ensure!(
+        config.tls.is_some() || config.insecure || resolved.iter().all(|address| address.ip().is_loopback()),
+        "anyone who reaches {address} could read and change every list; \
+         set up [tls] with `trellis cert`, or say --insecure"
+    );
+    let listener = TcpListener::bind(&*resolved).with_context(context)?;
     // The standard library asks for a backlog of 128, too short for a crowd that reconnects at once.
     rustix::net::listen(&listener, 4096).with_context(context)?;
     listener.set_nonblocking(true)?;

@@ -4,7 +4,6 @@
 //! backwards, resumes from a token at any node, and works wherever the list lives. The next read is made only
 //! when the client wants the next state, so a slow client gets fewer and later ones, and nothing queues for it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::Stream;
@@ -14,7 +13,8 @@ use trellis_api::response::Answer;
 use trellis_api::{Error, ErrorCode, ReadRequest, Shown, WatchRequest, request};
 
 use crate::errors;
-use crate::node::{Node, Phase};
+use crate::guard::Caller;
+use crate::node::Phase;
 
 pub const MOST_WATCHES: usize = 100_000;
 /// Changes that come faster than this are folded together.
@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 
 struct Watch {
-    node: Arc<Node>,
+    caller: Caller,
     list: String,
     last: Shown,
     not_before: Instant,
@@ -33,16 +33,16 @@ struct Watch {
 
 /// The list now, and again whenever it has changed. An error is the stream's last item.
 pub async fn open(
-    node: Arc<Node>,
+    caller: Caller,
     request: WatchRequest,
 ) -> Result<impl Stream<Item = Result<Shown, Error>> + Send, Error> {
-    let place = node.watches.clone().try_acquire_owned();
+    let place = caller.node.watches.clone().try_acquire_owned();
     let _place =
-        place.map_err(|_| node.door().refuse(errors::overloaded("this node has too many watches")))?;
-    let Answer::Shown(first) = node.door().ask(&read(&request.list, &request.token)).await? else {
+        place.map_err(|_| caller.door().refuse(errors::overloaded("this node has too many watches")))?;
+    let Answer::Shown(first) = caller.door().ask(&read(&request.list, &request.token)).await? else {
         return Err(errors::unknown());
     };
-    let watch = Watch { node, list: request.list, last: first.clone(), not_before: Instant::now(), _place };
+    let watch = Watch { caller, list: request.list, last: first.clone(), not_before: Instant::now(), _place };
     let later = futures_util::stream::unfold(Some(watch), |watch| async {
         let mut watch = watch?;
         let next = watch.next().await;
@@ -54,7 +54,7 @@ pub async fn open(
 
 impl Watch {
     async fn next(&mut self) -> Result<Shown, Error> {
-        let mut phase = self.node.phase.subscribe();
+        let mut phase = self.caller.node.phase.subscribe();
         let mut failing_since = None;
         loop {
             let read = tokio::select! {
@@ -72,7 +72,10 @@ impl Watch {
                 }
                 Ok(_) => failing_since = None,
                 Err(error) => {
-                    let is_final = matches!(error.code(), ErrorCode::Invalid | ErrorCode::SessionLost);
+                    let is_final = matches!(
+                        error.code(),
+                        ErrorCode::Invalid | ErrorCode::SessionLost | ErrorCode::Unauthenticated
+                    );
                     if is_final || failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
                         return Err(error);
                     }
@@ -87,10 +90,15 @@ impl Watch {
         // A replica becomes verified without any change to wait for.
         let awaits_change = !self.last.unverified;
         self.not_before = Instant::now() + if awaits_change { LEAST_GAP } else { RETRY_PAUSE };
-        let door = self.node.door();
+        let door = self.caller.door();
         let mut call = door.check(&read(&self.list, &self.last.token))?;
         call.awaits_change = awaits_change;
-        door.submit(call).await
+        let answer = door.submit(call).await?;
+        if self.caller.node.signer.is_some() {
+            // The credential may have expired during the wait.
+            self.caller.door().check(&read(&self.list, ""))?;
+        }
+        Ok(answer)
     }
 }
 

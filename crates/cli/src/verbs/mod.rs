@@ -159,11 +159,11 @@ impl Ordered {
 impl Verb {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let on = self.on();
-        let addresses = on.target.addresses()?;
+        let (addresses, access) = (on.target.addresses()?, on.target.access()?);
         let output = Output::new(&self, on.json);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let ended = runtime.block_on(async {
-            let session = on.target.session(&addresses, &on.name, output.observer()).await?;
+            let session = on.target.session(&addresses, access, &on.name, output.observer()).await?;
             let session = session.resume(on.token.as_deref().unwrap_or_default());
             self.perform(&session, &output).await
         });

@@ -18,6 +18,7 @@ mod ordered;
 mod partitions;
 mod restarts;
 mod rust_client;
+mod security;
 mod serve;
 mod sharding;
 mod tokens;

@@ -28,7 +28,7 @@ fn any_node_takes_any_request() {
 #[test]
 fn a_node_serves_its_own_shards_alone_and_the_cluster_the_rest_without_it() {
     let cluster = Cluster::with_nodes_per_region(2);
-    let map = block_on(fetch_map(&[cluster.grpc(WEST)])).unwrap();
+    let map = block_on(fetch_map(&[cluster.grpc(WEST)], cluster.access())).unwrap();
     let holders = |shard: usize| map.shards[shard].replicas.iter().map(|&index| &map.members[index as usize]);
     for shard in 0..map.shards.len() {
         let mut regions: Vec<_> = holders(shard).map(|member| member.region.as_str()).collect();

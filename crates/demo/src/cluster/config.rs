@@ -1,18 +1,15 @@
 //! The shape of a local cluster, and the files that tell its nodes about it.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use rand::distr::{Alphanumeric, SampleString};
 use toml::{Table, Value};
 
-use super::Node;
 use super::ports::Ports;
+use super::{Node, security};
 use crate::{NetworkConfig, REGIONS};
 
 const MOST_NODES_PER_REGION: usize = 200;
@@ -31,6 +28,8 @@ pub struct ClusterConfig {
     pub settings: Table,
     /// Added to each node's environment.
     pub env: Vec<(String, String)>,
+    /// TLS everywhere, and credentials. `LocalCluster::access` is then an admin's.
+    pub secured: bool,
     pub network: NetworkConfig,
     /// The longest that any `wait_until_…` waits.
     pub ready_timeout: Duration,
@@ -47,6 +46,7 @@ impl ClusterConfig {
             first_port: None,
             settings: Table::new(),
             env: Vec::new(),
+            secured: false,
             network: NetworkConfig::default(),
             ready_timeout: Duration::from_secs(120),
         };
@@ -91,11 +91,6 @@ impl ClusterConfig {
         fs::create_dir_all(dir.join("config"))?;
         fs::create_dir_all(dir.join("logs"))?;
         let secret = dir.join("secret");
-        if !secret.exists() {
-            let mut file = File::options().write(true).create_new(true).mode(0o600).open(&secret)?;
-            file.write_all(Alphanumeric.sample_string(&mut rand::rng(), 48).as_bytes())?;
-            file.sync_all()?;
-        }
         let members: Vec<Table> = nodes.iter().map(member).collect();
         let members = toml::to_string(&Table::from_iter([("members".to_owned(), members.into())]))?;
         for node in nodes {
@@ -106,6 +101,9 @@ impl ClusterConfig {
                 ("secret_file", secret.display().to_string()),
                 ("peer_proxy", proxy.to_string()),
             ]);
+            if self.secured {
+                own.insert("tls".into(), security::table(dir, node).into());
+            }
             own.extend(self.settings.clone());
             fs::write(&node.config, format!("{}\n{members}", toml::to_string(&own)?))?;
         }

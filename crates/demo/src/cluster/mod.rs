@@ -7,6 +7,7 @@
 //! config/west-1.toml   written anew at each launch
 //! logs/west-1.log      its output, over all its lives
 //! saved/LABEL/west-1/  a disk that was copied aside
+//! certs/               if it is secured
 //! secret  lock
 //! ```
 
@@ -16,6 +17,7 @@ mod guardian;
 mod manifest;
 mod ports;
 mod process;
+mod security;
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -27,8 +29,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use tempfile::TempDir;
+use trellis_security::{Access, Http};
 
-use crate::{Network, http};
+use crate::Network;
 pub use config::ClusterConfig;
 use guardian::Guardian;
 pub use manifest::{Manifest, ManifestNode};
@@ -69,6 +72,7 @@ pub struct LocalCluster {
     network: Network,
     nodes: Vec<Node>,
     config: ClusterConfig,
+    access: Access,
     dir: PathBuf,
     spare_address: SocketAddr,
     _ports: Ports,
@@ -101,6 +105,7 @@ impl LocalCluster {
         for node in &nodes {
             network.register(&node.name, &node.region, node.peer);
         }
+        let access = security::prepare(&dir, &nodes, config.secured)?;
         config.write_files(&dir, &nodes, network.address())?;
         Ok(Self {
             processes: nodes.iter().map(|_| Mutex::default()).collect(),
@@ -108,6 +113,7 @@ impl LocalCluster {
             network,
             nodes,
             config,
+            access,
             dir,
             spare_address: ports.address(count - 1),
             _ports: ports,
@@ -123,6 +129,11 @@ impl LocalCluster {
 
     pub fn dir(&self) -> &Path {
         &self.dir
+    }
+
+    /// What a client needs to do anything at these nodes.
+    pub fn access(&self) -> &Access {
+        &self.access
     }
 
     /// Cuts, bandwidth caps and byte counts.
@@ -275,9 +286,9 @@ impl LocalCluster {
     }
 
     fn await_probe(&self, node: &Node, path: &str, deadline: Instant) -> Result<()> {
-        let client = http::client(PROBE_TIMEOUT);
-        let url = format!("http://{}{path}", node.http);
-        while !client.get(&url).call().is_ok_and(|answer| answer.status().is_success()) {
+        let client = Http::new(&self.access, PROBE_TIMEOUT)?;
+        let address = node.http.to_string();
+        while !client.get(&address, path).call().is_ok_and(|answer| answer.status().is_success()) {
             if self.pid(&node.name)?.is_none() {
                 match self.process(&node.name)?.crash() {
                     Some(status) => bail!(obituary(node, status)),

@@ -13,6 +13,7 @@ use axum::Router;
 use axum::extract::{Request as HttpRequest, State};
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, post};
+use axum::serve::Listener;
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt};
 use prost::Message;
@@ -27,6 +28,7 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 
 use self::codec::{Parts, Raw};
+use crate::guard::{self, Caller};
 use crate::node::Node;
 use crate::outlet::Outlet;
 use crate::{door, watch};
@@ -57,12 +59,19 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()>
         .fallback(async || {
             Status::unimplemented("this node has no such method").into_http::<axum::body::Body>()
         })
-        .with_state(node);
+        .with_state(node.clone());
+    let router = guard::protect(router, node.clone(), |error| Status::from(error).into_http());
     let server = Server::builder()
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .http2_keepalive_interval(Some(KEEPALIVE))
         .add_routes(Routes::from(router));
+    if let Some(tls) = &node.tls {
+        let connections = futures_util::stream::unfold(tls.listen(listener), async |mut listener| {
+            Some((std::io::Result::Ok(listener.accept().await.0), listener))
+        });
+        return Ok(server.serve_with_incoming(connections).await?);
+    }
     Ok(server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await?)
 }
 
@@ -75,17 +84,18 @@ fn whole(message: &impl Message) -> Parts {
 }
 
 fn single<M: Message + Default + 'static>(call: fn(M) -> Call) -> MethodRouter<Arc<Node>> {
-    post(async move |State(node): State<Arc<Node>>, request: HttpRequest| {
-        let serve = |request: Request<Bytes>| answer_single(&node, door::decode(request.get_ref()).map(call));
+    post(async move |caller: Caller, request: HttpRequest| {
+        let serve =
+            |request: Request<Bytes>| answer_single(&caller, door::decode(request.get_ref()).map(call));
         grpc().unary(service_fn(serve), request).await
     })
 }
 
 async fn answer_single(
-    node: &Node,
+    caller: &Caller,
     request: Result<Call, trellis_api::Error>,
 ) -> Result<Response<Parts>, Status> {
-    let door = node.door();
+    let door = caller.door();
     Ok(Response::new(match door.ask(&request.map_err(|error| door.refuse(error))?).await? {
         Answer::Edited(edited) => whole(&edited),
         Answer::Decided(decided) => whole(&decided),
@@ -104,28 +114,28 @@ async fn get_map(State(node): State<Arc<Node>>, request: HttpRequest) -> impl In
     grpc().unary(service_fn(serve), request).await
 }
 
-async fn watch(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
+async fn watch(caller: Caller, request: HttpRequest) -> impl IntoResponse {
     let serve = |request: Request<Bytes>| {
-        let node = node.clone();
+        let caller = caller.clone();
         async move {
-            let states = watch::open(node, door::decode(request.get_ref())?).await?;
+            let states = watch::open(caller, door::decode(request.get_ref())?).await?;
             Ok(Response::new(states.map(|shown| Ok(whole(&shown?)))))
         }
     };
     grpc().server_streaming(service_fn(serve), request).await
 }
 
-async fn pipeline(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
+async fn pipeline(caller: Caller, request: HttpRequest) -> impl IntoResponse {
     let serve = |request: Request<Streaming<Bytes>>| {
-        std::future::ready(Ok(Response::new(answer_stream(node.clone(), request.into_inner()))))
+        std::future::ready(Ok(Response::new(answer_stream(caller.clone(), request.into_inner()))))
     };
     grpc().streaming(service_fn(serve), request).await
 }
 
 /// Ends once every request that was taken has its answer, with an error if the requests ended in one.
-fn answer_stream(node: Arc<Node>, requests: Streaming<Bytes>) -> impl Stream<Item = Result<Parts, Status>> {
-    let (outlet, mut outflow) = Outlet::new(node.unread.clone());
-    let mut reading = Some(tokio::spawn(take_requests(node, requests, outlet)));
+fn answer_stream(caller: Caller, requests: Streaming<Bytes>) -> impl Stream<Item = Result<Parts, Status>> {
+    let (outlet, mut outflow) = Outlet::new(caller.node.unread.clone());
+    let mut reading = Some(tokio::spawn(take_requests(caller, requests, outlet)));
     futures_util::stream::poll_fn(move |context| {
         if let Some(message) = std::task::ready!(outflow.poll_message(context)) {
             return Poll::Ready(Some(Ok(message)));
@@ -137,18 +147,14 @@ fn answer_stream(node: Arc<Node>, requests: Streaming<Bytes>) -> impl Stream<Ite
     })
 }
 
-async fn take_requests(
-    node: Arc<Node>,
-    mut requests: Streaming<Bytes>,
-    outlet: Outlet,
-) -> Result<(), Status> {
+async fn take_requests(caller: Caller, mut requests: Streaming<Bytes>, outlet: Outlet) -> Result<(), Status> {
     while let Some(batch) = requests.message().await? {
         let mut rest = &*batch;
         while !rest.is_empty() {
             if !outlet.has_room().await {
                 return Ok(());
             }
-            node.door().submit_slice(&mut rest, &outlet)?;
+            caller.door().submit_slice(&mut rest, &outlet)?;
             tokio::task::coop::consume_budget().await;
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Response, Sse};
@@ -22,6 +22,7 @@ use trellis_api::{
 use super::{Failure, answers, json, requests};
 use crate::door::{self, MOST_REQUEST_BYTES};
 use crate::errors::invalid;
+use crate::guard::Caller;
 use crate::node::Node;
 use crate::watch;
 
@@ -29,7 +30,6 @@ const BODY_PATIENCE: Duration = Duration::from_secs(10);
 /// A body is read this far beyond its limit, since a client that is still sending would not see the answer.
 const MOST_DISCARDED_BYTES: usize = 32 << 20;
 
-type Shared = State<Arc<Node>>;
 type Names<T> = Result<Path<T>, PathRejection>;
 type Options<T> = Result<Query<T>, QueryRejection>;
 
@@ -61,8 +61,8 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/counters/{counter}/{verb}", axum::routing::post(write_counter))
 }
 
-async fn answer(node: &Node, request: Result<Call, Error>) -> Result<Response, Failure> {
-    let door = node.door();
+async fn answer(caller: &Caller, request: Result<Call, Error>) -> Result<Response, Failure> {
+    let door = caller.door();
     let answer = door.ask(&request.map_err(|error| door.refuse(error))?).await?;
     Ok(json(answers::text(&answer)))
 }
@@ -74,57 +74,57 @@ fn target<N, O>(names: Names<N>, options: Options<O>) -> Result<(N, O), Error> {
     Ok((names, options))
 }
 
-async fn read(State(node): Shared, list: Names<String>, options: Options<ReadOptions>) -> impl IntoResponse {
+async fn read(caller: Caller, list: Names<String>, options: Options<ReadOptions>) -> impl IntoResponse {
     let request = target(list, options)
         .map(|(list, ReadOptions { token, ordered })| Call::Read(ReadRequest { list, token, ordered }));
-    answer(&node, request).await
+    answer(&caller, request).await
 }
 
 async fn outcome(
-    State(node): Shared,
+    caller: Caller,
     names: Names<(String, String)>,
     options: Options<TokenOnly>,
 ) -> impl IntoResponse {
     let request = target(names, options)
         .map(|((list, id), TokenOnly { token })| Call::Outcome(OutcomeRequest { list, id, token }));
-    answer(&node, request).await
+    answer(&caller, request).await
 }
 
 async fn write(
-    State(node): Shared,
+    caller: Caller,
     names: Names<(String, String)>,
     options: Options<NoOptions>,
     body: Body,
 ) -> impl IntoResponse {
     let body = receive(body).await;
     let request = target(names, options).and_then(|((list, verb), _)| requests::request(list, &verb, &body?));
-    answer(&node, request).await
+    answer(&caller, request).await
 }
 
 async fn read_counter(
-    State(node): Shared,
+    caller: Caller,
     counter: Names<String>,
     options: Options<ReadOptions>,
 ) -> impl IntoResponse {
     let request = target(counter, options).map(|(counter, ReadOptions { token, ordered })| {
         Call::CounterRead(CounterReadRequest { counter, token, ordered })
     });
-    answer(&node, request).await
+    answer(&caller, request).await
 }
 
 async fn counter_outcome(
-    State(node): Shared,
+    caller: Caller,
     names: Names<(String, String)>,
     options: Options<TokenOnly>,
 ) -> impl IntoResponse {
     let request = target(names, options).map(|((counter, id), TokenOnly { token })| {
         Call::CounterOutcome(CounterOutcomeRequest { counter, id, token })
     });
-    answer(&node, request).await
+    answer(&caller, request).await
 }
 
 async fn write_counter(
-    State(node): Shared,
+    caller: Caller,
     names: Names<(String, String)>,
     options: Options<NoOptions>,
     body: Body,
@@ -132,7 +132,7 @@ async fn write_counter(
     let body = receive(body).await;
     let request = target(names, options)
         .and_then(|((counter, verb), _)| requests::counter_request(counter, &verb, &body?));
-    answer(&node, request).await
+    answer(&caller, request).await
 }
 
 async fn receive(body: Body) -> Result<Vec<u8>, Error> {
@@ -159,7 +159,7 @@ fn cut_short() -> Error {
 
 /// An event's id is its token, so a browser that reconnects resumes by itself.
 async fn follow(
-    State(node): Shared,
+    caller: Caller,
     list: Names<String>,
     options: Options<TokenOnly>,
     headers: HeaderMap,
@@ -167,7 +167,7 @@ async fn follow(
     let (list, TokenOnly { token }) = target(list, options)?;
     let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()).unwrap_or_default();
     let token = format!("{token},{resumed}").trim_matches(',').to_owned();
-    let events = watch::open(node, WatchRequest { list, token }).await?.map(|state| {
+    let events = watch::open(caller, WatchRequest { list, token }).await?.map(|state| {
         Ok::<_, Infallible>(match state {
             Ok(shown) => Event::default().id(&shown.token).data(answers::text(&shown)),
             Err(error) => Event::default().event("error").data(answers::text(&error)),

@@ -14,6 +14,7 @@ use tokio::net::TcpListener;
 use trellis_api::{Error, ErrorCode};
 
 use crate::errors::invalid;
+use crate::guard;
 use crate::node::Node;
 
 pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
@@ -21,7 +22,11 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()>
         .merge(operator::routes())
         .fallback(no_such_path)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
-        .with_state(node);
+        .with_state(node.clone());
+    let router = guard::protect(router, node.clone(), |error| Failure(error).into_response());
+    if let Some(tls) = &node.tls {
+        return Ok(axum::serve(tls.listen(listener), router).await?);
+    }
     let listener = listener.tap_io(|stream| {
         // This fails only on a connection that is already gone.
         let _ = stream.set_nodelay(true);
@@ -55,6 +60,9 @@ impl IntoResponse for Failure {
         *response.status_mut() = StatusCode::from_u16(code.http_status()).expect("every code has a status");
         if code == ErrorCode::Overloaded {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if code == ErrorCode::Unauthenticated {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         response
     }

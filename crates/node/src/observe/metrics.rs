@@ -19,6 +19,10 @@ use crate::worker::{Report, Waits};
 pub fn metrics(node: &Node, reports: &[Report]) -> String {
     let (mut snapshot, status) = (Snapshot::default(), NodeStatus::of(node, reports));
     snapshot.process(&status);
+    if let Some(tls) = &node.tls {
+        let help = "When this node's certificate expires, in seconds since 1970.";
+        snapshot.gauge("trellis_certificate_expiry_seconds", help, tls.expires_unix_seconds as f64);
+    }
     snapshot.requests(node, reports, &status);
     snapshot.shards(reports, &status);
     snapshot.disk(node, &status);

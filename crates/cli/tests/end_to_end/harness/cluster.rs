@@ -29,12 +29,16 @@ impl Cluster {
     }
 
     pub fn with_nodes_per_region(nodes_per_region: usize) -> Self {
-        let mut seat = Seat::empty();
-        seat.cluster =
-            Some(LocalCluster::launch(ClusterConfig { nodes_per_region, ..Self::config() }).unwrap());
-        let cluster = Self { seat, as_lent: None };
+        let cluster = Self::launch(ClusterConfig { nodes_per_region, ..Self::config() });
         cluster.heal();
         cluster
+    }
+
+    /// A new cluster, which no later test gets.
+    pub fn launch(config: ClusterConfig) -> Self {
+        let mut seat = Seat::empty();
+        seat.cluster = Some(LocalCluster::launch(config).unwrap());
+        Self { seat, as_lent: None }
     }
 
     pub fn config() -> ClusterConfig {

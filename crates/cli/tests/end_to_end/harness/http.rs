@@ -9,8 +9,10 @@ use ureq::http::Response;
 
 use super::PATIENCE;
 
-const STATUSES: [(&str, u16); 12] = [
+const STATUSES: [(&str, u16); 14] = [
     ("invalid", 400),
+    ("unauthenticated", 401),
+    ("forbidden", 403),
     ("not_found", 404),
     ("id_reused", 409),
     ("id_expired", 409),
@@ -109,7 +111,7 @@ pub fn post(url: &str, body: impl AsRef<[u8]>) -> Reply {
     reply(client().post(url).content_type("application/json").send(body.as_ref()).unwrap())
 }
 
-fn reply(mut response: Response<ureq::Body>) -> Reply {
+pub fn reply(mut response: Response<ureq::Body>) -> Reply {
     let text = response.body_mut().read_to_string().unwrap();
     Reply { status: response.status().as_u16(), json: serde_json::from_str(&text).unwrap_or_default(), text }
 }

@@ -1,0 +1,88 @@
+//! `trellis cert` and `trellis credential`. Both work on files alone, and need no running cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use trellis_security::{Authority, Grant, Rights, Secret, Signer};
+
+#[derive(clap::Args)]
+pub struct CertArgs {
+    #[command(subcommand)]
+    command: CertCommand,
+    /// The folder of the authority and of what it signs
+    #[arg(long, global = true, default_value = "certs")]
+    dir: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum CertCommand {
+    /// Make a cluster's authority and its secret
+    Init,
+    /// Make a node's key and certificate, or renew the certificate
+    Node {
+        name: String,
+        /// Every DNS name and IP address by which peers and clients reach it
+        #[arg(required = true)]
+        hosts: Vec<String>,
+        #[arg(long, default_value = "365d", value_name = "TIME", value_parser = humantime::parse_duration)]
+        valid_for: Duration,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct CredentialArgs {
+    #[arg(required_unless_present = "signing_key")]
+    rights: Option<Rights>,
+    /// Only for lists whose names start with this
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Such as 15min or 30d. It cannot be withdrawn sooner
+    #[arg(long, default_value = "1d", value_name = "TIME", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+    /// Print the HS256 key instead, with which a service of your own can mint credentials of any kind
+    #[arg(long, conflicts_with_all = ["rights", "prefix", "valid_for"])]
+    signing_key: bool,
+    /// The cluster's secret
+    #[arg(long, env = "TRELLIS_SECRET_FILE", default_value = "certs/secret", value_name = "FILE")]
+    secret_file: PathBuf,
+}
+
+pub fn cert(CertArgs { command, dir }: CertArgs) -> Result<()> {
+    let made = match command {
+        CertCommand::Init => {
+            let secret = dir.join("secret");
+            Authority::create(&dir)?;
+            if !secret.exists() {
+                Secret::create(&secret)?;
+            }
+            vec![
+                (dir.join(Authority::CERTIFICATE), "for every node and client"),
+                (dir.join(Authority::KEY), "signs nodes' certificates; keep it off the nodes"),
+                (secret, "for every node, and no client"),
+            ]
+        }
+        CertCommand::Node { name, hosts, valid_for } => {
+            let files = Authority::open(&dir)?.issue(&name, &hosts, valid_for)?;
+            vec![(files.certificate, "for that node"), (files.key, "for that node, and nobody else")]
+        }
+    };
+    for (path, purpose) in made {
+        println!("{}  {purpose}", path.display());
+    }
+    Ok(())
+}
+
+pub fn credential(args: CredentialArgs) -> Result<()> {
+    let secret = Secret::read(&args.secret_file)?;
+    let Some(rights) = args.rights else {
+        println!("{}", secret.credential_key());
+        return Ok(());
+    };
+    ensure!(
+        args.prefix.is_empty() || matches!(rights, Rights::Read | Rights::Write),
+        "only read and write rights can be limited by --prefix"
+    );
+    println!("{}", Signer::new(&secret).mint(&Grant::new(rights, &args.prefix, args.valid_for)));
+    Ok(())
+}

@@ -1,0 +1,59 @@
+//! One HTTP/2 connection to a node, with TLS and a credential if the cluster is secured.
+
+use std::error::Error;
+use std::time::Duration;
+
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use tonic::{Request, Status};
+use trellis_api::{Access, ErrorCode};
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const WINDOW_BYTES: u32 = 16 << 20;
+
+pub(crate) type Channel = InterceptedService<tonic::transport::Channel, Bearer>;
+
+#[derive(Clone)]
+pub(crate) struct Bearer(Option<AsciiMetadataValue>);
+
+impl Bearer {
+    fn of(access: &Access) -> Result<Self, Status> {
+        let Some(text) = access.authorization() else { return Ok(Self(None)) };
+        let mut value = AsciiMetadataValue::try_from(text).map_err(|_| {
+            trellis_api::Error::new(ErrorCode::Unauthenticated, "the credential must be one line of text")
+        })?;
+        value.set_sensitive(true);
+        Ok(Self(Some(value)))
+    }
+}
+
+impl Interceptor for Bearer {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        if let Some(value) = &self.0 {
+            request.metadata_mut().insert("authorization", value.clone());
+        }
+        Ok(request)
+    }
+}
+
+pub(crate) async fn dial(address: &str, access: &Access) -> Result<Channel, Status> {
+    let bearer = Bearer::of(access)?;
+    let mut endpoint = Endpoint::from_shared(access.url(address))
+        .map_err(|_| Status::unavailable(format!("{address} is not a host:port")))?
+        .connect_timeout(DIAL_TIMEOUT)
+        .max_frame_size(WINDOW_BYTES / 4)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(2 * WINDOW_BYTES);
+    let failed = |error: tonic::transport::Error| {
+        let cause = std::iter::successors(Some(&error as &dyn Error), |&error| error.source()).last();
+        Status::unavailable(format!("cannot connect to {address} ({})", cause.unwrap_or(&error)))
+    };
+    if let Some(pem) = access.authority_pem() {
+        let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+        let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)).domain_name(host);
+        endpoint = endpoint.tls_config(tls.timeout(DIAL_TIMEOUT)).map_err(failed)?;
+    }
+    Ok(InterceptedService::new(endpoint.connect().await.map_err(failed)?, bearer))
+}

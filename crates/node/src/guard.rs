@@ -1,0 +1,153 @@
+//! Who may ask what of a secured node.
+//!
+//! A credential's signature is checked once, as an HTTP request or gRPC call arrives. What it grants is then held
+//! against every operation at the door, which costs two comparisons and a prefix: so a pipeline or a watch loses
+//! its rights the moment that they expire. A path that is not named here is for admins alone.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{FromRequestParts, Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use trellis_api::{Error, ErrorCode};
+use trellis_security::{Grant, Rights};
+
+use crate::call::Call;
+use crate::door::Door;
+use crate::node::Node;
+
+#[derive(Debug, PartialEq)]
+enum Audience {
+    Anyone,
+    /// The door judges each operation, expiry included. A client whose stream was refused as a whole could not
+    /// tell which of its requests had run.
+    Operations,
+    /// Whoever has any credential that is still good.
+    Clients,
+    Holders(Rights),
+}
+
+fn audience(path: &str) -> Audience {
+    let is_under = |prefixes: &[&str]| prefixes.iter().any(|prefix| path.starts_with(prefix));
+    match path {
+        "/" | "/livez" | "/readyz" | "/readyz/ordered" | "/openapi.json" | "/console" => Audience::Anyone,
+        _ if is_under(&["/console/", "/grpc.health.", "/grpc.reflection."]) => Audience::Anyone,
+        _ if is_under(&["/v1/lists/", "/v1/counters/", "/trellis.v1.Lists/", "/trellis.v1.Counters/"]) => {
+            Audience::Operations
+        }
+        "/trellis.v1.Cluster/GetMap" => Audience::Clients,
+        "/metrics" => Audience::Holders(Rights::Monitor),
+        _ => Audience::Holders(Rights::Admin),
+    }
+}
+
+/// Words an error in the server's protocol.
+type Refusal = fn(Error) -> Response;
+
+/// Puts the guard before every route, if the node is secured.
+pub fn protect(router: Router, node: Arc<Node>, refusal: Refusal) -> Router {
+    if node.signer.is_none() {
+        return router;
+    }
+    router.layer(from_fn_with_state((node, refusal), guard))
+}
+
+async fn guard(
+    State((node, refusal)): State<(Arc<Node>, Refusal)>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    match admit(&node, &mut request) {
+        Ok(()) => next.run(request).await,
+        Err(error) => refusal(node.door().refuse(error)),
+    }
+}
+
+fn admit(node: &Node, request: &mut Request) -> Result<(), Error> {
+    let audience = audience(request.uri().path());
+    if audience == Audience::Anyone {
+        return Ok(());
+    }
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let bearer =
+        header.and_then(|text| text.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
+    let (_, credential) = bearer.ok_or_else(missing)?;
+    let grant = node.signer.as_ref().and_then(|signer| signer.open(credential.trim())).ok_or_else(|| {
+        unauthenticated("the credential is damaged, or not signed for this cluster; get a new one")
+    })?;
+    if audience != Audience::Operations && grant.has_expired(node.clock().wall_micros / 1000) {
+        return Err(expired());
+    }
+    if let Audience::Holders(rights) = audience
+        && !grant.includes(rights)
+    {
+        return Err(lacking(rights));
+    }
+    request.extensions_mut().insert(Arc::new(grant));
+    Ok(())
+}
+
+/// The client behind one HTTP request or gRPC call, at the node that it asked.
+#[derive(Clone)]
+pub struct Caller {
+    pub node: Arc<Node>,
+    grant: Option<Arc<Grant>>,
+}
+
+impl Caller {
+    pub fn door(&self) -> Door<'_> {
+        self.node.door().showing(self.grant.as_deref())
+    }
+}
+
+impl FromRequestParts<Arc<Node>> for Caller {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self, Infallible> {
+        Ok(Self { node: node.clone(), grant: parts.extensions.remove() })
+    }
+}
+
+/// Whether a secured node may run this call for a caller with this grant.
+pub fn judge(grant: Option<&Grant>, call: &Call, now_unix_millis: u64) -> Result<(), Error> {
+    let grant = grant.ok_or_else(missing)?;
+    let needed = if call.may_take_effect() { Rights::Write } else { Rights::Read };
+    if grant.has_expired(now_unix_millis) {
+        Err(expired())
+    } else if !grant.includes(needed) {
+        Err(lacking(needed))
+    } else if !grant.covers(call.key.name()) {
+        let message = format!("the credential is only for names that start with {:?}", grant.prefix);
+        Err(Error::new(ErrorCode::Forbidden, message + "; use one of those, or another credential"))
+    } else {
+        Ok(())
+    }
+}
+
+fn unauthenticated(message: &str) -> Error {
+    Error::new(ErrorCode::Unauthenticated, message)
+}
+
+fn missing() -> Error {
+    unauthenticated("send a credential from `trellis credential`, as `Authorization: Bearer …`")
+}
+
+fn expired() -> Error {
+    unauthenticated("the credential has expired; get a new one")
+}
+
+fn lacking(rights: Rights) -> Error {
+    let rights = format!("{rights:?}").to_lowercase();
+    Error::new(ErrorCode::Forbidden, format!("this needs {rights} rights; use a credential that has them"))
+}
+
+#[test]
+fn a_path_that_nobody_thought_of_is_for_admins() {
+    for path in ["/v1/status", "/v1/status/lists/a", "/v1/admin/vouch", "/v1/new", "/consoles", "//livez"] {
+        assert_eq!(audience(path), Audience::Holders(Rights::Admin), "{path}");
+    }
+}

@@ -1,0 +1,21 @@
+//! Who may speak to a cluster, and how they prove it.
+//!
+//! A cluster has two roots of trust. Its [`Authority`] signs a certificate for each node, by which nodes know
+//! each other and clients know nodes. Its [`Secret`] is shared by the nodes, and signs the credentials by which
+//! nodes know clients. `docs/security.md` says what each protects.
+//!
+//! Nothing here is on the path of a request but [`Signer::open`], once for each HTTP request or gRPC call.
+
+mod access;
+mod authority;
+mod credential;
+mod http;
+mod private_file;
+mod secret;
+
+pub use access::AccessArgs;
+pub use authority::{Authority, NodeFiles};
+pub use credential::{Grant, Rights, Signer};
+pub use http::Http;
+pub use secret::Secret;
+pub use trellis_api::Access;

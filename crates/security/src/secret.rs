@@ -1,0 +1,57 @@
+//! The secret that a cluster's nodes share. Each use gets a key of its own, derived from it.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rand::distr::{Alphanumeric, SampleString};
+use ring::hmac;
+
+use crate::private_file;
+
+const LEAST_BYTES: usize = 16;
+
+/// It has no `Debug`, so that it cannot slip into a log.
+pub struct Secret(Vec<u8>);
+
+impl Secret {
+    pub fn new(bytes: Vec<u8>) -> Self {
+        Self(bytes)
+    }
+
+    /// Makes up a secret, and writes it to a file that must not exist.
+    pub fn create(path: &Path) -> Result<Self> {
+        let text = Alphanumeric.sample_string(&mut rand::rng(), 48);
+        private_file::create(path, &text)?;
+        Ok(Self(text.into_bytes()))
+    }
+
+    /// A line ending is no part of it, so that an editor cannot make two nodes disagree.
+    pub fn read(path: &Path) -> Result<Self> {
+        let bytes =
+            std::fs::read(path).with_context(|| format!("cannot read the secret_file {}", path.display()))?;
+        ensure!(
+            bytes.trim_ascii_end().len() >= LEAST_BYTES,
+            "the secret_file {} is too short; put {LEAST_BYTES} or more random bytes in it",
+            path.display()
+        );
+        Ok(Self(bytes.trim_ascii_end().to_vec()))
+    }
+
+    pub fn derive(&self, purpose: &str, cluster: &str) -> [u8; 16] {
+        *self
+            .tag(&format!("trellis {purpose} {cluster}"))
+            .as_ref()
+            .first_chunk()
+            .expect("SHA-256 has 32 bytes")
+    }
+
+    /// The key that signs credentials, as the text that JWT libraries take. The cluster's name has no part in
+    /// it, so credentials outlive a restore.
+    pub fn credential_key(&self) -> String {
+        self.tag("trellis credentials").as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    fn tag(&self, label: &str) -> hmac::Tag {
+        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), label.as_bytes())
+    }
+}
