@@ -223,6 +223,7 @@ impl<O: Object> Shard<O> {
             term: replica.group.term(),
             applied: replica.group.applied(),
             copied: replica.sources.has_copy,
+            ready: replica.is_ready_to_succeed(cx),
             handed_over: replica.has_handed_over(),
             edits_behind: replica.edits_behind(cx),
             catching_up: replica.is_catching_up(),

@@ -124,6 +124,8 @@ pub struct ShardStatus {
     pub applied: u64,
     /// As a successor: it has copied the shard, and can take the seat.
     pub copied: bool,
+    /// And enough of the other seats are in reach for it to count at once if it did.
+    pub ready: bool,
     /// As a guest: a majority of the seats have all that it has.
     pub handed_over: bool,
     /// Edits that peers in reach have and this replica lacks, if it is catching up.

@@ -182,6 +182,18 @@ impl Replica {
         !self.standing.founded && !self.is_rejoined() && predecessor.is_some_and(|node| !has_left(node))
     }
 
+    /// A new tenant counts only once enough others have answered it. Without them, a move would cost a vote.
+    pub fn is_ready_to_succeed(&self, cx: &Context) -> bool {
+        let could_answer = |tenant: &&Tenant| {
+            tenant.successor != Some(cx.settings.node)
+                && cx.reaches(tenant.node)
+                && self.sources.get(tenant.node).is_some_and(|source| source.progress.rejoined)
+        };
+        let seats = self.tenancy.tenants.len();
+        let enough = (seats + 1).saturating_sub(self.majority()).min(seats.saturating_sub(1));
+        self.sources.has_copy && self.tenancy.tenants.iter().filter(could_answer).count() >= enough
+    }
+
     pub fn has_handed_over(&self) -> bool {
         let have = self.streams.have();
         let has_all = |seat: &Seat| {

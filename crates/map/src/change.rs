@@ -1,0 +1,175 @@
+//! Changes of membership. Each says how things should be, so one that is made twice is made once.
+//!
+//! A change only marks a member and plans its region anew. The shards follow in [`moves`](crate::moves).
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use trellis_mesh::NodeId;
+use trellis_replica::Seat;
+
+use crate::{BadName, ClusterMap, Member, Standing};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// A new member, or new addresses for the member of this name.
+    Join(Member),
+    /// Takes back a node that is leaving or was removed.
+    Readmit(NodeId),
+    /// Removes a node that is there to hand over.
+    Leave(NodeId),
+    /// Removes a node that is not.
+    Dismiss { node: NodeId, destroyed: bool },
+    /// Replaces a node that has been silent for too long.
+    Lose(NodeId),
+    /// A lost node has spoken.
+    Return(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(transparent)]
+    BadName(#[from] BadName),
+    #[error("the cluster has no region {region}, and cannot gain one; choose one of {known}")]
+    NoSuchRegion { region: String, known: String },
+    #[error(
+        "a cluster of one region is for development, and cannot grow; found one with three or five regions"
+    )]
+    OneRegion,
+    #[error("the name {name} belongs to a node in {region}; choose another")]
+    NameTaken { name: String, region: String },
+    #[error("the address {address} belongs to {name}; choose another, or remove that node first")]
+    AddressTaken { address: String, name: String },
+    #[error("the cluster has used up its node numbers; restore a backup into a new one")]
+    OutOfNumbers,
+    #[error("the cluster has no such node; `trellis status` lists them")]
+    NoSuchNode,
+    #[error(
+        "{0} is still being replaced; wait until `trellis status` no longer lists it, or choose another name"
+    )]
+    BeingReplaced(String),
+    #[error("the disk of {0} was declared destroyed; join with an empty data folder instead")]
+    Destroyed(String),
+    #[error(
+        "{name} is the last active node in {region}, and every list needs a replica there; add another first"
+    )]
+    LastInRegion { name: String, region: String },
+    #[error(
+        "removing {name} now would cost {shards} shards their majority, since a new replica must hear from \
+         {needed} others and there is no answer from {silent}; bring those back first"
+    )]
+    Majority { name: String, shards: usize, needed: usize, silent: String },
+}
+
+impl ClusterMap {
+    /// Says whether that changed anything. A refusal changes nothing.
+    pub fn apply(&mut self, change: &Change) -> Result<bool, Refusal> {
+        let node = match *change {
+            Change::Join(ref member) => return self.join(member),
+            Change::Readmit(node) | Change::Leave(node) | Change::Lose(node) | Change::Return(node) => node,
+            Change::Dismiss { node, .. } => node,
+        };
+        let member = self.member(node).ok_or(Refusal::NoSuchNode)?.clone();
+        let before = self.standing(node);
+        let after = match (change, before) {
+            (Change::Readmit(_), _) if self.destroyed.contains(&node) => {
+                return Err(Refusal::Destroyed(member.name));
+            }
+            (Change::Readmit(_), Standing::Removed) => {
+                self.check_vacant(&member, None)?;
+                self.former.retain(|(former, _)| *former != node);
+                self.members.insert(node, member.clone());
+                Standing::Active
+            }
+            (Change::Readmit(_), _) | (Change::Return(_), Standing::Lost) => Standing::Active,
+            (_, Standing::Removed | Standing::Dismissed) | (Change::Return(_) | Change::Join(_), _) => before,
+            (Change::Leave(_), _) => Standing::Leaving,
+            (Change::Dismiss { .. }, _) | (Change::Lose(_), Standing::Leaving) => Standing::Dismissed,
+            (Change::Lose(_), _) => Standing::Lost,
+        };
+        let seat = self.seat_of(node).ok_or(Refusal::NoSuchNode)?;
+        if after != Standing::Active && self.active(seat) == [node] {
+            return Err(Refusal::LastInRegion { name: member.name, region: member.region });
+        }
+        let is_news =
+            matches!(change, Change::Dismiss { destroyed: true, .. }) && !self.destroyed.contains(&node);
+        if is_news {
+            self.destroyed.push(node);
+        }
+        if after != before {
+            self.set_standing(node, seat, after);
+        }
+        Ok(is_news || after != before)
+    }
+
+    fn set_standing(&mut self, node: NodeId, seat: Seat, standing: Standing) {
+        let is_active = standing == Standing::Active;
+        if is_active {
+            self.standings.remove(&node);
+        } else {
+            self.standings.insert(node, standing);
+        }
+        // Copies that lead away from a node that stays, or towards one that goes, are called off.
+        for tenant in self.shards.iter_mut().map(|tenants| &mut tenants[seat.index()]) {
+            tenant
+                .successor
+                .take_if(|successor| if is_active { tenant.node == node } else { *successor == node });
+        }
+        self.plan(seat);
+    }
+
+    fn join(&mut self, member: &Member) -> Result<bool, Refusal> {
+        member.validate()?;
+        let seat = self.seat_named(&member.region).ok_or_else(|| Refusal::NoSuchRegion {
+            region: member.region.clone(),
+            known: self.regions.join(", "),
+        })?;
+        let namesake = self.node_named(&member.name).filter(|&node| self.seat_of(node) == Some(seat));
+        self.check_vacant(member, namesake)?;
+        match namesake {
+            Some(node) if self.standing(node) == Standing::Dismissed => {
+                Err(Refusal::BeingReplaced(member.name.clone()))
+            }
+            Some(node) => Ok(self.members.insert(node, member.clone()).as_ref() != Some(member)),
+            // A new tenant learns what was decided from the other seats, and here there are none.
+            None if self.regions.len() == 1 => Err(Refusal::OneRegion),
+            None => {
+                let node = NodeId(self.next_id);
+                self.next_id = self.next_id.checked_add(1).ok_or(Refusal::OutOfNumbers)?;
+                self.members.insert(node, member.clone());
+                self.plan(seat);
+                Ok(true)
+            }
+        }
+    }
+
+    fn check_vacant(&self, member: &Member, except: Option<NodeId>) -> Result<(), Refusal> {
+        for (_, other) in self.members.iter().filter(|(node, _)| Some(**node) != except) {
+            if other.name == member.name {
+                return Err(Refusal::NameTaken { name: other.name.clone(), region: other.region.clone() });
+            }
+            if other.peer == member.peer {
+                return Err(Refusal::AddressTaken { address: other.peer.clone(), name: other.name.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses to take a node out of seats that nobody could then fill. `answering` are the nodes known to be up.
+    pub fn check_removal(&self, node: NodeId, answering: &BTreeSet<NodeId>) -> Result<(), Refusal> {
+        let seats = self.regions.len();
+        let needed = (seats - seats / 2).min(seats - 1);
+        let (mut shards, mut silent) = (0, BTreeSet::new());
+        for shard in self.shard_ids().filter(|&shard| self.is_seated(node, shard)) {
+            let others = self.tenants(shard).iter().map(|tenant| tenant.node).filter(|&other| other != node);
+            let (up, down): (Vec<_>, Vec<_>) = others.partition(|other| answering.contains(other));
+            if up.len() < needed {
+                shards += 1;
+                silent.extend(down);
+            }
+        }
+        let name = |node: NodeId| self.member(node).map(|member| member.name.clone()).unwrap_or_default();
+        let silent = silent.into_iter().map(name).collect::<Vec<_>>().join(", ");
+        if shards == 0 { Ok(()) } else { Err(Refusal::Majority { name: name(node), shards, needed, silent }) }
+    }
+}

@@ -1,0 +1,171 @@
+//! The map itself. One that has been published never changes; a later epoch replaces it whole.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trellis_mesh::NodeId;
+use trellis_replica::{Seat, Seats, ShardId, Tenant};
+
+use crate::{Member, Standing};
+
+/// Far more than 65,536 shards on as many nodes would take.
+const MOST_BYTES: u64 = 64 << 20;
+const COMPRESSION_LEVEL: i32 = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub epoch: u64,
+    /// In the order of the seats.
+    pub regions: Vec<String>,
+    pub members: BTreeMap<NodeId, Member>,
+    /// Nodes whose disks are known to be gone for good.
+    pub destroyed: Vec<NodeId>,
+    /// For each shard, one tenant for each region.
+    pub shards: Vec<Vec<Tenant>>,
+
+    /// Of the members that are not active.
+    pub(crate) standings: BTreeMap<NodeId, Standing>,
+    /// The latest to be removed, oldest first.
+    pub(crate) former: Vec<(NodeId, Member)>,
+    /// Edits carry their node's number, so none is given out twice.
+    pub(crate) next_id: u16,
+    /// For each region and shard, the node that ought to have the seat.
+    pub(crate) wanted: Vec<Vec<NodeId>>,
+    /// The seats that have changed hands, and whose new tenants have yet to make up for what they missed.
+    pub(crate) settling: BTreeMap<ShardId, Seat>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the cluster map cannot be read; do all nodes run compatible builds?")]
+pub struct MalformedMap;
+
+impl ClusterMap {
+    /// The first map. The nodes of a region take consecutive ranges of shards, so that each shares its shards
+    /// with only one or two nodes of every other region.
+    pub fn found(founders: &[Member], shards: u32) -> Self {
+        let members: BTreeMap<_, _> = (0..u16::MAX).map(NodeId).zip(founders.iter().cloned()).collect();
+        let mut regions: Vec<(String, Vec<NodeId>)> = Vec::new();
+        for (&node, member) in &members {
+            match regions.iter_mut().find(|(region, _)| *region == member.region) {
+                Some((_, nodes)) => nodes.push(node),
+                None => regions.push((member.region.clone(), vec![node])),
+            }
+        }
+        let shards = shards as usize;
+        let ranges =
+            |nodes: &[NodeId]| (0..shards).map(|shard| nodes[shard * nodes.len() / shards]).collect();
+        let wanted: Vec<Vec<NodeId>> = regions.iter().map(|(_, nodes)| ranges(nodes)).collect();
+        let tenants = |shard: usize| wanted.iter().map(|region| Tenant::founder(region[shard])).collect();
+        Self {
+            epoch: 0,
+            shards: (0..shards).map(tenants).collect(),
+            regions: regions.into_iter().map(|(region, _)| region).collect(),
+            next_id: members.len() as u16,
+            members,
+            destroyed: Vec::new(),
+            standings: BTreeMap::new(),
+            former: Vec::new(),
+            wanted,
+            settling: BTreeMap::new(),
+        }
+    }
+
+    /// A copy to make changes to.
+    pub fn draft(&self) -> Self {
+        Self { epoch: self.epoch + 1, ..self.clone() }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let plain = postcard::to_stdvec(self).expect("a map can be written to memory");
+        zstd::encode_all(&*plain, COMPRESSION_LEVEL).expect("so can it be compressed")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, MalformedMap> {
+        use std::io::Read;
+        let mut plain = Vec::new();
+        let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| MalformedMap)?;
+        decoder.take(MOST_BYTES).read_to_end(&mut plain).map_err(|_| MalformedMap)?;
+        postcard::from_bytes(&plain).ok().filter(Self::is_consistent).ok_or(MalformedMap)
+    }
+
+    fn is_consistent(&self) -> bool {
+        let (seats, shards) = (self.regions.len(), self.shards.len());
+        (1..=Seat::MOST).contains(&seats)
+            && shards > 0
+            && self.shards.iter().all(|tenants| tenants.len() == seats)
+            && self.wanted.len() == seats
+            && self.wanted.iter().all(|region| region.len() == shards)
+            && self.settling.iter().all(|(shard, seat)| (shard.0 as usize) < shards && seat.index() < seats)
+            && self.members.values().all(|member| self.regions.contains(&member.region))
+    }
+
+    /// What can never change in a cluster's life, since every record and frame depends on it.
+    pub fn shape(&self) -> String {
+        format!("{} shards in {}", self.shards.len(), self.regions.join(", "))
+    }
+
+    /// A member, or one that was removed lately.
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        let former = || self.former.iter().find(|(id, _)| *id == node).map(|(_, member)| member);
+        self.members.get(&node).or_else(former)
+    }
+
+    pub fn standing(&self, node: NodeId) -> Standing {
+        let usual = if self.members.contains_key(&node) { Standing::Active } else { Standing::Removed };
+        self.standings.get(&node).copied().unwrap_or(usual)
+    }
+
+    /// The seat of the node's region.
+    pub fn seat_of(&self, node: NodeId) -> Option<Seat> {
+        self.seat_named(&self.member(node)?.region)
+    }
+
+    pub fn seat_named(&self, region: &str) -> Option<Seat> {
+        self.regions.iter().position(|known| known == region).map(|index| Seat(index as u8))
+    }
+
+    pub fn node_named(&self, name: &str) -> Option<NodeId> {
+        self.members.iter().find(|(_, member)| member.name == name).map(|(&node, _)| node)
+    }
+
+    /// The member of this name, or else the last to have had it.
+    pub fn node_once_named(&self, name: &str) -> Option<NodeId> {
+        let former = || self.former.iter().rfind(|(_, member)| member.name == name).map(|(node, _)| *node);
+        self.node_named(name).or_else(former)
+    }
+
+    /// The active members of a region, oldest first.
+    pub fn active(&self, seat: Seat) -> Vec<NodeId> {
+        let region = &self.regions[seat.index()];
+        let members = self.members.iter().filter(|(_, member)| member.region == *region);
+        members.map(|(&node, _)| node).filter(|node| !self.standings.contains_key(node)).collect()
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
+        Seats::first(self.regions.len()).iter()
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u32).map(ShardId)
+    }
+
+    pub fn tenants(&self, shard: ShardId) -> &[Tenant] {
+        &self.shards[shard.0 as usize]
+    }
+
+    /// Everyone with a part in the shard: its tenants, and their successors and predecessors.
+    pub fn parties(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.tenants(shard)
+            .iter()
+            .flat_map(|seat| [Some(seat.node), seat.successor, seat.predecessor])
+            .flatten()
+    }
+
+    pub fn is_seated(&self, node: NodeId, shard: ShardId) -> bool {
+        self.tenants(shard).iter().any(|tenant| tenant.node == node)
+    }
+
+    pub fn region_names(&self, seats: Seats) -> impl Iterator<Item = &str> {
+        seats.iter().filter_map(|seat| self.regions.get(seat.index()).map(String::as_str))
+    }
+}

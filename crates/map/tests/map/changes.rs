@@ -1,0 +1,62 @@
+//! What is refused, and why.
+
+use trellis_map::{Change, Refusal, Standing};
+use trellis_mesh::NodeId;
+
+use crate::cluster::{Cluster, REGIONS, member};
+
+#[test]
+fn a_region_is_never_left_empty() {
+    let mut cluster = Cluster::found(&REGIONS, 8);
+    let (first, second) = (NodeId(0), cluster.join("west"));
+    assert_eq!(cluster.apply(Change::Leave(first)), Ok(true));
+    for change in
+        [Change::Leave(second), Change::Lose(second), Change::Dismiss { node: second, destroyed: true }]
+    {
+        assert!(matches!(cluster.apply(change), Err(Refusal::LastInRegion { .. })));
+    }
+}
+
+#[test]
+fn a_removal_needs_three_of_the_other_four_replicas() {
+    let map = Cluster::found(&REGIONS, 8).map;
+    assert_eq!(map.check_removal(NodeId(0), &[1, 2, 3].map(NodeId).into()), Ok(()));
+    let refusal = map.check_removal(NodeId(0), &[0, 1, 2].map(NodeId).into()).unwrap_err().to_string();
+    assert!(refusal.contains("8 shards") && refusal.contains("n3, n4"), "{refusal}");
+}
+
+#[test]
+fn a_joining_node_needs_a_known_region_and_a_name_and_address_of_its_own() {
+    let mut cluster = Cluster::found(&REGIONS, 8);
+    assert!(matches!(cluster.apply(Change::Join(member(9, "moon"))), Err(Refusal::NoSuchRegion { .. })));
+    assert!(matches!(cluster.apply(Change::Join(member(0, "east"))), Err(Refusal::NameTaken { .. })));
+    let squatter = "n9,west,h:1,h:2,h0:3".parse().unwrap();
+    assert!(matches!(cluster.apply(Change::Join(squatter)), Err(Refusal::AddressTaken { .. })));
+    assert_eq!(cluster.apply(Change::Join(member(0, "west"))), Ok(false));
+    assert_eq!(
+        Cluster::found(&["local"], 8).apply(Change::Join(member(1, "local"))),
+        Err(Refusal::OneRegion)
+    );
+}
+
+#[test]
+fn a_lost_node_that_returns_in_time_keeps_its_shards() {
+    let mut cluster = Cluster::found(&REGIONS.repeat(2), 64);
+    cluster.apply(Change::Lose(NodeId(0))).unwrap();
+    cluster.step(|_| false);
+    cluster.apply(Change::Return(NodeId(0))).unwrap();
+    cluster.come_to_rest();
+    assert_eq!(cluster.moved, 0);
+}
+
+#[test]
+fn the_name_of_a_destroyed_node_comes_back_under_a_new_number() {
+    let mut cluster = Cluster::found(&REGIONS.repeat(2), 64);
+    cluster.apply(Change::Dismiss { node: NodeId(0), destroyed: true }).unwrap();
+    assert!(matches!(cluster.apply(Change::Join(member(0, "west"))), Err(Refusal::BeingReplaced(_))));
+    cluster.come_to_rest();
+    assert_eq!(cluster.map.standing(NodeId(0)), Standing::Removed);
+    assert!(matches!(cluster.apply(Change::Readmit(NodeId(0))), Err(Refusal::Destroyed(_))));
+    cluster.apply(Change::Join(member(0, "west"))).unwrap();
+    assert_eq!((cluster.map.node_named("n0"), &*cluster.map.destroyed), (Some(NodeId(10)), &[NodeId(0)][..]));
+}

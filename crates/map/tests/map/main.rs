@@ -1,0 +1,6 @@
+//! The map through whole lives of a cluster, with nodes that do at once whatever it asks of them.
+
+mod changes;
+mod cluster;
+mod growth;
+mod routes;
