@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Deserialize;
+use trellis_map::{Member, check_name};
 use trellis_replica::Seat;
 use trellis_security::{Access, Grant, Rights, Secret, Signer};
 
@@ -36,6 +36,18 @@ pub struct ServeArgs {
     /// A founding member. Give the same ones, in the same order, to every node
     #[arg(long = "member", value_name = "NAME,REGION,HTTP,GRPC,PEER")]
     pub members: Vec<Member>,
+    /// Join a running cluster, through the HTTP address of any member. A later start does not use the address
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    pub join: Vec<String>,
+    /// The region of a node that joins
+    #[arg(long)]
+    pub region: Option<String>,
+    /// The host by which others reach a node that joins [default: the one that it listens on]
+    #[arg(long, value_name = "HOST")]
+    pub advertise: Option<String>,
+    /// Replace a neighbour that has been silent for this long; 0 is never [default: 600]
+    #[arg(long, value_name = "SECONDS")]
+    pub replace_after_s: Option<u64>,
     /// How many threads share the shards [default: half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
@@ -86,7 +98,12 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     pub insecure: bool,
     pub listen: Listen,
+    /// The founders. Once loaded, a node that joins or runs alone has only itself here.
     pub members: Vec<Member>,
+    pub join: Vec<String>,
+    pub region: Option<String>,
+    pub advertise: Option<String>,
+    pub replace_after_s: u64,
 }
 
 /// Where to listen, if not on the addresses by which others know this node.
@@ -96,27 +113,6 @@ pub struct Listen {
     pub http: Option<String>,
     pub grpc: Option<String>,
     pub peer: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Member {
-    pub name: String,
-    pub region: String,
-    pub http: String,
-    pub grpc: String,
-    pub peer: String,
-}
-
-impl FromStr for Member {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parts: Vec<String> = text.split(',').map(str::to_owned).collect();
-        let [name, region, http, grpc, peer] =
-            parts.try_into().map_err(|_| "a member has five parts, joined by commas")?;
-        Ok(Self { name, region, http, grpc, peer })
-    }
 }
 
 impl Default for Config {
@@ -134,6 +130,10 @@ impl Default for Config {
             insecure: false,
             listen: Listen::default(),
             members: Vec::new(),
+            join: Vec::new(),
+            region: None,
+            advertise: None,
+            replace_after_s: 600,
         }
     }
 }
@@ -169,8 +169,14 @@ impl Config {
                 peer: args.listen_peer.or(file.listen.peer),
             },
             members: if args.members.is_empty() { file.members } else { args.members },
+            join: if args.join.is_empty() { file.join } else { args.join },
+            region: args.region.or(file.region),
+            advertise: args.advertise.or(file.advertise),
+            replace_after_s: args.replace_after_s.unwrap_or(file.replace_after_s),
         };
-        if config.members.is_empty() {
+        if !config.join.is_empty() {
+            config.prepare_to_join()?;
+        } else if config.members.is_empty() {
             config.run_alone();
         }
         config.validate()?;
@@ -193,18 +199,50 @@ impl Config {
         })
     }
 
+    /// This node among the members.
+    pub fn me(&self) -> &Member {
+        self.members.iter().find(|member| member.name == self.name).expect("that was checked on loading")
+    }
+
     fn run_alone(&mut self) {
         if self.name.is_empty() {
             self.name = "local-1".into();
         }
-        let address = |given: &Option<String>, port| given.clone().unwrap_or(format!("127.0.0.1:{port}"));
-        self.members.push(Member {
+        self.members = vec![self.describe_self(self.region.as_deref().unwrap_or("local"))];
+    }
+
+    /// The founders are left aside, so that a node that joins can share their file.
+    fn prepare_to_join(&mut self) -> Result<()> {
+        ensure!(!self.name.is_empty(), "give a node that joins a name of its own, with `name` or --name");
+        ensure!(self.secret_file.is_some(), "give a node that joins the members' `secret_file`");
+        let me = self.describe_self(
+            self.region.as_deref().context("say where this node is, with `region` or --region")?,
+        );
+        ensure!(
+            [&me.http, &me.grpc, &me.peer]
+                .iter()
+                .all(|it| !it.starts_with("0.0.0.0:") && !it.starts_with("[::]:")),
+            "say by which host others reach this node, with `advertise` or --advertise"
+        );
+        self.members = vec![me];
+        Ok(())
+    }
+
+    fn describe_self(&self, region: &str) -> Member {
+        let address = |listen: &Option<String>, usual_port| {
+            let listen = listen.clone().unwrap_or(format!("127.0.0.1:{usual_port}"));
+            match (&self.advertise, listen.rsplit_once(':')) {
+                (Some(host), Some((_, port))) => format!("{host}:{port}"),
+                _ => listen,
+            }
+        };
+        Member {
             name: self.name.clone(),
-            region: "local".into(),
+            region: region.to_owned(),
             http: address(&self.listen.http, 7001),
             grpc: address(&self.listen.grpc, 7002),
             peer: address(&self.listen.peer, 7003),
-        });
+        }
     }
 
     fn validate(&self) -> Result<()> {
@@ -233,30 +271,6 @@ impl Config {
         );
         Ok(())
     }
-}
-
-impl Member {
-    pub fn validate(&self) -> Result<()> {
-        check_name("member", &self.name)?;
-        check_name("region", &self.region)?;
-        for address in [&self.http, &self.grpc, &self.peer] {
-            match address.rsplit_once(':') {
-                Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {}
-                _ => bail!("the address {address:?} of {} must have the form HOST:PORT", self.name),
-            }
-        }
-        Ok(())
-    }
-}
-
-/// These names go into headers and metrics' labels as they are.
-fn check_name(kind: &str, name: &str) -> Result<()> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-    ensure!(
-        is_plain && (1..=64).contains(&name.len()),
-        "the {kind} name {name:?} must be 1 to 64 letters, digits, dots, dashes and underscores"
-    );
-    Ok(())
 }
 
 #[cfg(test)]

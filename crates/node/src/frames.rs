@@ -16,6 +16,8 @@ pub const CORE: Channel = Channel(0);
 pub const CALLS: Channel = Channel(1);
 /// A `Responses` message whose tags are those tickets; then that number again.
 pub const ANSWERS: Channel = Channel(2);
+/// About the cluster map. These never reach a worker.
+pub const MEMBERSHIP: Channel = Channel(3);
 
 pub fn append_call(calls: &mut Vec<u8>, ticket: u64, call: &Call) {
     postcard::to_io(&(ticket, call), calls).expect("a call can be written to memory");

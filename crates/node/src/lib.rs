@@ -17,6 +17,7 @@ mod grpc;
 mod guard;
 mod http;
 mod map;
+mod membership;
 mod node;
 mod observe;
 mod outlet;
@@ -28,7 +29,9 @@ mod token;
 mod watch;
 mod worker;
 
-pub use config::{Config, Listen, Member, ServeArgs};
+pub use config::{Config, Listen, ServeArgs};
+pub use membership::{ClusterStatus, MemberCommand, MemberStatus};
 pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;
 pub use tls::TlsFiles;
+pub use trellis_map::{Member, Standing};

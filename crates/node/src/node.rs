@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tokio::sync::{Semaphore, watch};
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
 use trellis_replica::{Limits, Settings};
@@ -14,6 +14,7 @@ use trellis_transport::{Frame, Shell, Transport};
 
 use crate::disk::Disk;
 use crate::map::{ClusterMap, SharedMap};
+use crate::membership::{self, JoinKey, Membership};
 use crate::observe::{ErrorCounts, MalformedFrames, ReachLog};
 use crate::outlet::Budget;
 use crate::secret::{self, Secret};
@@ -39,6 +40,7 @@ pub struct Node {
     pub id: NodeId,
     pub cluster: String,
     pub map: SharedMap,
+    pub membership: Membership,
     pub phase: watch::Sender<Phase>,
     pub seal: Seal,
     /// A secured node has both, and any other has neither.
@@ -74,14 +76,14 @@ impl Node {
         let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
         let folder = Arc::new(DataFolder::open(&config.data, &identity)?);
         let secret = shared_secret.map_or_else(|| secret::own(&folder), Ok)?;
-        let map = ClusterMap::found(&config.members, config.shards);
-        map.check_shape(&folder)?;
-        let id = map.node_named(&config.name).context("this node is not among the members")?;
+        let join_key = JoinKey::new(&secret, &config.cluster);
+        let (id, map) = membership::first_map(config, &folder, &join_key)?;
+        let (membership, mailbox) = Membership::new(config, &map, join_key, folder.clone());
 
-        let tls = config.tls.as_ref().map(|files| Tls::load(files, &map.members[&id].peer)).transpose()?;
+        let tls = config.tls.as_ref().map(|files| Tls::load(files, &config.me().peer)).transpose()?;
         let memory = Memory::of(config);
         let mut hosts: Vec<_> = (0..config.threads).map(|index| new_host(config, &map, id, index)).collect();
-        let inboxes = Arc::new(Inboxes::new(config.threads, config.shards));
+        let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32));
         let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
 
         let listener = Arc::new(PeerListener::default());
@@ -89,7 +91,7 @@ impl Node {
             cluster: format!("{} {}", config.cluster, map.shape()),
             node: id,
             name: config.name.clone(),
-            region: Region(map.seat_of(id).map_or(0, |seat| seat.0)),
+            region: Region(map.seat_named(&config.me().region).map_or(0, |seat| seat.0)),
             regions: map.regions.len(),
             secret: secret.derive("peers", &config.cluster).to_vec(),
             tls: tls.as_ref().map(|tls| tls.for_peers.clone()),
@@ -100,6 +102,7 @@ impl Node {
             id,
             cluster: config.cluster.clone(),
             map: SharedMap::new(Arc::new(map.clone())),
+            membership,
             phase: watch::Sender::new(Phase::Serving),
             seal: Seal::new(&secret.derive("tokens", &config.cluster)),
             signer: tls.is_some().then(|| Signer::new(&secret)),
@@ -117,6 +120,7 @@ impl Node {
         for (index, host) in hosts.into_iter().enumerate() {
             Worker::spawn(node.clone(), index, host)?;
         }
+        membership::spawn(node.clone(), mailbox)?;
         Ok(node)
     }
 
@@ -130,7 +134,12 @@ impl Node {
 
     /// A partition does not change this.
     pub fn takes_edits(&self) -> bool {
-        *self.phase.borrow() == Phase::Serving && !self.disk.is_full()
+        *self.phase.borrow() == Phase::Serving && !self.disk.is_full() && !self.is_removed()
+    }
+
+    /// It still passes requests on, for the sake of clients with old maps.
+    pub fn is_removed(&self) -> bool {
+        !self.map.borrow().members.contains_key(&self.id)
     }
 
     pub fn clock(&self) -> Clock {
@@ -164,7 +173,11 @@ struct PeerListener {
 impl Shell for PeerListener {
     fn receive(&self, frame: Frame) {
         let Some(node) = self.node.get() else { return };
-        match frames::deliver(&node.inboxes, &frame) {
+        let delivered = match frame.channel {
+            frames::MEMBERSHIP => node.membership.deliver(frame.from, &frame.payload).map(|()| None),
+            _ => frames::deliver(&node.inboxes, &frame),
+        };
+        match delivered {
             Ok(None) => {}
             Ok(Some(refusals)) => _ = node.transport.send(frame.from, frame.lane, frames::ANSWERS, refusals),
             Err(_) => node.malformed_frames.note(frame.from),

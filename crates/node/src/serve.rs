@@ -28,7 +28,7 @@ const LINGER: Duration = Duration::from_millis(100);
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
     let config = Config::load(args)?;
-    let me = config.members.iter().find(|member| member.name == config.name).context("no such member")?;
+    let me = config.me();
     let http = listen(&config, "HTTP", config.listen.http.as_ref().unwrap_or(&me.http))?;
     let grpc = listen(&config, "gRPC", config.listen.grpc.as_ref().unwrap_or(&me.grpc))?;
     let peer = listen(&config, "peers", config.listen.peer.as_ref().unwrap_or(&me.peer))?;

@@ -18,7 +18,7 @@ fn a_founder_of_a_large_cluster_has_one_neighbour_in_each_other_region() {
 #[test]
 fn a_map_reaches_a_thousand_nodes_in_a_few_hops_though_one_in_seven_is_dead() {
     let map = Cluster::found(&REGIONS.repeat(200), 1024).map;
-    let is_alive = |node: &NodeId| node.0 % 7 != 0;
+    let is_alive = |node: &NodeId| !node.0.is_multiple_of(7);
     let (mut reached, mut fresh) = (BTreeSet::from([NodeId(999)]), vec![NodeId(999)]);
     for _ in 0..12 {
         let told = fresh.iter().flat_map(|&node| map.neighbours(node).into_iter().chain(map.kin(node)));

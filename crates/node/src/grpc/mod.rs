@@ -110,7 +110,7 @@ async fn answer_single(
 
 async fn get_map(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
     let map = node.map.borrow().clone();
-    let serve = |_| std::future::ready(Ok(Response::new(whole(&map.for_clients(node.id)))));
+    let serve = |_| std::future::ready(Ok(Response::new(whole(&crate::map::for_clients(&map, node.id)))));
     grpc().unary(service_fn(serve), request).await
 }
 

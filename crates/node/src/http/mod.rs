@@ -2,6 +2,7 @@
 
 mod answers;
 mod lists;
+mod members;
 mod operator;
 mod requests;
 
@@ -20,6 +21,7 @@ use crate::node::Node;
 pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
     let router = lists::routes()
         .merge(operator::routes())
+        .merge(members::routes())
         .fallback(no_such_path)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
         .with_state(node.clone());

@@ -39,7 +39,11 @@ fn verdict(obstacle: Option<String>) -> (StatusCode, String) {
 }
 
 fn obstacle_to_edits(node: &Node) -> Option<String> {
-    let obstacle = if node.disk.is_full() { "the disk is full" } else { "the node is stopping" };
+    let obstacle = match (node.disk.is_full(), node.is_removed()) {
+        (true, _) => "the disk is full",
+        (_, true) => "the node has been removed from the cluster",
+        _ => "the node is stopping",
+    };
     (!node.takes_edits()).then(|| obstacle.into())
 }
 

@@ -61,7 +61,7 @@ pub struct PeerStatus {
 impl NodeStatus {
     pub(crate) fn of(node: &Node, reports: &[Report]) -> Self {
         let map = node.map.borrow().clone();
-        let me = map.members.get(&node.id);
+        let me = map.member(node.id);
         let held = || reports.iter().flat_map(|report| &report.host.shards);
         let seated = |test: fn(&ShardStatus) -> bool| {
             held().filter(|shard| shard.seat.is_some() && test(shard)).count()

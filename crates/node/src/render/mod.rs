@@ -57,6 +57,13 @@ impl Renderer<'_> {
     pub fn answer(&self, out: &mut Vec<u8>, tag: u64, answer: &Answer) -> Result<(), Error> {
         let (start, of_list) = (out.len(), self.call.key.kind() != Some(counter::KIND));
         let written = Fields(out).response(tag, |response| match answer {
+            Answer::Shown { view: View { bytes, .. }, .. }
+            | Answer::Decided { outcome: Outcome { bytes, .. }, .. }
+                if self.call.key.kind() == Some(trellis_lattice::register::KIND) =>
+            {
+                response.bytes(crate::membership::ANSWER_FIELD, bytes);
+                Ok(())
+            }
             Answer::Edited { token } => response.message(3, |edited| {
                 self.id(edited, 1);
                 self.token(edited, 2, token);

@@ -48,7 +48,7 @@ impl Worker {
         if self.node.transport.is_failing(node) {
             return Link::default();
         }
-        let region = |node: &NodeId| self.map.members.get(node).map(|member| &member.region);
+        let region = |node: &NodeId| self.map.member(*node).map(|member| &member.region);
         if region(&node) == region(&self.node.id) {
             return Link { health: Health::Well, ..Link::default() };
         }

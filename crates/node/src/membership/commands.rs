@@ -1,0 +1,132 @@
+//! What an operator asks of any node about the members, and the answer to "how far has it come?".
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+use trellis_api::{Error, ErrorCode};
+use trellis_map::{Change, Refusal, Standing};
+
+use super::current;
+use super::message::{Message, probe};
+use crate::errors::invalid;
+use crate::map::ClusterMap;
+use crate::node::Node;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+const WISH_EVERY: Duration = Duration::from_millis(500);
+
+/// The body of `POST /v1/admin/members`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum MemberCommand {
+    /// Takes back a node that is leaving or was removed.
+    Add { name: String },
+    Remove {
+        name: String,
+        /// Its disk is gone for good.
+        #[serde(default)]
+        destroyed: bool,
+    },
+}
+
+/// The body of `GET /v1/cluster`: what this node's map says of each member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub epoch: u64,
+    /// Every shard is where it ought to be.
+    pub at_rest: bool,
+    pub members: Vec<MemberStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub name: String,
+    pub region: String,
+    pub standing: Standing,
+    pub shards: usize,
+    /// Shards that it has yet to take on, and to give up.
+    pub arriving: usize,
+    pub departing: usize,
+}
+
+impl ClusterStatus {
+    pub(crate) fn of(map: &ClusterMap) -> Self {
+        let shares = map.shares();
+        let members = map.members.iter().map(|(&node, member)| MemberStatus {
+            name: member.name.clone(),
+            region: member.region.clone(),
+            standing: map.standing(node),
+            shards: shares[&node].seats,
+            arriving: shares[&node].arriving,
+            departing: shares[&node].departing,
+        });
+        Self { epoch: map.epoch, at_rest: map.is_at_rest(), members: members.collect() }
+    }
+}
+
+impl MemberCommand {
+    /// Returns once the map has it. The shards follow by themselves.
+    pub(crate) async fn run(&self, node: &Node) -> Result<ClusterStatus, Error> {
+        let (Self::Add { name } | Self::Remove { name, .. }) = self;
+        let map = current(node);
+        let subject = map.node_once_named(name).ok_or_else(|| refused(Refusal::NoSuchNode))?;
+        let change = match *self {
+            Self::Add { .. }
+                if map.standing(subject).is_absent() && probe(node, [subject].into()).await.is_empty() =>
+            {
+                return Err(Error::new(
+                    ErrorCode::NotFound,
+                    format!("{name} does not answer; start it first"),
+                ));
+            }
+            Self::Add { .. } => Change::Readmit(subject),
+            Self::Remove { destroyed, .. } => {
+                map.draft().apply(&Change::Leave(subject)).map_err(refused)?;
+                let answering = probe(node, &map.neighbours(subject) | &[subject].into()).await;
+                map.check_removal(subject, &answering).map_err(refused)?;
+                match (answering.contains(&subject), destroyed) {
+                    (true, true) => {
+                        return Err(invalid(format!(
+                            "{name} is running, so its disk is not destroyed; remove it plainly"
+                        )));
+                    }
+                    (true, false) => Change::Leave(subject),
+                    (false, _) => Change::Dismiss { node: subject, destroyed },
+                }
+            }
+        };
+        bring_about(node, change).await?;
+        Ok(ClusterStatus::of(&current(node)))
+    }
+}
+
+pub fn refused(refusal: Refusal) -> Error {
+    let code = match refusal {
+        Refusal::NoSuchNode => ErrorCode::NotFound,
+        Refusal::Majority { .. } => ErrorCode::NoMajority,
+        Refusal::BeingReplaced(_) => ErrorCode::Overloaded,
+        _ => ErrorCode::Invalid,
+    };
+    Error::new(code, refusal.to_string())
+}
+
+/// Asks the stewards for a change until this node's own map shows it.
+pub async fn bring_about(node: &Node, change: Change) -> Result<(), Error> {
+    let (mut maps, deadline) = (node.map.subscribe(), Instant::now() + PATIENCE);
+    maps.mark_changed();
+    while Instant::now() < deadline {
+        if timeout(WISH_EVERY, maps.changed()).await.is_ok() {
+            let (map, change) = (maps.borrow_and_update().clone(), change.clone());
+            // Trying a change plans a region, which is too long for a thread that faces clients.
+            let tried = tokio::task::spawn_blocking(move || map.draft().apply(&change)).await;
+            if !tried.expect("a panic ends the process").map_err(refused)? {
+                return Ok(());
+            }
+        }
+        Message::Wish(change.clone()).send_to_stewards(node);
+    }
+    let message = "the cluster map has not taken this change, though it still may; \
+                   it needs a majority of the regions, so see `trellis status`, and ask again";
+    Err(Error::new(ErrorCode::Unknown, message))
+}

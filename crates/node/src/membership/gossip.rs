@@ -1,0 +1,109 @@
+//! Handing the map on. A node that adopts one names its epoch to its neighbours and its kin, and whoever is
+//! behind fetches it, so each node is sent each map about once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep_until};
+use trellis_mesh::{Health, NodeId};
+
+use super::message::Message;
+use super::{Mailbox, current, disk, lock};
+use crate::map::ClusterMap;
+use crate::node::Node;
+use crate::worker::uptime;
+
+/// Makes up for lost messages.
+const REMIND_EVERY: Duration = Duration::from_secs(5);
+const FETCH_PATIENCE: Duration = Duration::from_millis(400);
+
+pub async fn run(node: &Node, mut mailbox: Mailbox) {
+    let mut next_reminder = Instant::now();
+    // The latest epoch heard of and who has it, and until when an earlier fetch may still be answered.
+    let (mut ahead, mut fetching_until) = (None::<(u64, NodeId)>, Instant::now());
+    loop {
+        let wake = if ahead.is_some() { fetching_until.min(next_reminder) } else { next_reminder };
+        let received = tokio::select! {
+            received = mailbox.recv() => received,
+            () = sleep_until(wake) => None,
+        };
+        if let Some((from, message)) = received {
+            if let Message::Epoch { epoch, .. } = message {
+                ahead = ahead.filter(|(latest, _)| *latest >= epoch).or(Some((epoch, from)));
+            }
+            if take_in(node, from, message) {
+                fetching_until = Instant::now();
+            }
+        }
+        ahead.take_if(|(epoch, _)| *epoch <= node.map.borrow().epoch);
+        if let Some((_, source)) = ahead.take_if(|_| Instant::now() >= fetching_until) {
+            Message::Fetch.send(node, [source]);
+            fetching_until = Instant::now() + FETCH_PATIENCE;
+        }
+        if Instant::now() >= next_reminder {
+            next_reminder = Instant::now() + REMIND_EVERY;
+            remind(node);
+        }
+    }
+}
+
+/// Says whether the message was a map.
+fn take_in(node: &Node, from: NodeId, message: Message) -> bool {
+    let (membership, own) = (&node.membership, node.map.borrow().epoch);
+    lock(&membership.heard_at).insert(from, uptime());
+    match message {
+        Message::Epoch { epoch, wants_reply } if wants_reply || epoch < own => {
+            Message::Epoch { epoch: own, wants_reply: false }.send(node, [from]);
+        }
+        Message::Epoch { .. } => {}
+        Message::Fetch => Message::Map(lock(&membership.encoded).clone()).send(node, [from]),
+        Message::Map(bytes) => {
+            match ClusterMap::decode(&bytes) {
+                Ok(map) => adopt(node, map, bytes),
+                Err(_) => node.malformed_frames.note(from),
+            }
+            return true;
+        }
+        Message::Report { progress, silent } => membership.desk.file_report(from, progress, silent),
+        Message::Wish(change) => membership.desk.file_wish(change),
+    }
+    false
+}
+
+/// Goes by `map` from now on, if it is newer, and says so to others. Only the membership thread calls this.
+pub fn adopt(node: &Node, map: ClusterMap, encoded: Bytes) {
+    let old = current(node);
+    if map.epoch <= old.epoch || map.shape() != old.shape() {
+        return;
+    }
+    if let Err(error) = disk::save(&node.membership.folder, node.id, &encoded) {
+        tracing::warn!(%error, "cannot save the cluster map; a restart will have to fetch it");
+    }
+    let standing = map.standing(node.id);
+    if standing != old.standing(node.id) {
+        tracing::info!(?standing, epoch = map.epoch, "this node's standing in the cluster has changed");
+    }
+    // Those whom the new map lets go are told too.
+    let told = &contacts(&map, node.id) | &contacts(&old, node.id);
+    let news = Message::Epoch { epoch: map.epoch, wants_reply: false };
+    *lock(&node.membership.encoded) = encoded;
+    node.adopt(map);
+    news.send(node, told);
+}
+
+fn contacts(map: &ClusterMap, me: NodeId) -> BTreeSet<NodeId> {
+    map.neighbours(me).into_iter().chain(map.kin(me)).collect()
+}
+
+fn remind(node: &Node) {
+    let (map, peers) = (current(node), node.transport.peers());
+    let neighbours = map.neighbours(node.id);
+    let in_reach = neighbours.iter().filter(|&&other| peers.link(other).health != Health::Down);
+    // A node that has been away for long may find that everyone it knew best has gone.
+    let stranger = || map.members.keys().filter(|&&other| other != node.id).choose(&mut rand::rng());
+    let other = in_reach.choose(&mut rand::rng()).or_else(stranger).copied();
+    let reminder = Message::Epoch { epoch: map.epoch, wants_reply: false };
+    reminder.send(node, map.kin(node.id).into_iter().chain(other));
+}

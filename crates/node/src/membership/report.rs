@@ -1,0 +1,88 @@
+//! A node's own part in changes: telling the stewards how its moves stand, which neighbours have fallen silent,
+//! and that the map has it wrong. A node with nothing to tell sends nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use trellis_map::{Change, Progress, Standing};
+use trellis_mesh::{Health, NodeId};
+use trellis_replica::ShardStatus;
+
+use super::message::Message;
+use crate::map::ClusterMap;
+use crate::node::Node;
+use crate::observe;
+use crate::worker::uptime;
+
+const EVERY_WHILE_MOVING: Duration = Duration::from_millis(200);
+const EVERY: Duration = Duration::from_secs(1);
+
+pub async fn run(node: &Node) {
+    let mut maps = node.map.subscribe();
+    maps.mark_changed();
+    let (mut neighbours, mut is_moving) = (BTreeSet::new(), false);
+    let mut silences = Silences::default();
+    loop {
+        let pause = if is_moving { EVERY_WHILE_MOVING } else { EVERY };
+        let is_new = tokio::time::timeout(pause, maps.changed()).await.is_ok();
+        let map = maps.borrow_and_update().clone();
+        if is_new {
+            neighbours = map.neighbours(node.id);
+        }
+        let mut progress = Progress::default();
+        if is_new || is_moving {
+            // Workers take events in order, so they answer having seen this map.
+            let held = held_shards(node).await;
+            is_moving = held.as_ref().is_none_or(|held| keep_in_touch(node, &map, &neighbours, held));
+            progress = held.map(|held| map.progress_of(node.id, &held)).unwrap_or_default();
+        }
+        let silent = silences.too_long(node, &map, &neighbours);
+        if progress != Progress::default() || !silent.is_empty() {
+            Message::Report { progress, silent }.send_to_stewards(node);
+        }
+        if let Some(correction) = correction(node, &map) {
+            Message::Wish(correction).send_to_stewards(node);
+        }
+    }
+}
+
+pub async fn held_shards(node: &Node) -> Option<Vec<ShardStatus>> {
+    Some(observe::reports(node).await?.into_iter().flat_map(|report| report.host.shards).collect())
+}
+
+/// A node may hold shards in which the map has stopped naming it, with edits that exist nowhere else. It stays
+/// a neighbour of their tenants until it has handed those over. Says whether any of its shards is on the move.
+fn keep_in_touch(node: &Node, map: &ClusterMap, neighbours: &BTreeSet<NodeId>, held: &[ShardStatus]) -> bool {
+    let as_guest =
+        held.iter().filter(|status| status.seat.is_none() && (status.shard.0 as usize) < map.shards.len());
+    let hosts: BTreeSet<NodeId> = as_guest.flat_map(|status| map.parties(status.shard)).collect();
+    node.transport.set_neighbours(&Vec::from_iter(&hosts | neighbours));
+    let share = map.shares().remove(&node.id).unwrap_or_default();
+    !hosts.is_empty() || share.arriving + share.departing > 0 || map.standing(node.id) == Standing::Leaving
+}
+
+fn correction(node: &Node, map: &ClusterMap) -> Option<Change> {
+    let me = &node.membership.me;
+    match map.standing(node.id) {
+        Standing::Lost | Standing::Active | Standing::Leaving if map.members.get(&node.id) != Some(me) => {
+            Some(Change::Join(me.clone()))
+        }
+        Standing::Lost => Some(Change::Return(node.id)),
+        _ => None,
+    }
+}
+
+/// The neighbours that are out of reach, and the uptime since which they have been.
+#[derive(Default)]
+struct Silences(BTreeMap<NodeId, Duration>);
+
+impl Silences {
+    fn too_long(&mut self, node: &Node, map: &ClusterMap, neighbours: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        let Some(limit) = node.membership.replace_after else { return Vec::new() };
+        let (peers, now) = (node.transport.peers(), uptime());
+        let silent = neighbours.iter().filter(|&&other| peers.link(other).health == Health::Down);
+        self.0 = silent.map(|other| (*other, self.0.get(other).copied().unwrap_or(now))).collect();
+        let overdue = self.0.iter().filter(|(_, since)| now - **since >= limit).map(|(&other, _)| other);
+        overdue.filter(|&other| !map.standing(other).is_absent()).collect()
+    }
+}

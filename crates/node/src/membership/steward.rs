@@ -1,0 +1,188 @@
+//! Writing the next map. A steward keeps nothing that it is not told again within moments, so another can take
+//! over at any time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+use trellis_api::Error;
+use trellis_map::{Change, Progress};
+use trellis_mesh::NodeId;
+
+use super::message::probe;
+use super::report::held_shards;
+use super::{current, gossip, lock, register};
+use crate::map::ClusterMap;
+use crate::node::Node;
+use crate::worker::uptime;
+
+/// What has not been said again for this long is no longer meant.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+const MOST_WISHES: usize = 4096;
+/// Every node fetches and saves every map, so a large cluster gets fewer, each with more in it.
+const BETWEEN_MAPS: Duration = Duration::from_millis(100);
+const BETWEEN_MAPS_PER_MEMBER: Duration = Duration::from_millis(1);
+/// Nodes tend to come and go in crowds. Waiting for the rest spares shards a second move.
+const LULL: Duration = Duration::from_secs(1);
+const LONGEST_WAIT_FOR_LULL: Duration = Duration::from_secs(10);
+const WITNESSES_AT_HOME: usize = 8;
+
+/// What a steward has been told lately, each with the uptime at which it was.
+#[derive(Default)]
+pub struct Desk {
+    reports: Mutex<BTreeMap<NodeId, (Duration, Progress)>>,
+    wishes: Mutex<Vec<(Duration, Change)>>,
+    silent: Mutex<BTreeMap<NodeId, Duration>>,
+    has_work: Notify,
+    has_silent: Notify,
+}
+
+impl Desk {
+    pub fn file_report(&self, from: NodeId, progress: Progress, silent: Vec<NodeId>) {
+        lock(&self.reports).insert(from, (uptime(), progress));
+        if !silent.is_empty() {
+            lock(&self.silent).extend(silent.into_iter().map(|node| (node, uptime())));
+            self.has_silent.notify_one();
+        }
+    }
+
+    pub fn file_wish(&self, change: Change) {
+        let mut wishes = lock(&self.wishes);
+        if wishes.len() < MOST_WISHES {
+            wishes.push((uptime(), change));
+            self.has_work.notify_one();
+        }
+    }
+
+    fn take_wishes(&self) -> Vec<Change> {
+        let wishes = std::mem::take(&mut *lock(&self.wishes));
+        wishes.into_iter().filter(|(at, _)| is_fresh(*at)).map(|(_, change)| change).collect()
+    }
+
+    fn progress(&self) -> BTreeMap<NodeId, Progress> {
+        let mut reports = lock(&self.reports);
+        reports.retain(|_, (at, _)| is_fresh(*at));
+        reports.iter().map(|(&node, (_, progress))| (node, progress.clone())).collect()
+    }
+}
+
+fn is_fresh(at: Duration) -> bool {
+    uptime() < at + FRESH_FOR
+}
+
+async fn is_in_office(node: &Node) -> bool {
+    let map = current(node);
+    let shard = register::shard(&map);
+    map.is_seated(node.id, shard)
+        && held_shards(node)
+            .await
+            .into_iter()
+            .flatten()
+            .any(|it| it.shard == shard && it.ordering && it.leader == it.seat)
+}
+
+pub async fn run(node: &Node) {
+    let (desk, mut maps) = (&node.membership.desk, node.map.subscribe());
+    let mut steward = Steward { node, lead: 0, crowd: None };
+    loop {
+        let map = maps.borrow_and_update().clone();
+        if !map.is_seated(node.id, register::shard(&map)) || map.is_at_rest() {
+            tokio::select! {
+                () = desk.has_work.notified() => {}
+                _ = maps.changed() => continue,
+            }
+        }
+        let wishes = desk.take_wishes();
+        if is_in_office(node).await
+            && let Err(error) = steward.write_next_map(wishes).await
+        {
+            tracing::debug!(error.message, "the cluster map stays as it is for now");
+        }
+        sleep(BETWEEN_MAPS + BETWEEN_MAPS_PER_MEMBER * map.members.len() as u32).await;
+    }
+}
+
+struct Steward<'a> {
+    node: &'a Node,
+    /// The register's version less the map's epoch. Zero, unless the register was lost with all its replicas.
+    lead: u64,
+    /// The uptimes of the first and the last in a run of changes.
+    crowd: Option<(Duration, Duration)>,
+}
+
+impl Steward<'_> {
+    async fn write_next_map(&mut self, wishes: Vec<Change>) -> Result<(), Error> {
+        let (node, map, now) = (self.node, current(self.node), uptime());
+        let mut next = map.draft();
+        // Whoever made a wish that is refused finds that out from the same map.
+        let granted: Vec<Change> = wishes.into_iter().filter(|wish| next.apply(wish) == Ok(true)).collect();
+        if !granted.is_empty() {
+            self.crowd = Some((self.crowd.map_or(now, |(first, _)| first), now));
+        }
+        self.crowd.take_if(|(first, last)| now >= *last + LULL || now >= *first + LONGEST_WAIT_FOR_LULL);
+        let has_moved = self.crowd.is_none() && next.advance(&node.membership.desk.progress());
+        if granted.is_empty() && !has_moved {
+            return Ok(());
+        }
+        let encoded = next.encode();
+        if !register::replace(node, map.epoch.wrapping_add(self.lead), &encoded).await? {
+            return self.catch_up(&map).await;
+        }
+        granted.iter().for_each(|change| log(&next, change));
+        gossip::adopt(node, next, encoded.into());
+        Ok(())
+    }
+
+    async fn catch_up(&mut self, known: &ClusterMap) -> Result<(), Error> {
+        let (version, bytes) = register::read(self.node).await?;
+        let stored = ClusterMap::decode(&bytes).ok().filter(|stored| stored.epoch > known.epoch);
+        self.lead = version.wrapping_sub(stored.as_ref().unwrap_or(known).epoch);
+        if let Some(stored) = stored {
+            gossip::adopt(self.node, stored, bytes.into());
+        }
+        Ok(())
+    }
+}
+
+fn log(map: &ClusterMap, change: &Change) {
+    let name = |node: &NodeId| map.member(*node).map_or("", |member| &member.name);
+    let (node, what) = match change {
+        Change::Join(member) => (&*member.name, "has joined"),
+        Change::Readmit(node) | Change::Return(node) => (name(node), "is back"),
+        Change::Leave(node) => (name(node), "is leaving"),
+        Change::Dismiss { node, .. } => (name(node), "is removed in its absence"),
+        Change::Lose(node) => (name(node), "has been silent for too long, and is being replaced"),
+    };
+    tracing::info!(node, epoch = map.epoch, "a node {what}");
+}
+
+/// A node that its neighbours miss is given up only if it does not answer here either, while others of its
+/// region do. When a whole region is cut off, there is nobody to replace its nodes with.
+pub async fn hold_inquests(node: &Node) {
+    let desk = &node.membership.desk;
+    loop {
+        desk.has_silent.notified().await;
+        let silent = std::mem::take(&mut *lock(&desk.silent));
+        let silent: BTreeSet<NodeId> =
+            silent.into_iter().filter(|(_, at)| is_fresh(*at)).map(|(id, _)| id).collect();
+        if is_in_office(node).await {
+            let map = current(node);
+            let sample = |seat| {
+                let others = map.active(seat).into_iter().filter(|other| !silent.contains(other));
+                others.choose_multiple(&mut rand::rng(), WITNESSES_AT_HOME)
+            };
+            let regions: BTreeSet<_> = silent.iter().filter_map(|&missed| map.seat_of(missed)).collect();
+            let asked = regions.into_iter().flat_map(sample).chain(silent.iter().copied()).collect();
+            let answering = probe(node, asked).await;
+            let in_reach: BTreeSet<_> = answering.iter().map(|&other| map.seat_of(other)).collect();
+            for &dead in silent.difference(&answering).filter(|&&dead| in_reach.contains(&map.seat_of(dead)))
+            {
+                desk.file_wish(Change::Lose(dead));
+            }
+        }
+        sleep(LULL).await;
+    }
+}
