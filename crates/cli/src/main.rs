@@ -1,6 +1,8 @@
 //! The `trellis` binary. It only parses the command line and turns results into exit codes; each
 //! subcommand lives in the crate or module that knows its subject.
 
+mod admin;
+mod members;
 mod security;
 mod status;
 mod target;
@@ -31,6 +33,9 @@ enum Command {
     Verb(verbs::Verb),
     /// Show how each node is doing
     Status(status::StatusArgs),
+    /// Add a node to the cluster, or remove one
+    #[command(subcommand)]
+    Node(members::NodeCommand),
     /// Make the certificates and the secret that secure a cluster
     Cert(security::CertArgs),
     /// Print a credential for a client of a secured cluster
@@ -49,6 +54,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Serve(args) => trellis_node::serve(*args)?,
         Command::Verb(verb) => return verb.run(),
         Command::Status(args) => return status::run(args),
+        Command::Node(command) => members::run(command)?,
         Command::Cert(args) => security::cert(args)?,
         Command::Credential(args) => security::credential(args)?,
         Command::Check(args) => {

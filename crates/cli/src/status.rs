@@ -2,19 +2,17 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anstyle::{AnsiColor, Style};
 use anyhow::Result;
-use futures_util::StreamExt;
 use serde_json::json;
 use trellis_client::api::Member;
-use trellis_node::{NodeStatus, PeerStatus};
-use trellis_security::Http;
+use trellis_node::{MemberStatus, NodeStatus, PeerStatus};
 
+use crate::admin::{self, Admin};
+use crate::members;
 use crate::target::Target;
 
-const PATIENCE: Duration = Duration::from_secs(3);
 const ASKED_AT_ONCE: usize = 64;
 const HEADINGS: [&str; 9] = ["NODE", "REGION", "TAKES", "SHARDS", "LEADS", "BEHIND", "DISK", "UP", "NOTES"];
 
@@ -29,18 +27,23 @@ pub struct StatusArgs {
 
 struct Asked {
     member: Member,
+    in_map: Option<MemberStatus>,
     status: Result<NodeStatus, String>,
 }
 
 /// Succeeds whenever the cluster could be asked, however it is doing.
 pub fn run(args: StatusArgs) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let nodes = runtime.block_on(ask_all(&args.target))?;
+    let admin = Admin::connect(&args.target)?;
+    let nodes = ask_all(&admin);
     let mut out = anstream::stdout().lock();
     if args.json {
-        let node = |Asked { member, status }: &Asked| match status {
-            Ok(status) => json!(status),
-            Err(error) => json!({"name": member.name, "region": member.region, "error": error}),
+        let node = |Asked { member, in_map, status }: &Asked| {
+            let mut node = match status {
+                Ok(status) => json!(status),
+                Err(error) => json!({"name": member.name, "region": member.region, "error": error}),
+            };
+            node["in_map"] = json!(in_map);
+            node
         };
         writeln!(out, "{}", json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>()}))?;
     } else {
@@ -49,20 +52,18 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn ask_all(target: &Target) -> Result<Vec<Asked>> {
-    let access = target.access()?;
-    let map = trellis_client::fetch_map(&target.addresses()?, &access).await?;
-    let members: Vec<_> = map.members.into_iter().filter(|member| target.includes(member)).collect();
-    anyhow::ensure!(!members.is_empty(), "the cluster has no such node or region");
-    let http = Http::new(&access, PATIENCE)?;
-    let ask = async |member: Member| {
-        let request = http.get(&member.http, "/v1/status");
-        let ask = || anyhow::Ok(Http::body(request.call()?)?.read_json()?);
-        let status = tokio::task::spawn_blocking(ask).await?;
-        anyhow::Ok(Asked { member, status: status.map_err(|error| error.to_string()) })
-    };
-    let asked: Vec<_> = futures_util::stream::iter(members).map(ask).buffered(ASKED_AT_ONCE).collect().await;
-    asked.into_iter().collect()
+fn ask_all(admin: &Admin) -> Vec<Asked> {
+    let in_map = admin.cluster().map(|cluster| cluster.members).unwrap_or_default();
+    let mut members: Vec<&Member> = admin.members().collect();
+    let all = || admin.map.members.iter();
+    members.sort_by_cached_key(|&member| {
+        (all().position(|it| it.region == member.region), all().position(|it| it == member))
+    });
+    admin::in_parallel(&members, ASKED_AT_ONCE, |&member| Asked {
+        member: member.clone(),
+        in_map: in_map.iter().find(|other| other.name == member.name).cloned(),
+        status: admin.get(member, "/v1/status").map_err(|error| error.to_string()),
+    })
 }
 
 fn write_table(out: &mut impl Write, nodes: &[Asked]) -> io::Result<()> {
@@ -81,12 +82,14 @@ fn write_table(out: &mut impl Write, nodes: &[Asked]) -> io::Result<()> {
     writeln!(out, "\n{edits} of {} nodes take edits, and {claims} take claims.", nodes.len())
 }
 
-fn row(Asked { member, status }: &Asked) -> (Style, [String; 9]) {
+fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
+    let progress = in_map.as_ref().and_then(members::progress);
     let (name, region, dash) = (member.name.clone(), member.region.clone(), || "-".to_owned());
     let status = match status {
         Ok(status) => status,
         Err(error) => {
-            let note = format!("no answer at {}: {error}", member.http);
+            let note = progress.into_iter().chain([format!("no answer at {}: {error}", member.http)]);
+            let note = note.collect::<Vec<_>>().join("; ");
             let cells = [name, region, "down".into(), dash(), dash(), dash(), dash(), dash(), note];
             return (AnsiColor::Red.on_default(), cells);
         }
@@ -105,7 +108,7 @@ fn row(Asked { member, status }: &Asked) -> (Style, [String; 9]) {
         status.edits_behind.to_string(),
         format!("{:.1} MiB", (status.log_bytes + status.store_bytes) as f64 / f64::from(1 << 20)),
         age(status.uptime_s as u64),
-        notes(status).join("; "),
+        progress.into_iter().chain(notes(status)).collect::<Vec<_>>().join("; "),
     ];
     (style, cells)
 }

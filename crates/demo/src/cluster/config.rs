@@ -22,6 +22,8 @@ pub struct ClusterConfig {
     pub dir: Option<PathBuf>,
     pub regions: Vec<String>,
     pub nodes_per_region: usize,
+    /// Further nodes, which are set up to join but not started.
+    pub spares_per_region: usize,
     /// Three ports for each node from here up, and two more. `None` finds free ones.
     pub first_port: Option<u16>,
     /// Goes into each node's config file, over anything that would be there otherwise.
@@ -43,6 +45,7 @@ impl ClusterConfig {
             dir: None,
             regions: REGIONS.map(String::from).into(),
             nodes_per_region: 1,
+            spares_per_region: 0,
             first_port: None,
             settings: Table::new(),
             env: Vec::new(),
@@ -70,7 +73,10 @@ impl ClusterConfig {
     }
 
     pub(super) fn nodes(&self, dir: &Path, ports: &Ports) -> Vec<Node> {
-        let places = self.regions.iter().flat_map(|r| (1..=self.nodes_per_region).map(move |n| (r, n)));
+        let (founders, all) = (self.nodes_per_region, self.nodes_per_region + self.spares_per_region);
+        let places = [1..=founders, founders + 1..=all].into_iter().flat_map(|numbers| {
+            self.regions.iter().flat_map(move |region| numbers.clone().map(move |number| (region, number)))
+        });
         let node = |(index, (region, number)): (usize, (&String, usize))| {
             let name = format!("{region}-{number}");
             Node {
@@ -91,9 +97,10 @@ impl ClusterConfig {
         fs::create_dir_all(dir.join("config"))?;
         fs::create_dir_all(dir.join("logs"))?;
         let secret = dir.join("secret");
-        let members: Vec<Table> = nodes.iter().map(member).collect();
+        let founders = &nodes[..self.regions.len() * self.nodes_per_region];
+        let members: Vec<Table> = founders.iter().map(member).collect();
         let members = toml::to_string(&Table::from_iter([("members".to_owned(), members.into())]))?;
-        for node in nodes {
+        for (index, node) in nodes.iter().enumerate() {
             let mut own = table([
                 ("name", node.name.clone()),
                 ("data", node.data.display().to_string()),
@@ -105,10 +112,22 @@ impl ClusterConfig {
                 own.insert("tls".into(), security::table(dir, node).into());
             }
             own.extend(self.settings.clone());
+            let members = if index < founders.len() { &*members } else { "" };
+            if members.is_empty() {
+                own.extend(joining(node, founders));
+            }
             fs::write(&node.config, format!("{}\n{members}", toml::to_string(&own)?))?;
         }
         Ok(())
     }
+}
+
+fn joining(node: &Node, founders: &[Node]) -> Table {
+    let mut listen = member(node);
+    listen.retain(|key, _| ["http", "grpc", "peer"].contains(&key));
+    let join: Vec<String> = founders.iter().map(|founder| founder.http.to_string()).collect();
+    let entries = [("region", node.region.clone().into()), ("join", join.into()), ("listen", listen.into())];
+    entries.into_iter().map(|(key, value): (_, Value)| (key.to_owned(), value)).collect()
 }
 
 fn member(node: &Node) -> Table {

@@ -15,6 +15,7 @@ mod config;
 mod disks;
 mod guardian;
 mod manifest;
+mod members;
 mod ports;
 mod process;
 mod security;
@@ -97,7 +98,7 @@ impl LocalCluster {
             None => TempDir::with_prefix("trellis-").map(|dir| (dir.path().to_owned(), Some(dir)))?,
         };
         let lock = lock_folder(&dir)?;
-        let count = 3 * config.regions.len() * config.nodes_per_region + 2;
+        let count = 3 * config.regions.len() * (config.nodes_per_region + config.spares_per_region) + 2;
         let ports =
             config.first_port.map_or_else(|| Ports::free(count), |first| Ports::from(first, count))?;
         let nodes = config.nodes(&dir, &ports);
@@ -141,7 +142,7 @@ impl LocalCluster {
         &self.network
     }
 
-    /// Region by region, named `west-1`, `west-2` and so on.
+    /// The founders and then the spares, each region by region, named `west-1`, `west-2` and so on.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
@@ -173,7 +174,7 @@ impl LocalCluster {
     }
 
     pub fn start_all(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(|node| self.start(&node.name))
+        self.founders().iter().try_for_each(|node| self.start(&node.name))
     }
 
     /// SIGKILL. Returns once the process is gone. What it had sent into a cut never arrives.

@@ -29,7 +29,12 @@ impl Cluster {
     }
 
     pub fn with_nodes_per_region(nodes_per_region: usize) -> Self {
-        let cluster = Self::launch(ClusterConfig { nodes_per_region, ..Self::config() });
+        Self::of(ClusterConfig { nodes_per_region, ..Self::config() })
+    }
+
+    /// Launched, and with every node in touch with every region.
+    pub fn of(config: ClusterConfig) -> Self {
+        let cluster = Self::launch(config);
         cluster.heal();
         cluster
     }
@@ -77,7 +82,7 @@ impl Cluster {
     pub fn heal(&self) {
         self.network().heal();
         let running = self.running();
-        if running.len() == self.nodes().len() {
+        if running.len() >= self.founders().len() {
             let claim = json!({"item": "anything", "shopper": "anyone", "sync": "all"});
             concurrently(running, |node| self.list().decide(node, "claim", claim.clone()));
         }

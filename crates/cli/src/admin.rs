@@ -1,0 +1,100 @@
+//! Asking a cluster's nodes over HTTP, for the commands that operate it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use trellis_client::api::{Map, Member};
+use trellis_node::ClusterStatus;
+use trellis_security::Http;
+
+use crate::target::Target;
+
+const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+const GET_PATIENCE: Duration = Duration::from_secs(3);
+const POST_PATIENCE: Duration = Duration::from_secs(30);
+const LONGEST_ANSWER: u64 = 1 << 30;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AskError {
+    #[error("{0}")]
+    Silent(String),
+    #[error("{message}")]
+    Refused { code: String, message: String },
+}
+
+pub struct Admin {
+    pub map: Map,
+    /// Of the map's members, those that the command line allows. The one that gave the map is first.
+    allowed: Vec<usize>,
+    http: Http,
+}
+
+impl Admin {
+    pub fn connect(target: &Target) -> Result<Self> {
+        let access = target.access()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let map = runtime.block_on(trellis_client::fetch_map(&target.addresses()?, &access))?;
+        let mut allowed: Vec<_> =
+            (0..map.members.len()).filter(|&at| target.includes(&map.members[at])).collect();
+        anyhow::ensure!(!allowed.is_empty(), "the cluster has no such node or region");
+        allowed.sort_by_key(|&at| at != map.answered_by as usize);
+        Ok(Self { map, allowed, http: Http::new(&access, GET_PATIENCE)? })
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.allowed.iter().map(|&at| &self.map.members[at])
+    }
+
+    /// As the first node that answers has it.
+    pub fn cluster(&self) -> Result<ClusterStatus> {
+        self.members().find_map(|member| self.get(member, "/v1/cluster").ok()).context("no node answers")
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, member: &Member, path: &str) -> Result<T, AskError> {
+        read(self.http.get(&member.http, path).call())
+    }
+
+    pub fn post<T: DeserializeOwned>(
+        &self,
+        member: &Member,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, AskError> {
+        let request = self.http.post(&member.http, path).config().timeout_connect(Some(CONNECT_PATIENCE));
+        read(request.timeout_global(Some(POST_PATIENCE)).build().send_json(body))
+    }
+}
+
+fn read<T: DeserializeOwned>(
+    answer: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
+) -> Result<T, AskError> {
+    let silent = |error: ureq::Error| AskError::Silent(error.to_string());
+    let mut answer = answer.map_err(silent)?;
+    let is_success = answer.status().is_success();
+    let body = answer.body_mut().with_config().limit(LONGEST_ANSWER);
+    if is_success {
+        return body.read_json().map_err(silent);
+    }
+    let refusal: serde_json::Value = body.read_json().map_err(silent)?;
+    let field = |name: &str| refusal["error"][name].as_str().unwrap_or_default().to_owned();
+    Err(AskError::Refused { code: field("code"), message: field("message") })
+}
+
+/// The results come in the order of the inputs.
+pub fn in_parallel<I: Sync, T: Send>(inputs: &[I], threads: usize, task: impl Fn(&I) -> T + Sync) -> Vec<T> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let taken = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        taken.map_while(|at| Some((at, task(inputs.get(at)?)))).collect::<Vec<_>>()
+    };
+    std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads.min(inputs.len())).map(|_| scope.spawn(work)).collect();
+        let results =
+            workers.into_iter().flat_map(|worker| worker.join().expect("it has said why it panicked"));
+        BTreeMap::from_iter(results).into_values().collect()
+    })
+}
