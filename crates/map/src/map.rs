@@ -110,6 +110,12 @@ impl ClusterMap {
         self.members.get(&node).or_else(former)
     }
 
+    /// Where to dial each node, including those that were removed lately and may return with edits.
+    pub fn peer_addresses(&self) -> impl Iterator<Item = (NodeId, String)> {
+        let former = self.former.iter().map(|(node, member)| (node, member));
+        self.members.iter().chain(former).map(|(&node, member)| (node, member.peer.clone()))
+    }
+
     pub fn standing(&self, node: NodeId) -> Standing {
         let usual = if self.members.contains_key(&node) { Standing::Active } else { Standing::Removed };
         self.standings.get(&node).copied().unwrap_or(usual)

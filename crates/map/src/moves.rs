@@ -18,7 +18,7 @@ const MOST_INCOMING: usize = 64;
 const MOST_OUTGOING: usize = 128;
 /// A seat with a successor does not lead, so most of a shard's seats must have none.
 const MOST_IN_ONE_SHARD: usize = 2;
-const FORMER_MEMBERS_KEPT: usize = 256;
+const FORMER_MEMBERS_KEPT: usize = 1024;
 
 /// What one node says of its moves. Each shard comes with its tenant's `since`, so that old news does nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -126,7 +126,7 @@ impl Node {
 
     /// Makes `map` the one that the transport, the workers and clients go by.
     pub fn adopt(&self, map: ClusterMap) {
-        self.transport.set_addresses(map.members.iter().map(|(&node, member)| (node, member.peer.clone())));
+        self.transport.set_addresses(map.peer_addresses());
         self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
         self.map.send_replace(Arc::new(map));
         self.inboxes.tell_all(|| Event::Look);

@@ -1,5 +1,6 @@
 //! What an operator asks of any node about the members, and the answer to "how far has it come?".
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -7,8 +8,8 @@ use tokio::time::{Instant, timeout};
 use trellis_api::{Error, ErrorCode};
 use trellis_map::{Change, Refusal, Standing};
 
-use super::current;
 use super::message::{Message, probe};
+use super::{current, register};
 use crate::errors::invalid;
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -69,7 +70,7 @@ impl MemberCommand {
     /// Returns once the map has it. The shards follow by themselves.
     pub(crate) async fn run(&self, node: &Node) -> Result<ClusterStatus, Error> {
         let (Self::Add { name } | Self::Remove { name, .. }) = self;
-        let map = current(node);
+        let map = latest(node).await;
         let subject = map.node_once_named(name).ok_or_else(|| refused(Refusal::NoSuchNode))?;
         let change = match *self {
             Self::Add { .. }
@@ -99,6 +100,17 @@ impl MemberCommand {
         bring_about(node, change).await?;
         Ok(ClusterStatus::of(&current(node)))
     }
+}
+
+/// An operator may know of a change sooner than gossip brings it here. Without a majority, this node's map must do.
+async fn latest(node: &Node) -> Arc<ClusterMap> {
+    if let Ok((_, bytes)) = register::read(node).await
+        && let Ok(stored) = ClusterMap::decode(&bytes)
+    {
+        Message::Map(bytes.into()).send(node, [node.id]);
+        let _ = timeout(WISH_EVERY, node.map.subscribe().wait_for(|map| map.epoch >= stored.epoch)).await;
+    }
+    current(node)
 }
 
 pub fn refused(refusal: Refusal) -> Error {
