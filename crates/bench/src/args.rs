@@ -65,6 +65,9 @@ pub struct Args {
     /// Load the lists and stop
     #[arg(long, requires = "seed", conflicts_with = "skip_load", help_heading = "From several machines")]
     pub(crate) load_only: bool,
+    /// Load at most this many items a second from this process [default: as many as are taken]
+    #[arg(long, value_name = "N", help_heading = "From several machines")]
+    pub(crate) load_rate: Option<f64>,
     /// Use the lists that were loaded under this seed before, at this scale or a larger one
     #[arg(long, requires = "seed", help_heading = "From several machines")]
     pub(crate) skip_load: bool,

@@ -38,7 +38,8 @@ pub async fn ends_loaded(plan: &Plan) -> Result<[bool; 2]> {
     Ok([is_used(homes.next()).await?, is_used(homes.next_back()).await?])
 }
 
-pub fn load(plan: &Plan, violations: &mut Violations) -> Result<Loaded> {
+/// `rate` is in items a second.
+pub fn load(plan: &Plan, rate: Option<f64>, violations: &mut Violations) -> Result<Loaded> {
     ensure!(
         block_on(ends_loaded(plan))? == [false; 2],
         "this seed's lists are loaded already; use --skip-load or another seed"
@@ -47,9 +48,9 @@ pub fn load(plan: &Plan, violations: &mut Violations) -> Result<Loaded> {
     let threads = ((lists / LISTS_PER_THREAD).ceil() as u32).clamp(1, MOST_THREADS);
     let style = ProgressStyle::with_template("loading {wide_bar} {human_pos}/{human_len} lists, {eta} left")?;
     let progress = ProgressBar::new(lists as u64).with_style(style);
-    let started = Instant::now();
+    let (started, rate) = (Instant::now(), rate.map_or(f64::INFINITY, |rate| rate / f64::from(threads)));
     let items =
-        on_threads(vec![(); threads as usize], async |thread, ()| fill(plan, thread, &progress).await)?;
+        on_threads(vec![(); threads as usize], async |thread, ()| fill(plan, thread, rate, &progress).await)?;
     let loaded = Loaded {
         lists: progress.position(),
         items: items.iter().sum(),
@@ -75,16 +76,20 @@ pub fn load(plan: &Plan, violations: &mut Violations) -> Result<Loaded> {
 }
 
 /// Returns how many items it added.
-async fn fill(plan: &Plan, thread: Part, progress: &ProgressBar) -> Result<u64> {
+async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> Result<u64> {
     let mut pipeline = plan.connect::<(Region, Instant)>().await?;
     let routes = plan.routes(Route::Region);
     let submission =
         |call, region: Region| Submission { call, route: routes[usize::from(region)].clone(), session: 0 };
     let (mut homes, mut finished, mut items) = (plan.homes(thread), Vec::new(), 0);
-    let mut last_told = Instant::now();
+    let (began, mut last_told) = (Instant::now(), Instant::now());
     loop {
+        let ahead = Duration::from_secs_f64(items as f64 / rate).saturating_sub(began.elapsed());
+        if !ahead.is_zero() {
+            tokio::time::sleep(ahead).await;
+        }
         let (now, mut lists) = (Instant::now(), 0);
-        while pipeline.in_flight() < WINDOW
+        while pipeline.in_flight() < WINDOW.min((rate / 50.0) as usize + 1)
             && let Some(side) = homes.next()
         {
             let list = plan.population.list_name(side.household);

@@ -106,7 +106,7 @@ fn measure(args: &Args) -> Result<Measured> {
             "this seed's lists are not loaded at this scale; use --load-only first"
         );
     } else {
-        measured.loaded = Some(load::load(&plan, &mut measured.violations)?);
+        measured.loaded = Some(load::load(&plan, args.load_rate, &mut measured.violations)?);
     }
     if !args.load_only {
         let timing = schedule(&plan, args.start_at, &mut measured.run)?;

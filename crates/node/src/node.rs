@@ -184,6 +184,12 @@ impl Shell for PeerListener {
         }
     }
 
+    fn before_waiting(&self) {
+        if let Some(node) = self.node.get() {
+            node.inboxes.crowd.nap();
+        }
+    }
+
     fn peers_changed(&self, peers: &Arc<Peers>) {
         if let Some(node) = self.node.get() {
             node.inboxes.tell_all(|| Event::Look);

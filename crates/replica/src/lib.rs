@@ -29,10 +29,10 @@ pub mod store;
 mod wire;
 
 pub use disk::job::{Done, Job, JobKind};
-pub use host::Host;
 pub use host::outbox::{BatchId, Output};
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ShardStatus, Status};
+pub use host::{Host, PREFETCHED};
 pub use placement::{Seat, Seats, ShardId, Tenant};
 pub use request::{
     Action, Answer, EditBytes, Frontier, Outcome, Refusal, Request, RequestId, SyncLevel, Ticket, View,

@@ -1,7 +1,7 @@
 //! Everything that one replica says to another. Any message may be lost or overtaken.
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::Key;
+use trellis_lattice::{Dot, Key};
 
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
@@ -15,6 +15,8 @@ use crate::spread::stream::Change;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message<'a> {
     Change(#[serde(borrow)] Change<'a>),
+    /// Asks an origin for its changes from this one on.
+    Resend(Dot),
     Progress(Progress),
     Fetch(Fetch),
     Fetched(Box<Fetched>),
@@ -57,4 +59,16 @@ pub struct Confirmed {
     pub term: u64,
     pub turn: u64,
     pub attempt: Attempt,
+}
+
+impl Message<'_> {
+    /// The object that it is about, for the kinds that come in numbers.
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Self::Change(Change { key, .. })
+            | Self::Offer(Offer { key, .. })
+            | Self::Fetch(Fetch { key, .. }) => Some(key),
+            _ => None,
+        }
+    }
 }

@@ -21,6 +21,7 @@ use crate::order::holds::Holds;
 use crate::order::recall::Office;
 use crate::spread::catch_up::Pull;
 use crate::spread::progress::Sources;
+use crate::spread::resend::Sent;
 use crate::spread::strays::Strays;
 use crate::spread::stream::Streams;
 use crate::{Seat, Seats, ShardId};
@@ -40,6 +41,7 @@ pub struct Replica {
     pub standing: Standing,
 
     pub streams: Streams,
+    pub sent: Sent,
     pub sources: Sources,
     pub pull: Option<Pull>,
     pub strays: Strays,
@@ -70,6 +72,7 @@ impl Replica {
             lives: Lives::new(cx.settings.regions),
             standing: Standing::default(),
             streams: Streams::default(),
+            sent: Sent::default(),
             sources: Sources::default(),
             pull: None,
             strays: Strays::default(),

@@ -63,6 +63,7 @@ impl<O: Object> Shard<O> {
         let replica = &mut self.replica;
         match (message, replica.tenancy.seat_of(from)) {
             (Message::Change(change), _) => self.on_change(cx, &change),
+            (Message::Resend(dot), _) => replica.on_resend(cx, from, dot),
             (Message::Progress(progress), _) => replica.on_progress(cx, from, progress),
             (Message::Fetch(fetch), _) if cx.can_load() || self.cache.get(&fetch.key).is_some() => {
                 self.run(cx, &fetch.key.clone(), Task::Serve(from, Box::new(fetch)));

@@ -37,6 +37,10 @@ pub struct Tls {
 pub trait Shell: Send + Sync + 'static {
     fn receive(&self, frame: Frame);
 
+    /// A thread that reads order and live frames has run out of them. The one exception to the rule: sleeping here
+    /// for a millisecond or two lets it read more with each wake-up.
+    fn before_waiting(&self) {}
+
     fn peers_changed(&self, peers: &Arc<Peers>);
 
     /// Asked about every 100 ms.

@@ -150,6 +150,14 @@ async fn greet(
 }
 
 fn tune(socket: &TcpStream, track: Track) -> io::Result<()> {
+    // BBR all but stops a connection for a round trip every ten seconds, to measure it. Either of these
+    // may be missing or forbidden, and then the system's choice stands.
+    #[cfg(target_os = "linux")]
+    if track != Track::Lane(Lane::Bulk) {
+        let _ = [&b"cubic"[..], b"reno"]
+            .iter()
+            .any(|name| SockRef::from(socket).set_tcp_congestion(name).is_ok());
+    }
     let socket = SockRef::from(socket);
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;

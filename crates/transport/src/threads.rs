@@ -1,6 +1,7 @@
 //! The transport's threads. Each runs a runtime of its own, so that no task waits behind another kind.
 
 use std::io;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
@@ -8,6 +9,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use trellis_mesh::{Lane, NodeId};
 
+use crate::Shell;
 use crate::line::Track;
 
 pub(crate) struct Runtimes {
@@ -33,14 +35,16 @@ impl Runtimes {
 pub(crate) struct Threads(Mutex<Vec<(oneshot::Sender<()>, JoinHandle<()>)>>);
 
 impl Threads {
-    pub fn start(urgent: usize) -> io::Result<(Self, Runtimes)> {
+    pub fn start(urgent: usize, shell: &Arc<dyn Shell>) -> io::Result<(Self, Runtimes)> {
         let threads = Self::default();
         let runtimes = Runtimes {
             // First to stop, so that no connection is adopted after its reader has gone.
-            door: threads.spawn("peer-door")?,
-            heartbeats: threads.spawn("peer-heartbeats")?,
-            bulk: threads.spawn("peer-bulk")?,
-            urgent: (0..urgent.max(1)).map(|_| threads.spawn("peer-frames")).collect::<io::Result<_>>()?,
+            door: threads.spawn("peer-door", None)?,
+            heartbeats: threads.spawn("peer-heartbeats", None)?,
+            bulk: threads.spawn("peer-bulk", None)?,
+            urgent: (0..urgent.max(1))
+                .map(|_| threads.spawn("peer-frames", Some(shell.clone())))
+                .collect::<io::Result<_>>()?,
         };
         Ok((threads, runtimes))
     }
@@ -55,12 +59,18 @@ impl Threads {
         }
     }
 
-    fn spawn(&self, name: &str) -> io::Result<Handle> {
+    fn spawn(&self, name: &str, paced_by: Option<Arc<dyn Shell>>) -> io::Result<Handle> {
         let (running, stopped) = oneshot::channel();
         let (report, built) = std::sync::mpsc::sync_channel(1);
         // The runtime lives wholly on its thread, so that callers may be inside one of their own.
         let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
-            match Builder::new_current_thread().enable_io().enable_time().build() {
+            let before_waiting = move || paced_by.iter().for_each(|shell| shell.before_waiting());
+            match Builder::new_current_thread()
+                .on_thread_park(before_waiting)
+                .enable_io()
+                .enable_time()
+                .build()
+            {
                 Ok(runtime) => {
                     let _ = report.send(Ok(runtime.handle().clone()));
                     let _ = runtime.block_on(stopped);

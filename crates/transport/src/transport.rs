@@ -28,7 +28,7 @@ impl Transport {
         listener: std::net::TcpListener,
         shell: Arc<dyn Shell>,
     ) -> Result<Self, StartError> {
-        let (threads, runtimes) = Threads::start(config.threads)?;
+        let (threads, runtimes) = Threads::start(config.threads, &shell)?;
         let hub = Arc::new(Hub::new(config, shell, runtimes)?);
         listener.set_nonblocking(true)?;
         SockRef::from(&listener).listen(LISTEN_BACKLOG)?;

@@ -16,6 +16,7 @@ use trellis_replica::{BatchId, Done, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::Shares;
+use super::pace::Crowd;
 use super::replies::Asker;
 use super::report::Report;
 use crate::call::Call;
@@ -74,6 +75,8 @@ struct Queue {
     requests: usize,
     shares: Shares,
     is_asleep: bool,
+    /// Only the end of a sync wakes it.
+    is_resting: bool,
 }
 
 #[derive(Default)]
@@ -105,6 +108,7 @@ impl Inbox {
             }
             queue.frame_bytes += bytes.len();
         }
+        queue.is_asleep |= queue.is_resting && matches!(event, Event::Synced(_));
         queue.events.push(event);
         self.wake(queue);
     }
@@ -143,6 +147,21 @@ impl Inbox {
         std::mem::swap(&mut queue.events, events);
     }
 
+    /// Waits for a sync to end, until that uptime.
+    pub(super) fn take_synced(&self, until: Duration) -> Option<BatchId> {
+        let mut queue = self.lock();
+        loop {
+            let patience = until.checked_sub(uptime())?;
+            let synced = queue.events.extract_if(.., |event| matches!(event, Event::Synced(_))).last();
+            if let Some(Event::Synced(batch)) = synced {
+                return Some(batch);
+            }
+            queue.is_resting = true;
+            queue = self.alarm.wait_timeout(queue, patience).expect("a panic ends the process").0;
+            queue.is_resting = false;
+        }
+    }
+
     pub(super) fn take_batch(&self) -> Option<Batch> {
         let mut queue = self.lock();
         let batch = queue.batches.pop_front()?;
@@ -171,11 +190,12 @@ impl Inbox {
 pub struct Inboxes {
     inboxes: Vec<Inbox>,
     shards: u32,
+    pub crowd: Crowd,
 }
 
 impl Inboxes {
     pub fn new(workers: usize, shards: u32) -> Self {
-        Self { inboxes: (0..workers).map(|_| Inbox::default()).collect(), shards }
+        Self { inboxes: (0..workers).map(|_| Inbox::default()).collect(), shards, crowd: Crowd::default() }
     }
 
     pub fn all(&self) -> &[Inbox] {

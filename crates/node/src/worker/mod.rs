@@ -21,7 +21,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use trellis_lattice::AnyObject;
 use trellis_mesh::{NodeId, Peers};
-use trellis_replica::Output;
+use trellis_replica::{Output, PREFETCHED};
 
 use self::admission::Admission;
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
@@ -124,9 +124,18 @@ impl Worker {
             self.flush();
             inbox.note_turn(None);
             if self.intake.is_none() {
-                std::thread::sleep(pace.rest(deliveries, began, uptime()));
+                self.rest(inbox, pace.rest_until(deliveries, began, &node.inboxes.crowd));
             }
             patience = self.patience();
+        }
+    }
+
+    /// Takes nothing in before the beat, but answers and frames that waited for a sync leave as soon as it ends.
+    fn rest(&mut self, inbox: &Inbox, until: Option<Duration>) {
+        while let Some(batch) = until.and_then(|until| inbox.take_synced(until)) {
+            self.host.synced(batch);
+            self.host.release(&mut self.output);
+            self.hand_on();
         }
     }
 
@@ -185,7 +194,11 @@ impl Worker {
                     )
                 }
             };
-            while let Some(call) = calls.next() {
+            for number in 0.. {
+                if number % PREFETCHED == 0 {
+                    self.host.prefetch(calls.as_slice().iter().map(|next| (next.shard, &next.call.key)));
+                }
+                let Some(call) = calls.next() else { break };
                 self.admit(reply, arrived, call);
                 taken += 1;
                 if taken % REQUESTS_BETWEEN_CLOCK_READINGS == 0 {
@@ -202,8 +215,12 @@ impl Worker {
     }
 
     fn flush(&mut self) {
+        self.host.flush(&mut self.output);
+        self.hand_on();
+    }
+
+    fn hand_on(&mut self) {
         let mut output = std::mem::take(&mut self.output);
-        self.host.flush(&mut output);
         let Node { disk, transport, .. } = &*self.node;
         for (batch, bytes) in output.log.drain(..) {
             disk.log.append(self.index, batch.0, &bytes);

@@ -1,16 +1,26 @@
-//! When a worker's loop turns.
+//! When a node's threads wake.
 //!
-//! A turn has fixed costs: a wake-up, a log batch, a frame to each peer, a write to each client. Under load a
-//! worker therefore rests until the next millisecond, and lets its inputs gather. All workers rest until the
-//! same instant, so their batches share a sync. A rest that gathers next to nothing has only made somebody wait,
-//! so after one of those the worker goes back to turning for every input, and tries resting again later.
+//! A wake-up, a frame and a sync each cost as much as dozens of requests, whatever they carry. Under load a
+//! worker therefore turns only on the beat, and lets its inputs gather. All workers share the beat, so their
+//! batches share a sync, and the threads that read sockets nap until just before it. A rest that gathers next to
+//! nothing has only made somebody wait, so after one of those the worker goes back to turning for every input,
+//! and tries resting again later.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-const BEAT_MICROS: u64 = 1000;
+use super::uptime;
+
+const BEAT_MICROS: u64 = 2000;
+/// How long before the beat the sockets are read.
+const LEAD: Duration = Duration::from_micros(250);
 /// How many deliveries a rest must gather to be worth it.
-const WORTHWHILE: usize = 2;
+const WORTHWHILE: usize = 3;
 const TURNS_BETWEEN_TRIES: u32 = 16;
+
+fn beat_after(time: Duration) -> Duration {
+    Duration::from_micros((time.as_micros() as u64 / BEAT_MICROS + 1) * BEAT_MICROS)
+}
 
 #[derive(Default)]
 pub struct Pace {
@@ -19,18 +29,36 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// How long to rest after a turn that took in this many deliveries. Times are uptimes.
-    pub fn rest(&mut self, deliveries: usize, began: Duration, now: Duration) -> Duration {
-        if std::mem::take(&mut self.rested) && deliveries < WORTHWHILE {
-            self.eager_turns = TURNS_BETWEEN_TRIES;
+    /// Until when to rest after a turn that began at `began` and took in this many deliveries.
+    pub fn rest_until(&mut self, deliveries: usize, began: Duration, crowd: &Crowd) -> Option<Duration> {
+        if std::mem::take(&mut self.rested) {
+            if deliveries < WORTHWHILE {
+                self.eager_turns = TURNS_BETWEEN_TRIES;
+            } else {
+                crowd.until_micros.store(beat_after(began).as_micros() as u64, Relaxed);
+            }
         }
         if self.eager_turns > 0 {
             self.eager_turns -= 1;
-            return Duration::ZERO;
+            return None;
         }
         self.rested = true;
-        let next_beat = (began.as_micros() as u64 / BEAT_MICROS + 1) * BEAT_MICROS;
-        Duration::from_micros(next_beat).saturating_sub(now)
+        Some(beat_after(began))
+    }
+}
+
+/// Whether the workers are on the beat.
+#[derive(Default)]
+pub struct Crowd {
+    until_micros: AtomicU64,
+}
+
+impl Crowd {
+    /// For a thread that is about to wait for its sockets: nothing that it read before the next beat
+    /// would be looked at, so it may as well read it all at once.
+    pub fn nap(&self) {
+        let beat = Duration::from_micros(self.until_micros.load(Relaxed));
+        std::thread::sleep(beat.saturating_sub(LEAD).saturating_sub(uptime()));
     }
 }
 
@@ -39,8 +67,10 @@ mod tests {
     use super::*;
 
     fn rests(deliveries: usize) -> usize {
-        let (mut pace, now) = (Pace::default(), Duration::from_micros(5_200));
-        (0..100).filter(|_| pace.rest(deliveries, now, now) == Duration::from_micros(800)).count()
+        let (mut pace, crowd, now) = (Pace::default(), Crowd::default(), Duration::from_micros(5_200));
+        (0..100)
+            .filter(|_| pace.rest_until(deliveries, now, &crowd) == Some(Duration::from_millis(6)))
+            .count()
     }
 
     #[test]

@@ -12,15 +12,19 @@ pub mod status;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use trellis_lattice::{Key, Malformed, Object};
 use trellis_mesh::{Clock, NodeId, Peers};
 
 use self::context::Context;
 use crate::disk::checkpoint::Base;
 use crate::disk::record::Record;
+use crate::message::Message;
 use crate::shard::Shard;
 use crate::{Answer, BatchId, Done, Output, Refusal, Request, Settings, ShardId, Status, Tenant, wire};
 
+/// How many objects are worth prefetching together.
+pub const PREFETCHED: usize = 32;
 const TICK: Duration = Duration::from_millis(25);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
@@ -131,12 +135,30 @@ impl<O: Object> Host<O> {
 
     /// Takes the messages of a frame that are for this host's shards.
     pub fn receive(&mut self, from: NodeId, frame: &[u8]) -> Result<(), Malformed> {
-        for piece in wire::split(frame) {
-            let (id, piece) = piece?;
-            self.with(id, |shard, cx| wire::decode(wire::body(piece)).map(|it| shard.receive(cx, from, it)))
-                .transpose()?;
+        let mut pieces = wire::split(frame).peekable();
+        let mut messages: Vec<(ShardId, Message)> = Vec::new();
+        while pieces.peek().is_some() {
+            for piece in pieces.by_ref().take(PREFETCHED) {
+                let (id, piece) = piece?;
+                if self.shard(id).is_some() {
+                    messages.push((id, wire::decode(wire::body(piece))?));
+                }
+            }
+            self.prefetch(messages.iter().filter_map(|(id, message)| Some((*id, message.key()?))));
+            for (id, message) in messages.drain(..) {
+                self.with(id, |shard, cx| shard.receive(cx, from, message));
+            }
         }
         Ok(())
+    }
+
+    /// Starts to bring the first [`PREFETCHED`] of these objects into the processor's cache. Waiting for memory is
+    /// most of the cost of a request, and this way the waits overlap.
+    pub fn prefetch<'a>(&self, objects: impl Iterator<Item = (ShardId, &'a Key)>) {
+        let caches = objects.filter_map(|(id, key)| Some((&self.shard(id)?.cache, key))).take(PREFETCHED);
+        let slots: SmallVec<[_; PREFETCHED]> = caches.filter_map(|(cache, key)| cache.get(key)).collect();
+        slots.iter().for_each(|slot| slot.prefetch());
+        slots.iter().for_each(|slot| slot.prefetch_contents());
     }
 
     /// This batch and all before it are on disk.
@@ -165,12 +187,17 @@ impl<O: Object> Host<O> {
             let shard = self.shards[at].as_mut().expect("shards are never removed");
             shard.flush(&mut self.cx);
         }
-        self.cx.outbox.flush(out);
+        self.cx.outbox.flush(self.cx.now(), out);
+    }
+
+    /// Between turns: lets out what [`synced`](Self::synced) has freed, and does nothing else.
+    pub fn release(&mut self, out: &mut Output) {
+        self.cx.outbox.release(out);
     }
 
     /// The uptime by which to flush again, if nothing arrives.
     pub fn next_wake(&self) -> Duration {
-        self.next_tick
+        self.cx.outbox.live_due().map_or(self.next_tick, |due| due.min(self.next_tick))
     }
 
     pub fn unsynced_bytes(&self) -> usize {
@@ -190,8 +217,12 @@ impl<O: Object> Host<O> {
 
     /// An object and its turn, if it is in memory.
     pub fn peek(&self, id: ShardId, key: &Key) -> Option<(u64, &O)> {
-        let slot = self.shards.get(self.index_of(id)?)?.as_ref()?.cache.get(key)?;
+        let slot = self.shard(id)?.cache.get(key)?;
         Some((slot.head.turn, &slot.object))
+    }
+
+    fn shard(&self, id: ShardId) -> Option<&Shard<O>> {
+        self.shards.get(self.index_of(id)?)?.as_deref()
     }
 
     fn index_of(&self, id: ShardId) -> Option<usize> {

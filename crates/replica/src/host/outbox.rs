@@ -14,6 +14,10 @@ use crate::disk::record::Record;
 use crate::message::Message;
 use crate::{Answer, Job, JobKind, ShardId, Ticket, wire};
 
+/// A frame costs as much as dozens of changes, and nobody waits for live ones, so they go out this often.
+const LIVE_EVERY: Duration = Duration::from_millis(10);
+const FULL_FRAME: usize = 256 << 10;
+
 /// Numbers a host's log batches, from 1 in each run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BatchId(pub u64);
@@ -47,6 +51,8 @@ pub struct Outbox {
     sealed: BatchId,
     synced: BatchId,
     open: Gated,
+    live: Gated,
+    next_live: Duration,
     waiting: VecDeque<(BatchId, Gated)>,
     waiting_bytes: usize,
     ready: Output,
@@ -64,20 +70,32 @@ impl Outbox {
     }
 
     pub fn send(&mut self, to: impl Iterator<Item = NodeId>, lane: Lane, shard: ShardId, message: &Message) {
-        self.piece.clear();
+        let mut piece = std::mem::take(&mut self.piece);
+        piece.clear();
         for node in to {
-            if self.piece.is_empty() {
-                wire::append_piece(&mut self.piece, shard, message);
+            if piece.is_empty() {
+                wire::append_piece(&mut piece, shard, message);
             }
-            let frames = &mut self.open.frames;
-            let at =
-                frames.iter().position(|frame| (frame.0, frame.1) == (node, lane)).unwrap_or_else(|| {
-                    frames.push((node, lane, Vec::with_capacity(2048)));
-                    frames.len() - 1
-                });
-            frames[at].2.extend_from_slice(&self.piece);
-            self.open.bytes += self.piece.len();
+            self.send_pieces(node, lane, &piece);
         }
+        self.piece = piece;
+    }
+
+    pub fn send_pieces(&mut self, node: NodeId, lane: Lane, pieces: &[u8]) {
+        let gated = if lane == Lane::Live { &mut self.live } else { &mut self.open };
+        let frames = &mut gated.frames;
+        let at = frames.iter().rposition(|frame| (frame.0, frame.1) == (node, lane));
+        let at = at.filter(|at| frames[*at].2.len() < FULL_FRAME).unwrap_or_else(|| {
+            frames.push((node, lane, Vec::with_capacity(4096)));
+            frames.len() - 1
+        });
+        frames[at].2.extend_from_slice(pieces);
+        gated.bytes += pieces.len();
+    }
+
+    /// When the live changes that have gathered are due to leave.
+    pub fn live_due(&self) -> Option<Duration> {
+        (self.live.bytes > 0).then_some(self.next_live)
     }
 
     pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
@@ -119,8 +137,13 @@ impl Outbox {
     }
 
     /// Ends a turn: seals its batch, and lets out whatever is no longer waiting.
-    pub fn flush(&mut self, out: &mut Output) {
+    pub fn flush(&mut self, now: Duration, out: &mut Output) {
         let mut gated = std::mem::take(&mut self.open);
+        if self.live_due().is_some_and(|due| now >= due) {
+            self.next_live = now + LIVE_EVERY;
+            gated.frames.append(&mut self.live.frames);
+            gated.bytes += std::mem::take(&mut self.live.bytes);
+        }
         if !self.batch.is_empty() {
             self.sealed = self.newest();
             gated.bytes += self.batch.len();
@@ -131,6 +154,10 @@ impl Outbox {
             self.waiting_bytes += gated.bytes;
             self.waiting.push_back((self.sealed, gated));
         }
+        self.release(out);
+    }
+
+    pub fn release(&mut self, out: &mut Output) {
         while self.waiting.front().is_some_and(|(after, _)| *after <= self.synced) {
             let (_, gated) = self.waiting.pop_front().expect("just seen");
             self.waiting_bytes -= gated.bytes;

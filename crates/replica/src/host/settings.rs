@@ -31,6 +31,8 @@ pub struct Limits {
     pub waiters: usize,
     /// Changes kept from one origin while an earlier one is missing.
     pub early_changes: usize,
+    /// Changes of its own that a shard keeps to send again.
+    pub resent_changes: u64,
     /// Applied Raft entries kept for followers that lag.
     pub raft_entries: usize,
     /// Unagreed edits at which the leader settles an object, so that no claim has to carry more.
@@ -51,12 +53,13 @@ impl Default for Limits {
             unsynced_bytes: 64 << 20,
             parked_tasks: 200_000,
             waiters: 4096,
-            early_changes: 32_768,
+            early_changes: 8192,
+            resent_changes: 4096,
             raft_entries: 2048,
             unagreed_edits: 48,
             listed_objects: 4096,
             fetched_outcomes: 20_000,
-            bulk_window: (64, 4096),
+            bulk_window: (256, 4096),
             edit_id_life: Duration::from_secs(65),
         }
     }
@@ -67,6 +70,7 @@ impl Limits {
     pub fn tiny() -> Self {
         Self {
             early_changes: 4,
+            resent_changes: 3,
             raft_entries: 3,
             unagreed_edits: 5,
             listed_objects: 2,

@@ -40,6 +40,8 @@ counters! {
     objects_adopted,
     /// Pages of outcomes fetched ahead of their object.
     history_pages,
+    /// Gaps in a stream that its origin was asked to fill.
+    resends,
     /// Catch-ups begun.
     catch_ups,
     /// Catch-ups given up, to be resumed later.

@@ -109,6 +109,10 @@ impl EditIds {
             .collect()
     }
 
+    pub fn prefetch(&self) {
+        std::hint::black_box([self.noted.front(), self.noted.back()].map(|end| end.map(|(_, noted)| *noted)));
+    }
+
     pub fn is_fresh(&self, cx: &Context) -> bool {
         self.noted.back().is_some_and(|(_, noted)| !has_expired(cx, *noted))
     }

@@ -1,6 +1,7 @@
 //! An object in memory, with what the protocol keeps beside it.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -103,6 +104,18 @@ impl<O: Object> Slot<O> {
             stirred: false,
             listed_busy: false,
         })
+    }
+
+    /// Touches the slot's own cache lines.
+    pub fn prefetch(&self) {
+        black_box((self.head.turn, self.used_at, self.history.stored_through, self.object.heap_bytes()));
+        black_box((self.ids.heap_bytes(), self.key.kind(), self.seen().is_empty()));
+    }
+
+    /// Touches what the slot points to.
+    pub fn prefetch_contents(&self) {
+        self.object.prefetch();
+        self.ids.prefetch();
     }
 
     pub fn encode_row(&self, out: &mut Vec<u8>) {

@@ -21,7 +21,7 @@ use crate::{RequestId, Seat, Seats};
 /// A witness is late after a round trip and a half, but never sooner than this.
 const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 /// Edits that a report names come by their stream at about the same time.
-const FETCH_AFTER: Duration = Duration::from_millis(20);
+const FETCH_AFTER: Duration = Duration::from_millis(30);
 /// By then the asker has offered again, or given up.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// While entries are in flight each repeats their edits, so a hot object's are spaced out.

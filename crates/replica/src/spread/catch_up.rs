@@ -131,6 +131,7 @@ impl Replica {
             }
             return self.finish_pull(cx);
         }
+        self.ask_for_resends(cx);
         let source = self.choose_source(cx);
         self.sources.wants_pull = source.is_some();
         // A shard that needs this replica's vote does not wait its turn.

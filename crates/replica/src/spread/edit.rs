@@ -82,11 +82,11 @@ impl<O: Object> Visit<'_, O> {
         self.replica.write(self.cx, &Record::Change(change.clone()));
         self.slot.written_in = self.cx.outbox.newest();
         self.merge_change(&change);
-        self.replica.send_all(
-            self.cx,
-            self.replica.tenancy.listeners(),
-            Lane::Live,
-            &Message::Change(change),
-        );
+        let piece = self.replica.sent.push(self.cx, self.replica.id, dot.number, &Message::Change(change));
+        for node in self.replica.tenancy.listeners() {
+            if node != self.cx.settings.node && self.cx.reaches(node) {
+                self.cx.outbox.send_pieces(node, Lane::Live, piece);
+            }
+        }
     }
 }

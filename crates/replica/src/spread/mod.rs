@@ -1,8 +1,8 @@
 //! Edits and reads: how what one replica has heard reaches the others.
 //!
 //! An [`edit`] is logged, and goes to the peers in its origin's [`stream`]. Replicas compare their
-//! [`progress`] once a second, and one that has fallen behind will [`catch_up`] by asking any peer
-//! which objects changed. Objects move by [`fetch`], which also serves a [`read`] whose token is ahead.
+//! [`progress`] once a second, and one that has fallen behind asks for a [`resend`], or will [`catch_up`]
+//! by asking any peer which objects changed. Objects move by [`fetch`], which also serves a [`read`] whose token is ahead.
 //! What a fetch brings ahead of every stream is passed on as [`strays`].
 
 pub mod catch_up;
@@ -10,6 +10,7 @@ pub mod edit;
 pub mod fetch;
 pub mod progress;
 pub mod read;
+pub mod resend;
 pub mod strays;
 pub mod stream;
 pub mod window;

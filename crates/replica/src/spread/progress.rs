@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::Seen;
+use trellis_lattice::{Dot, Seen};
 use trellis_mesh::{Lane, NodeId};
 
 use crate::Seats;
@@ -21,6 +21,8 @@ pub struct Progress {
     pub have: Seen,
     /// Its objects include every Raft entry up to here.
     pub copied: u64,
+    /// The oldest of its own changes that it can send again.
+    pub resends_from: Option<Dot>,
     pub lives: Digest,
     pub seated: bool,
     pub rejoined: bool,
@@ -35,6 +37,8 @@ pub struct Source {
     owed_reply: bool,
     /// It had this, which was lacking here, at this time.
     pub ahead: Option<(Seen, Duration)>,
+    /// Where its stream was last asked to go on from.
+    pub asked_from: Option<Dot>,
 }
 
 #[derive(Default)]
@@ -74,6 +78,7 @@ impl Replica {
         Progress {
             have: self.streams.have(),
             copied: self.copied(),
+            resends_from: self.sent.oldest(self.origin),
             lives: self.lives.digest(),
             seated: self.tenancy.seat.is_some(),
             rejoined: self.is_rejoined(),
@@ -123,6 +128,7 @@ impl Replica {
             }
         }
         self.streams.forget_old(cx.now(), self.pull.is_some());
+        self.sent.forget_old(cx.now());
         self.tick_strays(cx);
         self.tick_salvage(cx);
         self.tick_folds(cx);
@@ -144,10 +150,11 @@ impl Replica {
         let earlier = self.sources.known.iter().position(|source| source.node == node);
         let earlier = earlier.map(|at| self.sources.known.swap_remove(at));
         let owed_reply = progress.wants_reply || earlier.as_ref().is_some_and(|source| source.owed_reply);
+        let asked_from = earlier.as_ref().and_then(|source| source.asked_from);
         let still_ahead =
             earlier.and_then(|source| source.ahead).filter(|(had, _)| progress.have.covers(had));
         let ahead = still_ahead.or_else(|| Some((progress.have.clone(), cx.now())));
-        self.sources.known.push(Source { node, progress, heard: cx.now(), owed_reply, ahead });
+        self.sources.known.push(Source { node, progress, heard: cx.now(), owed_reply, ahead, asked_from });
     }
 
     /// How many edits the furthest peer in reach has that are lacking here.

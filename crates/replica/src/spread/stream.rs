@@ -1,7 +1,7 @@
 //! Live changes. Each origin numbers its edits to a shard, and sends each once to every peer.
 //!
-//! Nothing is acknowledged or sent again. A replica that misses a number keeps what follows for a while,
-//! and catches up. A change is merged only on top of all that its author had seen of the object, so every
+//! Nothing is acknowledged. A replica that misses a number keeps what follows for a while, and has the gap
+//! filled. A change is merged only on top of all that its author had seen of the object, so every
 //! state is closed under "happened before".
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,8 +68,8 @@ pub struct Streams {
     unmerged: BTreeSet<Dot>,
     /// Came after a gap. Without bytes, it is known from the log to be merged already.
     early: BTreeMap<Dot, (Duration, Option<Bytes>)>,
-    /// When each stream last moved, if that was lately.
-    moved: Vec<(Origin, Duration)>,
+    /// Until when each stream counts as flowing.
+    flowing: Vec<(Origin, Duration)>,
 }
 
 fn all_of(origin: Origin) -> std::ops::RangeInclusive<Dot> {
@@ -94,8 +94,7 @@ impl Streams {
 
     /// Whether this dot can be expected without a catch-up.
     pub fn is_coming(&self, dot: Dot, now: Duration) -> bool {
-        self.received.has(dot)
-            || self.moved.iter().any(|(origin, at)| *origin == dot.origin && now < *at + FLOWING)
+        self.received.has(dot) || self.flowing.iter().any(|(origin, at)| *origin == dot.origin && now < *at)
     }
 
     pub fn replayed(&mut self, dot: Dot) {
@@ -107,16 +106,25 @@ impl Streams {
 
     /// Takes the change that follows what was received, if it came early.
     fn take_next(&mut self, origin: Origin) -> Option<(Dot, Option<Bytes>)> {
-        let dot = Dot { origin, number: self.received.get(origin) + 1 };
+        let dot = self.next_of(origin);
         let (_, encoded) = self.early.remove(&dot)?;
         self.received.add(dot);
         Some((dot, encoded))
     }
 
-    fn note_moved(&mut self, origin: Origin, now: Duration) {
-        match self.moved.iter_mut().find(|(known, _)| *known == origin) {
-            Some((_, at)) => *at = now,
-            None => self.moved.push((origin, now)),
+    pub fn next_of(&self, origin: Origin) -> Dot {
+        Dot { origin, number: self.received.get(origin) + 1 }
+    }
+
+    pub fn last_early(&self, origin: Origin) -> u64 {
+        self.early.range(all_of(origin)).next_back().map_or(0, |(dot, _)| dot.number)
+    }
+
+    /// Counts the stream as flowing until then.
+    pub fn expect(&mut self, origin: Origin, until: Duration) {
+        match self.flowing.iter_mut().find(|(known, _)| *known == origin) {
+            Some((_, at)) => *at = until,
+            None => self.flowing.push((origin, until)),
         }
     }
 
@@ -133,7 +141,7 @@ impl Streams {
     }
 
     pub fn forget_old(&mut self, now: Duration, pulling: bool) {
-        self.moved.retain(|(_, at)| now < *at + FLOWING);
+        self.flowing.retain(|(_, at)| now < *at);
         if !pulling {
             self.early.retain(|_, (at, _)| now < *at + KEEP_EARLY);
         }
@@ -178,7 +186,7 @@ impl<O: Object> Shard<O> {
             return;
         }
         streams.received.add(dot);
-        streams.note_moved(dot.origin, cx.now());
+        streams.expect(dot.origin, cx.now() + FLOWING);
         if !self.visit(cx, &change.key, |visit| visit.on_change(change)) {
             self.replica.streams.unmerged.insert(dot);
             self.cache.park(cx, &change.key, Task::Change(change.to_bytes()));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// Queueing beyond this would be felt by live requests.
-const TOLERATED: Duration = Duration::from_millis(25);
+const TOLERATED: Duration = Duration::from_millis(40);
 const MOST_SHARDS: usize = 64;
 
 pub struct Window {

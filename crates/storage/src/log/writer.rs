@@ -1,8 +1,8 @@
 //! Group commit: the thread that drives a [`Log`] for all hosts.
 //!
 //! A sync costs about the same CPU whatever it carries, and so does waking a thread. The first batch after
-//! a pause is synced at once. From then on the thread keeps its own pace, taking whatever has queued up,
-//! and nobody has to wake it.
+//! a pause is synced at once. One that follows closely on another waits a little, and shares its sync with
+//! whatever else has come by then.
 
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -14,7 +14,7 @@ use super::{Log, LogError};
 use crate::disk::Disk;
 
 /// The least time from the start of one sync to the start of the next.
-const PACE: Duration = Duration::from_micros(1500);
+const PACE: Duration = Duration::from_micros(1000);
 /// How long a pause must be for the log to be sealed; also the wait before trying a full disk again.
 const PAUSE: Duration = Duration::from_millis(100);
 /// How often an idle log looks at releases and free room.
@@ -151,9 +151,13 @@ struct Committer<D, N> {
 
 impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
     fn run(&mut self) -> Result<(), LogError> {
-        let mut patience = Duration::ZERO;
+        let (mut patience, mut last_commit) = (Duration::ZERO, None);
         loop {
-            let stopping = self.collect(patience);
+            let mut stopping = self.collect(patience);
+            if let Some(early) = last_commit.and_then(|began: Instant| PACE.checked_sub(began.elapsed())) {
+                thread::sleep(early);
+                stopping = self.collect(Duration::ZERO);
+            }
             let began = Instant::now();
             lock(&self.shared.progress).busy_since = Some(began);
             let committed = self.commit(began)?;
@@ -165,9 +169,7 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
             if stopping {
                 return Ok(());
             }
-            if committed {
-                thread::sleep(PACE.saturating_sub(began.elapsed()));
-            }
+            last_commit = committed.then_some(began);
             patience = match (more_upkeep, committed || patience.is_zero() || self.log.is_full()) {
                 (true, _) => Duration::ZERO,
                 (false, true) => PAUSE,

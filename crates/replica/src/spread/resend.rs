@@ -1,0 +1,91 @@
+//! Closing a short gap in a stream.
+//!
+//! A catch-up costs a fetch for every object that changed, which is too much for a lost frame or a blink of
+//! the network. So an origin keeps its last few seconds of changes, and sends them again when asked.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trellis_lattice::{Dot, Origin};
+use trellis_mesh::{Lane, NodeId};
+
+use crate::host::context::Context;
+use crate::message::Message;
+use crate::replica::Replica;
+use crate::{ShardId, wire};
+
+const KEEP_FOR: Duration = Duration::from_secs(15);
+const CHUNK_CHANGES: u64 = 64;
+/// Beyond the round trip, for the changes to be sent and to start arriving.
+const PATIENCE: Duration = Duration::from_millis(300);
+
+/// This origin's latest changes, as they were sent.
+#[derive(Default)]
+pub struct Sent(VecDeque<Chunk>);
+
+struct Chunk {
+    first: u64,
+    last_added: Duration,
+    pieces: Vec<u8>,
+}
+
+impl Sent {
+    /// Keeps the next change, and returns it as a piece of a frame.
+    pub fn push(&mut self, cx: &Context, shard: ShardId, number: u64, change: &Message) -> &[u8] {
+        if self.0.back().is_none_or(|chunk| number >= chunk.first + CHUNK_CHANGES) {
+            if self.0.len() as u64 * CHUNK_CHANGES > cx.settings.limits.resent_changes + CHUNK_CHANGES {
+                self.0.pop_front();
+            }
+            let room = self.0.back().map_or(0, |chunk| chunk.pieces.len() * 9 / 8);
+            self.0.push_back(Chunk { first: number, last_added: cx.now(), pieces: Vec::with_capacity(room) });
+        }
+        let chunk = self.0.back_mut().expect("just made sure");
+        chunk.last_added = cx.now();
+        let start = wire::append_piece(&mut chunk.pieces, shard, change);
+        &chunk.pieces[start..]
+    }
+
+    pub fn forget_old(&mut self, now: Duration) {
+        while self.0.front().is_some_and(|chunk| now > chunk.last_added + KEEP_FOR) {
+            self.0.pop_front();
+        }
+    }
+
+    pub fn oldest(&self, origin: Origin) -> Option<Dot> {
+        self.0.front().map(|chunk| Dot { origin, number: chunk.first })
+    }
+}
+
+impl Replica {
+    /// Asks each peer whose stream has stopped short, unless that was tried from the same place before.
+    pub fn ask_for_resends(&mut self, cx: &mut Context) {
+        let mut asks = Vec::new();
+        for source in self.sources.known.iter_mut().filter(|source| cx.reaches(source.node)) {
+            let Some(oldest) = source.progress.resends_from else { continue };
+            let next = self.streams.next_of(oldest.origin);
+            let made = source.progress.have.get(oldest.origin).max(self.streams.last_early(oldest.origin));
+            let worthwhile = oldest.number <= next.number
+                && (next.number..next.number + cx.settings.limits.resent_changes).contains(&made);
+            if worthwhile && !self.streams.is_coming(next, cx.now()) && source.asked_from != Some(next) {
+                source.asked_from = Some(next);
+                self.streams.expect(next.origin, cx.now() + cx.peers.link(source.node).round_trip + PATIENCE);
+                asks.push((source.node, next));
+            }
+        }
+        for (node, from) in asks {
+            cx.counters.resends += 1;
+            self.send(cx, node, Lane::Order, &Message::Resend(from));
+        }
+    }
+
+    /// A few chunks at a time, so that all shards together do not flood a peer that has just come back.
+    pub fn on_resend(&mut self, cx: &mut Context, to: NodeId, from: Dot) {
+        const CHUNKS: usize = 8;
+        if from.origin == self.origin && !cx.is_backlogged() {
+            let wanted = self.sent.0.iter().skip_while(|chunk| chunk.first + CHUNK_CHANGES <= from.number);
+            for chunk in wanted.take(CHUNKS) {
+                cx.outbox.send_pieces(to, Lane::Bulk, &chunk.pieces);
+            }
+        }
+    }
+}
