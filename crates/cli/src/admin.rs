@@ -1,7 +1,7 @@
 //! Asking a cluster's nodes over HTTP, for the commands that operate it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -85,14 +85,12 @@ fn read<T: DeserializeOwned>(
 }
 
 /// The results come in the order of the inputs.
-pub fn in_parallel<I: Sync, T: Send>(inputs: &[I], threads: usize, task: impl Fn(&I) -> T + Sync) -> Vec<T> {
-    let next = AtomicUsize::new(0);
-    let work = || {
-        let taken = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
-        taken.map_while(|at| Some((at, task(inputs.get(at)?)))).collect::<Vec<_>>()
-    };
+pub fn in_parallel<I: Send, T: Send>(inputs: Vec<I>, threads: usize, task: impl Fn(I) -> T + Sync) -> Vec<T> {
+    let (threads, inputs) = (threads.min(inputs.len()), Mutex::new(inputs.into_iter().enumerate()));
+    let next = || inputs.lock().expect("nothing panics while holding it").next();
+    let work = || std::iter::from_fn(next).map(|(at, input)| (at, task(input))).collect::<Vec<_>>();
     std::thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads.min(inputs.len())).map(|_| scope.spawn(work)).collect();
+        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
         let results =
             workers.into_iter().flat_map(|worker| worker.join().expect("it has said why it panicked"));
         BTreeMap::from_iter(results).into_values().collect()

@@ -7,6 +7,7 @@ mod security;
 mod status;
 mod target;
 mod verbs;
+mod verify;
 
 use std::process::ExitCode;
 

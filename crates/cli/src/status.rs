@@ -21,6 +21,9 @@ pub struct StatusArgs {
     /// Print all that each node says, as JSON
     #[arg(long)]
     json: bool,
+    /// Also compare the replicas of every list, name those that differ, and fail if any do
+    #[arg(long)]
+    verify: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -31,10 +34,11 @@ struct Asked {
     status: Result<NodeStatus, String>,
 }
 
-/// Succeeds whenever the cluster could be asked, however it is doing.
+/// Succeeds whenever the cluster could be asked, however it is doing, unless its replicas were to be compared.
 pub fn run(args: StatusArgs) -> Result<ExitCode> {
     let admin = Admin::connect(&args.target)?;
     let nodes = ask_all(&admin);
+    let verdict = args.verify.then(|| crate::verify::verify(&admin));
     let mut out = anstream::stdout().lock();
     if args.json {
         let node = |Asked { member, in_map, status }: &Asked| {
@@ -45,11 +49,14 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
             node["in_map"] = json!(in_map);
             node
         };
-        writeln!(out, "{}", json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>()}))?;
+        let mut all = json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>()});
+        verdict.iter().for_each(|verdict| all["verify"] = json!(verdict));
+        writeln!(out, "{all}")?;
     } else {
         write_table(&mut out, &nodes)?;
+        verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(if verdict.is_none_or(|verdict| verdict.is_clean()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn ask_all(admin: &Admin) -> Vec<Asked> {
@@ -59,7 +66,7 @@ fn ask_all(admin: &Admin) -> Vec<Asked> {
     members.sort_by_cached_key(|&member| {
         (all().position(|it| it.region == member.region), all().position(|it| it == member))
     });
-    admin::in_parallel(&members, ASKED_AT_ONCE, |&member| Asked {
+    admin::in_parallel(members, ASKED_AT_ONCE, |member| Asked {
         member: member.clone(),
         in_map: in_map.iter().find(|other| other.name == member.name).cloned(),
         status: admin.get(member, "/v1/status").map_err(|error| error.to_string()),

@@ -9,6 +9,7 @@
 
 mod call;
 mod config;
+mod digests;
 mod disk;
 mod door;
 mod errors;
@@ -30,6 +31,7 @@ mod watch;
 mod worker;
 
 pub use config::{Config, Listen, ServeArgs};
+pub use digests::{DigestQuery, DigestScope, Digests};
 pub use membership::{ClusterStatus, MemberCommand, MemberStatus};
 pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;

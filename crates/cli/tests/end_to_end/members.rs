@@ -249,3 +249,22 @@ fn a_secured_cluster_grows_and_shrinks() {
         (Value::Null, Some(32))
     );
 }
+
+#[test]
+fn verifying_names_a_list_that_differs_and_none_that_is_only_busy() {
+    let cluster = Cluster::of(Cluster::config());
+    while_shopping(&cluster, || {
+        (0..3).for_each(|_| command(&cluster, "status --verify").prints(0, ": 0 differ"))
+    });
+    let list = cluster.list();
+    cluster.cut(&["east"]);
+    list.add(WEST, "milk", 1);
+    let found = command(&cluster, "status --verify");
+    found.prints(1, &format!("list {:?} is behind at east-1\n", list.name));
+    cluster.heal();
+    cluster.restart(NORTH);
+    list.settles_on(json!({"milk": 1}));
+    command(&cluster, "status --verify").prints(0, ": 0 differ");
+    cluster.kill(SOUTH).unwrap();
+    command(&cluster, "status --verify").prints(1, "south-1 was not compared in 32 shards");
+}

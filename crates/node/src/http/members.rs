@@ -1,4 +1,4 @@
-//! The routes by which nodes join and leave.
+//! The routes by which nodes join and leave, and by which their replicas are compared.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 
 use super::Failure;
+use crate::digests::Digests;
 use crate::errors::invalid;
 use crate::membership::{self, ClusterStatus, MemberCommand};
 use crate::node::Node;
@@ -19,6 +20,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/cluster", get(cluster))
         .route("/v1/join", post(join))
         .route("/v1/admin/members", post(command))
+        .route("/v1/admin/digests", post(digests))
 }
 
 async fn cluster(State(node): Shared) -> Json<ClusterStatus> {
@@ -35,4 +37,10 @@ async fn command(State(node): Shared, body: Bytes) -> Result<Json<ClusterStatus>
         invalid(format!(r#"{error}; send {{"add": {{"name"}}}} or {{"remove": {{"name", "destroyed"?}}}}"#))
     })?;
     Ok(Json(command.run(&node).await?))
+}
+
+async fn digests(State(node): Shared, body: Bytes) -> Result<Json<Digests>, Failure> {
+    let query = serde_json::from_slice(&body)
+        .map_err(|error| invalid(format!("{error}; use `trellis status --verify`")))?;
+    Ok(Json(crate::digests::digests(node, query).await?))
 }

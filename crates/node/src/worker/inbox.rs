@@ -48,6 +48,7 @@ pub enum Event {
     Synced(BatchId),
     Finished(Done),
     Vouch,
+    Digests(ShardId, oneshot::Sender<Option<Vec<(trellis_lattice::Key, trellis_replica::Digest)>>>),
     Report(oneshot::Sender<Report>),
     /// The map, the peers or the disk's state has changed.
     Look,

@@ -153,6 +153,7 @@ impl Worker {
             Event::Finished(done) => self.host.finished(done),
             Event::Vouch => self.host.vouch(),
             Event::Report(asker) => drop(asker.send(self.report())),
+            Event::Digests(shard, asker) => drop(asker.send(self.host.unstored_digests(shard))),
             Event::Look => self.look(),
         }
     }

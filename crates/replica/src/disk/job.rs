@@ -187,7 +187,7 @@ fn stop_if(stop: bool) -> ControlFlow<()> {
     if stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }
 
-fn shard_end(shard: ShardId) -> [u8; 4] {
+pub fn shard_end(shard: ShardId) -> [u8; 4] {
     (shard.0 + 1).to_be_bytes()
 }
 

@@ -6,6 +6,7 @@
 //! behind damage in the log is left to [`salvage`].
 
 pub mod checkpoint;
+pub mod digest;
 pub mod job;
 pub mod record;
 pub mod recover;

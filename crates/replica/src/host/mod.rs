@@ -221,6 +221,11 @@ impl<O: Object> Host<O> {
         Some((slot.head.turn, &slot.object))
     }
 
+    /// Of the objects whose latest state is not in the store. `None` if this host has no seat in the shard.
+    pub fn unstored_digests(&self, id: ShardId) -> Option<Vec<(Key, crate::Digest)>> {
+        self.shard(id)?.unstored_digests()
+    }
+
     fn shard(&self, id: ShardId) -> Option<&Shard<O>> {
         self.shards.get(self.index_of(id)?)?.as_deref()
     }

@@ -1,0 +1,86 @@
+//! A node's part in `trellis status --verify`: the digests of one shard, summed by bucket or object by object.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, oneshot};
+use trellis_api::Error;
+use trellis_lattice::{AnyObject, Key};
+use trellis_replica::{Digest, Frontier, Refusal, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::errors;
+use crate::node::Node;
+use crate::worker::Event;
+
+const BUCKETS: u64 = 1024;
+
+/// Verifying must leave the disk and the cores to the shoppers.
+static SCANS: Semaphore = Semaphore::const_new(2);
+
+/// The body of `POST /v1/admin/digests`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DigestQuery {
+    pub shard: ShardId,
+    pub scope: DigestScope,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DigestScope {
+    /// All objects, and only their sums.
+    Sums,
+    Buckets(BTreeSet<u64>),
+    Keys(BTreeSet<Key>),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Digests {
+    /// How many objects are in the scope.
+    pub count: usize,
+    /// Of each bucket that has any.
+    pub sums: BTreeMap<u64, u64>,
+    pub objects: BTreeMap<Key, Digest>,
+}
+
+fn bucket(key: &Key) -> u64 {
+    // The low bits of a name's hash may be what put it in this shard.
+    (xxh3_64(key.as_bytes()) >> 32) % BUCKETS
+}
+
+impl DigestScope {
+    fn includes(&self, key: &Key) -> bool {
+        match self {
+            Self::Sums => true,
+            Self::Buckets(buckets) => buckets.contains(&bucket(key)),
+            Self::Keys(keys) => keys.contains(key),
+        }
+    }
+}
+
+pub async fn digests(node: Arc<Node>, DigestQuery { shard, scope }: DigestQuery) -> Result<Digests, Error> {
+    let permit = SCANS.acquire().await.expect("it is never closed");
+    let (sender, unstored) = oneshot::channel();
+    node.inboxes.all()[shard.host(node.inboxes.all().len())].post(Event::Digests(shard, sender));
+    let unstored = unstored.await.ok().flatten().ok_or_else(|| errors::refused(Refusal::NotHere))?;
+    let scan = move || {
+        let _permit = permit;
+        let mut objects = Digest::scan::<AnyObject, _>(&*node.disk.store, shard, |key| scope.includes(key))
+            .map_err(|error| errors::overloaded(&error.to_string()))?;
+        objects.extend(unstored.into_iter().filter(|(key, _)| scope.includes(key)));
+        objects.retain(|_, digest| digest.frontier != Frontier::default());
+        let mut digests = Digests { count: objects.len(), ..Digests::default() };
+        if matches!(scope, DigestScope::Sums) {
+            for object in &objects {
+                let bytes = postcard::to_stdvec(&object).expect("a digest can be written to memory");
+                *digests.sums.entry(bucket(object.0)).or_default() ^= xxh3_64(&bytes);
+            }
+        } else {
+            digests.objects = objects;
+        }
+        Ok(digests)
+    };
+    tokio::task::spawn_blocking(scan).await.expect("a panic ends the process")
+}

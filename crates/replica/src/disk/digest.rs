@@ -1,0 +1,73 @@
+//! Digests of objects, by which replicas are compared while they serve.
+//!
+//! A shard's objects are those in the store, overlaid with those that changed since they were stored. Take the
+//! second kind first, from the host: whatever it lets go of afterwards is then found by the scan.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Object, Point};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::job::{object_key, shard_end};
+use crate::object::slot::{Head, decode_row};
+use crate::shard::Shard;
+use crate::store::{Store, Table};
+use crate::{Frontier, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub frontier: Frontier,
+    /// The same at every replica that has taken as many turns.
+    pub agreed: u64,
+    /// The same at every replica with the same frontier.
+    pub merged: u64,
+}
+
+impl Digest {
+    fn of(head: &Head, object: &impl Object) -> Self {
+        let hash = |point| {
+            let mut view = Vec::new();
+            object.view(point, &mut view);
+            xxh3_64_with_seed(&view, head.position)
+        };
+        let frontier = Frontier { turn: head.turn, seen: object.seen(Point::Merged).clone() };
+        Self { frontier, agreed: hash(Point::Agreed), merged: hash(Point::Merged) }
+    }
+
+    /// Whether no edits or entries on their way could explain the difference.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        self.frontier.turn == other.frontier.turn && self.agreed != other.agreed
+            || self.frontier == other.frontier && self.merged != other.merged
+    }
+
+    /// Of the objects in the store whose keys are `wanted`. It reads the whole shard.
+    pub fn scan<O: Object, S: Store>(
+        store: &S,
+        shard: ShardId,
+        wanted: impl Fn(&Key) -> bool,
+    ) -> Result<BTreeMap<Key, Self>, S::Error> {
+        let mut digests = BTreeMap::new();
+        store.scan(Table::Objects, &object_key(shard, &[])..&shard_end(shard), false, &mut |key, row| {
+            let key = Key::from_bytes(&key[size_of::<ShardId>()..]).filter(&wanted);
+            // A row that cannot be read shows as an object that is missing.
+            digests.extend(key.and_then(|key| {
+                let ((head, _), object) = decode_row(row).ok()?;
+                let digest = Self::of(&head, &O::decode(&key, object).ok()?);
+                Some((key, digest))
+            }));
+            ControlFlow::Continue(())
+        })?;
+        Ok(digests)
+    }
+}
+
+impl<O: Object> Shard<O> {
+    pub fn unstored_digests(&self) -> Option<Vec<(Key, Digest)>> {
+        self.replica.tenancy.seat?;
+        let unstored =
+            self.cache.slots.values().filter(|slot| slot.saved_by > self.replica.checkpoints.stored);
+        Some(unstored.map(|slot| (slot.key.clone(), Digest::of(&slot.head, &slot.object))).collect())
+    }
+}
