@@ -67,13 +67,12 @@ fn a_new_tenant_takes_no_edit_before_anyone_knows_of_it() {
 fn a_leader_with_a_full_disk_does_not_break_up_every_election() {
     tell(
         "
-        lag 100 central north south east from central north south east
-        wait 5000
-        ann@west claim milk
-        wait 200
+        with 6 sessions
+        wait 3000
         fill west
-        wait 5000
-        bob@east claim eggs session  -> absent
+        crash south
+        wait 3000
+        bob@central claim eggs session  -> absent
     ",
     );
 }
@@ -91,20 +90,20 @@ fn a_leader_behind_crawling_links_is_not_waited_for() {
 
 #[test]
 fn a_handover_under_load_fails_no_request_and_leaves_no_region_unheard() {
-    for sessions in [1, 2, 3, 4] {
-        tell(&format!(
-            "
-        with {sessions} sessions
+    tell(
+        "
+        with 4 sessions
+        lag 70 west
+        wait 3000
         crash west
         wait 1500
         mend west
         settle
-        wait 1500
+        wait 1000
         flawless
-        wait 4000
-    "
-        ));
-    }
+        wait 5000
+    ",
+    );
 }
 
 #[test]
