@@ -23,7 +23,7 @@ pub struct Condition {
     pub finished_sync: Option<Duration>,
     /// How long the current sync has taken so far.
     pub sync_in_progress: Duration,
-    /// The longest that any host thread has spent on its current turn.
+    /// The longest that any host thread has spent on its current turn, or any reader of the store on one read.
     pub stuck: Duration,
     pub disk_full: bool,
     pub stopping: bool,

@@ -47,6 +47,8 @@ pub(crate) struct Echo {
     pub held_micros: u64,
     /// Whether that is still within the sender's timeout.
     pub hearing: bool,
+    /// Whether heartbeats have been arriving without stumbles. Loss in one direction shows only at one end.
+    pub steady: bool,
 }
 
 /// The sender's own route to a node that the receiver wants.

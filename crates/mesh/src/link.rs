@@ -42,6 +42,7 @@ pub(crate) struct DirectLink {
     lost_at: Option<Duration>,
     /// The peer has not heard from us as lately as it should.
     peer_doubts: bool,
+    peer_stumbles: bool,
     /// Until then, a peer that does not hear us is merely telling of our own pause.
     excused_until: Duration,
     /// The least sample of each recent period, newest first.
@@ -91,6 +92,7 @@ impl DirectLink {
         let Some(echo) = heartbeat.echo.filter(|echo| echo.life == own_life) else { return self.lose(now) };
         let held = Duration::from_micros(echo.held_micros);
         self.peer_doubts = held >= own_interval + DOUBT;
+        self.peer_stumbles = !echo.steady;
         if !echo.hearing {
             if now >= self.excused_until {
                 self.lose(now);
@@ -117,6 +119,7 @@ impl DirectLink {
             sent_micros: heard.sent_micros,
             held_micros: micros(now.saturating_sub(heard.at)),
             hearing: self.is_hearing(now),
+            steady: self.stumbles.is_steady(now),
         })
     }
 
@@ -168,7 +171,10 @@ impl DirectLink {
 
     /// Up, has not been coming and going, and is quick enough for a claim.
     pub fn is_steady(&self, now: Duration) -> bool {
-        self.up && self.round_trip <= Link::SLOWEST_SOUND && self.stumbles.is_steady(now)
+        self.up
+            && self.round_trip <= Link::SLOWEST_SOUND
+            && self.stumbles.is_steady(now)
+            && !self.peer_stumbles
     }
 
     pub fn is_doubted(&self, now: Duration) -> bool {

@@ -202,7 +202,12 @@ impl Shell for PeerListener {
         self.node.get().map_or_else(Condition::default, |node| Condition {
             finished_sync: node.disk.take_slowest_sync(),
             sync_in_progress: node.disk.log.stats().waiting_for,
-            stuck: node.inboxes.all().iter().map(|inbox| inbox.stuck_for()).max().unwrap_or_default(),
+            stuck: node
+                .inboxes
+                .all()
+                .iter()
+                .map(|inbox| inbox.stuck_for())
+                .fold(node.disk.jobs.longest_read(), Duration::max),
             disk_full: node.disk.is_full(),
             stopping: *node.phase.borrow() != Phase::Serving,
         })

@@ -30,8 +30,13 @@ impl World {
             !world.map.is_moving()
                 && nodes.all(|node| world.is_settled_everywhere(node) && !world.is_guest(node))
         };
-        let settled = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, is_settled)?;
-        demand!(settled, "a healthy cluster did not settle", "{}", self.describe_nodes());
+        // Seats move one after another, so each step of the map has the whole time to itself.
+        while !is_settled(self) {
+            let epoch = self.map.epoch;
+            let moved_on = |world: &World| world.map.epoch > epoch || is_settled(world);
+            let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, moved_on)?;
+            demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());
+        }
         Ok(())
     }
 

@@ -7,6 +7,9 @@ use std::time::Instant;
 use clap::Parser;
 use trellis_sim::Detail;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs Trellis clusters on a seeded network, disk and clock, and checks every promise.
 #[derive(Parser)]
 struct Args {

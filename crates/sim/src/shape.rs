@@ -49,6 +49,8 @@ pub struct Shape {
     pub rest: Duration,
     pub patience: Duration,
     pub mix: Mix,
+    /// The share of ordered operations that gather nothing, and so name only the nearest witnesses.
+    pub hasty: f64,
 
     /// Empty for a calm run.
     pub faults: Vec<Kind>,
@@ -83,6 +85,7 @@ impl Shape {
             rest: ms(100),
             patience: ms(6000),
             mix: Mix::default(),
+            hasty: 0.0,
             faults: Vec::new(),
             storm: Duration::ZERO,
             fault_gap: ms(1000),
@@ -123,6 +126,7 @@ impl Shape {
             rest: dice.span(ms(20), ms(800)),
             patience: if faults.is_empty() { ms(6000) } else { dice.span(ms(200), ms(6000)) },
             mix: draw_mix(dice),
+            hasty: dice.one_of(&[0.0, 0.0, 0.0, 0.5, 1.0]),
             storm: if faults.is_empty() { ms(3000) } else { dice.span(ms(2000), ms(14_000)) },
             faults,
             fault_gap: dice.span(ms(200), ms(3000)),
@@ -133,8 +137,22 @@ impl Shape {
         if !shape.faults.is_empty() && dice.chance(0.02) {
             (shape.storm, shape.outcome_life, shape.counters) = (ms(90_000), ms(12_000), 0);
             (shape.rest, shape.fault_gap) = (shape.rest.max(ms(300)) * 6, shape.fault_gap * 4);
+        } else if regions > 1 && dice.chance(0.3) {
+            shape.make_a_duel(dice);
         }
         shape
+    }
+
+    /// Little but rival claims on one shard, under faults so brief that the fast path keeps coming back.
+    fn make_a_duel(&mut self, dice: &mut Dice) {
+        self.faults = Kind::FOR_DUELS.into_iter().filter(|_| dice.chance(0.45)).collect();
+        self.faults.push(dice.one_of(&[Kind::Crash, Kind::OldDisk, Kind::EmptyDisk]));
+        (self.nodes_per_region, self.shards, self.counters) = (1, 1, 0);
+        (self.lists, self.sessions_per_object) = dice.one_of(&[(1, 3), (2, 3), (5, 2)]);
+        (self.mix.claim, self.hasty) = (dice.one_of(&[100, 1000]), dice.one_of(&[0.0, 0.5, 1.0]));
+        (self.rest, self.patience) = (dice.span(ms(50), ms(500)), dice.span(ms(100), ms(1000)));
+        (self.storm, self.fault_gap) = (ms(10_000), dice.span(ms(200), ms(1200)));
+        (self.longest_fault, self.aim) = (dice.span(ms(300), ms(3000)), dice.one_of(&[0.3, 0.7]));
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {

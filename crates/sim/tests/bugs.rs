@@ -128,3 +128,44 @@ fn a_request_that_waits_for_a_stalled_store_is_answered_in_time_on_a_quiet_shard
     ",
     );
 }
+
+#[test]
+fn a_leader_whose_store_stalls_before_it_has_anything_to_sync_is_replaced() {
+    tell(
+        "
+        wait 3000
+        stall west
+        ann@east claim milk
+        wait 3000
+        bob@east claim milk  -> absent, unheard west
+    ",
+    );
+}
+
+#[test]
+fn a_leader_that_misses_half_of_what_it_is_told_is_replaced() {
+    tell(
+        "
+        with 4 sessions
+        wait 3000
+        lose 50 west
+        wait 5000
+        bob@east claim milk session  -> absent
+        bob@east claim eggs session  -> absent
+    ",
+    );
+}
+
+#[test]
+fn a_new_tenant_without_a_copy_or_a_peer_shows_no_empty_list() {
+    tell(
+        "
+        with two nodes a region
+        ann@west-1 add milk 2  -> ok
+        cut west-2
+        replace west-1
+        wait 500
+        bob@west-2 read        -> no_replica
+    ",
+    );
+}

@@ -4,7 +4,8 @@
 //! The queues are bounded by the hosts, which limit how many jobs they have out.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Sender, unbounded};
 use trellis_replica::{Job, JobKind};
@@ -23,7 +24,11 @@ pub struct JobThreads {
     bulk: Queue,
     /// One thread each, which keeps a host's writes in order.
     writes: Vec<Queue>,
+    readers: Vec<BusySince>,
 }
+
+/// When a thread began its present job.
+type BusySince = Arc<Mutex<Option<Instant>>>;
 
 impl JobThreads {
     pub fn start(
@@ -31,28 +36,44 @@ impl JobThreads {
         store: &Arc<ObjectStore>,
         inboxes: &Arc<Inboxes>,
     ) -> io::Result<Self> {
-        let pool = |name: &str, threads| -> io::Result<Queue> {
+        let pool = |name: &str, threads| -> io::Result<(Queue, Vec<BusySince>)> {
             let (queue, jobs) = unbounded::<(usize, Vec<Job>)>();
-            for _ in 0..threads {
+            let clocks: Vec<_> = (0..threads).map(|_| BusySince::default()).collect();
+            for clock in clocks.clone() {
+                let set_clock = move |since| *clock.lock().unwrap_or_else(PoisonError::into_inner) = since;
                 let (jobs, folder, store, inboxes) =
                     (jobs.clone(), folder.clone(), store.clone(), inboxes.clone());
                 std::thread::Builder::new().name(name.into()).spawn(move || {
                     for (worker, jobs) in jobs {
                         for job in jobs {
+                            set_clock(Some(Instant::now()));
                             let done = job.run(&*store).unwrap_or_else(|error| store_failed(&folder, &error));
                             inboxes.all()[worker].post(Event::Finished(done));
                         }
+                        set_clock(None);
                     }
                 })?;
             }
-            Ok(queue)
+            Ok((queue, clocks))
         };
         let workers = inboxes.all().len();
+        let (reads, readers) = pool("store-read", workers.max(2))?;
         Ok(Self {
-            reads: pool("store-read", workers.max(2))?,
-            bulk: pool("store-bulk", workers.div_ceil(4))?,
-            writes: (0..workers.div_ceil(2)).map(|_| pool("store-write", 1)).collect::<io::Result<_>>()?,
+            reads,
+            readers,
+            bulk: pool("store-bulk", workers.div_ceil(4))?.0,
+            writes: (0..workers.div_ceil(2))
+                .map(|_| Ok(pool("store-write", 1)?.0))
+                .collect::<io::Result<_>>()?,
         })
+    }
+
+    /// How long the oldest read under way has taken. A node that waits for a stalled store writes nothing,
+    /// so no slow sync would give it away.
+    pub fn longest_read(&self) -> Duration {
+        let began =
+            self.readers.iter().filter_map(|since| *since.lock().unwrap_or_else(PoisonError::into_inner));
+        began.min().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub fn run(&self, worker: usize, jobs: impl Iterator<Item = Job>) {

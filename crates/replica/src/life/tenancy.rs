@@ -194,6 +194,11 @@ impl Replica {
         self.sources.has_copy && self.tenancy.tenants.iter().filter(could_answer).count() >= enough
     }
 
+    /// Whether it was given the seat without a copy, and has yet to get one.
+    pub fn is_empty_heir(&self) -> bool {
+        self.tenancy.since > 0 && !self.standing.founded && !self.sources.has_copy
+    }
+
     pub fn has_handed_over(&self) -> bool {
         let have = self.streams.have();
         let has_all = |seat: &Seat| {

@@ -59,6 +59,9 @@ impl<O: Object> Visit<'_, O> {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
         let unverified = !self.replica.standing.verified && self.hear_all_in_reach(caller)?.is_empty();
+        if unverified && self.replica.is_empty_heir() {
+            return Some(Answer::Refused(Refusal::NotHere));
+        }
         let token = self.slot.frontier(Point::Merged);
         Some(Answer::Shown { token, view: self.view(Point::Merged), unverified, unheard: Seats::NONE })
     }

@@ -19,6 +19,7 @@ use trellis_check::workload;
 use trellis_lattice::{Key, counter, list};
 use trellis_mesh::NodeId;
 use trellis_replica::{Action, Answer, Frontier, Refusal, Request, RequestId, ShardId, Ticket};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure, demand};
@@ -164,7 +165,8 @@ impl World {
         let (unix_ms, id) = (self.unix_micros() / 1000, RequestId(self.new_id().into_bytes()));
         let ticket = match &mut self.clients.sessions[session] {
             Session::List(shopper) => {
-                let workload::Plan { node: region, call } = shopper.next(unix_ms);
+                let workload::Plan { node: region, mut call } = shopper.next(unix_ms);
+                hurry(&mut call, self.shape.hasty);
                 let node = self.replica_in(region, &translation::request_of(&call).0);
                 self.send_call(node, &call, Asker::Session(session))
             }
@@ -308,6 +310,19 @@ impl World {
         let longest = if self.dice.chance(0.3) { ms(1) } else { self.shape.rest };
         let rest = Duration::from_micros(5) + self.dice.up_to(longest);
         self.agenda.after(rest, world::Event::Client(Event::Speak { session }));
+    }
+}
+
+/// Lowers `sync` for this share of ordered operations. It goes by the id, so a retry is sent as it was.
+fn hurry(call: &mut Call, share: f64) {
+    let (id, sync) = match call {
+        Call::Claim(claim) => (&claim.id, &mut claim.sync),
+        Call::Release(release) => (&release.id, &mut release.sync),
+        Call::Checkout(checkout) => (&checkout.id, &mut checkout.sync),
+        _ => return,
+    };
+    if (xxh3_64(id.as_bytes()) as f64) < share * u64::MAX as f64 {
+        *sync = trellis_api::Sync::Session.into();
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_mesh::NodeId;
+use trellis_mesh::{Lane, NodeId};
 
 use super::Event;
 use crate::dice::ms;
@@ -13,6 +13,8 @@ use crate::world::{self, Ailment, Forgetting, Hazard, Input, Links, Step, Troubl
 pub enum Kind {
     Loss,
     Reorder,
+    UnseenLoss,
+    UnseenReorder,
     Lag,
     Partition,
     OneWayCut,
@@ -35,12 +37,39 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 21] = {
+    pub const ALL: [Self; 23] = {
         use Kind::*;
         [
-            Loss, Reorder, Lag, Partition, OneWayCut, PartialCut, Flap, Pause, SlowLog, SlowStore, Stall,
-            FullDisk, WrongClock, Crash, PowerLoss, FlippedBit, OldDisk, EmptyDisk, Vouch, Move, Replace,
+            UnseenLoss,
+            UnseenReorder,
+            Loss,
+            Reorder,
+            Lag,
+            Partition,
+            OneWayCut,
+            PartialCut,
+            Flap,
+            Pause,
+            SlowLog,
+            SlowStore,
+            Stall,
+            FullDisk,
+            WrongClock,
+            Crash,
+            PowerLoss,
+            FlippedBit,
+            OldDisk,
+            EmptyDisk,
+            Vouch,
+            Move,
+            Replace,
         ]
+    };
+
+    /// Those that make seats disagree about who holds and who leads.
+    pub const FOR_DUELS: [Self; 9] = {
+        use Kind::*;
+        [UnseenLoss, UnseenReorder, Partition, OneWayCut, PartialCut, Pause, Crash, OldDisk, EmptyDisk]
     };
 
     /// A node alone has nobody to make up for what it forgets, or to correct its clock.
@@ -59,6 +88,13 @@ impl World {
             Kind::Reorder => {
                 let hazard = Hazard::Reorder(self.some_share(), self.dice.span(ms(10), ms(8000)));
                 Trouble::Network(self.some_links(victim), hazard)
+            }
+            Kind::UnseenLoss | Kind::UnseenReorder => {
+                let lane =
+                    self.dice.one_of(&[None, None, Some(Lane::Order), Some(Lane::Live), Some(Lane::Bulk)]);
+                let chance = self.dice.one_of(&[0.05, 0.3, 0.7, 1.0]);
+                let most = (kind == Kind::UnseenReorder).then(|| self.dice.span(ms(50), ms(8000)));
+                Trouble::Network(self.some_links(victim), Hazard::Unseen(lane, chance, most))
             }
             Kind::Lag => {
                 Trouble::Network(self.some_links(victim), Hazard::Lag(self.dice.span(ms(20), ms(3000))))

@@ -7,7 +7,7 @@ use trellis_mesh::NodeId;
 
 use crate::dice::ms;
 use crate::failure::Checked;
-use crate::world::{self, Links, Trouble, TroubleId, World};
+use crate::world::{self, Hazard, Links, Trouble, TroubleId, World};
 
 pub enum Event {
     Next,
@@ -68,6 +68,8 @@ impl World {
     fn beyond_the_spared(&self, trouble: Trouble) -> Option<Trouble> {
         let (nodes, spared_links) = &self.storm.spared;
         match trouble {
+            // No node could know to do without a peer that seems well.
+            Trouble::Network(_, Hazard::Unseen(..)) => None,
             Trouble::Network(links, hazard) => Some(Trouble::Network(links.minus(*spared_links), hazard)),
             Trouble::Node(node, _) => (!nodes.contains(&node)).then_some(trouble),
         }

@@ -40,6 +40,14 @@ impl World {
                 Hazard::Reorder(chance, most) if self.dice.chance(chance) => {
                     held_up += self.dice.span(ms(1), most);
                 }
+                Hazard::Unseen(lane, chance, most)
+                    if packet.lane.is_some()
+                        && packet.lane == lane.or(packet.lane)
+                        && self.dice.chance(chance) =>
+                {
+                    let Some(most) = most else { return };
+                    held_up += self.dice.span(ms(1), most);
+                }
                 Hazard::Lag(lag) => arrival += lag,
                 _ => {}
             }

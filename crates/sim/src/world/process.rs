@@ -42,6 +42,8 @@ pub struct Process {
     pub next_turn: Duration,
     /// When the sync in progress began, as uptime.
     pub syncing_since: Option<Duration>,
+    /// When each urgent read of the store that is under way began, as uptime.
+    pub reads: Vec<Duration>,
     /// Each host's store writes. The first is under way.
     pub writes: Vec<VecDeque<Job>>,
     /// Which hosts have had input since they were last flushed.
@@ -101,6 +103,7 @@ impl Process {
             inbox: VecDeque::new(),
             next_turn: Duration::MAX,
             syncing_since: None,
+            reads: Vec::new(),
             writes: (0..shape.hosts).map(|_| VecDeque::new()).collect(),
             stirred: vec![true; shape.hosts],
             slowest_sync: None,
@@ -193,6 +196,7 @@ impl Process {
         let condition = Condition {
             finished_sync: self.slowest_sync.take(),
             sync_in_progress: self.syncing_since.map_or(Duration::ZERO, |since| now.uptime - since),
+            stuck: self.reads.first().map_or(Duration::ZERO, |since| now.uptime - *since),
             disk_full: self.disk_full,
             ..Condition::default()
         };

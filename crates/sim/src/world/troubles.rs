@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use trellis_mesh::NodeId;
+use trellis_mesh::{Lane, NodeId};
 
 const MOST_NODES: u16 = 10;
 
@@ -67,6 +67,9 @@ pub enum Hazard {
     Loss(f64),
     /// Some packets are held up, and later ones pass them.
     Reorder(f64, Duration),
+    /// Frames of one lane, or of all, meet this while heartbeats pass, so the mesh suspects nothing.
+    /// Those that are hit are held up for at most so long, or else lost.
+    Unseen(Option<Lane>, f64, Option<Duration>),
     /// Every packet is held up, in order.
     Lag(Duration),
 }

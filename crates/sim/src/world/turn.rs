@@ -22,7 +22,7 @@ pub enum Step {
     Turn,
     Input(Input),
     SyncEnds,
-    ReadEnds { host: usize, job: Job },
+    ReadEnds { host: usize, job: Job, began: Duration },
     WriteEnds { host: usize },
 }
 
@@ -69,7 +69,12 @@ impl World {
                 self.trace.message(now, || format!("n{} has synced", node.0));
                 self.wake(node, now);
             }
-            Step::ReadEnds { host, job } => self.run_job(node, host, job),
+            Step::ReadEnds { host, job, began } => {
+                let at =
+                    process.reads.iter().position(|since| *since == began && job.kind() == JobKind::Read);
+                at.map(|at| process.reads.remove(at));
+                self.run_job(node, host, job);
+            }
             Step::WriteEnds { host } => {
                 let Some(job) = process.writes[host].pop_front() else { return Ok(()) };
                 if !process.writes[host].is_empty() {
@@ -138,7 +143,9 @@ impl World {
         }
         for job in output.jobs.drain(..) {
             if job.kind() != JobKind::Write {
-                self.plan_job(node, Step::ReadEnds { host, job });
+                let began = now - self.process(node).started;
+                self.process(node).reads.extend((job.kind() == JobKind::Read).then_some(began));
+                self.plan_job(node, Step::ReadEnds { host, job, began });
                 continue;
             }
             let writes = &mut self.process(node).writes[host];
