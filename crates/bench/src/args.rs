@@ -19,12 +19,15 @@ pub struct Args {
     /// Decides the lists' names and contents [default: a new one]
     #[arg(long)]
     pub(crate) seed: Option<u64>,
-    /// Seconds to measure, in place of the scenario's
+    /// Seconds to measure, in place of the scenario's. The times of its faults and phases keep their proportions
     #[arg(long, value_name = "S")]
     pub(crate) duration: Option<u32>,
     /// Seconds of load before measuring, in place of the scenario's
     #[arg(long, value_name = "S")]
     pub(crate) warm_up: Option<u32>,
+    /// A line over those of the scenario file, such as roles.away="east"
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub(crate) set: Vec<String>,
     /// Threads that send load [default: enough for the rate]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub(crate) threads: Option<u32>,
@@ -34,9 +37,9 @@ pub struct Args {
     /// Record every attempt for `trellis check`
     #[arg(long, value_name = "FILE")]
     pub(crate) history: Option<PathBuf>,
-    /// Record only this share of the lists
-    #[arg(long, default_value_t = 1.0, value_name = "F", requires = "history")]
-    pub(crate) history_sample: f64,
+    /// Record only this share of the background's lists [default: the scenario's, or else all]
+    #[arg(long, value_name = "F")]
+    pub(crate) history_sample: Option<f64>,
 
     /// gRPC addresses of a running cluster [default: start one on this machine]
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", help_heading = "The cluster")]
@@ -58,9 +61,18 @@ pub struct Args {
     pub(crate) tls: bool,
     #[command(flatten)]
     pub(crate) access: trellis_security::AccessArgs,
-    /// Leave out the scenario's faults, as when you cause them by other means
+    /// Leave out the scenario's faults
     #[arg(long, help_heading = "The cluster")]
     pub(crate) skip_faults: bool,
+    /// Nodes of a running cluster whose disks you will destroy during the run
+    #[arg(
+        long,
+        value_delimiter = ',',
+        value_name = "NODE",
+        requires = "nodes",
+        help_heading = "The cluster"
+    )]
+    pub(crate) lost_disk: Vec<String>,
 
     /// Load the lists and stop
     #[arg(long, requires = "seed", conflicts_with = "skip_load", help_heading = "From several machines")]

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use compact_str::CompactString;
 use slab::Slab;
 use trellis_api::ReadRequest;
 use trellis_api::request::Call;
@@ -26,8 +27,23 @@ pub enum Stage {
     Final,
 }
 
+/// A list, and its ledger if it has one.
+pub struct Subject(CompactString, Option<Ledger>);
+
+impl From<Ledger> for Subject {
+    fn from(ledger: Ledger) -> Self {
+        Self(ledger.list.clone(), Some(ledger))
+    }
+}
+
+impl From<String> for Subject {
+    fn from(list: String) -> Self {
+        Self(list.into(), None)
+    }
+}
+
 struct Comparison {
-    ledger: Ledger,
+    subject: Subject,
     sent: Instant,
     reads: Vec<Finished<usize>>,
 }
@@ -35,7 +51,7 @@ struct Comparison {
 /// Returns how many lists were alike everywhere. Gives up, with a violation, when it stops finding more.
 pub async fn compare(
     plan: &Plan,
-    mut ledgers: impl Iterator<Item = Ledger>,
+    mut subjects: impl Iterator<Item = impl Into<Subject>>,
     stage: Stage,
     checks: &mut Checks,
 ) -> Result<u64> {
@@ -48,9 +64,9 @@ pub async fn compare(
     loop {
         let now = Instant::now();
         while open.len() < LISTS_AT_ONCE
-            && let Some(ledger) = ledgers.next()
+            && let Some(subject) = subjects.next().map(Into::into)
         {
-            due.push_front((now, open.insert(Comparison { ledger, sent: now, reads: Vec::new() })));
+            due.push_front((now, open.insert(Comparison { subject, sent: now, reads: Vec::new() })));
         }
         while let Some(&(at, key)) = due.front()
             && at <= now
@@ -59,7 +75,7 @@ pub async fn compare(
             open[key].sent = now;
             for route in &routes {
                 let call =
-                    Call::Read(ReadRequest { list: open[key].ledger.list.to_string(), ..Default::default() });
+                    Call::Read(ReadRequest { list: open[key].subject.0.to_string(), ..Default::default() });
                 pipeline.submit(Submission { call, route: route.clone(), session: UNOBSERVED }, key);
             }
         }
@@ -67,7 +83,7 @@ pub async fn compare(
             return Ok(alike);
         }
         if last_progress.elapsed() > patience {
-            let left = open.len() + ledgers.count();
+            let left = open.len() + subjects.count();
             checks
                 .violations
                 .note(format_args!("{left} lists were not found alike at all replicas; {last_difference}"));
@@ -76,7 +92,7 @@ pub async fn compare(
         let _ = tokio::time::timeout(ASK_AGAIN_AFTER, pipeline.finished(&mut finished)).await;
         for read in finished.drain(..) {
             let key = read.context;
-            let Comparison { ledger, sent, reads } = &mut open[key];
+            let Comparison { subject: Subject(name, ledger), sent, reads } = &mut open[key];
             reads.push(read);
             if reads.len() < routes.len() {
                 continue;
@@ -84,7 +100,10 @@ pub async fn compare(
             let reads = std::mem::take(reads);
             match agreed(&reads) {
                 Ok(list) => {
-                    ledger.finally(list, checks);
+                    if let Some(ledger) = ledger {
+                        ledger.allow_for(&plan.lost_disks, None);
+                        ledger.finally(list, checks);
+                    }
                     if let Some(recorder) = plan.recorder.as_ref().filter(|_| stage == Stage::Final) {
                         reads.iter().for_each(|read| recorder.final_read(read, *sent));
                     }
@@ -92,7 +111,7 @@ pub async fn compare(
                     (alike, last_progress) = (alike + 1, Instant::now());
                 }
                 Err(difference) => {
-                    last_difference = format!("of {}, {difference}", ledger.list);
+                    last_difference = format!("of {name}, {difference}");
                     due.push_back((Instant::now() + ASK_AGAIN_AFTER, key));
                 }
             }

@@ -13,7 +13,7 @@ use trellis_check::history::{Attempt, Fault, Record, Route, Setup, Writer};
 use trellis_client::{CallExt, Finished, Observer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::names::LIST_PREFIX;
+use crate::names::{LIST_PREFIX, RECORDED_PREFIX};
 use crate::plan::since_1970;
 
 /// The attempts of this session are left out, unless they are recorded as final reads.
@@ -65,6 +65,7 @@ impl Recorder {
             let attempt = trellis_client::Attempt {
                 session: 0,
                 node,
+                passed_on: false,
                 call: &read.call,
                 answer,
                 sent,
@@ -78,6 +79,18 @@ impl Recorder {
         self.sink.send(Fault::Other { kind: kind.into(), detail, at_us: self.sink.micros(Instant::now()) });
     }
 
+    /// A cut that parts whole regions, and is about to end.
+    pub fn cut(&self, sides: [Vec<String>; 2], since: Instant) {
+        let sides = sides.map(|side| side.into_iter().map(Into::into).collect());
+        let (since_us, until_us) = (self.sink.micros(since) + 1, self.sink.micros(Instant::now()));
+        self.sink.send(Fault::Cut { sides, since_us, until_us });
+    }
+
+    pub fn disk_lost(&self, node: &str, since: Option<Instant>, at: Instant) {
+        let since_us = since.map_or(0, |since| self.sink.micros(since));
+        self.sink.send(Fault::DiskLost { node: node.into(), since_us, at_us: self.sink.micros(at) });
+    }
+
     /// Waits for the file to be complete, which it is once every observer has been dropped.
     pub fn finish(self) -> Result<()> {
         drop(self.sink);
@@ -87,8 +100,9 @@ impl Recorder {
 
 impl Sink {
     fn covers(&self, list: &str) -> bool {
-        list.starts_with(LIST_PREFIX)
-            && xxh3_64_with_seed(list.as_bytes(), SAMPLE_SEED) as f64 <= self.sample * u64::MAX as f64
+        let is_sampled =
+            || (xxh3_64_with_seed(list.as_bytes(), SAMPLE_SEED) >> 11) < (self.sample * 2f64.powi(53)) as u64;
+        list.starts_with(RECORDED_PREFIX) || (list.starts_with(LIST_PREFIX) && is_sampled())
     }
 
     fn micros(&self, moment: Instant) -> u64 {
@@ -97,7 +111,7 @@ impl Sink {
 
     fn convert(&self, attempt: &trellis_client::Attempt<'_>) -> Attempt {
         let (node, region) = (attempt.node.name.as_str().into(), attempt.node.region.as_str().into());
-        let route = Route { session: attempt.session, node, region, passed_on: false };
+        let route = Route { session: attempt.session, node, region, passed_on: attempt.passed_on };
         Attempt::sent(route, self.micros(attempt.sent), attempt.call)
             .answered(self.micros(attempt.ended) + 1, attempt.answer)
     }

@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use trellis_api::Member;
 use trellis_demo::LocalCluster;
-use trellis_security::Http;
 
-use crate::plan::{Plan, Timing, join, sleep_until};
+use crate::nodes::Metrics;
+use crate::plan::{Timing, join, sleep_until};
+use crate::scene::Scene;
 
 /// A restart loses what a node counted since it was last asked.
 const SCRAPE_EVERY: Duration = Duration::from_secs(5);
-const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Spent {
@@ -55,28 +55,21 @@ pub fn from_outside(cluster: &LocalCluster, timing: Timing) -> Spent {
 }
 
 /// `None` if some node never gave its metrics, since a partial sum would flatter.
-pub fn from_metrics(plan: &Plan, members: &[Member], timing: Timing) -> Option<Spent> {
-    let is_ours = |member: &&Member| {
-        plan.part.index == 0 && plan.region_of(Some(member)).is_some_and(|region| plan.stands_in(region))
-    };
+pub fn from_metrics(scene: &Scene) -> Option<Spent> {
     std::thread::scope(|scope| {
-        let followers: Vec<_> = members
-            .iter()
-            .filter(is_ours)
-            .map(|member| scope.spawn(move || follow(plan, member, timing)))
-            .collect();
+        let followers: Vec<_> =
+            scene.own_members().map(|member| scope.spawn(move || follow(scene, member))).collect();
         followers.into_iter().try_fold(Spent::default(), |sum, follower| Some(sum.plus(join(follower)?)))
     })
 }
 
-fn follow(plan: &Plan, member: &Member, timing: Timing) -> Option<Spent> {
-    let http = Http::new(&plan.access, SCRAPE_TIMEOUT).ok()?;
+fn follow(scene: &Scene, member: &Member) -> Option<Spent> {
+    let timing = scene.timing;
     let (mut total, mut last, mut due) = (None::<Spent>, None, timing.warm);
     loop {
         sleep_until(due);
-        let text =
-            http.get(&member.http, "/metrics").call().and_then(|answer| answer.into_body().read_to_string());
-        if let Some(now) = text.ok().and_then(|text| parse(&text, &member.region))
+        if let Some(now) =
+            Metrics::of(&scene.http, member).ok().and_then(|metrics| parse(&metrics, &member.region))
             && let Some(before) = last.replace(now)
         {
             total = Some(total.unwrap_or_default().plus(now.since(before)));
@@ -88,18 +81,9 @@ fn follow(plan: &Plan, member: &Member, timing: Timing) -> Option<Spent> {
     }
 }
 
-fn parse(metrics: &str, own_region: &str) -> Option<Spent> {
-    let own = format!("region=\"{own_region}\"");
-    let samples = |name: &'static str| {
-        metrics.lines().filter_map(move |line| {
-            let (labels, value) =
-                line.strip_prefix(name).filter(|rest| rest.starts_with([' ', '{']))?.rsplit_once(' ')?;
-            Some((labels, value.parse::<f64>().ok()?))
-        })
-    };
-    let to_others = samples("trellis_peer_sent_bytes_total").filter(|(labels, _)| !labels.contains(&own));
-    let (_, cpu_seconds) = samples("process_cpu_seconds_total").next()?;
-    Some(Spent { cpu_seconds, wan_bytes: to_others.map(|(_, bytes)| bytes).sum() })
+fn parse(metrics: &Metrics, own_region: &str) -> Option<Spent> {
+    let wan_bytes = metrics.bytes_abroad("trellis_peer_sent_bytes_total", own_region);
+    Some(Spent { cpu_seconds: metrics.value("process_cpu_seconds_total")?, wan_bytes })
 }
 
 #[test]
@@ -108,6 +92,6 @@ fn only_bytes_to_other_regions_count() {
         trellis_peer_sent_bytes_total{region=\"west\"} 100\n\
         trellis_peer_sent_bytes_total{lane=\"live\",region=\"east\"} 20\n\
         trellis_peer_sent_bytes_total{lane=\"bulk\",region=\"east\"} 3\n";
-    assert_eq!(parse(metrics, "west"), Some(Spent { cpu_seconds: 1.5, wan_bytes: 23.0 }));
-    assert_eq!(parse("", "west"), None);
+    assert_eq!(parse(&Metrics(metrics.into()), "west"), Some(Spent { cpu_seconds: 1.5, wan_bytes: 23.0 }));
+    assert_eq!(parse(&Metrics(String::new()), "west"), None);
 }

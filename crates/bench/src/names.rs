@@ -6,6 +6,9 @@
 use compact_str::{CompactString, format_compact};
 
 pub const LIST_PREFIX: &str = "home-";
+/// For the lists of a scenario's cast: those that are always in the history, and those that never are.
+pub const RECORDED_PREFIX: &str = "case-";
+pub const UNRECORDED_PREFIX: &str = "aside-";
 const SHOPPER_PREFIX: &str = "shopper-";
 const SUFFIX_BYTES: usize = 10;
 

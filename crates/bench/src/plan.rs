@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use trellis_api::Member;
 use trellis_client::{Access, Options, Pipeline, Route};
 
+use crate::faults::LostDisks;
 use crate::history::Recorder;
 use crate::population::{Population, Purpose, Region, Side};
 use crate::scenario::Scenario;
@@ -48,6 +49,9 @@ pub struct Plan {
     pub region: Option<Region>,
     pub part: Part,
     pub recorder: Option<Recorder>,
+    pub lost_disks: LostDisks,
+    /// The nodes whose disks someone else will destroy.
+    pub doomed_disks: Vec<String>,
 }
 
 /// When the traffic runs.
@@ -61,6 +65,12 @@ pub struct Timing {
 }
 
 impl Plan {
+    pub fn new(scenario: Scenario, seed: u64, part: Part) -> Result<Self> {
+        let population = Population::new(&scenario, seed)?;
+        let (nodes, access, region, recorder, lost_disks, doomed_disks) = Default::default();
+        Ok(Self { scenario, population, nodes, access, region, part, recorder, lost_disks, doomed_disks })
+    }
+
     /// This process's share of the scenario's traffic.
     pub fn share(&self) -> f64 {
         let of_regions = self.region.map_or(1.0, |region| self.scenario.regions[usize::from(region)].share);
@@ -77,6 +87,11 @@ impl Plan {
 
     pub fn stands_in(&self, region: Region) -> bool {
         self.region.is_none_or(|own| own == region)
+    }
+
+    /// Whether this is the one part that does whatever is to be done once for the region.
+    pub fn speaks_for(&self, region: Region) -> bool {
+        self.stands_in(region) && self.part.index == 0
     }
 
     pub fn owns(&self, thread: Part, side: Side) -> bool {
@@ -109,10 +124,14 @@ impl Plan {
         Options { access: self.access.clone(), ..Options::default() }
     }
 
-    pub async fn connect<T>(&self) -> Result<Pipeline<T>> {
+    /// For the calls that belong in the history.
+    pub fn recorded(&self) -> Options {
         let observer = self.recorder.as_ref().map(Recorder::observer);
-        let options = Options { deadline: CALL_DEADLINE, max_in_flight: 1 << 18, observer, ..self.options() };
-        Pipeline::connect(&self.nodes, options).await.context("cannot reach the cluster")
+        Options { deadline: CALL_DEADLINE, max_in_flight: 1 << 18, observer, ..self.options() }
+    }
+
+    pub async fn connect<T>(&self) -> Result<Pipeline<T>> {
+        Pipeline::connect(&self.nodes, self.recorded()).await.context("cannot reach the cluster")
     }
 }
 
@@ -151,16 +170,7 @@ pub mod tests {
 
     pub fn small_peak(region: Option<Region>, part: Part) -> Plan {
         let scenario = crate::scenario::tests::peak().scaled(0.001).unwrap();
-        let population = Population::new(&scenario, 1).unwrap();
-        Plan {
-            scenario,
-            population,
-            nodes: Vec::new(),
-            access: Access::default(),
-            region,
-            part,
-            recorder: None,
-        }
+        Plan { region, ..Plan::new(scenario, 1, part).unwrap() }
     }
 
     #[test]

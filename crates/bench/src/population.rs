@@ -39,6 +39,8 @@ pub enum Purpose {
     Audit,
     Races,
     Traffic,
+    Faults,
+    Auditors,
 }
 
 pub struct Population {

@@ -2,31 +2,31 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use trellis_api::Member;
-use trellis_check::history::History;
+use trellis_api::Map;
 use trellis_client::{Client, fetch_map};
-use trellis_demo::{ClusterConfig, LocalCluster};
 
 use crate::args::{Args, Command};
 use crate::converge::{self, Stage};
 use crate::history::Recorder;
-use crate::ledger::{Ledger, SERIAL_BITS_PER_RUN};
+use crate::ledger::{Checks, Ledger, SERIAL_BITS_PER_RUN};
 use crate::plan::{CALL_DEADLINE, Part, Plan, Timing, block_on, join, on_threads, since_1970, sleep_until};
-use crate::population::{Population, Purpose, Side};
-use crate::report::{Identity, LIVE_HEADING, Measured, Summary, Tally, live_line};
+use crate::population::{Purpose, Side};
+use crate::report::{Identity, LIVE_HEADING, Measured, Origin, Summary, Tally, Violations, live_line};
 use crate::scenario::Scenario;
+use crate::scene::Scene;
 use crate::traffic::{self, Books};
-use crate::{faults, load, meter, probe};
+use crate::{cast, faults, gauges, launch, load, meter, probe};
 
 const CALLS_PER_THREAD: f64 = 60_000.0;
 /// For the threads to connect.
 const HEAD_START: Duration = Duration::from_secs(2);
 /// Threads hand in their waits on the second.
 const LIVE_LINE_LAG: Duration = Duration::from_millis(100);
+/// No request waits at a node for longer than five seconds.
+const LONGEST_DOUBT: Duration = Duration::from_secs(6);
 /// Of the lists that no session opened, those that are compared in the end.
 const UNTOUCHED_SAMPLE: f64 = 0.01;
 
@@ -60,46 +60,26 @@ fn merge(files: &[PathBuf]) -> Result<Measured> {
 }
 
 fn measure(args: &Args) -> Result<Measured> {
-    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let mut plan = plan(args, seed)?;
-    let cluster = args.nodes.is_empty().then(|| launch(args, &plan.scenario)).transpose()?;
+    let (origin, seed) = (Origin::here(), args.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+    let (mut plan, scratch) = (plan(args, seed)?, tempfile::tempdir()?);
+    let history = record(args, &mut plan, scratch.path())?;
+    let cluster = args.nodes.is_empty().then(|| launch::launch(args, &plan.scenario)).transpose()?;
     if let Some(cluster) = &cluster {
         plan.access = cluster.access().clone();
         plan.nodes = cluster.nodes().iter().map(|node| node.grpc.to_string()).collect();
     }
-    let members = block_on(async { Ok(fetch_map(&plan.nodes, &plan.access).await?.members) })?;
-    let scenario = &plan.scenario;
-    for region in &scenario.regions {
-        ensure!(
-            members.iter().any(|member| member.region == region.name),
-            "the cluster has no region {}",
-            region.name
-        );
-    }
+    let map = block_on(async { Ok(fetch_map(&plan.nodes, &plan.access).await?) })?;
+    fit(&plan, &map)?;
+    let Scenario { name, lists, sessions, .. } = &plan.scenario;
     eprintln!(
-        "{} at scale {}, seed {seed}: {} lists, {} sessions",
-        scenario.name, args.scale, scenario.lists.count, scenario.sessions.count
+        "{name} at scale {}, seed {seed}: {} lists, {} sessions",
+        args.scale, lists.count, sessions.count
     );
-    let mut measured = Measured {
-        run: Identity {
-            scenario: scenario.name.clone(),
-            scale: args.scale,
-            seed,
-            start_at_ms: 0,
-            warm_up_s: scenario.warm_up_s,
-            duration_s: scenario.duration_s,
-            regions: scenario.regions.iter().map(|region| region.name.clone()).collect(),
-        },
-        parts: [format!(
-            "{} {}/{}",
-            args.region.as_deref().unwrap_or("all"),
-            plan.part.index + 1,
-            plan.part.of
-        )]
-        .into(),
-        share: plan.share(),
-        ..Measured::default()
-    };
+    let part =
+        format!("{} {}/{}", args.region.as_deref().unwrap_or("all"), plan.part.index + 1, plan.part.of);
+    let run = identity(&plan.scenario, &map, args.scale, seed);
+    let mut measured =
+        Measured { run, origin, parts: [part].into(), share: plan.share(), ..Measured::default() };
     if args.skip_load {
         ensure!(
             block_on(load::ends_loaded(&plan))? == [true; 2],
@@ -109,82 +89,96 @@ fn measure(args: &Args) -> Result<Measured> {
         measured.loaded = Some(load::load(&plan, args.load_rate, &mut measured.violations)?);
     }
     if !args.load_only {
+        if let Some(cluster) = &cluster {
+            cluster.network().set_bandwidth(plan.scenario.cluster.bandwidth_mbit)?;
+        }
         let timing = schedule(&plan, args.start_at, &mut measured.run)?;
-        let books =
-            send_traffic(&plan, cluster.as_ref(), &members, timing, threads(args, &plan), &mut measured)?;
-        compare_replicas(&plan, cluster.as_ref(), timing, books, &mut measured)?;
+        let scene = Scene::new(&plan, cluster.as_ref(), &map, timing)?;
+        let books = send_traffic(&scene, threads(args, &plan), &mut measured)?;
+        wind_down(&scene, &mut measured);
+        compare_replicas(&scene, books, &mut measured)?;
     }
     drop(cluster);
-    let history_is_complete = plan.is_whole() && !args.skip_load && !args.load_only;
-    if let (Some(recorder), Some(path)) = (plan.recorder, &args.history) {
-        recorder.finish()?;
-        if history_is_complete {
-            check_history(path, &mut measured)?;
-        }
+    plan.recorder.map(Recorder::finish).transpose()?;
+    if let Some(path) = history {
+        check_history(&path, scratch.path(), &mut measured)?;
     }
     Ok(measured)
 }
 
 fn plan(args: &Args, seed: u64) -> Result<Plan> {
-    let mut scenario =
-        Scenario::read(args.scenario.as_deref().context("name a scenario")?)?.scaled(args.scale)?;
-    scenario.duration_s = args.duration.unwrap_or(scenario.duration_s);
+    let scenario = Scenario::read(args.scenario.as_deref().context("name a scenario")?, &args.set)?;
+    let duration_s = args.duration.unwrap_or(scenario.duration_s);
+    let mut scenario = scenario.scaled(args.scale)?.lasting(duration_s);
     scenario.warm_up_s = args.warm_up.unwrap_or(scenario.warm_up_s);
     let length = u64::from(scenario.warm_up_s) + u64::from(scenario.duration_s);
     ensure!(scenario.duration_s > 0 && length <= 86_400, "a run lasts from a second to a day");
-    if args.skip_faults || args.load_only {
-        scenario.faults.clear();
+    if args.skip_faults {
+        (scenario.faults, scenario.random_faults, scenario.backlog) = Default::default();
     }
-    ensure!(
-        args.nodes.is_empty() || scenario.faults.is_empty(),
-        "faults can be done only to a cluster that the benchmark starts; add --skip-faults and cause them yourself"
-    );
-    let population = Population::new(&scenario, seed)?;
-    let part = args.part.unwrap_or(Part::WHOLE);
-    let mut plan = Plan {
-        scenario,
-        population,
-        nodes: args.nodes.clone(),
-        access: args.access.load()?,
-        region: None,
-        part,
-        recorder: None,
-    };
+    let mut plan = Plan::new(scenario, seed, args.part.unwrap_or(Part::WHOLE))?;
+    plan.access = args.access.load()?;
+    (plan.nodes, plan.doomed_disks) = (args.nodes.clone(), args.lost_disk.clone());
     if let Some(name) = &args.region {
         plan.region =
             Some(plan.region_named(name).with_context(|| format!("the scenario has no region {name}"))?);
     }
     ensure!(plan.most_threads() > 0, "this part has too few lists; use fewer parts or a larger scale");
     ensure!(plan.is_whole() || args.load_only || args.start_at.is_some(), "parts need a common --start-at");
-    if let Some(path) = &args.history {
-        plan.recorder =
-            Some(Recorder::create(path, args.history_sample, Duration::from_millis(args.clock_error_ms))?);
-    }
     Ok(plan)
+}
+
+/// Starts the recorder, if a history is wanted. Returns its file, if that will be all there is to check.
+fn record(args: &Args, plan: &mut Plan, scratch: &Path) -> Result<Option<PathBuf>> {
+    let is_in_steps = args.skip_load || args.load_only;
+    // Unless asked otherwise, leave out the lists whose past is not in this run.
+    let usual = plan.scenario.history_sample.map(|sample| if is_in_steps { 0.0 } else { sample });
+    let Some(sample) = args.history_sample.or(usual).or(args.history.as_ref().map(|_| 1.0)) else {
+        return Ok(None);
+    };
+    ensure!(
+        plan.is_whole() || args.load_only || args.history.is_some(),
+        "give each part a --history, and then all the files to `trellis check`"
+    );
+    let path = args.history.clone().unwrap_or_else(|| scratch.join("history.jsonl.zst"));
+    plan.recorder = Some(Recorder::create(&path, sample, Duration::from_millis(args.clock_error_ms))?);
+    Ok((plan.is_whole() && !args.load_only && (!args.skip_load || sample == 0.0)).then_some(path))
+}
+
+/// Finds a misspelt name before the lists are loaded.
+fn fit(plan: &Plan, map: &Map) -> Result<()> {
+    for name in plan.scenario.region_names() {
+        ensure!(map.members.iter().any(|member| member.region == name), "the cluster has no region {name}");
+    }
+    for name in &plan.doomed_disks {
+        let region = plan.region_of(map.members.iter().find(|member| member.name == *name));
+        plan.lost_disks.add(region.with_context(|| format!("the cluster has no node {name}"))?);
+    }
+    ensure!(!map.shards.is_empty(), "the cluster has no shards");
+    faults::validate(&plan.scenario.faults, &map.members)
+}
+
+fn identity(scenario: &Scenario, map: &Map, scale: f64, seed: u64) -> Identity {
+    Identity {
+        scenario: scenario.name.clone(),
+        scale,
+        seed,
+        start_at_ms: 0,
+        warm_up_s: scenario.warm_up_s,
+        duration_s: scenario.duration_s,
+        regions: scenario.region_names().collect(),
+        nodes: map.members.iter().map(|member| (member.name.clone(), member.region.clone())).collect(),
+        hot_list: scenario.hot_list.clone(),
+        outage: scenario.outage(),
+        surges: scenario.surges.clone(),
+    }
 }
 
 fn threads(args: &Args, plan: &Plan) -> u32 {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    let needed = (plan.scenario.per_second.total() * plan.share() / CALLS_PER_THREAD).ceil() as u32;
+    let surge = plan.scenario.surges.iter().map(|surge| surge.times).fold(1.0, f64::max);
+    let needed = (plan.scenario.per_second.total() * surge * plan.share() / CALLS_PER_THREAD).ceil() as u32;
     args.threads.unwrap_or(needed.min(cores)).clamp(1, plan.most_threads())
-}
-
-fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
-    let mut config = ClusterConfig::new(args.node_binary.clone().map_or_else(std::env::current_exe, Ok)?);
-    config.secured = args.tls;
-    config.dir = args.dir.clone();
-    config.regions = scenario.regions.iter().map(|region| region.name.clone()).collect();
-    config.nodes_per_region = args.nodes_per_region.unwrap_or(scenario.cluster.nodes_per_region);
-    config.network.bandwidth_mbit = scenario.cluster.bandwidth_mbit;
-    config.settings.extend(scenario.cluster.node.clone());
-    for setting in &args.node_setting {
-        config
-            .settings
-            .extend(setting.parse::<toml::Table>().with_context(|| format!("--node-setting {setting}"))?);
-    }
-    let cluster = LocalCluster::launch(config)?;
-    faults::validate(&scenario.faults, &cluster)?;
-    Ok(cluster)
 }
 
 /// Fixes the start, and enters it in a list of the runs on this seed's lists. The other entries are earlier runs.
@@ -207,67 +201,72 @@ fn schedule(plan: &Plan, start_at: Option<u64>, run: &mut Identity) -> Result<Ti
     Ok(Timing { start, warm, end: warm + Duration::from_secs(plan.scenario.duration_s.into()), earlier_runs })
 }
 
-fn send_traffic(
-    plan: &Plan,
-    cluster: Option<&LocalCluster>,
-    members: &[Member],
-    timing: Timing,
-    threads: u32,
-    measured: &mut Measured,
-) -> Result<Vec<Books>> {
-    let fresh = Mutex::new(Tally::default());
-    std::thread::scope(|scope| {
-        let drive = async |thread, ()| traffic::drive(plan, timing, thread, &fresh).await;
+fn send_traffic(scene: &Scene, threads: u32, measured: &mut Measured) -> Result<Vec<Books>> {
+    let (plan, timing, mut broken) = (scene.plan, scene.timing, Violations::default());
+    let books = std::thread::scope(|scope| {
+        let drive = async |thread, ()| traffic::drive(scene, thread).await;
         let senders = scope.spawn(move || on_threads(vec![(); threads as usize], drive));
+        let cast = scope.spawn(|| cast::perform(scene));
         let probes = scope.spawn(|| block_on(probe::measure(plan, timing)));
-        let faults =
-            scope.spawn(|| cluster.map_or(Ok(Vec::new()), |cluster| faults::inflict(plan, cluster, timing)));
-        let spent = scope.spawn(|| match cluster {
+        let faults = scope.spawn(|| faults::inflict(scene, &mut broken));
+        let spent = scope.spawn(|| match scene.cluster {
             Some(cluster) => Some(meter::from_outside(cluster, timing)),
-            None => meter::from_metrics(plan, members, timing),
+            None => meter::from_metrics(scene),
         });
+        scope.spawn(|| gauges::watch(scene));
         eprintln!("{LIVE_HEADING}");
         let warm_up = plan.scenario.warm_up_s;
         for second in 1..=warm_up + plan.scenario.duration_s {
             sleep_until(timing.start + Duration::from_secs(second.into()) + LIVE_LINE_LAG);
-            let ended = Tally::take_from(&fresh);
+            let ended = Tally::take_from(&scene.fresh);
             eprintln!("{}", live_line(i64::from(second) - i64::from(warm_up), &ended.sum_from(0)));
             measured.tally.merge(ended);
         }
         let driven = join(senders)?;
-        measured.tally.merge(Tally::take_from(&fresh));
         (measured.visible, measured.faults, measured.spent) = (join(probes)?, join(faults)?, join(spent));
+        measured.findings = join(cast)?;
         let keep_books = |driven: traffic::Driven| {
             measured.races.extend(driven.races);
             measured.threads_busy.push(driven.busy);
             driven.books
         };
-        Ok(driven.into_iter().map(keep_books).collect())
-    })
+        anyhow::Ok(driven.into_iter().map(keep_books).collect())
+    })?;
+    measured.tally.merge(Tally::take_from(&scene.fresh));
+    measured.violations.merge(broken);
+    Ok(books)
 }
 
-fn compare_replicas(
-    plan: &Plan,
-    cluster: Option<&LocalCluster>,
-    timing: Timing,
-    books: Vec<Books>,
-    measured: &mut Measured,
-) -> Result<()> {
-    if let Some(cluster) = cluster {
-        for (_, why) in cluster.crashed() {
-            measured.violations.note(format_args!("a node fell over: {why}"));
+/// Leaves the cluster whole and quiet, or says why it is not.
+fn wind_down(scene: &Scene, measured: &mut Measured) {
+    let note_crashes = |violations: &mut Violations| {
+        for (_, why) in scene.cluster.iter().flat_map(|cluster| cluster.crashed()) {
+            violations.note(format_args!("a node fell over: {why}"));
         }
-        if let Err(error) = faults::mend(cluster) {
-            measured.violations.note(format_args!("the cluster did not come back: {error:#}"));
-        }
+    };
+    note_crashes(&mut measured.violations);
+    // Other parts may still have calls under way.
+    if !scene.plan.is_whole() {
+        sleep_until(scene.timing.end + CALL_DEADLINE + HEAD_START);
     }
-    // Other parts may still have calls under way, and a call in doubt may yet take effect.
-    if !plan.is_whole() {
-        sleep_until(timing.end + CALL_DEADLINE + HEAD_START);
+    match cast::encore(scene) {
+        Ok(findings) => measured.findings.merge(findings),
+        Err(error) => measured.violations.note(format_args!("the scenario could not be finished: {error:#}")),
     }
-    if measured.tally.errors.contains_key(trellis_api::ErrorCode::Unknown.name()) {
-        std::thread::sleep(CALL_DEADLINE);
+    if let Err(error) = faults::mend(scene) {
+        measured.violations.note(format_args!("the cluster did not come back: {error:#}"));
+        note_crashes(&mut measured.violations);
     }
+    // A call in doubt may yet take effect.
+    let scenario = &scene.plan.scenario;
+    let had_faults = !scenario.faults.is_empty() || scenario.random_faults.is_some();
+    if had_faults || measured.tally.errors.contains_key(trellis_api::ErrorCode::Unknown.name()) {
+        std::thread::sleep(LONGEST_DOUBT);
+    }
+}
+
+fn compare_replicas(scene: &Scene, books: Vec<Books>, measured: &mut Measured) -> Result<()> {
+    let (plan, timing) = (scene.plan, scene.timing);
     eprintln!("comparing the replicas");
     let population = &plan.population;
     let is_sampled = |side: &Side| {
@@ -293,15 +292,23 @@ fn compare_replicas(
         measured.items_exact += exact;
         measured.violations.merge(violations);
     }
+    let (lists, mut checks) = (std::mem::take(&mut measured.findings.lists), Checks::default());
+    measured.lists_compared +=
+        block_on(converge::compare(plan, lists.into_iter(), Stage::Final, &mut checks))?;
+    measured.violations.merge(checks.violations);
     Ok(())
 }
 
-fn check_history(path: &Path, measured: &mut Measured) -> Result<()> {
+fn check_history(path: &Path, scratch: &Path, measured: &mut Measured) -> Result<()> {
     eprintln!("checking the history");
-    let report = trellis_check::check(&History::load(path)?);
+    let report = trellis_check::check_files(&[path.to_owned()], scratch)?;
     if !report.is_clean() {
-        measured.violations.note(format_args!("`trellis check {}` shows more: {report}", path.display()));
-        measured.violations.count += report.violation_count() - 1;
+        eprintln!("{report}");
     }
+    for violation in &report.violations {
+        measured.violations.note(format_args!("{violation}"));
+    }
+    measured.violations.count += report.violation_count() - report.violations.len() as u64;
+    measured.history = Some(serde_json::to_value(&report)?);
     Ok(())
 }

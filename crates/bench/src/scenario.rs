@@ -2,13 +2,16 @@
 //!
 //! `scenarios/peak.toml` explains each field. Another scenario can name it as its `base`, and say only what differs.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use crate::faults::TimedFault;
+use crate::cast::{Auditors, Backlog, HotList, Tombstones};
+use crate::faults::{Fault, LEADER, RandomFaults, TimedFault};
+use crate::population::Region;
 
 /// A ledger keeps a set of regions in one byte.
 const MOST_REGIONS: usize = 8;
@@ -30,6 +33,35 @@ pub struct Scenario {
     pub cluster: Cluster,
     #[serde(default)]
     pub faults: Vec<TimedFault>,
+    /// What each `$name` in the faults stands for.
+    #[serde(default)]
+    roles: BTreeMap<String, String>,
+    pub random_faults: Option<RandomFaults>,
+    #[serde(default)]
+    pub surges: Vec<Surge>,
+    /// If given, a history is always recorded and checked: of the cast, and of this share of the other lists.
+    pub history_sample: Option<f64>,
+    pub auditors: Option<Auditors>,
+    pub hot_list: Option<HotList>,
+    pub backlog: Option<Backlog>,
+    pub tombstones: Option<Tombstones>,
+}
+
+/// A time in which all rates are multiplied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Surge {
+    pub from_s: f64,
+    pub until_s: f64,
+    pub times: f64,
+}
+
+/// The first cut of a region, and the first heal after it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outage {
+    pub region: Region,
+    pub cut_s: f64,
+    pub heal_s: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -56,6 +88,9 @@ pub struct Sessions {
     pub count: u32,
     pub mean_life_s: u32,
     pub away: f64,
+    /// Shoppers reach only their own region, as they would if they were cut off with it.
+    #[serde(default)]
+    pub stay_in_region: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -83,7 +118,10 @@ pub struct Mix {
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
     pub nodes_per_region: usize,
+    /// Each way between two regions, once the lists are loaded. It shrinks with the scale.
     pub bandwidth_mbit: Option<f64>,
+    /// All nodes together get only this many cores, so that one machine can overload them.
+    pub cores: Option<usize>,
     #[serde(default)]
     pub node: Table,
 }
@@ -100,8 +138,13 @@ impl Rates {
 }
 
 impl Scenario {
-    pub fn read(path: &Path) -> Result<Self> {
-        let parsed = read_with_bases(path, MOST_BASES)?.try_into::<Self>().map_err(anyhow::Error::from);
+    /// `lines` of TOML go over those of the file.
+    pub fn read(path: &Path, lines: &[String]) -> Result<Self> {
+        let mut table = read_with_bases(path, MOST_BASES)?;
+        for line in lines {
+            overlay(&mut table, line.parse().with_context(|| format!("--set {line} is not TOML"))?);
+        }
+        let parsed = table.try_into::<Self>().map_err(anyhow::Error::from).and_then(Self::with_roles_cast);
         parsed.and_then(Self::validated).with_context(|| format!("{} is no valid scenario", path.display()))
     }
 
@@ -113,11 +156,67 @@ impl Scenario {
         for rate in [edits, reads, claims, releases, checkouts] {
             *rate *= scale;
         }
+        self.cluster.bandwidth_mbit.iter_mut().for_each(|mbit| *mbit *= scale);
         ensure!(self.lists.count >= FEWEST_LISTS, "that scale leaves fewer than {FEWEST_LISTS} lists");
         Ok(self)
     }
 
-    fn validated(self) -> Result<Self> {
+    /// Everything that happens at a given time keeps its place in the whole.
+    pub fn lasting(mut self, duration_s: u32) -> Self {
+        let factor = f64::from(duration_s) / f64::from(self.duration_s);
+        self.times().for_each(|time| *time *= factor);
+        Self { duration_s, ..self }
+    }
+
+    pub fn region_names(&self) -> impl Iterator<Item = String> {
+        self.regions.iter().map(|region| region.name.clone())
+    }
+
+    pub fn first_cut(&self) -> Option<(f64, Region)> {
+        let cut = self.faults.iter().find(|timed| matches!(timed.fault, Fault::Cut(_)))?;
+        let region = self.region_names().position(|name| cut.fault.names().contains(&name))?;
+        Some((cut.at_s, region as Region))
+    }
+
+    pub fn outage(&self) -> Option<Outage> {
+        let (cut_s, region) = self.first_cut().filter(|_| self.backlog.is_some())?;
+        let heal =
+            self.faults.iter().find(|timed| timed.at_s > cut_s && matches!(timed.fault, Fault::Heal(_)))?;
+        Some(Outage { region, cut_s, heal_s: heal.at_s })
+    }
+
+    fn times(&mut self) -> impl Iterator<Item = &mut f64> {
+        let surges = self.surges.iter_mut().flat_map(|surge| [&mut surge.from_s, &mut surge.until_s]);
+        let hot = self.hot_list.iter_mut().flat_map(|HotList { phases, flood, .. }| {
+            let phases = phases.iter_mut().flat_map(|phase| [&mut phase.from_s, &mut phase.until_s]);
+            phases.chain([&mut flood.from_s, &mut flood.until_s])
+        });
+        self.faults.iter_mut().map(|timed| &mut timed.at_s).chain(surges).chain(hot)
+    }
+
+    fn with_roles_cast(mut self) -> Result<Self> {
+        self.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        for name in self.faults.iter_mut().flat_map(|timed| timed.fault.names_mut()) {
+            if let Some(role) = name.strip_prefix('$').filter(|_| name != LEADER) {
+                *name = self.roles.get(role).with_context(|| format!("`roles` lacks {role}"))?.clone();
+            }
+        }
+        Ok(self)
+    }
+
+    fn validated(mut self) -> Result<Self> {
+        let run = 0.0..=f64::from(self.duration_s);
+        ensure!(
+            self.duration_s > 0 && self.times().all(|time| run.contains(time)),
+            "all times lie within duration_s"
+        );
+        let is_aimed = |timed: &TimedFault| timed.fault.is_repair() || !timed.fault.names().is_empty();
+        ensure!(self.faults.iter().all(is_aimed), "a fault names a node or a region");
+        ensure!(self.random_faults.iter().all(RandomFaults::is_valid), "last_s and rest_s are [least, most]");
+        ensure!(
+            self.surges.iter().all(|surge| (0.01..1e4).contains(&surge.times)),
+            "a surge is 0.01 to 10,000 times"
+        );
         let Self { lists, mix, regions, .. } = &self;
         ensure!((2..=MOST_REGIONS).contains(&regions.len()), "it needs 2 to {MOST_REGIONS} regions");
         let shares: f64 = regions.iter().map(|region| region.share).sum();
@@ -179,7 +278,7 @@ pub mod tests {
     const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
 
     pub fn peak() -> Scenario {
-        Scenario::read(&Path::new(FOLDER).join("peak.toml")).unwrap()
+        Scenario::read(&Path::new(FOLDER).join("peak.toml"), &[]).unwrap()
     }
 
     #[test]
@@ -187,7 +286,7 @@ pub mod tests {
         for entry in std::fs::read_dir(FOLDER).unwrap() {
             let path = entry.unwrap().path();
             if path.extension().is_some_and(|extension| extension == "toml") {
-                Scenario::read(&path).unwrap();
+                Scenario::read(&path, &[]).unwrap();
             }
         }
     }

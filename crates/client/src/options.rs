@@ -44,6 +44,8 @@ pub struct Attempt<'a> {
     /// The number of the session that made the call.
     pub session: u64,
     pub node: &'a Member,
+    /// By the client's map the node holds no replica of the list, so another will have answered.
+    pub passed_on: bool,
     pub call: &'a Call,
     /// An attempt that the client gave up on has the error `unknown`.
     pub answer: &'a Answer,

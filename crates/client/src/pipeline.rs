@@ -363,7 +363,16 @@ impl<T> Pipeline<T> {
         if let Some(observer) = &self.options.observer {
             let (Submission { call, session, .. }, node) =
                 (&pending.submission, &self.router.links[link].member);
-            observer(&Attempt { session: *session, node, call, answer: &answer, sent: at, ended: now });
+            let passed_on = !self.router.candidates(call.list(), &Route::Nearest).contains(&link);
+            observer(&Attempt {
+                session: *session,
+                node,
+                passed_on,
+                call,
+                answer: &answer,
+                sent: at,
+                ended: now,
+            });
         }
         match answer {
             Answer::Error(error) => self.retry(key, link, error, now),

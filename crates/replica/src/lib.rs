@@ -32,7 +32,7 @@ pub use disk::digest::Digest;
 pub use disk::job::{Done, Job, JobKind};
 pub use host::outbox::{BatchId, Output};
 pub use host::settings::{Limits, Settings};
-pub use host::status::{Counters, ShardStatus, Status};
+pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
 pub use host::{Host, PREFETCHED};
 pub use placement::{Seat, Seats, ShardId, Tenant};
 pub use request::{

@@ -8,7 +8,7 @@
 //!   operation, heard from) the region that took them.
 //!
 //! No rule rests on how long something takes, so they hold through cuts and crashes, though not when a disk loses
-//! synced writes. Where the ledger cannot know, it demands nothing: an item that a checkout may or may not have
+//! synced writes, after which only the history is judged. Where the ledger cannot know, it demands nothing: an item that a checkout may or may not have
 //! taken is learnt again from the next answer, and one with a call in doubt is never judged again.
 
 mod ordered;
@@ -19,6 +19,7 @@ mod view;
 use compact_str::CompactString;
 use rand::Rng;
 
+use crate::faults::LostDisks;
 use crate::names::{self, Owner};
 use crate::population::{Population, Region, Side};
 pub use view::{Checks, Heard};
@@ -48,6 +49,8 @@ pub struct Ledger {
     /// Earlier runs used the list, and no answer has shown yet what they left. Their items have lower numbers.
     unlearnt_below: Option<u32>,
     checkouts_under_way: u32,
+    /// A disk that it relies on has lost synced writes, so it objects to nothing any more.
+    excused: bool,
     order: ordered::Order,
 }
 
@@ -161,8 +164,21 @@ impl Ledger {
             strayed: false,
             unlearnt_below: (!fresh).then_some(first_serial),
             checkouts_under_way: 0,
+            excused: false,
             order: ordered::Order::new(fresh && population.away(side.household).is_none()),
         }
+    }
+
+    /// To be called before each answer is entered, with the region that gave it.
+    pub fn allow_for(&mut self, lost: &LostDisks, answered_in: Option<Region>) {
+        self.excused |= lost.any()
+            && (self.strayed
+                || lost.include(self.side.region)
+                || answered_in.is_some_and(|it| lost.include(it)));
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.excused
     }
 
     pub fn item_name(&self, serial: u32) -> String {

@@ -118,7 +118,7 @@ impl Ledger {
                 relearnt = true;
                 continue;
             }
-            checks.items_exact += 1;
+            checks.items_exact += u64::from(!self.is_excused());
             if quantity != i64::from(item.quantity) {
                 let name = self.item_name(item.serial);
                 self.violated(checks, format_args!("{name} shows as {quantity}, not {}", item.quantity));
@@ -195,6 +195,8 @@ impl Ledger {
 
     #[cold]
     pub fn violated(&self, checks: &mut Checks, what: std::fmt::Arguments<'_>) {
-        checks.violations.note(format_args!("{}: {what}", self.list));
+        if !self.is_excused() {
+            checks.violations.note(format_args!("{}: {what}", self.list));
+        }
     }
 }

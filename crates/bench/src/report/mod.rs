@@ -1,24 +1,29 @@
 //! What a run measured, in a form that can be joined with what other machines measured.
 
+mod figures;
+mod origin;
 mod summary;
 mod tally;
 mod text;
 mod waits;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::cast::{Findings, HotList};
 use crate::faults::TimedFault;
 use crate::meter::Spent;
+use crate::scenario::{Outage, Surge};
 use crate::traffic::RaceResult;
+pub use origin::Origin;
 pub use summary::Summary;
 pub use tally::{Op, Second, Tally};
 pub use text::{LIVE_HEADING, live_line};
-pub use waits::Waits;
+pub use waits::{ENDLESS_MS, Waits};
 
 const EXAMPLES: usize = 20;
 const EXAMPLE_CHARS: usize = 2000;
@@ -62,6 +67,11 @@ pub struct Identity {
     pub warm_up_s: u32,
     pub duration_s: u32,
     pub regions: Vec<String>,
+    /// The region of each.
+    pub nodes: BTreeMap<String, String>,
+    pub hot_list: Option<HotList>,
+    pub outage: Option<Outage>,
+    pub surges: Vec<Surge>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,6 +85,10 @@ pub struct Measured {
     pub visible: Waits,
     pub spent: Option<Spent>,
     pub faults: Vec<TimedFault>,
+    pub findings: Findings,
+    /// The report of `trellis check`, if this process had the whole history.
+    pub history: Option<serde_json::Value>,
+    pub origin: Origin,
     pub races: Vec<RaceResult>,
     pub violations: Violations,
     pub items_due: u64,
@@ -108,7 +122,7 @@ impl Measured {
         self.tally.merge(other.tally);
         self.visible.merge(&other.visible);
         self.spent = self.spent.zip(other.spent).map(|(ours, theirs)| ours.plus(theirs));
-        self.faults.extend(other.faults);
+        self.findings.merge(other.findings);
         self.races.extend(other.races);
         self.violations.merge(other.violations);
         self.items_due += other.items_due;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::{Loaded, Measured, Op, Second, Waits};
+use super::figures::{self, Named, Stretch};
+use super::{Loaded, Measured, Op, Origin, Second, Waits};
 use crate::faults::TimedFault;
 use crate::traffic::judge_races;
 
@@ -19,6 +20,7 @@ pub struct Summary {
     pub scale: f64,
     pub seed: u64,
     pub duration_s: u32,
+    pub origin: Origin,
     /// Below 1 if parts of the run are missing from this report.
     pub share_of_traffic: f64,
     /// The warm-up included.
@@ -30,6 +32,9 @@ pub struct Summary {
     pub wan_bytes_per_s: Option<f64>,
     pub visible_p50_ms: f64,
     pub visible_p99_ms: f64,
+    /// The scenario's own.
+    #[serde(flatten)]
+    pub figures: Named,
     pub ops: BTreeMap<Op, OpSummary>,
     pub claims_by_region: BTreeMap<String, Figures>,
     pub claims_won_share: f64,
@@ -41,6 +46,8 @@ pub struct Summary {
     pub generator: Generator,
     pub loaded: Option<Loaded>,
     pub faults: Vec<TimedFault>,
+    pub stretches: Vec<Stretch>,
+    pub history: Option<serde_json::Value>,
     pub timeline: Vec<Moment>,
 }
 
@@ -83,6 +90,13 @@ pub struct Moment {
     /// Negative during the warm-up.
     pub second: i64,
     pub ops: BTreeMap<Op, Figures>,
+    /// The calls of the scenario's cast.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub groups: BTreeMap<String, Figures>,
+    /// Like `ops.claim`, but without the refusals with `session_unreachable` and, in a backlog, the cut-off region.
+    pub claims_in_reach: Figures,
+    pub most_memory_mib: u64,
+    pub edits_behind: u64,
     pub items_per_read: f64,
     pub late_p99_ms: f64,
 }
@@ -96,7 +110,10 @@ impl Figures {
 
 impl Summary {
     pub fn of(measured: Measured) -> Self {
+        let (figures, stretches) = (figures::of(&measured), figures::stretches(&measured));
         let Measured { run, tally, mut violations, .. } = measured;
+        violations.merge(measured.findings.violations);
+        let in_reach = run.outage.map_or(u8::MAX, |outage| !(1 << outage.region));
         let races = judge_races(&measured.races, &mut violations);
         let (first, seconds) = (run.warm_up_s, run.duration_s);
         let total = tally.sum_from(first);
@@ -154,10 +171,14 @@ impl Summary {
             },
             loaded: measured.loaded,
             faults: measured.faults,
+            figures,
+            stretches,
+            history: measured.history,
+            origin: measured.origin,
             timeline: tally
                 .seconds
                 .iter()
-                .map(|(at, second)| moment(i64::from(*at) - i64::from(first), second))
+                .map(|(at, second)| moment(i64::from(*at) - i64::from(first), second, in_reach))
                 .collect(),
             errors: tally.errors,
             scenario: run.scenario,
@@ -165,10 +186,14 @@ impl Summary {
     }
 }
 
-fn moment(at: i64, second: &Second) -> Moment {
+fn moment(at: i64, second: &Second, in_reach: u8) -> Moment {
     Moment {
         second: at,
         ops: Op::ALL.map(|op| (op, Figures::of(second.op(op), 1))).into(),
+        groups: second.groups.iter().map(|(name, waits)| (name.clone(), Figures::of(waits, 1))).collect(),
+        claims_in_reach: Figures::of(&second.claims_in(in_reach), 1),
+        most_memory_mib: second.most_memory >> 20,
+        edits_behind: second.edits_behind,
         items_per_read: ratio(second.items_read, second.op(Op::Read).answered()),
         late_p99_ms: second.lateness.quantile_ms(0.99),
     }

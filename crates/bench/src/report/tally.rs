@@ -5,8 +5,8 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_api::Verdict;
 use trellis_api::response::Answer;
+use trellis_api::{ErrorCode, Verdict};
 
 use super::Waits;
 use crate::population::Region;
@@ -38,6 +38,18 @@ pub struct Second {
     pub ops: [Waits; 5],
     /// By the region of the shopper.
     pub claims: BTreeMap<Region, Waits>,
+    pub edits: BTreeMap<Region, Waits>,
+    /// Of the failed `claims`, those refused with `session_unreachable`.
+    pub unreachable: BTreeMap<Region, u64>,
+    /// By the regions, as bits, in which the list shares its node with the hot list.
+    pub claims_by_overlap: BTreeMap<u8, Waits>,
+    /// The waits and counts of the scenario's cast.
+    pub groups: BTreeMap<String, Waits>,
+    pub counts: BTreeMap<String, u64>,
+    /// In bytes, of the node that has the most.
+    pub most_memory: u64,
+    /// Summed over the nodes, as they judge it themselves.
+    pub edits_behind: u64,
     /// How long after its planned time each call left the generator.
     pub lateness: Waits,
     pub claims_won: u64,
@@ -52,15 +64,53 @@ impl Second {
         &self.ops[op as usize]
     }
 
+    /// Of shoppers in these regions, given as bits, and without the refusals with `session_unreachable`.
+    pub fn claims_in(&self, regions: u8) -> Waits {
+        let mut waits = Waits::sum(of_regions(&self.claims, regions));
+        waits.failed -= of_regions(&self.unreachable, regions).sum::<u64>();
+        waits
+    }
+
+    pub fn edits_in(&self, regions: u8) -> Waits {
+        Waits::sum(of_regions(&self.edits, regions))
+    }
+
+    pub fn group(&self, name: &str) -> Waits {
+        self.groups.get(name).cloned().unwrap_or_default()
+    }
+
+    pub fn count(&mut self, name: &str, more: u64) {
+        *self.counts.entry(name.into()).or_default() += more;
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.ops.iter_mut().zip(&other.ops).for_each(|(ours, theirs)| ours.merge(theirs));
-        other.claims.iter().for_each(|(region, waits)| self.claims.entry(*region).or_default().merge(waits));
+        merge_by_key(&mut self.claims, &other.claims, Waits::merge);
+        merge_by_key(&mut self.edits, &other.edits, Waits::merge);
+        merge_by_key(&mut self.claims_by_overlap, &other.claims_by_overlap, Waits::merge);
+        merge_by_key(&mut self.groups, &other.groups, Waits::merge);
+        merge_by_key(&mut self.unreachable, &other.unreachable, |ours, theirs| *ours += theirs);
+        merge_by_key(&mut self.counts, &other.counts, |ours, theirs| *ours += theirs);
+        self.most_memory = self.most_memory.max(other.most_memory);
+        self.edits_behind += other.edits_behind;
         self.lateness.merge(&other.lateness);
         self.claims_won += other.claims_won;
         self.claims_with_unheard += other.claims_with_unheard;
         self.items_read += other.items_read;
         self.repeated += other.repeated;
     }
+}
+
+fn of_regions<T>(by_region: &BTreeMap<Region, T>, regions: u8) -> impl Iterator<Item = &T> {
+    by_region.iter().filter(move |(region, _)| regions & 1 << **region != 0).map(|(_, value)| value)
+}
+
+fn merge_by_key<K: Ord + Clone, V: Default>(
+    ours: &mut BTreeMap<K, V>,
+    theirs: &BTreeMap<K, V>,
+    merge: fn(&mut V, &V),
+) {
+    theirs.iter().for_each(|(key, value)| merge(ours.entry(key.clone()).or_default(), value));
 }
 
 impl Tally {
@@ -91,6 +141,7 @@ impl Tally {
                 );
                 second.claims_with_unheard += u64::from(!decided.unheard.is_empty());
             }
+            Answer::Edited(_) => second.edits.entry(region).or_default().record(wait),
             _ => {}
         }
     }
@@ -99,8 +150,14 @@ impl Tally {
         *self.errors.entry(code.to_owned()).or_default() += 1;
         let second = self.second(planned);
         second.ops[op as usize].fail();
-        if let (Op::Claim, Some(region)) = (op, region) {
-            second.claims.entry(region).or_default().fail();
+        match (op, region) {
+            (Op::Claim, Some(region)) => {
+                second.claims.entry(region).or_default().fail();
+                *second.unreachable.entry(region).or_default() +=
+                    u64::from(code == ErrorCode::SessionUnreachable.name());
+            }
+            (Op::Edit, Some(region)) => second.edits.entry(region).or_default().fail(),
+            _ => {}
         }
     }
 

@@ -16,7 +16,16 @@ pub fn live_line(second: i64, ended: &Second) -> String {
         let _ = write!(line, " {per_s:>9.0} {} {}", Ms(p50_ms), Ms(p99_ms));
     }
     let failed: u64 = ended.ops.iter().map(|waits| waits.failed).sum();
-    format!("{line} {failed:>9}  {}", Ms(ended.lateness.quantile_ms(0.99)))
+    let _ = write!(line, " {failed:>9}  {}", Ms(ended.lateness.quantile_ms(0.99)));
+    for (name, waits) in &ended.groups {
+        let _ = write!(
+            line,
+            "  {name} {}/s, p99 {}",
+            waits.answered(),
+            Ms(waits.quantile_ms(0.99)).to_string().trim()
+        );
+    }
+    line
 }
 
 struct Ms(f64);
@@ -82,7 +91,30 @@ impl Display for Summary {
             f,
             "checked      every answer ({exact:.1}% of items exactly), {races} races, {lists} lists at all replicas"
         )?;
-        write!(f, "violations   {}", self.violations)?;
+        if let Some(history) = &self.history {
+            writeln!(f, "history      {} attempts on {} lists", history["attempts"], history["lists"])?;
+        }
+        if !self.stretches.is_empty() {
+            writeln!(
+                f,
+                "\nclaims after            worst 10 s  from 3 s on   elsewhere    failed  unreachable"
+            )?;
+        }
+        for it in &self.stretches {
+            let waits = [it.worst_10s_p99_ms, it.settled_p99_ms, it.others_p99_ms]
+                .map(|ms| format!("    {}", Ms(ms)));
+            writeln!(
+                f,
+                "{:<22}{} {:>9} {:>12}",
+                it.fault,
+                waits.concat(),
+                it.failed,
+                it.session_unreachable
+            )?;
+        }
+        writeln!(f)?;
+        self.figures.iter().try_for_each(|(name, value)| writeln!(f, "{name:<42} {value:>12.2}"))?;
+        write!(f, "\nviolations   {}", self.violations)?;
         self.violation_examples.iter().try_for_each(|example| write!(f, "\n  {example}"))
     }
 }

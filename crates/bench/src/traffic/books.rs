@@ -43,6 +43,7 @@ impl Books {
         };
         let (region, repeated) = (plan.region_of(node.as_deref()), *repeated);
         let (ledger, checks) = (&mut self.ledgers[*ledger as usize], &mut self.checks);
+        ledger.allow_for(&plan.lost_disks, region);
         let echoes = |id: &str, token: &str| call.id() == Some(id) && !token.is_empty();
         match answer {
             Answer::Shown(shown)

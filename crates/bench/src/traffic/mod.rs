@@ -8,7 +8,6 @@ mod books;
 mod races;
 mod shoppers;
 
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -18,13 +17,15 @@ use rand_distr::Exp1;
 use rustix::time::{ClockId, clock_gettime};
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
-use trellis_api::{ErrorCode, Verdict};
-use trellis_client::{Finished, Pipeline, Route, Sent, Submission};
+use trellis_api::{ErrorCode, Verdict, shard_of};
+use trellis_client::{CallExt, Finished, Pipeline, Route, Sent, Submission};
 
 use crate::ledger::{Intent, Ticket};
-use crate::plan::{CALL_DEADLINE, Part, Plan, Timing, sleep_until};
+use crate::plan::{CALL_DEADLINE, Part, Plan, sleep_until};
 use crate::population::Purpose;
 use crate::report::{Op, Tally};
+use crate::scenario::Surge;
+use crate::scene::Scene;
 pub use books::Books;
 use races::Races;
 pub use races::{RaceResult, judge_races};
@@ -65,16 +66,20 @@ pub struct Driven {
 }
 
 /// The Poisson process of all calls but those of races.
-struct Arrivals {
+struct Arrivals<'a> {
+    surges: &'a [Surge],
+    warm_up_s: f64,
     rates: [f64; 5],
     total: f64,
     next: Duration,
     rng: SmallRng,
 }
 
-impl Arrivals {
+impl Arrivals<'_> {
     fn advance(&mut self) -> Op {
-        let gap = self.rng.sample::<f64, _>(Exp1) / self.total;
+        let at_s = self.next.as_secs_f64() - self.warm_up_s;
+        let surge = self.surges.iter().find(|surge| (surge.from_s..surge.until_s).contains(&at_s));
+        let gap = self.rng.sample::<f64, _>(Exp1) / (self.total * surge.map_or(1.0, |surge| surge.times));
         self.next = self.next.saturating_add(Duration::try_from_secs_f64(gap).unwrap_or(Duration::MAX));
         let mut left = self.rng.random::<f64>() * self.total;
         let drawn = Op::ALL.into_iter().find(|op| {
@@ -94,21 +99,26 @@ struct Traffic<'a> {
     routes: Vec<Route>,
     /// Above a session's own number, this makes it unique in a history.
     session_prefix: u64,
-    arrivals: Arrivals,
+    arrivals: Arrivals<'a>,
+    /// For each shard, if there is a hot list: the regions in which the two share a node.
+    overlaps: Vec<u8>,
     shoppers: Shoppers<'a>,
     races: Races<'a>,
     books: Books,
     tally: Tally,
 }
 
-/// Sends the thread's traffic, and adds what it measures to `fresh` each second.
-pub async fn drive(plan: &Plan, timing: Timing, thread: Part, fresh: &Mutex<Tally>) -> Result<Driven> {
+/// Sends the thread's traffic, and hands in what it measures each second.
+pub async fn drive(scene: &Scene<'_>, thread: Part) -> Result<Driven> {
+    let (plan, timing) = (scene.plan, scene.timing);
     let share = plan.share() / f64::from(thread.of);
     let key = [timing.earlier_runs, plan.region.map_or(255, u32::from), plan.part.index, thread.index];
     let key = key.into_iter().fold(0, |key, field| key << 16 | u64::from(field));
     let mut rng = SmallRng::seed_from_u64(plan.population.hash(Purpose::Traffic, key));
     let rates = races::rates_without_races(&plan.scenario).map(|rate| rate * share);
     let mut arrivals = Arrivals {
+        surges: &plan.scenario.surges,
+        warm_up_s: plan.scenario.warm_up_s.into(),
         rates,
         total: rates.iter().sum(),
         next: Duration::ZERO,
@@ -122,7 +132,8 @@ pub async fn drive(plan: &Plan, timing: Timing, thread: Part, fresh: &Mutex<Tall
         start,
         end,
         pipeline: plan.connect().await?,
-        routes: plan.routes(Route::Near),
+        routes: plan.routes(if plan.scenario.sessions.stay_in_region { Route::Region } else { Route::Near }),
+        overlaps: crate::cast::overlaps(scene),
         session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,
         arrivals,
         books: Books::new(timing.earlier_runs, shoppers.sessions_within(end)),
@@ -130,11 +141,11 @@ pub async fn drive(plan: &Plan, timing: Timing, thread: Part, fresh: &Mutex<Tall
         races: Races::new(plan, thread, timing.earlier_runs, end),
         tally: Tally::default(),
     };
-    Ok(traffic.run(fresh).await)
+    Ok(traffic.run(scene).await)
 }
 
 impl Traffic<'_> {
-    async fn run(mut self, fresh: &Mutex<Tally>) -> Driven {
+    async fn run(mut self, scene: &Scene<'_>) -> Driven {
         let cpu_before = thread_cpu();
         let mut finished = Vec::new();
         let mut next_report = Duration::from_secs(1);
@@ -144,7 +155,7 @@ impl Traffic<'_> {
             let next_call = self.send_due(now);
             let is_over = next_call.is_none() && self.pipeline.in_flight() == 0;
             if now >= next_report {
-                self.tally.hand_to(fresh);
+                self.tally.hand_to(&scene.fresh);
                 next_report = Duration::from_secs(now.as_secs() + 1);
             }
             let wake = next_call.map_or(next_report, |next| next.min(next_report));
@@ -167,7 +178,7 @@ impl Traffic<'_> {
                 break;
             }
         }
-        self.tally.hand_to(fresh);
+        self.tally.hand_to(&scene.fresh);
         let busy = (thread_cpu() - cpu_before) / self.now().max(self.end).as_secs_f64();
         Driven { books: self.books, races: self.races.results, busy }
     }
@@ -217,6 +228,13 @@ impl Traffic<'_> {
                 self.tally.answer(op, region, planned, now.saturating_sub(planned), answer, repeated)
             }
             Err(error) => self.tally.fail(op, Some(region), planned, error.code().name()),
+        }
+        let is_unreachable =
+            result.as_ref().is_err_and(|error| error.code() == ErrorCode::SessionUnreachable);
+        if op == Op::Claim && !self.overlaps.is_empty() && !is_unreachable {
+            let overlap = self.overlaps[shard_of(call.list(), self.overlaps.len() as u32) as usize];
+            let waits = self.tally.second(planned).claims_by_overlap.entry(overlap).or_default();
+            if result.is_ok() { waits.record(now.saturating_sub(planned)) } else { waits.fail() }
         }
         match (caller, result) {
             (Caller::Session { slot, sent }, Ok(answer)) => {

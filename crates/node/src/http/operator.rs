@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use super::Failure;
 use crate::errors;
 use crate::node::Node;
-use crate::observe::{self, NodeStatus};
+use crate::observe::{self, ListStatus, NodeStatus};
 use crate::worker::{Event, Report};
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -25,6 +25,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/readyz/ordered", get(takes_claims))
         .route("/metrics", get(metrics))
         .route("/v1/status", get(status))
+        .route("/v1/status/lists/{list}", get(list_status))
         .route("/v1/admin/vouch", post(vouch))
 }
 
@@ -68,6 +69,10 @@ async fn metrics(State(node): Shared) -> Result<impl IntoResponse, Failure> {
 
 async fn status(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
     Ok(Json(NodeStatus::of(&node, &reports(&node).await?)))
+}
+
+async fn list_status(State(node): Shared, Path(list): Path<String>) -> Result<Json<ListStatus>, Failure> {
+    Ok(Json(observe::list_status(&node, &list).await.ok_or_else(errors::busy)?))
 }
 
 /// An operator's word that this disk is no old copy, so that it counts without hearing from three peers.

@@ -1,5 +1,6 @@
 //! What a node shows of itself. Nothing is computed until somebody asks: then every worker reports.
 
+mod list_status;
 mod metrics;
 mod status;
 
@@ -11,6 +12,7 @@ use tokio::sync::oneshot;
 use trellis_api::ErrorCode;
 use trellis_mesh::{Health, NodeId, Peers};
 
+pub use self::list_status::{ListStatus, list_status};
 pub use self::metrics::metrics;
 pub use self::status::{NodeStatus, PeerStatus};
 use crate::map::ClusterMap;

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use trellis_api::Error;
+use trellis_lattice::Key;
 use trellis_mesh::NodeId;
-use trellis_replica::{BatchId, Done, ShardId};
+use trellis_replica::{BatchId, Done, ObjectStatus, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::Shares;
@@ -50,6 +51,11 @@ pub enum Event {
     Vouch,
     Digests(ShardId, oneshot::Sender<Option<Vec<(trellis_lattice::Key, trellis_replica::Digest)>>>),
     Report(oneshot::Sender<Report>),
+    Inspect {
+        shard: ShardId,
+        key: Key,
+        asker: oneshot::Sender<ObjectStatus>,
+    },
     /// The map, the peers or the disk's state has changed.
     Look,
 }

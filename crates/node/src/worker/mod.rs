@@ -154,6 +154,7 @@ impl Worker {
             Event::Vouch => self.host.vouch(),
             Event::Report(asker) => drop(asker.send(self.report())),
             Event::Digests(shard, asker) => drop(asker.send(self.host.unstored_digests(shard))),
+            Event::Inspect { shard, key, asker } => drop(asker.send(self.host.inspect(shard, &key))),
             Event::Look => self.look(),
         }
     }

@@ -21,7 +21,9 @@ use crate::disk::checkpoint::Base;
 use crate::disk::record::Record;
 use crate::message::Message;
 use crate::shard::Shard;
-use crate::{Answer, BatchId, Done, Output, Refusal, Request, Settings, ShardId, Status, Tenant, wire};
+use crate::{
+    Answer, BatchId, Done, ObjectStatus, Output, Refusal, Request, Settings, ShardId, Status, Tenant, wire,
+};
 
 /// How many objects are worth prefetching together.
 pub const PREFETCHED: usize = 32;
@@ -224,6 +226,18 @@ impl<O: Object> Host<O> {
     /// Of the objects whose latest state is not in the store. `None` if this host has no seat in the shard.
     pub fn unstored_digests(&self, id: ShardId) -> Option<Vec<(Key, crate::Digest)>> {
         self.shard(id)?.unstored_digests()
+    }
+
+    pub fn inspect(&self, id: ShardId, key: &Key) -> ObjectStatus {
+        let shard = self.shard(id);
+        let slot = shard.and_then(|shard| shard.cache.get(key));
+        let stored_bytes = slot.map(|slot| {
+            let mut row = Vec::new();
+            slot.encode_row(&mut row);
+            row.len()
+        });
+        let leader = shard.and_then(|shard| shard.replica.group.leader());
+        ObjectStatus { leader, stored_bytes, origins: slot.map(|slot| slot.seen().iter().len()) }
     }
 
     fn shard(&self, id: ShardId) -> Option<&Shard<O>> {

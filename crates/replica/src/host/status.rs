@@ -139,3 +139,12 @@ pub struct ShardStatus {
     /// Holds, parked tasks and objects on which something waits. Zero when all is quiet.
     pub pending: usize,
 }
+
+#[derive(Clone, Copy, Debug)]
+pub struct ObjectStatus {
+    /// Of its shard.
+    pub leader: Option<Seat>,
+    /// The size of its row and of its version vector, if it is in memory.
+    pub stored_bytes: Option<usize>,
+    pub origins: Option<usize>,
+}

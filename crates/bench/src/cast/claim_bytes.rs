@@ -1,0 +1,95 @@
+//! What claims cost in bytes between regions, in a cluster that has nothing else to do.
+//!
+//! Nodes never fall silent, so the bytes of an idle stretch are taken off those of the stretch with the claims.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use trellis_client::Session;
+
+use super::is_won;
+use crate::nodes::Metrics;
+use crate::scene::Scene;
+
+/// Long enough for all that follows a claim, such as word of how far each replica has come.
+const AFTERMATH: Duration = Duration::from_secs(2);
+/// The network is idle when two stretches in a row differ by less than this share.
+const STEADY_WITHIN: f64 = 0.05;
+const MOST_STRETCHES: u32 = 15;
+
+/// For one claim.
+#[derive(Clone, Copy)]
+pub struct Cost {
+    /// To the region that receives the most.
+    pub most_to_one: f64,
+    pub in_all: f64,
+}
+
+/// Bytes that each region has received from the others.
+struct Reading {
+    at: Instant,
+    bytes: BTreeMap<String, f64>,
+}
+
+impl Reading {
+    /// From the network between the nodes if we run it, or else from the nodes.
+    fn take(scene: &Scene) -> Result<Self> {
+        let mut bytes = BTreeMap::<String, f64>::new();
+        match scene.cluster {
+            Some(cluster) => {
+                for traffic in cluster.network().traffic().into_iter().filter(|it| it.from != it.to) {
+                    *bytes.entry(traffic.to).or_default() += traffic.bytes as f64;
+                }
+            }
+            None => {
+                for member in &scene.map.members {
+                    let received =
+                        |it: Metrics| it.bytes_abroad("trellis_peer_received_bytes_total", &member.region);
+                    *bytes.entry(member.region.clone()).or_default() +=
+                        Metrics::of(&scene.http, member).map_or(0.0, received);
+                }
+            }
+        }
+        Ok(Self { at: Instant::now(), bytes })
+    }
+
+    fn per_second_since(&self, before: &Self) -> Vec<f64> {
+        let seconds = (self.at - before.at).as_secs_f64();
+        self.bytes.values().zip(before.bytes.values()).map(|(now, then)| (now - then) / seconds).collect()
+    }
+}
+
+/// Each region's bytes a second, once they have stopped changing.
+pub async fn idle_rates(scene: &Scene<'_>) -> Result<Vec<f64>> {
+    let (mut first, mut last_total) = (Reading::take(scene)?, f64::INFINITY);
+    let mut middle = Reading::take(scene)?;
+    for stretch in 1.. {
+        tokio::time::sleep(AFTERMATH).await;
+        let now = Reading::take(scene)?;
+        let total: f64 = now.per_second_since(&middle).iter().sum();
+        if (total - last_total).abs() <= STEADY_WITHIN * total || stretch == MOST_STRETCHES {
+            return Ok(now.per_second_since(&first));
+        }
+        (first, middle, last_total) = (middle, now, total);
+    }
+    unreachable!("the last stretch returns")
+}
+
+/// Claims these items, one after another on each list.
+pub async fn of_claims(scene: &Scene<'_>, idle: &[f64], lists: &[Session], items: &[String]) -> Result<Cost> {
+    let before = Reading::take(scene)?;
+    for item in items {
+        let claims = lists.iter().map(|list| list.claim(item, "measured").brief().into_future());
+        for decided in try_join_all(claims).await? {
+            ensure!(is_won(&decided), "the claim of {item}, which was free, ended in {decided:?}");
+        }
+    }
+    tokio::time::sleep(AFTERMATH).await;
+    let after = Reading::take(scene)?;
+    let seconds_each = (after.at - before.at).as_secs_f64() / (lists.len() * items.len()) as f64;
+    let rates = after.per_second_since(&before);
+    let each = rates.iter().zip(idle).map(|(rate, idle)| (rate - idle) * seconds_each);
+    Ok(Cost { most_to_one: each.clone().fold(0.0, f64::max), in_all: each.sum() })
+}

@@ -1,0 +1,132 @@
+//! Doing damage to a local cluster, and owning up to it: the checks excuse only what they have been told.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use anyhow::Result;
+use trellis_demo::LocalCluster;
+
+use crate::population::Region;
+use crate::report::Violations;
+use crate::scene::Scene;
+
+/// The regions in which a disk has lost synced writes.
+#[derive(Default)]
+pub struct LostDisks(AtomicU8);
+
+impl LostDisks {
+    pub fn add(&self, region: Region) {
+        self.0.fetch_or(1 << region, SeqCst);
+    }
+
+    pub fn any(&self) -> bool {
+        self.0.load(SeqCst) != 0
+    }
+
+    pub fn include(&self, region: Region) -> bool {
+        self.0.load(SeqCst) & 1 << region != 0
+    }
+}
+
+pub struct Saboteur<'a> {
+    pub scene: &'a Scene<'a>,
+    pub cluster: &'a LocalCluster,
+    /// The cuts that part whole regions from all others, and since when.
+    clean_cuts: Mutex<Vec<(Vec<String>, Instant)>>,
+    violations: Mutex<Violations>,
+    /// Obituaries that have been counted already.
+    mourned: Mutex<BTreeSet<String>>,
+}
+
+impl<'a> Saboteur<'a> {
+    pub fn new(scene: &'a Scene<'a>, cluster: &'a LocalCluster) -> Self {
+        let (clean_cuts, violations, mourned) = Default::default();
+        Self { scene, cluster, clean_cuts, violations, mourned }
+    }
+
+    pub fn announce(&self, kind: &str, names: &[String]) {
+        eprintln!("-- {kind} {}", names.join(" "));
+        if let Some(recorder) = &self.scene.plan.recorder {
+            recorder.fault(kind, names.join(" "));
+        }
+    }
+
+    /// The nodes of these names or in these regions. No name at all means every node.
+    pub fn each(&self, names: &[String], act: fn(&LocalCluster, &str) -> Result<()>) -> Result<()> {
+        self.look_for_crashes();
+        let is_named = |name: &String| names.is_empty() || names.contains(name);
+        let nodes = self.cluster.nodes().iter();
+        nodes
+            .filter(|node| is_named(&node.name) || is_named(&node.region))
+            .try_for_each(|node| act(self.cluster, &node.name))
+    }
+
+    /// Puts these on one side and the rest on the other, on top of earlier cuts.
+    pub fn isolate(&self, side: &[String]) -> Result<()> {
+        self.cluster.network().isolate(side)?;
+        self.note_cut(side);
+        Ok(())
+    }
+
+    /// Ends all cuts, but for one around `side` if it names anyone.
+    pub fn heal_but(&self, side: &[String]) -> Result<()> {
+        self.close_cuts();
+        if side.is_empty() {
+            self.cluster.network().heal();
+        } else {
+            self.cluster.network().partition(side)?;
+            self.note_cut(side);
+        }
+        Ok(())
+    }
+
+    /// Call it while the node is down. `since` is when the disk that it will get was copied, if it was.
+    pub fn lose_disk(&self, node: &str, since: Option<Instant>) -> Result<()> {
+        let plan = self.scene.plan;
+        plan.region_named(&self.cluster.node(node)?.region).inspect(|region| plan.lost_disks.add(*region));
+        plan.recorder.iter().for_each(|recorder| recorder.disk_lost(node, since, Instant::now()));
+        Ok(())
+    }
+
+    pub fn object(&self, what: std::fmt::Arguments<'_>) {
+        eprintln!("!! {what}");
+        lock(&self.violations).note(what);
+    }
+
+    /// Starting a node again would hide that it had fallen over.
+    pub fn look_for_crashes(&self) {
+        for (_, obituary) in self.cluster.crashed() {
+            if lock(&self.mourned).insert(obituary.clone()) {
+                self.object(format_args!("a node fell over: {obituary}"));
+            }
+        }
+    }
+
+    /// The cuts that are left stay in force, but are no longer noted.
+    pub fn finish(self) -> Violations {
+        self.close_cuts();
+        std::mem::take(&mut lock(&self.violations))
+    }
+
+    fn note_cut(&self, side: &[String]) {
+        if side.iter().all(|name| self.scene.plan.region_named(name).is_some()) {
+            lock(&self.clean_cuts).push((side.to_vec(), Instant::now()));
+        }
+    }
+
+    fn close_cuts(&self) {
+        let plan = self.scene.plan;
+        for (side, since) in lock(&self.clean_cuts).drain(..) {
+            let others = plan.scenario.region_names().filter(|name| !side.contains(name)).collect();
+            if let Some(recorder) = &plan.recorder {
+                recorder.cut([side, others], since);
+            }
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

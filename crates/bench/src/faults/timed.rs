@@ -1,0 +1,149 @@
+//! The faults that a scenario lists, each at its time.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use trellis_api::Member;
+use trellis_demo::LocalCluster;
+
+use super::Saboteur;
+use crate::plan::{since_1970, sleep_until};
+use crate::scene::Scene;
+use crate::{cast, nodes};
+
+/// In place of a name: whichever node leads the hot list's shard at that time.
+pub const LEADER: &str = "$leader";
+/// Someone else's fault may come a little early, and then the leader could no longer be named.
+const NAME_AHEAD: Duration = Duration::from_secs(1);
+const STUTTER: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TimedFault {
+    /// Seconds after the warm-up.
+    pub at_s: f64,
+    #[serde(flatten)]
+    pub fault: Fault,
+}
+
+/// Each names nodes or whole regions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    Kill(Vec<String>),
+    /// Without a name, all that are down.
+    Start(Vec<String>),
+    /// To everyone else this is a loss of power: no connection closes, and nothing answers.
+    Pause(Vec<String>),
+    /// Paused on and off, until the next fault.
+    Stutter(Vec<String>),
+    /// Without a name, all that are paused.
+    Resume(Vec<String>),
+    /// These on one side and the rest on the other, on top of earlier cuts.
+    Cut(Vec<String>),
+    /// These still hear the rest, in place of earlier cuts.
+    CutOneWay(Vec<String>),
+    /// Ends all cuts. Those named, if any, stay cut off.
+    Heal(Vec<String>),
+}
+
+impl Fault {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Kill(_) => "kill",
+            Self::Start(_) => "start",
+            Self::Pause(_) => "pause",
+            Self::Stutter(_) => "stutter",
+            Self::Resume(_) => "resume",
+            Self::Cut(_) => "cut",
+            Self::CutOneWay(_) => "cut_one_way",
+            Self::Heal(_) => "heal",
+        }
+    }
+
+    pub fn names(&self) -> &[String] {
+        use Fault::*;
+        let (Kill(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names) | Cut(names)
+        | CutOneWay(names) | Heal(names)) = self;
+        names
+    }
+
+    pub fn names_mut(&mut self) -> &mut Vec<String> {
+        use Fault::*;
+        let (Kill(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names) | Cut(names)
+        | CutOneWay(names) | Heal(names)) = self;
+        names
+    }
+
+    pub fn is_repair(&self) -> bool {
+        matches!(self, Self::Start(_) | Self::Resume(_) | Self::Heal(_))
+    }
+
+    fn strike(&self, saboteur: &Saboteur, until: Instant) -> Result<()> {
+        let names = self.names();
+        saboteur.announce(self.kind(), names);
+        match self {
+            Self::Kill(_) => saboteur.each(names, LocalCluster::kill),
+            Self::Start(_) => saboteur.each(names, LocalCluster::start),
+            Self::Pause(_) => saboteur.each(names, LocalCluster::pause),
+            Self::Stutter(_) => stutter(saboteur, names, STUTTER, until),
+            Self::Resume(_) => saboteur.each(names, LocalCluster::resume),
+            Self::Cut(_) => saboteur.isolate(names),
+            Self::CutOneWay(_) => {
+                saboteur.heal_but(&[]).and_then(|()| saboteur.cluster.network().partition_one_way(names))
+            }
+            Self::Heal(_) => saboteur.heal_but(names),
+        }
+    }
+}
+
+pub(super) fn stutter(saboteur: &Saboteur, names: &[String], beat: Duration, until: Instant) -> Result<()> {
+    while Instant::now() < until {
+        for act in [LocalCluster::pause, LocalCluster::resume] {
+            saboteur.each(names, act)?;
+            sleep_until(until.min(Instant::now() + beat));
+        }
+    }
+    Ok(())
+}
+
+/// Finds a misspelt name before the lists are loaded.
+pub fn validate(faults: &[TimedFault], members: &[Member]) -> Result<()> {
+    for name in faults.iter().flat_map(|timed| timed.fault.names()).filter(|name| *name != LEADER) {
+        let is_known = members.iter().any(|member| member.name == *name || member.region == *name);
+        ensure!(is_known, "a fault names {name}, which is no node or region of the cluster");
+    }
+    Ok(())
+}
+
+pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<TimedFault>> {
+    let mut faults = scene.plan.scenario.faults.clone();
+    if saboteur.is_none() {
+        for TimedFault { at_s, fault } in &faults {
+            let time = since_1970() + scene.at(*at_s).saturating_duration_since(Instant::now());
+            eprintln!(
+                "-- yours to do at {:.1}: {} {}",
+                time.as_secs_f64(),
+                fault.kind(),
+                fault.names().join(" ")
+            );
+        }
+    }
+    for index in 0..faults.len() {
+        let next = faults.get(index + 1).map_or(scene.timing.end, |next| scene.at(next.at_s));
+        let TimedFault { at_s, fault } = &mut faults[index];
+        for name in fault.names_mut().iter_mut().filter(|name| *name == LEADER) {
+            sleep_until(scene.at(*at_s) - NAME_AHEAD);
+            *name = nodes::leader(&scene.http, scene.map, &cast::hot_list_name(scene))?;
+        }
+        sleep_until(scene.at(*at_s));
+        match saboteur {
+            Some(saboteur) => {
+                *at_s = scene.seconds_now();
+                fault.strike(saboteur, next)?;
+            }
+            None => eprintln!("-- due: {} {}", fault.kind(), fault.names().join(" ")),
+        }
+    }
+    Ok(faults)
+}

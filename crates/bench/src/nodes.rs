@@ -1,0 +1,120 @@
+//! What nodes say of themselves over HTTP.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use trellis_api::{Map, Member, shard_of};
+use trellis_security::Http;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    pub takes_claims: bool,
+    pub unsettled: u64,
+    pub catching_up: u64,
+    pub peers: Vec<Peer>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Peer {
+    pub health: String,
+}
+
+impl Status {
+    /// It has made up for whatever its disk may have forgotten, and hears all its peers.
+    pub fn is_whole(&self) -> bool {
+        self.takes_claims && self.unsettled == 0 && self.peers.iter().all(|peer| peer.health != "down")
+    }
+}
+
+#[derive(Debug, Deserialize)]
+pub struct ListStatus {
+    pub leader: Option<String>,
+    /// These two are absent unless the list is in memory.
+    pub stored_bytes: Option<u64>,
+    pub origins: Option<u64>,
+}
+
+/// The text of `/metrics`.
+pub struct Metrics(pub String);
+
+impl Metrics {
+    pub fn of(http: &Http, member: &Member) -> Result<Self> {
+        get(http, member, "/metrics").map(Self)
+    }
+
+    /// Each sample's labels, as they are written, and its value.
+    pub fn samples(&self, name: &'static str) -> impl Iterator<Item = (&str, f64)> {
+        self.0.lines().filter_map(move |line| {
+            let rest = line.strip_prefix(name).filter(|rest| rest.starts_with([' ', '{']))?;
+            let (labels, value) = rest.rsplit_once(' ')?;
+            Some((labels, value.parse().ok()?))
+        })
+    }
+
+    pub fn value(&self, name: &'static str) -> Option<f64> {
+        self.samples(name).next().map(|(_, value)| value)
+    }
+
+    /// Bytes that went to, or came from, other regions than the node's own.
+    pub fn bytes_abroad(&self, name: &'static str, own_region: &str) -> f64 {
+        let own = format!("region=\"{own_region}\"");
+        self.samples(name).filter(|(labels, _)| !labels.contains(&own)).map(|(_, bytes)| bytes).sum()
+    }
+}
+
+pub fn status(http: &Http, member: &Member) -> Result<Status> {
+    get_json(http, member, "/v1/status")
+}
+
+pub fn list_status(http: &Http, member: &Member, list: &str) -> Result<ListStatus> {
+    get_json(http, member, &format!("/v1/status/lists/{list}"))
+}
+
+pub fn replicas_of_shard(map: &Map, shard: usize) -> impl Iterator<Item = &Member> {
+    map.shards[shard].replicas.iter().filter_map(|&member| map.members.get(member as usize))
+}
+
+pub fn shard(map: &Map, list: &str) -> usize {
+    shard_of(list, map.shards.len() as u32) as usize
+}
+
+pub fn replicas<'a>(map: &'a Map, list: &str) -> impl Iterator<Item = &'a Member> + use<'a> {
+    replicas_of_shard(map, shard(map, list))
+}
+
+/// The node that leads the list's shard, as the first replica that knows of one has it.
+pub fn leader(http: &Http, map: &Map, list: &str) -> Result<String> {
+    let leader = replicas(map, list).find_map(|member| list_status(http, member, list).ok()?.leader);
+    leader.with_context(|| format!("no replica of {list} knows of a leader"))
+}
+
+/// Waits for each node in turn until its status passes the test.
+pub fn wait_for<'a>(
+    http: &Http,
+    members: impl IntoIterator<Item = &'a Member>,
+    deadline: Instant,
+    test: impl Fn(&Status) -> bool,
+) -> Result<()> {
+    for member in members {
+        loop {
+            match status(http, member) {
+                Ok(status) if test(&status) => break,
+                last if Instant::now() > deadline => bail!("{} still says {last:?}", member.name),
+                _ => std::thread::sleep(ASK_AGAIN_AFTER),
+            }
+        }
+    }
+    Ok(())
+}
+
+fn get_json<T: DeserializeOwned>(http: &Http, member: &Member, path: &str) -> Result<T> {
+    Ok(serde_json::from_str(&get(http, member, path)?)?)
+}
+
+fn get(http: &Http, member: &Member, path: &str) -> Result<String> {
+    Ok(Http::body(http.get(&member.http, path).call()?)?.read_to_string()?)
+}

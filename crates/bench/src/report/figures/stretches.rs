@@ -1,0 +1,67 @@
+//! How claims fared from each fault to the next. Refusals with `session_unreachable` are counted apart: they
+//! are the promised answer to a session whose last edits are on the failed node.
+
+use serde::Serialize;
+
+use super::{Found, Run, ratio};
+use crate::faults::Fault;
+use crate::report::{Measured, Second};
+
+/// What the cluster gets to notice a fault and to work around it.
+const SETTLING_S: f64 = 3.0;
+
+#[derive(Serialize)]
+pub struct Stretch {
+    pub fault: String,
+    pub from_s: f64,
+    pub until_s: f64,
+    pub worst_10s_p99_ms: f64,
+    /// After the first three seconds.
+    pub settled_p99_ms: f64,
+    /// The same, of shoppers outside the regions that the fault names.
+    pub others_p99_ms: f64,
+    pub failed: u64,
+    pub session_unreachable: u64,
+}
+
+pub fn stretches(measured: &Measured) -> Vec<Stretch> {
+    let run = Run(measured);
+    let stretch = |(fault, span): (&Fault, std::ops::Range<f64>)| {
+        let (all, struck) = (|second: &Second| second.claims_in(u8::MAX), run.regions_of(fault.names()));
+        let settled = span.start + SETTLING_S..span.end;
+        Stretch {
+            fault: format!("{} {}", fault.kind(), fault.names().join(" ")).trim().into(),
+            from_s: span.start,
+            until_s: span.end,
+            worst_10s_p99_ms: run.worst_10s_p99(span.clone(), all),
+            settled_p99_ms: run.p99(settled.clone(), all),
+            others_p99_ms: run.p99(settled, |second| second.claims_in(!struck)),
+            failed: run.waits(span.clone(), all).failed,
+            session_unreachable: run.seconds(span).flat_map(|second| second.unreachable.values()).sum(),
+        }
+    };
+    run.spans().map(stretch).collect()
+}
+
+pub(super) fn figures(run: &Run) -> Found {
+    let all: Vec<_> = run.spans().map(|(fault, _)| fault).zip(stretches(run.0)).collect();
+    if all.is_empty() || run.0.run.outage.is_some() {
+        return None;
+    }
+    let down = || all.iter().filter(|(fault, _)| !fault.is_repair() && !matches!(fault, Fault::Stutter(_)));
+    let mut figures = vec![
+        ("failure_worst_10s_p99_ms", run.worst_10s_p99(0.0..run.end_s(), |second| second.claims_in(u8::MAX))),
+        ("down_p99_ms", down().map(|(_, stretch)| stretch.settled_p99_ms).fold(0.0, f64::max)),
+        ("failed_claims", all.iter().map(|(_, stretch)| stretch.failed as f64).sum()),
+        (
+            "session_unreachable_claims",
+            all.iter().map(|(_, stretch)| stretch.session_unreachable as f64).sum(),
+        ),
+    ];
+    let slow = all.iter().find(|(fault, _)| matches!(fault, Fault::Stutter(_)));
+    let dead = slow.and_then(|(slow, _)| down().find(|(fault, _)| fault.names() == slow.names()));
+    if let Some(((_, slow), (_, dead))) = slow.zip(dead) {
+        figures.push(("slow_vs_dead_p99_ratio", ratio(slow.others_p99_ms, dead.others_p99_ms)));
+    }
+    Some(figures)
+}

@@ -1,0 +1,82 @@
+//! What everything that acts during a run has in common: the cluster, the clock, and where waits are counted.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use trellis_api::{Map, Member};
+use trellis_demo::LocalCluster;
+use trellis_security::Http;
+
+use crate::plan::{Plan, Timing};
+use crate::report::{Second, Tally};
+
+const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Scene<'a> {
+    pub plan: &'a Plan,
+    /// Only if the benchmark started it.
+    pub cluster: Option<&'a LocalCluster>,
+    pub map: &'a Map,
+    pub timing: Timing,
+    pub http: Http,
+    /// What has been measured since the last line was printed.
+    pub fresh: Mutex<Tally>,
+}
+
+impl<'a> Scene<'a> {
+    pub fn new(
+        plan: &'a Plan,
+        cluster: Option<&'a LocalCluster>,
+        map: &'a Map,
+        timing: Timing,
+    ) -> Result<Self> {
+        Ok(Self {
+            plan,
+            cluster,
+            map,
+            timing,
+            http: Http::new(&plan.access, HTTP_TIMEOUT)?,
+            fresh: Mutex::default(),
+        })
+    }
+
+    /// The moment that a scenario file means by so many seconds.
+    pub fn at(&self, seconds: f64) -> Instant {
+        self.timing.warm + Duration::from_secs_f64(seconds)
+    }
+
+    pub fn seconds_now(&self) -> f64 {
+        Instant::now().saturating_duration_since(self.timing.warm).as_secs_f64()
+    }
+
+    pub fn tally(&self, planned: Instant, count: impl FnOnce(&mut Second)) {
+        let mut fresh = self.fresh.lock().unwrap_or_else(PoisonError::into_inner);
+        count(fresh.second(planned.saturating_duration_since(self.timing.start)));
+    }
+
+    /// Counts the wait of a call that has just ended, in a group of the scenario's own.
+    pub fn waited<T, E>(&self, group: &str, planned: Instant, result: &Result<T, E>) {
+        self.tally(planned, |second| {
+            let waits = second.groups.entry(group.into()).or_default();
+            if result.is_ok() { waits.record(planned.elapsed()) } else { waits.fail() }
+        });
+    }
+
+    /// The nodes that this part looks after, so that each has exactly one part that does.
+    pub fn own_members(&self) -> impl Iterator<Item = &Member> {
+        self.map.members.iter().filter(|member| {
+            self.plan.region_of(Some(member)).is_some_and(|region| self.plan.speaks_for(region))
+        })
+    }
+
+    /// The latest that the cluster may take to recover from what has just ended.
+    pub fn patience(&self) -> Instant {
+        Instant::now() + Duration::from_secs(self.plan.scenario.converge_s.into())
+    }
+
+    /// A name that is the same in all parts of this run, and that no other run uses.
+    pub fn list(&self, prefix: &str, name: impl std::fmt::Display) -> String {
+        format!("{prefix}{:06x}-{}-{name}", self.plan.population.tag(), self.timing.earlier_runs)
+    }
+}
