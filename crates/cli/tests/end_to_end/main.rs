@@ -13,6 +13,7 @@ mod disks;
 mod edits;
 mod grpc;
 mod ids;
+mod limits;
 mod members;
 mod operating;
 mod ordered;

@@ -9,7 +9,7 @@ use ureq::http::Response;
 
 use super::PATIENCE;
 
-const STATUSES: [(&str, u16); 14] = [
+const STATUSES: [(&str, u16); 15] = [
     ("invalid", 400),
     ("unauthenticated", 401),
     ("forbidden", 403),
@@ -24,6 +24,7 @@ const STATUSES: [(&str, u16); 14] = [
     ("behind", 503),
     ("no_replica", 503),
     ("unknown", 504),
+    ("disk_full", 507),
 ];
 
 pub struct Reply {
