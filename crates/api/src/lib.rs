@@ -14,6 +14,12 @@ mod generated {
 }
 pub use generated::*;
 
+/// `trellis.proto` as an encoded `FileDescriptorSet`.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// The HTTP API in OpenAPI 3.1. It is written by hand, and an end-to-end test holds it to the real routes.
+pub const OPENAPI: &str = include_str!("../openapi.json");
+
 /// The shard that holds the object of this name.
 pub fn shard_of(name: &str, shards: u32) -> u32 {
     (xxhash_rust::xxh3::xxh3_64(name.as_bytes()) % u64::from(shards)) as u32

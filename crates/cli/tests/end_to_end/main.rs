@@ -9,6 +9,7 @@ mod bad_input;
 mod concurrent;
 mod counters;
 mod demo;
+mod descriptions;
 mod disks;
 mod edits;
 mod grpc;

@@ -4,6 +4,7 @@
 //! is checked, could not send answers that are already bytes, and would call a malformed request an internal error.
 
 mod codec;
+mod standard;
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -56,6 +57,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()>
         .route("/trellis.v1.Counters/Read", single(Call::CounterRead))
         .route("/trellis.v1.Counters/GetOutcome", single(Call::CounterOutcome))
         .route("/trellis.v1.Cluster/GetMap", post(get_map))
+        .merge(standard::routes(node.clone())?)
         .fallback(async || {
             Status::unimplemented("this node has no such method").into_http::<axum::body::Body>()
         })

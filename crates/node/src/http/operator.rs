@@ -23,6 +23,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/livez", get(async || "ok\n"))
         .route("/readyz", get(takes_edits))
         .route("/readyz/ordered", get(takes_claims))
+        .route("/openapi.json", get(async || super::json(trellis_api::OPENAPI.into())))
         .route("/metrics", get(metrics))
         .route("/v1/status", get(status))
         .route("/v1/status/lists/{list}", get(list_status))

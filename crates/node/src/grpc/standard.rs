@@ -1,0 +1,53 @@
+//! The services that general tools expect of any gRPC server: health and reflection.
+//!
+//! Health follows `/readyz` for the server and each of its services, so it stays `SERVING` in a partition.
+//! The name `ordered` follows `/readyz/ordered`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use tonic_health::ServingStatus;
+use tonic_health::server::{HealthReporter, health_reporter};
+use tonic_reflection::server::Builder;
+
+use crate::node::Node;
+use crate::observe::{self, NodeStatus};
+
+const SERVICES: [&str; 4] = ["", "trellis.v1.Lists", "trellis.v1.Counters", "trellis.v1.Cluster"];
+const ORDERED: &str = "ordered";
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub fn routes(node: Arc<Node>) -> anyhow::Result<Router<Arc<Node>>> {
+    let (reporter, health) = health_reporter();
+    tokio::spawn(report_health(node, reporter));
+    let reflection = || {
+        Builder::configure()
+            .register_encoded_file_descriptor_set(trellis_api::DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    Ok(Router::new()
+        .route_service("/grpc.health.v1.Health/{method}", health)
+        .route_service("/grpc.reflection.v1.ServerReflection/{method}", reflection().build_v1()?)
+        .route_service("/grpc.reflection.v1alpha.ServerReflection/{method}", reflection().build_v1alpha()?))
+}
+
+async fn report_health(node: Arc<Node>, reporter: HealthReporter) {
+    let status = |is_ready| if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
+    let (mut phase, mut took_edits, mut took_claims) = (node.phase.subscribe(), None, None);
+    loop {
+        // Only changes are reported, since each report wakes every watcher.
+        let takes_edits = node.takes_edits();
+        if took_edits.replace(takes_edits) != Some(takes_edits) {
+            for service in SERVICES {
+                reporter.set_service_status(service, status(takes_edits)).await;
+            }
+        }
+        let reports = observe::reports(&node).await;
+        let takes_claims = reports.is_some_and(|reports| NodeStatus::of(&node, &reports).takes_claims);
+        if took_claims.replace(takes_claims) != Some(takes_claims) {
+            reporter.set_service_status(ORDERED, status(takes_claims)).await;
+        }
+        let _ = tokio::time::timeout(LOOK_EVERY, phase.changed()).await;
+    }
+}
