@@ -3,7 +3,8 @@
 The suite writes an order as a line of JSON, and the process answers with one: `{"answer": …}`,
 `{"refused": code}` or `{"unknown": id}`. Answers have the shapes of the HTTP API, without tokens.
 
-    open      kind, name, token, nodes (nearest first; if only one, no other may be used), deadline
+    open      kind, name, token, nodes (nearest first; if only one, no other may be used), deadline,
+              and for a secured cluster ca_file and credential
     token     the session's token
     next      the next state of the session's watch
     together  makes all of `calls` at once

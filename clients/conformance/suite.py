@@ -12,6 +12,7 @@ import uuid
 
 from demo import PATIENCE, REGIONS, Demo, eventually
 from driver import Driver, Refused, Unknown, call
+from secured import SecuredNode
 
 
 def setUpModule():
@@ -29,10 +30,13 @@ class Conformance:
 
     def open(self, *regions, kind="list", token="", deadline=PATIENCE / 2):
         """A new session on this test's list. Given one region, it uses no other."""
+        return self.open_at([demo.node(region) for region in regions], kind, token, deadline)
+
+    def open_at(self, nodes, kind="list", token="", deadline=PATIENCE / 2, **access):
         driver = Driver(self.language)
         self.addCleanup(driver.close)
-        nodes = [demo.node(region) for region in regions]
-        driver.order(dict(op="open", kind=kind, name=self.name, token=token, nodes=nodes, deadline=deadline))
+        subject = {"kind": kind, "name": self.name, "token": token}
+        driver.order({"op": "open", "nodes": nodes, "deadline": deadline, **subject, **access})
         return driver
 
     def disturb(self):
@@ -207,6 +211,27 @@ class Conformance:
         stock.add(4)
         self.assertEqual(stock.reset()["outcome"]["taken"], 4)
         self.assertEqual(elsewhere.read(ordered=True)["counter"], {"value": 0, "position": 3})
+
+    def test_a_secured_node_is_verified_and_is_shown_the_credential(self):
+        node = SecuredNode()
+        self.addCleanup(node.stop)
+
+        def showing(credential, ca_file=node.ca_file):
+            return self.open_at([node.member], ca_file=ca_file, credential=credential)
+
+        ann = showing(node.credential("write", "--prefix", "list-"))
+        ann.add("milk", 1)
+        self.assertEqual(ann.claim("milk", "ann")["outcome"]["verdict"], "won")
+        reader = showing(node.credential("read"))
+        self.assertEqual(reader.next()["list"]["claims"], {"milk": "ann"})
+        with self.refused("forbidden"):
+            reader.add("tea", 1)
+        with self.refused("forbidden"):
+            showing(node.credential("write", "--prefix", "other-")).next()
+        with self.refused("unauthenticated"):
+            showing("made-up").add("tea", 1)
+        with self.refused("no_replica"):
+            showing(node.credential("admin"), node.strange_ca_file).add("tea", 1)
 
 
 class Rust(Conformance, unittest.TestCase):

@@ -14,7 +14,8 @@ def perform(order):
     global subject, watch
     match order["op"]:
         case "open":
-            client = Client([node["http"] for node in order["nodes"]], deadline=order["deadline"])
+            options = {name: order.get(name) for name in ["deadline", "ca_file", "credential"]}
+            client = Client([node["http"] for node in order["nodes"]], **options)
             opening = client.counter if order["kind"] == "counter" else client.session
             subject = opening(order["name"], token=order["token"])
             return {}

@@ -3,14 +3,16 @@
 import { createInterface } from "node:readline";
 
 import { Client, Refused, Unknown } from "../../typescript/dist/index.js";
+import { trusting } from "../../typescript/dist/tls.js";
 
 let subject, watch;
 
 async function perform({ op, args, options, ...order }) {
   switch (op) {
     case "open": {
-      const urls = order.nodes.map((node) => `http://${node.http}`);
-      const client = new Client(urls, { deadlineMs: order.deadline * 1000 });
+      const urls = order.nodes.map((node) => `${order.ca_file ? "https" : "http"}://${node.http}`);
+      const fetch = order.ca_file && trusting(order.ca_file);
+      const client = new Client(urls, { deadlineMs: order.deadline * 1000, credential: order.credential, fetch });
       subject = client[order.kind === "counter" ? "counter" : "session"](order.name, { token: order.token });
       return {};
     }

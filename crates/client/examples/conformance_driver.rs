@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use trellis_client::api::{
     Claim, CounterDecided, CounterOutcome, Decided, Edited, Item, List, Outcome, Shown, Sync,
 };
-use trellis_client::{Client, Counter, Error, Operation, Options, Route, Session};
+use trellis_client::{Access, Client, Counter, Error, Operation, Options, Route, Session};
 
 #[derive(Clone)]
 enum Subject {
@@ -50,7 +50,11 @@ async fn open(order: &Value) -> Result<Subject, Error> {
     let nodes = order["nodes"].as_array().unwrap();
     let addresses: Vec<_> = nodes.iter().map(|node| text(&node["grpc"])).collect();
     let deadline = Duration::from_secs_f64(order["deadline"].as_f64().unwrap());
-    let client = Client::connect(&addresses, Options { deadline, ..Options::default() }).await?;
+    let access = match order["ca_file"].as_str() {
+        Some(file) => Access::secured(std::fs::read(file).unwrap(), text(&order["credential"])),
+        None => Access::default(),
+    };
+    let client = Client::connect(&addresses, Options { access, deadline, ..Options::default() }).await?;
     let route = match &nodes[..] {
         [only] => Route::Node(text(&only["name"]).into()),
         _ => Route::Near(text(&nodes[0]["region"]).into()),
