@@ -95,6 +95,8 @@ pub struct Config {
     pub memory_mib: usize,
     pub shards: u32,
     pub peer_proxy: Option<String>,
+    /// Where `trellis demo` takes orders. The node only tells the console, which then shows its buttons.
+    pub demo_control: Option<String>,
     pub tls: Option<TlsFiles>,
     pub insecure: bool,
     pub listen: Listen,
@@ -126,6 +128,7 @@ impl Default for Config {
             memory_mib: 1024,
             shards: 1024,
             peer_proxy: None,
+            demo_control: None,
             tls: None,
             insecure: false,
             listen: Listen::default(),
@@ -156,6 +159,7 @@ impl Config {
             memory_mib: args.memory_mib.unwrap_or(file.memory_mib),
             shards: args.shards.unwrap_or(file.shards),
             peer_proxy: args.peer_proxy.or(file.peer_proxy),
+            demo_control: file.demo_control,
             tls: match (args.tls_certificate, args.tls_key, args.tls_authority) {
                 (Some(certificate), Some(key), Some(authority)) => {
                     Some(TlsFiles { certificate, key, authority })

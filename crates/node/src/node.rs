@@ -39,6 +39,7 @@ pub enum Phase {
 pub struct Node {
     pub id: NodeId,
     pub cluster: String,
+    pub demo_control: Option<String>,
     pub map: SharedMap,
     pub membership: Membership,
     pub phase: watch::Sender<Phase>,
@@ -101,6 +102,7 @@ impl Node {
         let node = Arc::new(Self {
             id,
             cluster: config.cluster.clone(),
+            demo_control: config.demo_control.clone(),
             map: SharedMap::new(Arc::new(map.clone())),
             membership,
             phase: watch::Sender::new(Phase::Serving),

@@ -32,6 +32,8 @@ pub struct ClusterConfig {
     pub env: Vec<(String, String)>,
     /// TLS everywhere, and credentials. `LocalCluster::access` is then an admin's.
     pub secured: bool,
+    /// Whether orders are taken at the cluster's spare address, so that the console may offer them.
+    pub takes_orders: bool,
     pub network: NetworkConfig,
     /// The longest that any `wait_until_…` waits.
     pub ready_timeout: Duration,
@@ -50,6 +52,7 @@ impl ClusterConfig {
             settings: Table::new(),
             env: Vec::new(),
             secured: false,
+            takes_orders: false,
             network: NetworkConfig::default(),
             ready_timeout: Duration::from_secs(120),
         };

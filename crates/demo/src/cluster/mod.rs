@@ -91,7 +91,7 @@ impl LocalCluster {
     }
 
     /// Writes the configs and starts the network, but no node. Data already in the folder is kept.
-    pub fn prepare(config: ClusterConfig) -> Result<Self> {
+    pub fn prepare(mut config: ClusterConfig) -> Result<Self> {
         config.validate()?;
         let (dir, temporary) = match &config.dir {
             Some(dir) => (std::path::absolute(dir)?, None),
@@ -107,6 +107,10 @@ impl LocalCluster {
             network.register(&node.name, &node.region, node.peer);
         }
         let access = security::prepare(&dir, &nodes, config.secured)?;
+        let spare_address = ports.address(count - 1);
+        if config.takes_orders {
+            config.settings.insert("demo_control".into(), spare_address.to_string().into());
+        }
         config.write_files(&dir, &nodes, network.address())?;
         Ok(Self {
             processes: nodes.iter().map(|_| Mutex::default()).collect(),
@@ -116,7 +120,7 @@ impl LocalCluster {
             config,
             access,
             dir,
-            spare_address: ports.address(count - 1),
+            spare_address,
             _ports: ports,
             _lock: lock,
             _temporary: temporary,

@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::{Json, Router, routing};
 use serde::{Deserialize, Serialize};
+use tower_http::cors::CorsLayer;
 
 use super::foreground::Demo;
 use crate::{LocalCluster, Manifest, http};
@@ -63,7 +64,13 @@ pub fn send(dir: &Path, order: &Order) -> Result<String> {
 }
 
 pub fn router(demo: Arc<Demo>) -> Router {
-    Router::new().route("/orders", routing::post(take)).with_state(demo)
+    // The console has buttons for some orders. No other page may give any.
+    let ports = demo.cluster.nodes().iter().map(|node| node.http.port());
+    let origins =
+        ports.flat_map(|port| ["127.0.0.1", "localhost"].map(|host| format!("http://{host}:{port}")));
+    let origins: Vec<HeaderValue> = origins.filter_map(|origin| origin.parse().ok()).collect();
+    let consoles = CorsLayer::new().allow_origin(origins).allow_headers([header::CONTENT_TYPE]);
+    Router::new().route("/orders", routing::post(take)).layer(consoles).with_state(demo)
 }
 
 async fn take(State(demo): State<Arc<Demo>>, Json(order): Json<Order>) -> (StatusCode, String) {

@@ -38,6 +38,7 @@ pub fn run(args: &DemoArgs) -> Result<()> {
     let layout = Layout::choose(args)?;
     let mut config = ClusterConfig::new(std::env::current_exe()?).with("threads", i64::from(args.threads));
     config.dir = Some(args.dir.clone());
+    config.takes_orders = true;
     config.first_port = Some(layout.port);
     config.nodes_per_region = layout.nodes_per_region;
     config.network.bandwidth_mbit = args.bandwidth;
@@ -115,7 +116,8 @@ fn welcome(cluster: &LocalCluster, dir: &Path) {
     let lists = samples::SAMPLES.map(|(list, _)| list).join(", ");
     say(format_args!("\nReady, with the sample lists {lists}."));
     say(format_args!("{} names every node and its log.", Manifest::path(dir).display()));
-    say(format_args!("\nTry this from the same folder, in another terminal:\n"));
+    say(format_args!("\nThe console shows the idea in a minute: http://{}/console", cluster.nodes()[0].http));
+    say(format_args!("\nOr try this from the same folder, in another terminal:\n"));
     let binary = std::env::args().next().unwrap_or_default();
     if binary != "trellis" {
         say(format_args!("  alias trellis={binary}"));

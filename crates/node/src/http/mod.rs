@@ -1,6 +1,7 @@
 //! The HTTP API: the operations as JSON, and what operators and their tools ask of a node.
 
 mod answers;
+mod console;
 mod lists;
 mod members;
 mod operator;
@@ -20,12 +21,14 @@ use crate::node::Node;
 
 pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
     let router = lists::routes()
+        .merge(console::routes())
         .merge(operator::routes())
         .merge(members::routes())
         .fallback(no_such_path)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
         .with_state(node.clone());
     let router = guard::protect(router, node.clone(), |error| Failure(error).into_response());
+    let router = router.layer(console::for_members_pages(node.clone()));
     if let Some(tls) = &node.tls {
         return Ok(axum::serve(tls.listen(listener), router).await?);
     }

@@ -1,0 +1,65 @@
+// Asking nodes, by the same routes as any client. The browser asks each node itself, so that it sees both
+// sides of a cut.
+
+const PATIENCE_MS = 6000;
+const REOPEN_MS = 1000;
+const FINAL = ["invalid", "unauthenticated", "forbidden"];
+
+export class Failure extends Error {
+  constructor({ code, message }) {
+    super(message);
+    this.code = code;
+  }
+}
+
+/** It is kept for this tab only. */
+export const setCredential = (credential) => sessionStorage.setItem("credential", credential.trim());
+
+async function send(url, request) {
+  const credential = sessionStorage.getItem("credential");
+  const headers = credential ? { authorization: `Bearer ${credential}` } : {};
+  const response = await fetch(url, { ...request, headers, cache: "no-store" });
+  if (!response.ok) throw new Failure((await response.json()).error);
+  return response;
+}
+
+export const get = (url, patienceMs = PATIENCE_MS) => send(url, { signal: AbortSignal.timeout(patienceMs) });
+
+export async function post(url, body) {
+  const request = { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MS) };
+  return (await send(url, request)).json();
+}
+
+export const listUrl = (member, list) => `${member.url}/v1/lists/${encodeURIComponent(list)}`;
+
+/** Calls `show` with each state of a list, and `fail` with each interruption, until `signal` aborts. */
+export async function watch(member, list, { show, fail, signal }) {
+  let token = "";
+  while (!signal?.aborted) {
+    try {
+      // `EventSource` cannot send a credential.
+      for await (const event of events(await send(`${listUrl(member, list)}/watch?token=${token}`, { signal }))) {
+        if (event.error) throw new Failure(event.error);
+        token = event.token;
+        show(event.list);
+      }
+    } catch (error) {
+      if (signal?.aborted) return;
+      fail(error);
+      if (FINAL.includes(error.code)) return;
+      if (error.code === "session_lost") token = "";
+    }
+    await new Promise((resolve) => setTimeout(resolve, REOPEN_MS));
+  }
+}
+
+async function* events(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let unfinished = ""; ; ) {
+    const { done, value } = await reader.read();
+    if (done) return;
+    const lines = (unfinished + value).split("\n");
+    unfinished = lines.pop();
+    yield* lines.filter((line) => line.startsWith("data:")).map((line) => JSON.parse(line.slice("data:".length)));
+  }
+}

@@ -1,0 +1,93 @@
+// One shopper of the demo: a session at one node, and a log of what each request came to.
+
+import { listUrl, post, watch } from "./api.js";
+import { html, milliseconds, setPill } from "./dom.js";
+import { drawItems } from "./items.js";
+
+const LOG_LINES = 3;
+const EDITS = ["add", "change", "remove"];
+const REFUSALS = {
+  no_majority: "Refused: no majority on this side of the cut",
+  session_unreachable: "Refused: some of your edits are out of reach",
+  unknown: "No answer in time: it may yet take effect",
+};
+
+export class Shopper {
+  #tokens = new Set();
+  #round = 0;
+
+  /** `onDone` hears of each request that has ended: `"edit"` or `"ordered"`. */
+  constructor(card, name, member, list, onDone) {
+    Object.assign(this, { card, name, member, list, onDone });
+    card.append(document.querySelector("template#shopper").content.cloneNode(true));
+    card.querySelector(".avatar").textContent = name[0];
+    card.querySelector("h2").append(name, html("small", {}, `in ${member.region}`));
+    const form = card.querySelector("form");
+    form.addEventListener("submit", (event) => {
+      event.preventDefault();
+      const item = form.elements.namedItem("item").value.trim();
+      form.reset();
+      this.#send("add", { item }, () => `Added ${item}`);
+    });
+    form.checkout.addEventListener("click", () => this.#checkOut());
+    watch(member, list, { show: (state) => this.#show(state), fail: () => {} });
+  }
+
+  showState(state) {
+    setPill(this.card.querySelector(".who .pill"), state);
+  }
+
+  #show(list) {
+    this.#round = list.round;
+    drawItems(this.card.querySelector(".items"), list, ({ name: item, quantity, holder }) => {
+      const button = (text, label, kind, click) => html("button", { class: kind, "aria-label": label, click }, text);
+      const change = (by, words) => () => this.#send("change", { item, by }, () => `${words} ${item}`);
+      const verb = holder === this.name ? "Release" : "Claim";
+      return [
+        button("−", `Less ${item}`, "bare", change(-1, "Less")),
+        quantity,
+        button("+", `More ${item}`, "bare", change(1, "More")),
+        button(verb, `${verb} ${item}`, "order", () => this.#order(verb.toLowerCase(), item)),
+        button("×", `Remove ${item}`, "bare", () => this.#send("remove", { item }, () => `Removed ${item}`)),
+      ];
+    });
+  }
+
+  #order(verb, item) {
+    const tell = ({ verdict, holder }) =>
+      ({
+        won: `Won ${item}`,
+        lost: `Lost ${item} to ${holder}`,
+        absent: `There is no ${item} to claim`,
+        released: `Released ${item}`,
+        not_held: `You do not hold ${item}`,
+      })[verdict];
+    this.#send(verb, { item, shopper: this.name }, tell);
+  }
+
+  #checkOut() {
+    const tell = ({ receipt }) =>
+      receipt ? `Bought ${Object.keys(receipt.items).join(", ") || "nothing"}` : "Someone else checked out first";
+    this.#send("checkout", { shopper: this.name, round: this.#round }, tell);
+  }
+
+  async #send(verb, fields, tell) {
+    const [sent, began, isEdit] = [[...this.#tokens], performance.now(), EDITS.includes(verb)];
+    let line;
+    try {
+      const answer = await post(`${listUrl(this.member, this.list)}/${verb}`, { ...fields, token: sent.join(",") });
+      sent.forEach((token) => this.#tokens.delete(token));
+      this.#tokens.add(answer.token);
+      line = { tone: isEdit ? "edit" : "claim", text: tell(answer.outcome) };
+    } catch (error) {
+      if (error.code === "session_lost") this.#tokens.clear();
+      const text = error.code ? (REFUSALS[error.code] ?? error.message) : `No answer from ${this.member.name}`;
+      line = { tone: "bad", text };
+    }
+    const log = this.card.querySelector(".log");
+    const took = html("time", {}, milliseconds(performance.now() - began));
+    log.prepend(html("li", { class: line.tone }, html("span", { title: line.text }, line.text), took));
+    log.children[LOG_LINES]?.remove();
+    this.onDone(isEdit ? "edit" : "ordered");
+  }
+}

@@ -1,0 +1,141 @@
+// The console as a newcomer meets it: in a real browser, on five real nodes.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { PATIENCE_MS, startBrowser, startDemo, startSecuredNode } from "./stage.js";
+
+const WELL = "Every node takes edits and claims";
+let demo, browser;
+
+before(async () => {
+  demo = await startDemo();
+  browser = await startBrowser();
+});
+after(() => Promise.all([browser?.close(), demo?.stop()]));
+
+/** Fails the test if the page throws, breaks its own policy, or asks anything of another machine. */
+async function open(context, url) {
+  const page = await browser.newPage();
+  const faults = [];
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => faults.push(error));
+  page.on("console", (message) => message.text().includes("Content Security") && faults.push(message.text()));
+  page.on("request", (request) => /^http:\/\/(127.0.0.1|localhost):/.test(request.url()) || faults.push(request.url()));
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(faults, []);
+  });
+  await page.goto(url);
+  await page.getByText(WELL).waitFor();
+  return page;
+}
+
+async function eventually(read, expected) {
+  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(50)) {
+    try {
+      return assert.deepEqual(await read(), expected);
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+  }
+}
+
+const items = (card) => () =>
+  card.locator(".items li").evaluateAll((rows) =>
+    rows.map((row) => [...row.querySelectorAll("span")].map((part) => part.textContent).join(" | ")),
+  );
+const press = (card, name) => card.getByRole("button", { name, exact: true }).click();
+
+async function add(card, item) {
+  await card.getByPlaceholder("Add an item").fill(item);
+  await press(card, "Add");
+}
+
+test("two shoppers drift apart in a cut, only the majority claims, and healing merges them", async (context) => {
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  const [ann, bob] = [page.locator("#ann"), page.locator("#bob")];
+  await add(ann, "eggs");
+  await eventually(items(bob), ["apples | 6", "bread | 1", "coffee | 1", "eggs | 1", "milk | 2"]);
+  await eventually(() => page.locator(".link.good").count(), 10);
+
+  await press(page, "Cut east off");
+  await bob.getByText("edits only").waitFor();
+  await eventually(() => page.locator(".link.bad").count(), 4);
+  await press(ann, "Remove apples");
+  await press(bob, "More eggs");
+  await bob.getByText("More eggs").waitFor();
+  await press(bob, "Claim milk");
+  await bob.getByText("Refused: no majority").waitFor();
+  await eventually(() => ann.locator(".who .pill").textContent(), "edits and claims");
+  await press(ann, "Claim milk");
+  await ann.getByText("Won milk").waitFor();
+  await eventually(items(ann), ["bread | 1", "coffee | 1", "eggs | 1", "milk | Ann has it | 2"]);
+  await eventually(items(bob), ["apples | 6", "bread | 1", "coffee | 1", "eggs | 2", "milk | 2"]);
+
+  await press(page, "Heal");
+  for (const shopper of [ann, bob]) {
+    await eventually(items(shopper), ["bread | 1", "coffee | 1", "eggs | 2", "milk | Ann has it | 2"]);
+  }
+  await page.getByText(WELL).waitFor();
+  await press(bob, "Claim milk");
+  await bob.getByText("Lost milk to Ann").waitFor();
+  await press(bob, "Check out");
+  await ann.getByText("Nothing on the list").waitFor();
+  assert.equal(await page.locator("#tour li.done").count(), 5);
+});
+
+test("any node serves it, a list is shown live and as text, and the plots follow the traffic", async (context) => {
+  const page = await open(context, `http://${demo.nodes[3].http.replace("127.0.0.1", "localhost")}/console`);
+  const [card, name, markup] = [page.locator("#browser"), "a list/with?marks", "<img src=x onerror=alert(1)>"];
+  await card.getByLabel("List").fill(name);
+  await card.getByLabel("Node").selectOption("east-1");
+  await card.getByText("Nothing on the list").waitFor();
+
+  const url = `http://${demo.nodes[0].http}/v1/lists/${encodeURIComponent(name)}/set`;
+  const editsAndTheirWaitsShow = async () => {
+    await fetch(url, { method: "POST", body: JSON.stringify({ item: markup, quantity: 3 }) });
+    const [rate, wait] = await page.locator(".legend .edit b").allTextContents();
+    return parseFloat(rate) > 0 && parseFloat(wait) > 0;
+  };
+  await eventually(editsAndTheirWaitsShow, true);
+  await eventually(items(card), [`${markup} | 3`]);
+});
+
+test("it outlives the node that served it", async (context) => {
+  const page = await open(context, `http://${demo.nodes[2].http}/console`);
+  demo.order("kill", "north-1");
+  await page.getByText("No answer from north-1").first().waitFor();
+  await eventually(() => page.locator("#nodes .pill.good").count(), 4);
+  demo.order("start", "north-1");
+  await page.getByText(WELL).waitFor();
+});
+
+test("pages of other origins may read no node", async () => {
+  const allowed = async (origin) => {
+    const response = await fetch(`http://${demo.nodes[0].http}/v1/lists/smiths`, { headers: { origin } });
+    return response.headers.get("access-control-allow-origin");
+  };
+  assert.equal(await allowed(`http://${demo.nodes[1].http}`), `http://${demo.nodes[1].http}`);
+  assert.equal(await allowed("http://example.com"), null);
+  assert.equal(await allowed("http://127.0.0.1:1"), null);
+});
+
+test("a secured node asks for an admin's credential, and shows no demo", async (context) => {
+  const node = startSecuredNode();
+  context.after(node.stop);
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  page.setDefaultTimeout(PATIENCE_MS);
+  await eventually(async () => (await page.request.get(`${node.url}/livez`)).ok(), true);
+  await page.goto(node.url);
+  for (const [rights, answer] of [["read", "needs admin rights"], ["admin", WELL]]) {
+    await page.getByLabel("Credential").fill(node.credential(rights).trim());
+    await press(page, "Continue");
+    await page.getByText(answer).waitFor();
+  }
+  await page.getByLabel("List").fill("smiths");
+  await press(page, "Watch");
+  await page.getByText("Nothing on the list").waitFor();
+  assert.equal(await page.getByText("Cut east off", { exact: true }).isVisible(), false);
+});

@@ -1,0 +1,60 @@
+// A `trellis demo` on free ports, and a real browser to look at it.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+import { chromium } from "playwright-core";
+
+const TARGET = process.env.CARGO_TARGET_DIR ?? fileURLToPath(new URL("../../../../target", import.meta.url));
+const BINARY = resolve(TARGET, "debug/trellis");
+/** Far longer than anything takes, even on a slow and busy machine. */
+export const PATIENCE_MS = 60_000;
+
+export async function startDemo() {
+  for (let attempt = 0; attempt < 5; attempt += 1) {
+    const dir = mkdtempSync(join(tmpdir(), "trellis-console-"));
+    const manifest = join(dir, "cluster.json");
+    const port = String(10_000 + 20 * Math.floor(100 * Math.random()));
+    const flags = ["--dir", dir, "--port", port, "--set", "shards=64"];
+    const demo = spawn(BINARY, ["demo", ...flags], { stdio: ["ignore", "ignore", "inherit"] });
+    const ended = once(demo, "close").then(() => rmSync(dir, { recursive: true }));
+    while (demo.exitCode === null && !existsSync(manifest)) await sleep(50);
+    if (demo.exitCode !== null) continue;
+    return {
+      nodes: JSON.parse(readFileSync(manifest)).nodes,
+      order: (...words) => execFileSync(BINARY, ["demo", ...words, "--dir", dir]),
+      stop: () => (demo.kill(), ended),
+    };
+  }
+  throw new Error("the demo does not start");
+}
+
+/** A cluster of one node with TLS and credentials. It may not be listening yet. */
+export function startSecuredNode() {
+  const cwd = mkdtempSync(join(tmpdir(), "trellis-console-"));
+  const run = (line) => execFileSync(BINARY, line.split(" "), { cwd, encoding: "utf8", stdio: "pipe" });
+  run("cert init");
+  run("cert node alone 127.0.0.1");
+  const port = 9000 + 3 * Math.floor(300 * Math.random());
+  const addresses = [0, 1, 2].map((offset) => `127.0.0.1:${port + offset}`);
+  const flags = `--name alone --member alone,west,${addresses} --shards 8 --threads 1 --secret-file certs/secret
+    --tls-authority certs/ca.crt --tls-certificate certs/alone.crt --tls-key certs/alone.key`;
+  const node = spawn(BINARY, ["serve", ...flags.split(/\s+/)], { cwd, stdio: "ignore" });
+  const ended = once(node, "close").then(() => rmSync(cwd, { recursive: true }));
+  return {
+    url: `https://${addresses[0]}`,
+    credential: (rights) => run(`credential ${rights} --secret-file certs/secret`),
+    stop: () => (node.kill(), ended),
+  };
+}
+
+/** `CHROMIUM` names the browser, if it is not `chromium` on the path. */
+export function startBrowser() {
+  const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
+  return chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
+}

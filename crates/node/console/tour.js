@@ -1,0 +1,43 @@
+// Under `trellis demo`: two shoppers far apart, buttons that cut and heal the network, and five steps to tick off.
+
+import { Shopper } from "./shopper.js";
+
+const LIST = "smiths";
+const STEPS = ["edit", "cut", "edit in a cut", "ordered in a cut", "heal"];
+
+/** Returns the function that shows each shopper the state of its node. */
+export function mountTour(members, control) {
+  const steps = document.querySelectorAll("#tour li");
+  const tick = (step) => steps[STEPS.indexOf(step)]?.classList.add("done");
+  const inCut = { edit: new Set(), ordered: new Set() };
+  let isCut = false;
+
+  const shopper = (name, region) => {
+    const onDone = (kind) => {
+      tick(kind);
+      if (isCut && inCut[kind].add(name).size === 2) tick(`${kind} in a cut`);
+    };
+    const member = members.find((member) => member.region === region);
+    return new Shopper(document.getElementById(name.toLowerCase()), name, member, LIST, onDone);
+  };
+  const shoppers = [shopper("Ann", "west"), shopper("Bob", "east")];
+
+  const onClick = (order, fields) =>
+    document.getElementById(order).addEventListener("click", async () => {
+      const headers = { "content-type": "application/json" };
+      const body = JSON.stringify({ order, ...fields });
+      const { ok } = await fetch(`http://${control}/orders`, { method: "POST", headers, body });
+      if (!ok || isCut === (order === "cut")) return;
+      isCut = !isCut;
+      tick(order);
+    });
+  onClick("cut", { regions: ["east"] });
+  onClick("heal", {});
+
+  return (nodes) => {
+    for (const shopper of shoppers) {
+      const node = nodes.find((node) => node.member.name === shopper.member.name);
+      if (node) shopper.showState(node.state);
+    }
+  };
+}
