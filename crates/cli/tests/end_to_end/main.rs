@@ -15,6 +15,7 @@ mod edits;
 mod grpc;
 mod ids;
 mod limits;
+mod many_watches;
 mod members;
 mod operating;
 mod ordered;
