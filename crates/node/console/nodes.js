@@ -14,7 +14,7 @@ function row(node) {
   const names = [html("td", {}, member.name), html("td", {}, pill)];
   if (!status) return html("tr", {}, ...names, html("td", { colspan: 6 }));
   const numbers = [
-    `${status.leading} of ${status.shards}`,
+    `${node.leading} of ${status.shards}`,
     count(sum(KINDS.map((kind) => node.rate(kind)))),
     node.cores.toFixed(2),
     bytes(node.memory),

@@ -50,6 +50,11 @@ export class Readings {
     return { tone: "good", text: "edits and claims" };
   }
 
+  /** A leader that is cut off has not yet heard of its successor, but it leads nothing. */
+  get leading() {
+    return this.status ? Math.min(this.status.leading, this.status.ordering) : 0;
+  }
+
   get memory() {
     return this.#recent.at(-1)?.memory ?? 0;
   }

@@ -11,7 +11,7 @@ export function drawRegions(picture, regions, nodes) {
     const angle = Math.PI / 2 + ((index + 0.5) * 2 * Math.PI) / regions.length;
     const [x, y] = [CENTRE_X + RADIUS_X * Math.cos(angle), CENTRE_Y + RADIUS_Y * Math.sin(angle)];
     const own = nodes.filter((node) => node.member.region === name);
-    return { name, x, y, nodes: own, leading: sum(own.map((node) => node.status?.leading ?? 0)) };
+    return { name, x, y, nodes: own, leading: sum(own.map((node) => node.leading)) };
   });
   const links = places.flatMap((from, index) => places.slice(index + 1).map((to) => link(from, to)));
   const leaderships = sum(places.map((place) => place.leading));

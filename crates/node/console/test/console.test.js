@@ -138,4 +138,5 @@ test("a secured node asks for an admin's credential, and shows no demo", async (
   await press(page, "Watch");
   await page.getByText("Nothing on the list").waitFor();
   assert.equal(await page.getByText("Cut east off", { exact: true }).isVisible(), false);
+  for (const card of ["#regions", "#nodes", "#browser"]) await page.locator(`${card} h2`).hover();
 });
