@@ -26,7 +26,8 @@ pub enum Message<'a> {
     Offer(Offer),
     Report(Key, Report),
     /// Every witness held this offer, so it is decided. Raft will say so a little later.
-    Confirmed(Key, Confirmed),
+    /// The number is the turn after which they had all been heard for the offers that it builds on.
+    Confirmed(Key, Confirmed, u64),
     Verdict(Key, Box<Verdict>),
     /// The sender has held an offer for this turn for a long time.
     Stale(Key, u64),

@@ -90,7 +90,9 @@ impl<O: Object> Shard<O> {
                 self.run(cx, &offer.key.clone(), Task::Offer(Box::new(offer)));
             }
             (Message::Report(key, report), Some(seat)) => self.run(cx, &key, Task::Report(seat, report)),
-            (Message::Confirmed(key, confirmed), _) => self.run(cx, &key, Task::Confirmed(confirmed)),
+            (Message::Confirmed(key, confirmed, heard_after), _) => {
+                self.run(cx, &key, Task::Confirmed(confirmed, heard_after))
+            }
             (Message::Verdict(key, verdict), _) => self.run(cx, &key, Task::Verdict(verdict)),
             (Message::Stale(key, turn), Some(seat)) => self.run(cx, &key, Task::Stale(seat, turn)),
             (Message::Released { key, term, turn }, _) => replica.holds.release_through(&key, term, turn),

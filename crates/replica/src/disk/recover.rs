@@ -82,7 +82,12 @@ impl<O: Object> Shard<O> {
             Record::Hold(offer) if offer.bid.is_none() => return Err(Malformed),
             Record::Hold(offer) => replica.holds.insert(offer, true, cx.now()),
             Record::Confirmed { key, confirmed, after } => {
-                for entry in replica.confirmed_entries(&key, confirmed, after).into_iter().flatten().rev() {
+                for entry in replica
+                    .confirmed_entries(&key, confirmed, after, confirmed.turn)
+                    .into_iter()
+                    .flatten()
+                    .rev()
+                {
                     replica.replay_on(key.clone(), Replay::Entry(Box::new(entry)));
                 }
             }

@@ -37,6 +37,8 @@ pub struct Limits {
     pub raft_entries: usize,
     /// Unagreed edits at which the leader settles an object, so that no claim has to carry more.
     pub unagreed_edits: usize,
+    /// The largest delta that a bid carries to every witness. A larger one goes by the leader.
+    pub bid_bytes: usize,
     /// Objects named in one page of a catch-up.
     pub listed_objects: usize,
     /// Outcomes sent in one message.
@@ -57,6 +59,7 @@ impl Default for Limits {
             resent_changes: 4096,
             raft_entries: 2048,
             unagreed_edits: 48,
+            bid_bytes: 32 << 10,
             listed_objects: 4096,
             fetched_outcomes: 20_000,
             bulk_window: (256, 4096),
@@ -73,6 +76,7 @@ impl Limits {
             resent_changes: 3,
             raft_entries: 3,
             unagreed_edits: 5,
+            bid_bytes: 300,
             listed_objects: 2,
             fetched_outcomes: 24,
             bulk_window: (1, 2),

@@ -40,6 +40,8 @@ pub struct Tenancy {
     /// The epoch since which this node has had its seat.
     since: u64,
     seated_at: Duration,
+    /// When the map last said something new of this shard.
+    pub changed_at: Duration,
 }
 
 impl Tenancy {
@@ -105,7 +107,9 @@ impl Replica {
                 self.sources.forget(old.node);
             }
         }
-        self.tenancy.tenants = tenants.to_vec();
+        if self.tenancy.tenants != tenants {
+            (self.tenancy.tenants, self.tenancy.changed_at) = (tenants.to_vec(), cx.now());
+        }
         let wanted = self.tenancy.listeners().any(|node| node == cx.settings.node);
         match self.tenancy.presence {
             Presence::Erasing => return,

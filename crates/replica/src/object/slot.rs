@@ -42,6 +42,8 @@ pub struct Slot<O> {
     pub busy: Option<Box<Busy>>,
     /// It shows an edit of this node's that is only safe once this batch is.
     pub written_in: BatchId,
+    /// Every turn after this one is known to have heard this replica, if it gathered.
+    pub heard_after: u64,
     pub used_at: u32,
     /// The memory that it was last counted at.
     pub counted_bytes: u32,
@@ -92,6 +94,7 @@ impl<O: Object> Slot<O> {
         Ok(Self {
             key,
             history: History::stored(&head),
+            heard_after: head.turn,
             head,
             object,
             ids,

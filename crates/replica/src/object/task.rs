@@ -31,7 +31,7 @@ pub enum Task {
 
     Offer(Box<Offer>),
     Report(Seat, Report),
-    Confirmed(Confirmed),
+    Confirmed(Confirmed, u64),
     Verdict(Box<Verdict>),
     Stale(Seat, u64),
     /// Raft has committed this entry at this index.

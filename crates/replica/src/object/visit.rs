@@ -31,7 +31,7 @@ impl<O: Object> Visit<'_, O> {
 
             Task::Offer(offer) => self.witness(*offer),
             Task::Report(seat, report) => self.on_report(seat, &report),
-            Task::Confirmed(confirmed) => self.on_confirmed(confirmed),
+            Task::Confirmed(confirmed, heard_after) => self.on_confirmed(confirmed, heard_after),
             Task::Verdict(verdict) => self.on_verdict(*verdict),
             Task::Stale(seat, turn) => self.on_stale(seat, turn),
             Task::Apply(index, entry) => self.on_committed(index, &entry),

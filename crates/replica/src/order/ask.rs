@@ -30,9 +30,8 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// An offer is taken for lost after this and three round trips.
 const OFFER_AGAIN: Duration = Duration::from_millis(400);
-/// Beyond these, the leader's batches cost less than a bid for each operation.
+/// Beyond this, the leader's batches cost less than a bid for each operation.
 const LONGEST_CHAIN: u64 = 16;
-const LARGEST_BID: usize = 32 << 10;
 
 pub struct Ask {
     caller: Caller,
@@ -58,6 +57,7 @@ struct Offered {
     /// Witnesses that had no edit outside it.
     heard: Seats,
     undrained: Seats,
+    heard_after: u64,
 }
 
 enum Next {
@@ -91,7 +91,7 @@ impl<O: Object> Visit<'_, O> {
                 None => {
                     let offer = self.offer(ask, contended);
                     contended |= offer.bid.is_none();
-                    offers.push((offer.attempt(), self.witness_own(offer)));
+                    offers.push(self.witness_own(offer));
                     Next::Wait
                 }
             };
@@ -105,9 +105,9 @@ impl<O: Object> Visit<'_, O> {
             false
         });
         self.slot.busy().asks = asks;
-        for (attempt, held) in offers {
+        for report in offers {
             let seat = self.replica.tenancy.seat.expect("only a seat offers");
-            self.tally_at_asker(seat, &Report { attempt, held, unseen: Default::default() });
+            self.tally_at_asker(seat, &report);
         }
     }
 
@@ -161,7 +161,7 @@ impl<O: Object> Visit<'_, O> {
             match self.hear_all_in_reach(&ask.caller) {
                 None => return Some(Next::Wait),
                 Some(heard) if !heard.covers(others) => return refuse(Refusal::NotAllHeard),
-                Some(_) if self.replica.undrained().is_empty() => {}
+                Some(_) if self.replica.undrained().is_empty() && self.has_heard_tenants(others, ask) => {}
                 Some(_) => {
                     let may_drain = self.replica.tenancy.predecessors().all(|node| self.cx.reaches(node));
                     let waits = may_drain && waited < DRAIN_PATIENCE;
@@ -170,6 +170,11 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         if self.replica.can_order(self.cx) { None } else { wait_until(ELECTION_PATIENCE) }
+    }
+
+    /// A predecessor that the map has just let go handed its edits to seats that may have answered before that.
+    fn has_heard_tenants(&mut self, others: Seats, ask: &Ask) -> bool {
+        self.hear_from(others, ask.caller.arrived.max(self.replica.tenancy.changed_at)).covers(others)
     }
 
     /// Answers from the record.
@@ -226,6 +231,7 @@ impl<O: Object> Visit<'_, O> {
             holding: Seats::NONE,
             heard: Seats::NONE,
             undrained: offer.operation.unheard,
+            heard_after: 0,
         });
         self.replica.tell(self.cx, witnesses, &Message::Offer(offer.clone()));
         offer
@@ -257,7 +263,7 @@ impl<O: Object> Visit<'_, O> {
             chain.last().map_or((None, Seats::NONE), |last| (Some(last.attempt()), last.witnesses));
         drop(chain);
         let (delta, ids) = self.unagreed();
-        if delta.len() > LARGEST_BID {
+        if delta.len() > self.cx.settings.limits.bid_bytes {
             return lose(&mut self.cx.counters.slow_large);
         }
         self.cx.counters.ordered_chained += u64::from(parent.is_some());
@@ -292,11 +298,17 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         offered.holding = offered.holding.with(witness);
+        offered.heard_after = offered.heard_after.max(report.heard_after);
         if offered.holding.covers(offered.witnesses) {
             let (confirmed, witnesses) =
                 (Confirmed { term: offered.term, turn, attempt: offered.attempt }, offered.witnesses);
-            self.replica.tell(self.cx, witnesses, &Message::Confirmed(self.slot.key.clone(), confirmed));
-            self.on_confirmed(confirmed);
+            let heard_after = offered.heard_after;
+            self.replica.tell(
+                self.cx,
+                witnesses,
+                &Message::Confirmed(self.slot.key.clone(), confirmed, heard_after),
+            );
+            self.on_confirmed(confirmed, heard_after);
         }
     }
 

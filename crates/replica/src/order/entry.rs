@@ -86,6 +86,9 @@ impl<O: Object> Visit<'_, O> {
             self.slot.object.fold(stable);
         }
         for operation in &entry.operations {
+            if self.replica.tenancy.seat.is_none_or(|me| operation.unheard.has(me)) {
+                self.slot.heard_after = entry.turn;
+            }
             let outcome = operation.step.as_ref().map(|step| self.step(operation, step));
             if self.replica.will_miss_commit(operation.asker) {
                 self.send_verdict(operation, outcome.clone(), true);

@@ -106,6 +106,8 @@ pub struct Report {
     pub held: bool,
     /// The edits that the operation must see, and the asker had not.
     pub unseen: Seen,
+    /// If held: this witness was heard for every turn after this one that the offer builds on.
+    pub heard_after: u64,
 }
 
 /// The leader's answer to an asker that will not hear it from Raft in time, or that repeated a request.

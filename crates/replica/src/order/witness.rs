@@ -23,19 +23,19 @@ impl<O: Object> Visit<'_, O> {
 
     /// The asker is a witness too, and says whether it holds its own offer. Unless it leads, it always
     /// does, so the leader needs no report from it.
-    pub fn witness_own(&mut self, offer: Offer) -> bool {
+    pub fn witness_own(&mut self, offer: Offer) -> Report {
         let (me, leads, bids) =
             (offer.operation.asker, offer.operation.asker == offer.leader, offer.bid.is_some());
-        let held = self.judge(me, offer).held;
-        assert!(leads || held == bids, "an asker bids only for what it can hold");
-        held
+        let report = self.judge(me, offer);
+        assert!(leads || report.held == bids, "an asker bids only for what it can hold");
+        report
     }
 
     fn judge(&mut self, me: Seat, offer: Offer) -> Report {
         let unseen = if offer.gather { self.unseen_by(me, &offer) } else { Seen::default() };
         let leads = offer.leader == me;
         let held = unseen.is_empty() && self.can_hold(&offer) && (!leads || self.is_next_at_desk(&offer));
-        let report = Report { attempt: offer.attempt(), held, unseen };
+        let report = Report { attempt: offer.attempt(), held, unseen, heard_after: self.heard_after(&offer) };
         if held {
             self.replica.write(self.cx, &Record::Hold(offer.clone()));
             self.replica.holds.insert(offer.clone(), false, self.cx.now());
@@ -54,6 +54,16 @@ impl<O: Object> Visit<'_, O> {
                 && offer.witnesses.without(me).iter().any(|seat| lives.origin(seat) == origin)
         };
         self.slot.seen().iter().filter(|dot| !offer.seen.has(*dot) && !spoken_for(dot.origin)).collect()
+    }
+
+    /// A witness may have had an earlier link of a chain from Raft, without ever having reported on it.
+    fn heard_after(&self, offer: &Offer) -> u64 {
+        let own_parent = |child: &&Offer| {
+            let hold = self.replica.holds.at(&offer.key, offer.term, child.turn().checked_sub(1)?)?;
+            (child.parent() == Some(hold.offer.attempt()) && !hold.inherited).then_some(&hold.offer)
+        };
+        let first_held = std::iter::successors(Some(offer), own_parent).last().map_or(0, Offer::turn);
+        first_held.saturating_sub(1).min(self.slot.heard_after)
     }
 
     fn can_hold(&self, offer: &Offer) -> bool {
@@ -75,9 +85,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Takes a decided offer, and those that it builds on, without waiting for Raft.
-    pub fn on_confirmed(&mut self, confirmed: Confirmed) {
+    pub fn on_confirmed(&mut self, confirmed: Confirmed, heard_after: u64) {
         let after = self.slot.head.turn;
-        let entries = self.replica.confirmed_entries(&self.slot.key, confirmed, after).unwrap_or_default();
+        let entries =
+            self.replica.confirmed_entries(&self.slot.key, confirmed, after, heard_after).unwrap_or_default();
         if !entries.is_empty() {
             self.replica.write(self.cx, &Record::Confirmed { key: self.slot.key.clone(), confirmed, after });
         }
@@ -94,6 +105,7 @@ impl crate::replica::Replica {
         key: &trellis_lattice::Key,
         last: Confirmed,
         turn: u64,
+        heard_after: u64,
     ) -> Option<SmallVec<[Entry; 1]>> {
         let seats = crate::Seats::first(self.lives.all().len());
         let mut attempt = Some(last.attempt);
@@ -104,8 +116,8 @@ impl crate::replica::Replica {
                 .filter(|hold| Some(hold.offer.attempt()) == attempt)?
                 .offer;
             attempt = offer.parent();
-            // A witness may have had an earlier link from Raft, without ever having reported on it.
-            let heard = if turn == last.turn { offer.witnesses } else { crate::Seats::NONE };
+            let heard =
+                if turn == last.turn || turn > heard_after { offer.witnesses } else { crate::Seats::NONE };
             Some(offer.entry(seats, heard))
         };
         (turn + 1..=last.turn).rev().map(entry).collect()

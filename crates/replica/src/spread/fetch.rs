@@ -266,7 +266,7 @@ impl<O: Object> Visit<'_, O> {
             .recent
             .extend(outcomes.iter().filter(|kept| kept.outcome.position > slot.head.position).cloned());
         slot.head = Head { index: slot.head.index, ..head.clone() };
-        slot.object = object;
+        (slot.object, slot.heard_after) = (object, head.turn);
         self.note_piles();
     }
 }
