@@ -2,6 +2,7 @@
 //! subcommand lives in the crate or module that knows its subject.
 
 mod admin;
+mod backup;
 mod members;
 mod security;
 mod status;
@@ -37,6 +38,10 @@ enum Command {
     /// Add a node to the cluster, or remove one
     #[command(subcommand)]
     Node(members::NodeCommand),
+    /// Copy a running cluster into a folder
+    Backup(backup::BackupArgs),
+    /// Fill the data folder of one node of a new cluster from a backup
+    Restore(Box<backup::RestoreArgs>),
     /// Make the certificates and the secret that secure a cluster
     Cert(security::CertArgs),
     /// Print a credential for a client of a secured cluster
@@ -56,6 +61,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verb(verb) => return verb.run(),
         Command::Status(args) => return status::run(args),
         Command::Node(command) => members::run(command)?,
+        Command::Backup(args) => return backup::backup(args),
+        Command::Restore(args) => backup::restore(*args)?,
         Command::Cert(args) => security::cert(args)?,
         Command::Credential(args) => security::credential(args)?,
         Command::Check(args) => {

@@ -7,6 +7,7 @@
 //!
 //! Nothing here decides what an operation means or when it is safe to answer. That is the core's.
 
+mod backup;
 mod call;
 mod config;
 mod digests;
@@ -30,6 +31,7 @@ mod token;
 mod watch;
 mod worker;
 
+pub use backup::Restore;
 pub use config::{Config, Listen, ServeArgs};
 pub use digests::{DigestQuery, DigestScope, Digests};
 pub use membership::{ClusterStatus, MemberCommand, MemberStatus};

@@ -76,6 +76,7 @@ impl Node {
         let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
         let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
         let folder = Arc::new(DataFolder::open(&config.data, &identity)?);
+        crate::backup::refuse_unfinished(&config.data)?;
         let secret = shared_secret.map_or_else(|| secret::own(&folder), Ok)?;
         let join_key = JoinKey::new(&secret, &config.cluster);
         let (id, map) = membership::first_map(config, &folder, &join_key)?;

@@ -28,6 +28,7 @@ mod spread;
 pub mod store;
 mod wire;
 
+pub use disk::backup;
 pub use disk::digest::Digest;
 pub use disk::job::{Done, Job, JobKind};
 pub use host::outbox::{BatchId, Output};

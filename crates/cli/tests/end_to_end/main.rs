@@ -5,6 +5,7 @@
 
 mod harness;
 
+mod backups;
 mod bad_input;
 mod concurrent;
 mod counters;

@@ -1,6 +1,7 @@
 //! The HTTP API: the operations as JSON, and what operators and their tools ask of a node.
 
 mod answers;
+mod backup;
 mod console;
 mod lists;
 mod members;
@@ -24,6 +25,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()>
         .merge(console::routes())
         .merge(operator::routes())
         .merge(members::routes())
+        .merge(backup::routes())
         .fallback(no_such_path)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
         .with_state(node.clone());

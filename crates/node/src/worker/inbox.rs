@@ -56,6 +56,8 @@ pub enum Event {
         key: Key,
         asker: oneshot::Sender<ObjectStatus>,
     },
+    /// Brief work for an operator, such as a step of a backup.
+    Visit(Box<dyn FnOnce(&mut super::Host) + Send>),
     /// The map, the peers or the disk's state has changed.
     Look,
 }

@@ -155,6 +155,7 @@ impl Worker {
             Event::Report(asker) => drop(asker.send(self.report())),
             Event::Digests(shard, asker) => drop(asker.send(self.host.unstored_digests(shard))),
             Event::Inspect { shard, key, asker } => drop(asker.send(self.host.inspect(shard, &key))),
+            Event::Visit(work) => work(&mut self.host),
             Event::Look => self.look(),
         }
     }

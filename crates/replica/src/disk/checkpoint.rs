@@ -124,7 +124,7 @@ impl<O: Object> Shard<O> {
         }
     }
 
-    fn checkpoint(&mut self, cx: &mut Context) {
+    pub fn checkpoint(&mut self, cx: &mut Context) {
         self.replica.drive_raft(cx);
         self.run_tasks(cx);
         let (id, replica) = (self.replica.id, &mut self.replica);

@@ -105,7 +105,7 @@ pub fn base_row(shard: ShardId, base: Vec<u8>) -> Row {
     Row { table: Table::Bases, key: object_key(shard, &[]), value: Some(base) }
 }
 
-fn decode_outcome(value: &[u8]) -> Kept {
+pub fn decode_outcome(value: &[u8]) -> Kept {
     wire::decode(&value[size_of::<u64>()..]).expect("the store returns what was written to it")
 }
 

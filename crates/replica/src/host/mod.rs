@@ -4,6 +4,7 @@
 //! on the [`Output`]. Inputs do the work that concerns only them. Whatever gains from batching (Raft,
 //! looking at waiting requests again, sealing the log batch) is done once, in `flush`.
 
+mod backup;
 pub mod context;
 pub mod outbox;
 pub mod settings;

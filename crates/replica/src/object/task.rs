@@ -28,6 +28,8 @@ pub enum Task {
     /// A page of fetched outcomes, up to this position, is in the store.
     Staged(NodeId, u64, bool),
     Pull(Summary),
+    /// Fetches the object from every peer in reach, unless it has come this far.
+    Seek(Frontier),
 
     Offer(Box<Offer>),
     Report(Seat, Report),

@@ -28,6 +28,8 @@ impl<O: Object> Visit<'_, O> {
             Task::Fetched(from, fetched) => self.on_fetched(from, fetched),
             Task::Staged(from, through, bulk) => self.on_staged(from, through, bulk),
             Task::Pull(summary) => self.pull(&summary),
+            Task::Seek(frontier) if self.slot.covers(&frontier) => {}
+            Task::Seek(_) => _ = self.hear_from(self.replica.peers_in_reach(self.cx), self.cx.now()),
 
             Task::Offer(offer) => self.witness(*offer),
             Task::Report(seat, report) => self.on_report(seat, &report),

@@ -46,6 +46,13 @@ impl Cluster {
         Self { seat, as_lent: None }
     }
 
+    /// The same, with no node started.
+    pub fn prepare(config: ClusterConfig) -> Self {
+        let mut seat = Seat::empty();
+        seat.cluster = Some(LocalCluster::prepare(config).unwrap());
+        Self { seat, as_lent: None }
+    }
+
     pub fn config() -> ClusterConfig {
         ClusterConfig::new(BINARY).with("shards", 32)
     }

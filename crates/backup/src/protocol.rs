@@ -1,0 +1,33 @@
+//! What `trellis backup` and a node say to each other over HTTP, in postcard.
+
+use serde::{Deserialize, Serialize};
+use trellis_mesh::NodeId;
+use trellis_replica::ShardId;
+use trellis_replica::backup::Reach;
+
+/// A `GET` gives a [`Survey`].
+pub const SURVEY_PATH: &str = "/v1/admin/backup/survey";
+/// A `POST` of a [`CopyOrder`] gives a stream, or nothing if the node lacks more than the order allows.
+pub const COPY_PATH: &str = "/v1/admin/backup/copy";
+/// In the answer to an order: the nodes whose reaches the copy does not include, as a JSON array.
+pub const LACKS_HEADER: &str = "trellis-lacks";
+
+/// All that one node has acknowledged so far.
+#[derive(Serialize, Deserialize)]
+pub struct Survey {
+    pub cluster: String,
+    pub node: NodeId,
+    pub shards: u32,
+    /// Their names and regions. The map that the backup goes by may be too old to name them all.
+    pub neighbours: Vec<(String, String)>,
+    pub seated: Vec<ShardId>,
+    pub reaches: Vec<(ShardId, Reach)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CopyOrder {
+    pub shard: ShardId,
+    pub reaches: Vec<(NodeId, Reach)>,
+    /// How many nodes' reaches the copy may fall short of.
+    pub may_lack: usize,
+}

@@ -1,0 +1,106 @@
+//! One shard, as a node sends it and as it is kept: a zstd frame with a checksum, and in it the shard's
+//! [`Item`]s, each after its length. The last is the horizon, so a stream that was cut short cannot pass for whole.
+
+use std::io::{self, BufWriter, Read, Write};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{AnyObject, Key, Seen};
+use trellis_replica::ShardId;
+use trellis_replica::backup::{Founding, Item};
+use trellis_replica::store::Row;
+
+const COMPRESSION_LEVEL: i32 = 1;
+/// A larger object could not travel between nodes either.
+const MOST_ITEM_BYTES: u32 = 128 << 20;
+/// Holds the decompressor to a few megabytes, whatever a file asks for.
+const MOST_WINDOW_LOG: u32 = 23;
+/// Far more than any name has, and few enough for the store's keys.
+const MOST_KEY_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    pub objects: u64,
+    pub outcomes: u64,
+}
+
+impl std::iter::Sum for Contents {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, one| Self {
+            objects: sum.objects + one.objects,
+            outcomes: sum.outcomes + one.outcomes,
+        })
+    }
+}
+
+pub struct Writer<W: Write> {
+    encoder: BufWriter<zstd::Encoder<'static, W>>,
+    item: Vec<u8>,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(out: W) -> io::Result<Self> {
+        let mut encoder = zstd::Encoder::new(out, COMPRESSION_LEVEL)?;
+        encoder.include_checksum(true)?;
+        Ok(Self { encoder: BufWriter::new(encoder), item: Vec::new() })
+    }
+
+    pub fn write(&mut self, item: &Item) -> io::Result<()> {
+        self.item.clear();
+        self.item = postcard::to_extend(item, std::mem::take(&mut self.item)).map_err(io::Error::other)?;
+        self.encoder.write_all(&(self.item.len() as u32).to_le_bytes())?;
+        self.encoder.write_all(&self.item)
+    }
+
+    pub fn finish(self) -> io::Result<W> {
+        self.encoder.into_inner()?.finish()
+    }
+}
+
+/// Which shard a stream must be of, and what it is to become.
+#[derive(Clone, Copy)]
+pub struct Destination {
+    pub shard: ShardId,
+    pub shards: u32,
+    pub regions: usize,
+    /// Where the new Raft log starts.
+    pub index: u64,
+}
+
+/// Checks every item, and gives `store` the rows of a restored shard. Only the last of them makes it a shard.
+pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Result<()>) -> Result<Contents> {
+    let mut input = zstd::Decoder::new(input)?;
+    input.window_log_max(MOST_WINDOW_LOG)?;
+    let mut input = io::BufReader::new(input);
+    let mut founding =
+        Founding { shard: to.shard, regions: to.regions, index: to.index, have: Seen::default() };
+    let (mut contents, mut bytes) = (Contents::default(), Vec::new());
+    let belongs = |key: &Key| {
+        key.as_bytes().len() <= MOST_KEY_BYTES && trellis_api::shard_of(key.name(), to.shards) == to.shard.0
+    };
+    loop {
+        let item = next_item(&mut input, &mut bytes)?;
+        let is_last = matches!(item, Item::Horizon(_));
+        match &item {
+            Item::Object(key, ..) | Item::Outcome(key, _) if !belongs(key) => bail!("it is of another shard"),
+            Item::Object(..) => contents.objects += 1,
+            Item::Outcome(..) => contents.outcomes += 1,
+            // Reading to the end is also what checks the frame's checksum.
+            Item::Horizon(_) => ensure!(input.read(&mut [0])? == 0, "it goes on after its end"),
+        }
+        store(founding.row::<AnyObject>(item).context("an object cannot be read")?)?;
+        if is_last {
+            return Ok(contents);
+        }
+    }
+}
+
+fn next_item<'a>(input: &mut impl Read, bytes: &'a mut Vec<u8>) -> Result<Item<'a>> {
+    let mut length = [0; 4];
+    input.read_exact(&mut length).context("it ends too soon")?;
+    let length = u32::from_le_bytes(length);
+    ensure!(length <= MOST_ITEM_BYTES, "an item is too large");
+    bytes.clear();
+    ensure!(input.take(length.into()).read_to_end(bytes)? == length as usize, "it ends too soon");
+    postcard::from_bytes(bytes).context("an item cannot be read")
+}

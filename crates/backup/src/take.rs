@@ -1,0 +1,193 @@
+//! Taking a backup: survey every node, then copy each shard from a replica that has all that the survey found.
+//!
+//! A region is *unheard* if one of its nodes did not answer the survey, or answered with something that the
+//! best copy of some shard lacks, as when it has taken edits behind a cut.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rayon::prelude::*;
+use trellis_api::Member;
+use trellis_mesh::NodeId;
+use trellis_replica::ShardId;
+use trellis_security::{Access, Http};
+
+use crate::archive::{Draft, FORMAT};
+use crate::protocol::{COPY_PATH, CopyOrder, LACKS_HEADER, SURVEY_PATH, Survey};
+use crate::stream::Contents;
+use crate::{Manifest, Progress};
+
+const SURVEYED_AT_ONCE: usize = 64;
+const SURVEY_PATIENCE: Duration = Duration::from_secs(10);
+const MOST_SURVEY_BYTES: u64 = 1 << 30;
+const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
+/// For one shard, which at full size is a few dozen megabytes.
+const COPY_PATIENCE: Duration = Duration::from_secs(300);
+/// A node that has failed this many times in a row is asked only when no other has a copy.
+const FAILURES_TO_SHUN: u32 = 3;
+
+pub struct Source<'a> {
+    pub members: &'a [Member],
+    pub access: &'a Access,
+    /// Shards are copied from these nodes where possible. All are surveyed.
+    pub is_preferred: &'a (dyn Fn(&Member) -> bool + Sync),
+    pub shards_at_once: usize,
+}
+
+struct Surveyed<'a> {
+    member: &'a Member,
+    survey: Survey,
+    failures: AtomicU32,
+}
+
+struct Copied {
+    sum: String,
+    contents: Contents,
+    lacks: Vec<NodeId>,
+}
+
+struct Copier<'a> {
+    source: &'a Source<'a>,
+    http: Http,
+    nodes: Vec<Surveyed<'a>>,
+    draft: Draft,
+}
+
+pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manifest> {
+    let began_unix_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
+    let (nodes, mut unheard) = survey_all(source)?;
+    let (cluster, shards) = (nodes[0].survey.cluster.clone(), nodes[0].survey.shards);
+    let http = Http::new(source.access, COPY_PATIENCE)?;
+    let copier = Copier { source, http, nodes, draft: Draft::create(folder)? };
+    let copy = |shard| {
+        let copied = copier.copy(ShardId(shard)).with_context(|| format!("cannot copy shard {shard}"));
+        copied.inspect(|copied| progress(&copied.contents))
+    };
+    let all = || (0..shards).into_par_iter().with_max_len(1).map(copy).collect::<Result<Vec<_>>>();
+    let copies = threads(source.shards_at_once)?.install(all)?;
+
+    let lacking: BTreeSet<_> = copies.iter().flat_map(|copied| &copied.lacks).collect();
+    let lacking = copier.nodes.iter().filter(|node| lacking.contains(&node.survey.node));
+    unheard.extend(lacking.map(|node| node.member.region.clone()));
+    let contents = copies.iter().map(|copied| copied.contents).sum();
+    let manifest = Manifest { format: FORMAT, cluster, shards, began_unix_seconds, unheard, contents };
+    copier.draft.finish(&manifest, copies.into_iter().map(|copied| copied.sum))?;
+    Ok(manifest)
+}
+
+fn threads(count: usize) -> Result<rayon::ThreadPool> {
+    Ok(rayon::ThreadPoolBuilder::new().num_threads(count.max(1)).build()?)
+}
+
+/// The nodes that answered, of which there is at least one, and the regions of the others.
+fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<String>)> {
+    let http = Http::new(source.access, SURVEY_PATIENCE)?;
+    let ask = |member: &Member| -> Result<Survey> {
+        let mut body = Http::body(http.get(&member.http, SURVEY_PATH).call()?)?;
+        let bytes = body.with_config().limit(MOST_SURVEY_BYTES).read_to_vec()?;
+        postcard::from_bytes(&bytes).context("the node runs another build than this")
+    };
+    // A witness lets go of a decided turn on its leader's word, and that leader may have answered a moment
+    // too early to have it. Its second answer, given after all the first, does.
+    let again = |(member, first): (&Member, Result<Survey>)| {
+        let (first, mut second) = (first?, ask(member)?);
+        second.reaches.extend(first.reaches);
+        second.reaches.sort_by_key(|(shard, _)| *shard);
+        Ok(second)
+    };
+    let answers: Vec<Result<Survey>> = threads(SURVEYED_AT_ONCE.min(source.members.len()))?.install(|| {
+        let first: Vec<_> = source.members.par_iter().map(ask).collect();
+        source.members.par_iter().zip(first).map(again).collect()
+    });
+
+    let (mut nodes, mut unheard, mut failure) = (Vec::new(), BTreeSet::new(), anyhow!("it has no members"));
+    for (member, answer) in source.members.iter().zip(answers) {
+        match answer {
+            Ok(survey) => nodes.push(Surveyed { member, survey, failures: AtomicU32::new(0) }),
+            Err(error) => {
+                unheard.insert(member.region.clone());
+                failure = error.context(member.name.clone());
+            }
+        }
+    }
+    let first = &nodes.first().ok_or(failure).context("no node of the cluster could be surveyed")?.survey;
+    let names: BTreeSet<_> = source.members.iter().map(|member| &member.name).collect();
+    for Surveyed { member, survey, .. } in &nodes {
+        ensure!(survey.cluster == first.cluster, "{} is of another cluster, {}", member.http, survey.cluster);
+        let unasked = survey.neighbours.iter().filter(|(name, _)| !names.contains(name));
+        unheard.extend(unasked.map(|(_, region)| region.clone()));
+    }
+    Ok((nodes, unheard))
+}
+
+impl Copier<'_> {
+    /// Takes the first copy that lacks nothing, or else the one that lacks least.
+    fn copy(&self, shard: ShardId) -> Result<Copied> {
+        let reaches = self.nodes.iter().flat_map(|Surveyed { survey, .. }| {
+            let from = survey.reaches.partition_point(|(other, _)| *other < shard);
+            let found = survey.reaches[from..].iter().take_while(move |(other, _)| *other == shard);
+            found.map(|(_, reach)| (survey.node, reach.clone()))
+        });
+        let mut order = CopyOrder { shard, reaches: reaches.collect(), may_lack: 0 };
+        let (mut declined, mut failure) = (Vec::new(), anyhow!("none of its replicas answered the survey"));
+        for node in self.replicas(shard) {
+            if node.failures.load(Relaxed) >= FAILURES_TO_SHUN && !declined.is_empty() {
+                continue;
+            }
+            match self.ask(node, &order) {
+                Ok(Ok(copied)) => return Ok(copied),
+                Ok(Err(lacks)) => declined.push((lacks, node)),
+                Err(error) => failure = error,
+            }
+        }
+        declined.sort_by_key(|(lacks, _)| *lacks);
+        order.may_lack = usize::MAX;
+        for (_, node) in declined {
+            match self.ask(node, &order) {
+                Ok(Ok(copied)) => return Ok(copied),
+                Ok(Err(_)) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    /// Best first. Among equals each shard starts at another, which spreads the work.
+    fn replicas(&self, shard: ShardId) -> Vec<&Surveyed<'_>> {
+        let is_seated = |node: &&Surveyed| node.survey.seated.binary_search(&shard).is_ok();
+        let mut replicas: Vec<_> = self.nodes.iter().filter(is_seated).collect();
+        let first = shard.0 as usize % replicas.len().max(1);
+        replicas.rotate_left(first);
+        replicas.sort_by_cached_key(|node| {
+            (node.failures.load(Relaxed) >= FAILURES_TO_SHUN, !(self.source.is_preferred)(node.member))
+        });
+        replicas
+    }
+
+    /// The inner error is how many nodes' reaches it lacks, if that is more than the order allows.
+    fn ask(&self, node: &Surveyed, order: &CopyOrder) -> Result<Result<Copied, usize>> {
+        let attempt = || {
+            let request = self.http.post(&node.member.http, COPY_PATH).config();
+            let answer =
+                request.timeout_connect(Some(CONNECT_PATIENCE)).build().send(postcard::to_stdvec(order)?)?;
+            let lacks = answer.headers().get(LACKS_HEADER).cloned();
+            let body = Http::body(answer)?;
+            let lacks: Vec<NodeId> =
+                serde_json::from_slice(lacks.context("the answer is no copy")?.as_bytes())?;
+            if lacks.len() > order.may_lack {
+                return Ok(Err(lacks.len()));
+            }
+            let (sum, contents) = self.draft.write(order.shard, node.survey.shards, body.into_reader())?;
+            anyhow::Ok(Ok(Copied { sum, contents, lacks }))
+        };
+        let answer = attempt().with_context(|| format!("from {}", node.member.name));
+        match answer {
+            Ok(_) => node.failures.store(0, Relaxed),
+            Err(_) => _ = node.failures.fetch_add(1, Relaxed),
+        }
+        answer
+    }
+}

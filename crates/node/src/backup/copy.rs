@@ -1,0 +1,153 @@
+//! Answering a backup: the survey, and the copy of one shard.
+//!
+//! Workers only compare a few numbers and begin a checkpoint. The copy is read from the store and compressed on
+//! another thread, and no faster than the backup takes it.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::Stream;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+use trellis_api::{Error, ErrorCode};
+use trellis_backup::protocol::{CopyOrder, Survey};
+use trellis_backup::stream::Writer;
+use trellis_lattice::register;
+use trellis_mesh::{Health, NodeId};
+use trellis_replica::ShardId;
+use trellis_replica::backup::{Item, export};
+
+use crate::errors;
+use crate::node::Node;
+use crate::worker::{Event, Host};
+
+const ASK_AGAIN: Duration = Duration::from_millis(10);
+const SURVEY_PATIENCE: Duration = Duration::from_secs(4);
+/// For what a peer in reach has. A replica that is further behind lets another make the copy.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(20);
+const READER_PATIENCE: Duration = Duration::from_secs(60);
+const QUEUED_CHUNKS: usize = 8;
+
+/// Each takes a thread, and about a core while its reader keeps up.
+static COPIES: Semaphore = Semaphore::const_new(2);
+
+async fn on_host<T: Send + 'static>(
+    node: &Node,
+    worker: usize,
+    work: impl FnOnce(&mut Host) -> T + Send + 'static,
+) -> T {
+    let (sender, answer) = oneshot::channel();
+    node.inboxes.all()[worker].post(Event::Visit(Box::new(|host| drop(sender.send(work(host))))));
+    answer.await.expect("workers never end")
+}
+
+pub async fn survey(node: &Node) -> Result<Survey, Error> {
+    let mut reaches = Vec::new();
+    let ask_all = async {
+        for worker in 0..node.inboxes.all().len() {
+            loop {
+                match on_host(node, worker, |host| host.reaches()).await {
+                    Some(found) => break reaches.extend(found),
+                    None => sleep(ASK_AGAIN).await,
+                }
+            }
+        }
+    };
+    timeout(SURVEY_PATIENCE, ask_all)
+        .await
+        .map_err(|_| errors::overloaded("this node is still recovering"))?;
+    let map = node.map.borrow().clone();
+    let neighbours = map.neighbours(node.id).into_iter().filter_map(|other| map.members.get(&other));
+    Ok(Survey {
+        cluster: node.cluster.clone(),
+        node: node.id,
+        shards: map.shards.len() as u32,
+        neighbours: neighbours.map(|member| (member.name.clone(), member.region.clone())).collect(),
+        seated: map.shard_ids().filter(|shard| map.is_seated(node.id, *shard)).collect(),
+        reaches,
+    })
+}
+
+/// Comes up to the order's reaches as far as it can, and gives the nodes whose reaches it still lacks.
+pub async fn catch_up(node: &Node, order: CopyOrder) -> BTreeSet<NodeId> {
+    let CopyOrder { shard, mut reaches, .. } = order;
+    let give_up = Instant::now() + CATCH_UP_PATIENCE;
+    let (worker, mut round) = (shard.host(node.inboxes.all().len()), 0);
+    loop {
+        let step = move |host: &mut Host| {
+            reaches.retain(|(_, reach)| !host.come_up_to(shard, reach));
+            reaches
+        };
+        reaches = on_host(node, worker, step).await;
+        let peers = node.transport.peers();
+        let may_come = |from: NodeId| from == node.id || peers.link(from).health != Health::Down;
+        // An object may have to be read from the store before it can be compared.
+        round += 1;
+        let is_hopeless = round > 2 && !reaches.iter().any(|(from, _)| may_come(*from));
+        if reaches.is_empty() || is_hopeless || Instant::now() > give_up {
+            return reaches.into_iter().map(|(from, _)| from).collect();
+        }
+        sleep(ASK_AGAIN).await;
+    }
+}
+
+/// The shard as it is now, or later. A stream that fails just ends, without the item that ends a whole one.
+pub async fn copy(node: Arc<Node>, shard: ShardId) -> Result<impl Stream<Item = Bytes>, Error> {
+    let worker = shard.host(node.inboxes.all().len());
+    let generation = on_host(&node, worker, move |host| host.next_generation(shard)).await;
+    let generation = generation
+        .ok_or_else(|| Error::new(ErrorCode::NoReplica, "this node does not hold that shard; ask another"))?;
+    let stored = async {
+        while !on_host(&node, worker, move |host| host.store_through(shard, generation)).await {
+            sleep(ASK_AGAIN).await;
+        }
+    };
+    timeout(CHECKPOINT_PATIENCE, stored)
+        .await
+        .map_err(|_| errors::overloaded("this node's disk is behind"))?;
+
+    let place = COPIES.acquire().await;
+    let (chunks, mut received) = mpsc::channel(QUEUED_CHUNKS);
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = write(&node, shard, Chunks(chunks)) {
+            tracing::warn!(shard = shard.0, %error, "a backup did not get its copy");
+        }
+        drop(place);
+    });
+    Ok(futures_util::stream::poll_fn(move |context| received.poll_recv(context)))
+}
+
+fn write(node: &Node, shard: ShardId, out: Chunks) -> anyhow::Result<()> {
+    let (mut writer, mut written) = (Writer::new(out)?, Ok(()));
+    export(&*node.disk.store, shard, |item| {
+        match &item {
+            // The one register is the cluster map, and a restored cluster has its own.
+            Item::Object(key, ..) | Item::Outcome(key, _) if key.kind() == Some(register::KIND) => {}
+            _ => written = writer.write(&item),
+        }
+        if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    written?;
+    writer.finish()?;
+    Ok(())
+}
+
+struct Chunks(mpsc::Sender<Bytes>);
+
+impl Write for Chunks {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let sent =
+            Handle::current().block_on(self.0.send_timeout(Bytes::copy_from_slice(bytes), READER_PATIENCE));
+        sent.map(|()| bytes.len()).map_err(|_| io::Error::other("it has stopped reading"))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,6 @@
+//! The node's side of `trellis backup` (`copy`), and `trellis restore`, which fills a data folder offline.
+
+pub mod copy;
+mod restore;
+
+pub use self::restore::{Restore, refuse_unfinished};

@@ -1,0 +1,174 @@
+//! A shard's part in a backup, and in a restore.
+//!
+//! When a backup begins, every replica gives a [`Reach`] that takes in all that it has acknowledged. One replica
+//! then comes up to them all, mostly by the streams and catch-ups that run anyway, and makes a checkpoint. What
+//! its store then holds is [`export`]ed. Replicas say nothing new to each other for this, and no request waits.
+//!
+//! A [`Founding`] turns the export back into rows, for a shard that has every object and no history.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Malformed, Object, Point, Seen};
+
+use super::checkpoint::{Base, State};
+use super::job::{base_row, object_key, outcome_row};
+use crate::host::context::Context;
+use crate::life::lives::Lives;
+use crate::object::history::Kept;
+use crate::object::slot::{Head, decode_row};
+use crate::object::task::Task;
+use crate::order::raft_log::{LogEnd, RaftLog};
+use crate::shard::Shard;
+use crate::store::{Row, Store, Table};
+use crate::{Frontier, ShardId, wire};
+
+/// How far one replica had come at some moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reach {
+    have: Seen,
+    index: u64,
+    /// Objects that are beyond both: with strays, or with turns that were decided without Raft.
+    ahead: Vec<(Key, Frontier)>,
+}
+
+impl<O: Object> Shard<O> {
+    /// None while it is still reading back what it acknowledged in an earlier life.
+    pub fn reach(&self) -> Option<Reach> {
+        let replica = &self.replica;
+        // A turn that is answered before Raft has it stays held until Raft does.
+        let held = replica.holds.to_vec().into_iter().map(|offer| {
+            let turn = self.cache.get(&offer.key).map_or(offer.turn(), |slot| slot.head.turn);
+            (offer.key, Frontier { turn, seen: Seen::default() })
+        });
+        let strays = replica.strays.to_vec().into_iter().map(|(key, seen)| (key, Frontier { turn: 0, seen }));
+        let is_whole = replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
+        is_whole.then(|| Reach {
+            have: replica.streams.have(),
+            index: replica.copied().max(replica.group.dispatched),
+            ahead: held.chain(strays).collect(),
+        })
+    }
+
+    /// Whether the objects here include all of `reach`. If not, asks for what would not come by itself.
+    pub fn come_up_to(&mut self, cx: &mut Context, reach: &Reach) -> bool {
+        let replica = &self.replica;
+        let mut covers = replica.checkpoints.replaying == 0
+            && replica.streams.have().covers(&reach.have)
+            && replica.copied() >= reach.index;
+        for (key, frontier) in &reach.ahead {
+            if !self.cache.get(key).is_some_and(|slot| slot.covers(frontier)) {
+                covers = false;
+                self.run(cx, key, Task::Seek(frontier.clone()));
+            }
+        }
+        covers
+    }
+
+    /// The generation of the first checkpoint that holds every object as it is now.
+    pub fn next_generation(&self) -> u64 {
+        self.replica.checkpoints.generation + u64::from(!self.cache.lists.dirty.is_empty())
+    }
+
+    /// Whether the store has that generation. If not, hurries it.
+    pub fn store_through(&mut self, cx: &mut Context, generation: u64) -> bool {
+        if self.replica.checkpoints.generation < generation {
+            self.checkpoint(cx);
+        }
+        self.replica.checkpoints.stored >= generation
+    }
+}
+
+/// One piece of an exported shard. Objects come before outcomes.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Item<'a> {
+    Object(Key, Head, &'a [u8]),
+    Outcome(Key, Kept),
+    /// The last. Ids from before this have expired, and their outcomes may be missing.
+    Horizon(u64),
+}
+
+/// Shows `take` the items of a stored shard, until it breaks. There is no horizon unless the export is whole.
+pub fn export<S: Store>(
+    store: &S,
+    shard: ShardId,
+    mut take: impl FnMut(Item) -> ControlFlow<()>,
+) -> Result<(), S::Error> {
+    const WRITTEN: &str = "the store returns what was written to it";
+    let (first, end) = (object_key(shard, &[]), object_key(ShardId(shard.0 + 1), &[]));
+    let (mut positions, mut flow) = (HashMap::new(), ControlFlow::Continue(()));
+    store.scan(Table::Objects, &first..&end, false, &mut |key, row| {
+        let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
+        let ((head, _), object) = decode_row(row).expect(WRITTEN);
+        if head.position > 0 {
+            positions.insert(key.clone(), head.position);
+        }
+        flow = take(Item::Object(key, head, object));
+        flow
+    })?;
+    if flow.is_continue() {
+        store.scan(Table::Outcomes, &first..&end, false, &mut |key, value| {
+            let name = &key[first.len() + size_of::<u16>()..key.len() - size_of::<u64>()];
+            let (key, kept) = (Key::from_bytes(name).expect(WRITTEN), super::job::decode_outcome(value));
+            // A later checkpoint may have added outcomes that the objects above do not have.
+            if positions.get(&key).is_some_and(|position| kept.outcome.position <= *position) {
+                flow = take(Item::Outcome(key, kept));
+            }
+            flow
+        })?;
+    }
+    // A shard that moves away leaves a tombstone before it erases anything.
+    let base = store.get(Table::Bases, &first)?.map(|row| wire::decode::<Base>(&row).expect(WRITTEN));
+    if flow.is_continue() && base.as_ref().is_none_or(|base| base.state.is_some()) {
+        let _ = take(Item::Horizon(base.map_or(0, |base| base.horizon)));
+    }
+    Ok(())
+}
+
+/// Makes the rows of a restored shard. Its Raft log is empty but starts at `index`, as if every object had come
+/// in one snapshot, so a replica that starts with nothing catches up as it always does.
+pub struct Founding {
+    pub shard: ShardId,
+    pub regions: usize,
+    pub index: u64,
+    pub have: Seen,
+}
+
+impl Founding {
+    /// The horizon gives the shard's base, so it must be stored last.
+    pub fn row<O: Object>(&mut self, item: Item) -> Result<Row, Malformed> {
+        match item {
+            Item::Object(key, head, encoded) => {
+                let object = O::decode(&key, encoded)?;
+                self.have.join(object.seen(Point::Merged));
+                let head = Head { tip: None, index: self.index, ..head };
+                let mut value = wire::encode(&(head, object.seen(Point::Merged)));
+                value.extend_from_slice(encoded);
+                Ok(Row {
+                    table: Table::Objects,
+                    key: object_key(self.shard, key.as_bytes()),
+                    value: Some(value),
+                })
+            }
+            Item::Outcome(key, kept) => Ok(outcome_row(self.shard, &key, &kept)),
+            Item::Horizon(horizon) => {
+                let mut raft = RaftLog::default();
+                raft.skip_to(LogEnd { term: 1, index: self.index }, 0);
+                let state = State {
+                    have: self.have.clone(),
+                    copied: self.index,
+                    strays: Vec::new(),
+                    lives: Lives::new(self.regions).all().to_vec(),
+                    // So every seat must answer before the first election, which only the latest backup can win.
+                    founded: false,
+                    raft,
+                    holds: Vec::new(),
+                    unfolded: Vec::new(),
+                };
+                let base = Base { shard: self.shard, generation: 1, horizon, state: Some(state) };
+                Ok(base_row(self.shard, wire::encode(&base)))
+            }
+        }
+    }
+}
