@@ -89,7 +89,7 @@ async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> R
             tokio::time::sleep(ahead).await;
         }
         let (now, mut lists) = (Instant::now(), 0);
-        while pipeline.in_flight() < WINDOW.min((rate / 50.0) as usize + 1)
+        while pipeline.in_flight() < WINDOW.min((rate / 50.0 + 1.0) as usize)
             && let Some(side) = homes.next()
         {
             let list = plan.population.list_name(side.household);
