@@ -10,6 +10,7 @@ use raft::StateRole;
 use raft::eraftpb::MessageType;
 use rand::Rng;
 use trellis_mesh::Health;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::group::raft_id;
 use super::raft_log::LogEnd;
@@ -108,7 +109,9 @@ impl Replica {
         let count = self.tenancy.seats().len();
         let first = self.id.0 as usize % count;
         let mut seats: Vec<Seat> = self.voters(cx, Health::Ailing).iter().collect();
-        seats.sort_by_key(|seat| (!self.is_fit(cx, *seat), (seat.index() + count - first) % count));
+        // The order after the first differs too, so that a dead node's shards do not all go to one other.
+        let lot = |seat: &Seat| xxh3_64_with_seed(&[seat.0], self.id.0.into());
+        seats.sort_by_key(|seat| (!self.is_fit(cx, *seat), seat.index() != first, lot(seat)));
         seats
     }
 
