@@ -1,12 +1,13 @@
 //! Fifty thousand watches on one node. With `--nocapture` it also says what they cost.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use tonic::Streaming;
 use tonic::transport::Channel;
 use trellis_api::lists_client::ListsClient;
 use trellis_api::{AddRequest, Shown, WatchRequest};
+use trellis_demo::ClusterConfig;
 
 use crate::harness::*;
 
@@ -16,6 +17,8 @@ const CROWD: usize = 5000;
 const FAMILY: usize = 5;
 const CONNECTIONS: usize = 50;
 const AT_ONCE: usize = 200;
+/// Long enough for a watch that is passed on to renew its wait, and for one that cannot to give up.
+const QUIET: Duration = Duration::from_secs(10);
 
 fn list_of(watch: usize) -> String {
     format!("watched-{}", if watch < CROWD { 0 } else { watch / FAMILY })
@@ -32,7 +35,7 @@ async fn patiently<T>(mut call: impl AsyncFnMut() -> tonic::Result<tonic::Respon
             Ok(response) => return response.into_inner(),
             Err(status) => assert_eq!(status.code(), tonic::Code::ResourceExhausted, "{status}"),
         }
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 
@@ -46,8 +49,19 @@ fn open_watches(cluster: &Cluster) -> f64 {
 }
 
 #[test]
-fn every_one_of_fifty_thousand_watches_sees_an_edit_from_another_region() {
-    let cluster = Cluster::launch(Cluster::config());
+fn at_a_node_that_holds_the_lists() {
+    every_watch_sees_an_edit_from_another_region(Cluster::config());
+}
+
+/// With one thread, so that all of them wait in one worker.
+#[test]
+fn at_a_node_that_passes_most_of_them_on() {
+    let config = ClusterConfig { nodes_per_region: 4, ..Cluster::config().with("threads", 1) };
+    every_watch_sees_an_edit_from_another_region(config);
+}
+
+fn every_watch_sees_an_edit_from_another_region(config: ClusterConfig) {
+    let cluster = Cluster::launch(config);
     let began = Instant::now();
     let report =
         |stage| println!("{stage} after {:.1?}: {:?}", began.elapsed(), cluster.usage(WEST).unwrap());
@@ -63,8 +77,10 @@ fn every_one_of_fifty_thousand_watches_sees_an_edit_from_another_region() {
         };
         let mut watches: Vec<_> =
             stream::iter(0..WATCHES).map(open).buffer_unordered(AT_ONCE).collect().await;
-        assert_eq!(open_watches(&cluster), WATCHES as f64);
         report("open");
+        tokio::time::sleep(QUIET).await;
+        assert_eq!(open_watches(&cluster), WATCHES as f64);
+        report("quiet");
 
         let east = connect(&cluster, EAST).await;
         let edit = async |number| {

@@ -26,6 +26,8 @@ const WINDOW: usize = 2048;
 const FAIR_SHARE: u32 = 64;
 
 pub const MOST_UNDER_WAY: usize = 65_536;
+/// The reads of watches have places of their own, since one that is passed on keeps its place while it waits.
+pub const MOST_WATCHING: usize = 131_072;
 /// What one list may have under way once half of all places are taken.
 const FAIR_UNDER_WAY: u32 = 1024;
 
@@ -64,6 +66,7 @@ pub struct Admission {
     shares: Shares,
     under_way: usize,
     under_way_by_list: HashMap<u64, u32>,
+    watching: usize,
 }
 
 impl Admission {
@@ -90,6 +93,24 @@ impl Admission {
                 of_list.remove();
             }
         }
+    }
+
+    /// For a read that awaits a change. It must be reported to [`Self::leave_watching`].
+    pub fn admit_watching(&mut self, list: u64, arrived: Duration, now: Duration) -> Result<(), Error> {
+        self.judge_wait(list, now.saturating_sub(arrived), now)?;
+        if self.watching >= MOST_WATCHING {
+            return Err(errors::busy());
+        }
+        self.watching += 1;
+        Ok(())
+    }
+
+    pub fn leave_watching(&mut self) {
+        self.watching -= 1;
+    }
+
+    pub fn under_way(&self) -> usize {
+        self.under_way
     }
 
     pub fn queue_ran_empty(&mut self) {

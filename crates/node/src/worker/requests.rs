@@ -27,6 +27,8 @@ impl Worker {
             Err(errors::unread())
         } else if call.may_take_effect() && self.host.unsynced_bytes() > MOST_UNSYNCED_BYTES / 2 {
             Err(errors::overloaded("this node's disk is not keeping up"))
+        } else if call.awaits_change {
+            self.admission.admit_watching(list, arrived, self.now)
         } else {
             self.admission.admit(list, arrived, self.now)
         };
@@ -83,7 +85,7 @@ impl Worker {
     }
 
     fn wait_for_change(&mut self, pending: Pending) {
-        self.admission.leave(pending.list);
+        self.admission.leave_watching();
         let patience =
             if self.replies.is_for_peer(pending.reply) { WAIT_FOR_CHANGE_FOR_PEER } else { WAIT_FOR_CHANGE };
         let waiter = Waiter { reply: pending.reply, tag: pending.tag, until: pending.arrived + patience };
@@ -125,9 +127,11 @@ impl Worker {
     }
 
     pub(super) fn finish(&mut self, pending: &Pending) {
+        if pending.call.awaits_change {
+            return self.admission.leave_watching();
+        }
         self.admission.leave(pending.list);
-        if !pending.call.awaits_change && pending.call.tried.first().is_none_or(|&node| node == self.node.id)
-        {
+        if pending.call.tried.first().is_none_or(|&node| node == self.node.id) {
             self.waits.observe(&pending.call.action, self.now.saturating_sub(pending.arrived));
         }
     }

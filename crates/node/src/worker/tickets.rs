@@ -10,11 +10,11 @@ use slab::Slab;
 use trellis_mesh::NodeId;
 use trellis_replica::{ShardId, Ticket};
 
-use super::admission::MOST_UNDER_WAY;
+use super::admission::{MOST_UNDER_WAY, MOST_WATCHING};
 use super::replies::ReplyId;
 use crate::call::Call;
 
-const PLACE_BITS: u32 = MOST_UNDER_WAY.ilog2() + 1;
+const PLACE_BITS: u32 = (MOST_UNDER_WAY + MOST_WATCHING).ilog2() + 1;
 
 pub struct Pending {
     pub reply: ReplyId,
@@ -41,10 +41,6 @@ pub struct Tickets {
 impl Tickets {
     pub fn new() -> Self {
         Self { table: Slab::new(), serial: rand::random() }
-    }
-
-    pub fn len(&self) -> usize {
-        self.table.len()
     }
 
     pub fn is_empty(&self) -> bool {
