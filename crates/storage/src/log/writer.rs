@@ -19,6 +19,8 @@ const PACE: Duration = Duration::from_micros(1000);
 const PAUSE: Duration = Duration::from_millis(100);
 /// How often an idle log looks at releases and free room.
 const IDLE_CHECK: Duration = Duration::from_secs(1);
+/// A write that fails for lack of room gives its space back, and takes it again a moment later.
+const ROOM_MUST_LAST: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub enum LogEvent {
@@ -88,7 +90,8 @@ impl LogWriter {
             arrival: Condvar::new(),
             progress: Mutex::default(),
         });
-        let mut committer = Committer { log, shared: shared.clone(), notify, reported_full: false };
+        let mut committer =
+            Committer { log, shared: shared.clone(), notify, reported_full: false, last_found_full: None };
         let thread = thread::Builder::new().name("log".into()).spawn(move || {
             if let Err(error) = committer.run() {
                 lock(&committer.shared.inbox).stopping = true;
@@ -147,6 +150,7 @@ struct Committer<D, N> {
     shared: Arc<Shared>,
     notify: N,
     reported_full: bool,
+    last_found_full: Option<Instant>,
 }
 
 impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
@@ -217,8 +221,11 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
     }
 
     fn report(&mut self) {
-        let (full, live_bytes, disk_bytes) =
-            (self.log.is_full(), self.log.live_bytes(), self.log.disk_bytes());
+        if self.log.is_full() {
+            self.last_found_full = Some(Instant::now());
+        }
+        let full = self.last_found_full.is_some_and(|found| found.elapsed() < ROOM_MUST_LAST);
+        let (live_bytes, disk_bytes) = (self.log.live_bytes(), self.log.disk_bytes());
         {
             let mut progress = lock(&self.shared.progress);
             progress.busy_since = None;
