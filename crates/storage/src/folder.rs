@@ -163,13 +163,14 @@ impl DataFolder {
     fn establish(&self, wanted: &Identity) -> Result<u64, FolderError> {
         let mut intact = None;
         let mut to_write = Vec::new();
-        for path in IDENTITY_FILES.map(|name| self.path.join(name)) {
-            match small_file::read(&path).map_err(|cause| self.failed(cause))? {
+        let copies = IDENTITY_FILES.map(|name| self.path.join(name));
+        for path in &copies {
+            match small_file::read(path).map_err(|cause| self.failed(cause))? {
                 Found::Intact(text) => intact = intact.or(Some(text)),
                 Found::Missing | Found::Damaged => to_write.push(path),
             }
         }
-        let text = match intact {
+        let text = match intact.or_else(|| small_file::piece_together(&copies)) {
             Some(text) => text,
             None if self.path.join(LOG).exists() || self.path.join(STORE).exists() => {
                 return Err(FolderError::Unidentified(self.path.clone()));
@@ -181,7 +182,7 @@ impl DataFolder {
         };
         let salt = self.check_identity(&String::from_utf8_lossy(&text), wanted)?;
         for path in to_write {
-            small_file::replace(&path, &text).map_err(|cause| self.failed(cause))?;
+            small_file::replace(path, &text).map_err(|cause| self.failed(cause))?;
         }
         Ok(salt)
     }

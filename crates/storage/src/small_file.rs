@@ -3,7 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,12 +21,34 @@ pub(crate) enum Found {
 }
 
 pub(crate) fn read(path: &Path) -> io::Result<Found> {
-    let mut bytes = match fs::read(path) {
+    let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Missing),
         other => other?,
     };
+    Ok(verified(bytes).map_or(Found::Damaged, Found::Intact))
+}
+
+fn verified(mut bytes: Vec<u8>) -> Option<Vec<u8>> {
     let found = bytes.split_off(bytes.len().saturating_sub(TRAILER_BYTES));
-    Ok(if found == trailer(&bytes).as_bytes() { Found::Intact(bytes) } else { Found::Damaged })
+    (found == trailer(&bytes).as_bytes()).then_some(bytes)
+}
+
+/// The contents of two copies that are both damaged, but in different places. Where they differ one is right,
+/// and the checksum tells which.
+pub(crate) fn piece_together(copies: &[PathBuf; 2]) -> Option<Vec<u8>> {
+    const MOST_DIFFERENCES: usize = 12;
+    let (first, second) = (fs::read(&copies[0]).ok()?, fs::read(&copies[1]).ok()?);
+    let differences: Vec<_> =
+        (0..first.len().min(second.len())).filter(|&at| first[at] != second[at]).collect();
+    if differences.len() > MOST_DIFFERENCES {
+        return None;
+    }
+    (0..1u32 << differences.len()).find_map(|choice| {
+        let mut mix = first.clone();
+        let from_second = differences.iter().enumerate().filter(|(bit, _)| choice >> bit & 1 == 1);
+        from_second.for_each(|(_, &at)| mix[at] = second[at]);
+        verified(mix)
+    })
 }
 
 pub(crate) fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {

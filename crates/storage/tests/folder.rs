@@ -82,6 +82,21 @@ fn either_copy_of_the_identity_mends_the_other() {
 }
 
 #[test]
+fn copies_of_the_identity_with_different_bits_flipped_mend_each_other() {
+    let temporary = tempfile::tempdir().unwrap();
+    let path = temporary.path();
+    drop(used_folder(path));
+    let whole = fs::read(path.join("identity")).unwrap();
+    for (name, at) in [("identity", 12), ("identity.copy", whole.len() - 3)] {
+        let mut bytes = whole.clone();
+        bytes[at] ^= 4;
+        fs::write(path.join(name), bytes).unwrap();
+    }
+    assert_eq!(start(&open(path, "demo", "west-1").unwrap()).1, [(Reading::Replay, "eggs".into())]);
+    assert_eq!(fs::read(path.join("identity.copy")).unwrap(), whole);
+}
+
+#[test]
 fn without_its_store_the_whole_log_is_salvaged_at_every_start() {
     let losses: [fn(&DataFolder); 2] = [
         |folder| folder.mark_store_damaged().unwrap(),
