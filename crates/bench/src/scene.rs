@@ -4,7 +4,8 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use trellis_api::{Map, Member};
+use trellis_api::{ErrorCode, Map, Member};
+use trellis_client::Error;
 use trellis_demo::LocalCluster;
 use trellis_security::Http;
 
@@ -55,9 +56,17 @@ impl<'a> Scene<'a> {
         count(fresh.second(planned.saturating_duration_since(self.timing.start)));
     }
 
-    /// Counts the wait of a call that has just ended, in a group of the scenario's own.
-    pub fn waited<T, E>(&self, group: &str, planned: Instant, result: &Result<T, E>) {
+    /// Counts the wait of a call that has just ended, in a group of the scenario's own. A session whose last edits
+    /// are out of reach is refused by design, and is counted apart.
+    pub fn waited<T>(&self, group: &str, planned: Instant, result: &Result<T, Error>) {
+        let is_unreachable = |error: &Error| {
+            let (Error::Refused(last) | Error::Unknown { last, .. }) = error;
+            last.code() == ErrorCode::SessionUnreachable
+        };
         self.tally(planned, |second| {
+            if result.as_ref().is_err_and(is_unreachable) {
+                return second.count(&format!("{group}_session_unreachable"), 1);
+            }
             let waits = second.groups.entry(group.into()).or_default();
             if result.is_ok() { waits.record(planned.elapsed()) } else { waits.fail() }
         });

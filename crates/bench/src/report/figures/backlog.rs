@@ -1,6 +1,6 @@
 //! The waits on both sides of a long cut: before it, during it, and while its backlog is merged.
 
-use super::{Found, Run, WINDOW_S, ratio};
+use super::{Found, Run, STRUCK_AHEAD_S, WINDOW_S, ratio};
 use crate::report::Second;
 
 /// The cut-off region's claims must be refused from this age of the cut, and succeed this long after the heal.
@@ -9,7 +9,8 @@ const NOTICED_S: f64 = 3.0;
 pub(super) fn figures(run: &Run) -> Found {
     let outage = run.0.run.outage?;
     let drain_s = run.0.findings.figures.get("drain_s").map_or(0.0, |seconds| seconds.ceil());
-    let (before, cut) = (0.0..outage.cut_s, outage.cut_s + NOTICED_S..outage.heal_s - 1.0);
+    let (before, cut) =
+        (0.0..outage.cut_s - STRUCK_AHEAD_S, outage.cut_s + NOTICED_S..outage.heal_s - STRUCK_AHEAD_S);
     let merge = outage.heal_s..(outage.heal_s + drain_s.max(WINDOW_S as f64)).min(run.end_s());
     let away = 1 << outage.region;
     let worst_vs_usual = |pick: &dyn Fn(&Second) -> _| {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Found, Run, ratio};
+use super::{Found, Run, STRUCK_AHEAD_S, ratio};
 use crate::cast::{FLOOD_OVERLOADED, HOT_CLAIMS, NEIGHBOUR_CLAIMS, NEIGHBOURS_OVERLOADED};
 use crate::report::{Second, Waits};
 
@@ -14,8 +14,8 @@ pub(super) fn figures(run: &Run) -> Found {
     let (first, last) = (hot_list.phases.first()?, hot_list.phases.last()?);
     let failures: Vec<_> = run.spans().filter(|(fault, _)| !fault.is_repair()).collect();
     let usual = 0.0..first.from_s;
-    let calm =
-        first.from_s..failures.first().map_or(first.until_s, |(_, span)| span.start.min(first.until_s));
+    let calm = first.from_s
+        ..failures.first().map_or(first.until_s, |(_, span)| first.until_s.min(span.start - STRUCK_AHEAD_S));
     let (hot, neighbours) = (|it: &Second| it.group(HOT_CLAIMS), |it: &Second| it.group(NEIGHBOUR_CLAIMS));
     let overlapping = |second: &Second, wanted: &dyn Fn(u8) -> bool| {
         Waits::sum(second.claims_by_overlap.iter().filter(|(bits, _)| wanted(**bits)).map(|(_, waits)| waits))
@@ -36,6 +36,10 @@ pub(super) fn figures(run: &Run) -> Found {
         ("hot_p99_ms", run.p99(calm, hot)),
         ("hot_gap_ms", longest_gap_ms(run, first.from_s..first.until_s)),
         ("hot_failed", run.waits(first.from_s..first.until_s, hot).failed as f64),
+        (
+            "hot_session_unreachable",
+            run.count(0.0..run.end_s(), &format!("{HOT_CLAIMS}_session_unreachable")),
+        ),
         ("hottest_per_s", fastest.answered() as f64 / (last.until_s.round() - last.from_s.round()).max(1.0)),
         ("hottest_p99_ms", fastest.quantile_ms(0.99)),
         ("bystander_p99_ratio", same_shard.max(apart)),

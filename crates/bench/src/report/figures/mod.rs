@@ -13,6 +13,8 @@ use crate::population::Region;
 pub use stretches::{Stretch, stretches};
 
 const WINDOW_S: usize = 10;
+/// A call counts in the second in which it was planned, and a fault strikes calls that were planned before it.
+const STRUCK_AHEAD_S: f64 = 1.0;
 
 pub type Named = BTreeMap<String, f64>;
 

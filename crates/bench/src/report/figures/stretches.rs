@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 
-use super::{Found, Run, ratio};
+use super::{Found, Run, STRUCK_AHEAD_S, ratio};
 use crate::faults::Fault;
 use crate::report::{Measured, Second};
 
@@ -28,7 +28,7 @@ pub fn stretches(measured: &Measured) -> Vec<Stretch> {
     let run = Run(measured);
     let stretch = |(fault, span): (&Fault, std::ops::Range<f64>)| {
         let (all, struck) = (|second: &Second| second.claims_in(u8::MAX), run.regions_of(fault.names()));
-        let settled = span.start + SETTLING_S..span.end;
+        let settled = span.start + SETTLING_S..span.end - STRUCK_AHEAD_S;
         Stretch {
             fault: format!("{} {}", fault.kind(), fault.names().join(" ")).trim().into(),
             from_s: span.start,
@@ -45,7 +45,7 @@ pub fn stretches(measured: &Measured) -> Vec<Stretch> {
 
 pub(super) fn figures(run: &Run) -> Found {
     let all: Vec<_> = run.spans().map(|(fault, _)| fault).zip(stretches(run.0)).collect();
-    if all.is_empty() || run.0.run.outage.is_some() {
+    if all.is_empty() || run.0.run.outage.is_some() || run.0.run.hot_list.is_some() {
         return None;
     }
     let down = || all.iter().filter(|(fault, _)| !fault.is_repair() && !matches!(fault, Fault::Stutter(_)));
