@@ -19,7 +19,11 @@ pub enum Message<'a> {
     Resend(Dot),
     Progress(Progress),
     Fetch(Fetch),
-    Fetched(Box<Fetched>),
+    Fetched {
+        fetched: Box<Fetched>,
+        /// The sender may yet find edits of its own behind damage in its log.
+        salvaging: bool,
+    },
     ListChanged(ListChanged),
     Listed(Listed),
 

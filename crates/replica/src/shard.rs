@@ -68,8 +68,10 @@ impl<O: Object> Shard<O> {
             (Message::Fetch(fetch), _) if cx.can_load() || self.cache.get(&fetch.key).is_some() => {
                 self.run(cx, &fetch.key.clone(), Task::Serve(from, Box::new(fetch)));
             }
-            (Message::Fetched(fetched), _) if fetched.echo.asker == replica.origin && !cx.is_backlogged() => {
-                self.run(cx, &fetched.key.clone(), Task::Fetched(from, fetched));
+            (Message::Fetched { fetched, salvaging }, _)
+                if fetched.echo.asker == replica.origin && !cx.is_backlogged() =>
+            {
+                self.run(cx, &fetched.key.clone(), Task::Fetched { from, fetched, salvaging });
             }
             (Message::ListChanged(query), _) => self.list_changed(cx, from, query),
             (Message::Listed(listed), _) => replica.on_listed(cx, listed),
@@ -98,7 +100,7 @@ impl<O: Object> Shard<O> {
             (Message::Released { key, term, turn }, _) => replica.holds.release_through(&key, term, turn),
             (
                 Message::Fetch(_)
-                | Message::Fetched(_)
+                | Message::Fetched { .. }
                 | Message::Offer(_)
                 | Message::Report(..)
                 | Message::Stale(..),

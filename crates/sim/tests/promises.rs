@@ -241,3 +241,21 @@ fn a_seat_moves_with_its_claims() {
     ",
     );
 }
+
+#[test]
+fn a_session_is_lost_only_once_its_node_is_back_without_its_edits() {
+    tell(
+        "
+        cut east
+        ann@east add milk 2  -> ok
+        crash east
+        wait 3000
+        ann@west claim milk  -> session_unreachable
+        wipe east
+        heal
+        settle
+        ann@west read        -> session_lost
+        ann@east claim milk  -> session_lost
+    ",
+    );
+}

@@ -120,3 +120,20 @@ fn edits_that_only_an_old_disk_holds_still_reach_everyone() {
     cluster.heal();
     list.settles_on(json!({"eggs": 6, "milk": 2}));
 }
+
+#[test]
+fn a_session_whose_only_disk_was_destroyed_is_told_to_drop_its_token() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    let ann = list.session();
+    cluster.cut(&["east"]);
+    ann.add(EAST, "milk", 2);
+    cluster.kill(EAST).unwrap();
+    cluster.wipe_disk(EAST).unwrap();
+    cluster.network().heal();
+    cluster.restart(EAST);
+    cluster.heal();
+    ann.get_patiently(WEST, "").expect_error("session_lost");
+    ann.post_patiently(WEST, "claim", json!({"item": "milk", "shopper": "ann"})).expect_error("session_lost");
+    assert_eq!(list.claim(WEST, "milk", "ann")["outcome"]["verdict"], "absent");
+}

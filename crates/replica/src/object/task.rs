@@ -24,7 +24,11 @@ pub enum Task {
     Serve(NodeId, Box<Fetch>),
     /// `Serve` again, now that the store has given the outcomes up to a position.
     ServeWith(NodeId, Box<Fetch>, Vec<Kept>, u64),
-    Fetched(NodeId, Box<Fetched>),
+    Fetched {
+        from: NodeId,
+        fetched: Box<Fetched>,
+        salvaging: bool,
+    },
     /// A page of fetched outcomes, up to this position, is in the store.
     Staged(NodeId, u64, bool),
     Pull(Summary),

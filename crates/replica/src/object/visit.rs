@@ -25,7 +25,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Touch => self.touch(),
             Task::Serve(to, fetch) => self.serve(to, fetch, Vec::new(), 0),
             Task::ServeWith(to, fetch, stored, through) => self.serve(to, fetch, stored, through),
-            Task::Fetched(from, fetched) => self.on_fetched(from, fetched),
+            Task::Fetched { from, fetched, salvaging } => self.on_fetched(from, fetched, salvaging),
             Task::Staged(from, through, bulk) => self.on_staged(from, through, bulk),
             Task::Pull(summary) => self.pull(&summary),
             Task::Seek(frontier) if self.slot.covers(&frontier) => {}

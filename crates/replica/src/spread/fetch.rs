@@ -77,6 +77,8 @@ pub enum Body {
 pub struct Fetching {
     asked: [Option<Duration>; Seat::MOST],
     answered: [Option<Duration>; Seat::MOST],
+    /// The life that gave the last answer, if it spoke for its whole disk.
+    pub whole_lives: [Option<Origin>; Seat::MOST],
     wanted: Seats,
     last_sent: Option<Duration>,
     /// Outcomes up to this position were stored ahead of the object, at this time.
@@ -183,10 +185,11 @@ impl<O: Object> Visit<'_, O> {
             body,
         };
         let lane = if fetch.echo.bulk || large { Lane::Bulk } else { Lane::Order };
-        self.replica.send(self.cx, to, lane, &Message::Fetched(Box::new(fetched)));
+        let salvaging = self.replica.checkpoints.is_salvaging();
+        self.replica.send(self.cx, to, lane, &Message::Fetched { fetched: Box::new(fetched), salvaging });
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>) {
+    pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>, salvaging: bool) {
         self.cx.horizon = self.cx.horizon.max(fetched.horizon);
         let (echo, server) = (fetched.echo, fetched.server);
         if let Body::Outcomes(outcomes) = &mut fetched.body {
@@ -204,8 +207,11 @@ impl<O: Object> Visit<'_, O> {
         }
         let Ok(changed) = self.merge_fetched(&fetched) else { return };
         if let Some(seat) = self.replica.tenancy.seat_of(from).filter(|_| self.slot.busy.is_some()) {
-            let answered = &mut self.slot.busy().fetching.answered[seat.index()];
-            *answered = (*answered).max(Some(echo.sent));
+            let fetching = &mut self.slot.busy().fetching;
+            if fetching.answered[seat.index()] < Some(echo.sent) {
+                fetching.answered[seat.index()] = Some(echo.sent);
+                fetching.whole_lives[seat.index()] = (!salvaging).then_some(server);
+            }
             self.note_for_fold(seat, echo.sent, &fetched.seen);
         }
         if changed {
