@@ -1,0 +1,150 @@
+//! The searches that are too large for the tests.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Parser, ValueEnum};
+use trellis_model::offers::{self, Offers};
+use trellis_model::rejoin::{self, Disk, Rejoin};
+use trellis_model::search::{Finding, Rules, Trace, exhaust, expose, wander};
+
+/// Checks the rules for rejoining and for ordering in one round trip. With no names, runs everything.
+#[derive(Parser)]
+struct Args {
+    /// Run only what has one of these in its name, such as `mistake`, `walks` or `rejoin/all`.
+    names: Vec<String>,
+    /// Show the names and bounds, and run nothing.
+    #[arg(long)]
+    list: bool,
+    /// Print the trace that each planted mistake leads to.
+    #[arg(long)]
+    traces: bool,
+    /// How many random walks to take within each of the large bounds.
+    #[arg(long, default_value_t = 1_000_000)]
+    walks: u64,
+    /// By default, one for each core.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+}
+
+const OFFER_SEARCHES: &[(&str, offers::Bounds)] = &[
+    ("rivals-and-chains", offers::Bounds::new(2, 2, 2)),
+    ("three-offers", offers::Bounds::new(3, 3, 1).without_retries()),
+    ("three-terms", offers::Bounds::new(2, 1, 3).without_retries()),
+    ("old-disk-chains", offers::Bounds::new(2, 2, 1).restarts(1, 1).without_retries()),
+    ("old-disk-three-terms", offers::Bounds::new(1, 1, 3).restarts(1, 1)),
+    ("old-disk-rivals", offers::Bounds::new(2, 1, 2).restarts(1, 1).without_retries()),
+    ("two-old-disks", offers::Bounds::new(1, 1, 2).restarts(2, 2)),
+];
+
+const OFFER_WALKS: &[(&str, offers::Bounds)] = &[
+    ("narrow", offers::Bounds::new(3, 2, 2).restarts(2, 1)),
+    ("one-old-disk", offers::Bounds::new(4, 3, 3).restarts(3, 1)),
+    ("wide", offers::Bounds::new(6, 5, 4).restarts(4, 3)),
+];
+
+const LEAST: rejoin::Bounds = rejoin::Bounds::LEAST;
+const LATE_VOTE: rejoin::Bounds = rejoin::Bounds { in_flight: 1, ..LEAST };
+const ONE_CANDIDATE: rejoin::Bounds = rejoin::Bounds { candidacies: 1, ..LEAST };
+const ANYTHING: rejoin::Bounds = rejoin::Bounds { in_flight: 3, anything_late: true, backups: 2, ..LEAST };
+
+const REJOIN_SEARCHES: &[(&str, rejoin::Bounds)] = &[
+    ("two-candidates", LEAST),
+    ("late-vote-old-disk", rejoin::Bounds { disks: &[Disk::Old], ..LATE_VOTE }),
+    ("late-vote-successor", rejoin::Bounds { disks: &[Disk::Successor], ..LATE_VOTE }),
+    ("two-late-replies", rejoin::Bounds { in_flight: 2, ..ONE_CANDIDATE }),
+    ("anything-late", rejoin::Bounds { in_flight: 1, anything_late: true, ..ONE_CANDIDATE }),
+    ("any-backup", rejoin::Bounds { entries: 2, backups: 1, disks: &[Disk::Old], ..ONE_CANDIDATE }),
+    ("second-restart", rejoin::Bounds { restarts: 1, disks: &[Disk::Old], ..ONE_CANDIDATE }),
+];
+
+const REJOIN_WALKS: &[(&str, rejoin::Bounds)] = &[
+    ("narrow", rejoin::Bounds { candidacies: 3, restarts: 1, ..ANYTHING }),
+    ("wide", rejoin::Bounds { candidacies: 5, entries: 3, restarts: 3, forgetful: 3, ..ANYTHING }),
+];
+
+struct Run {
+    args: Args,
+    threads: usize,
+    failures: usize,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    let mut run = Run { args, threads, failures: 0 };
+    for &mistake in offers::Mistake::value_variants() {
+        let rules = Offers { bounds: mistake.bounds(), mistake: Some(mistake) };
+        run.mistake(&format!("offers/mistake/{mistake:?}"), || expose(&rules, mistake.story(), threads));
+    }
+    for &mistake in rejoin::Mistake::value_variants() {
+        let rules = Rejoin { bounds: mistake.bounds(), mistake: Some(mistake) };
+        run.mistake(&format!("rejoin/mistake/{mistake:?}"), || expose(&rules, mistake.story(), threads));
+    }
+    run.as_built("offers", OFFER_WALKS, OFFER_SEARCHES, |bounds| Offers { bounds, mistake: None });
+    run.as_built("rejoin", REJOIN_WALKS, REJOIN_SEARCHES, |bounds| Rejoin { bounds, mistake: None });
+    if run.failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+impl Run {
+    fn is_chosen(&self, name: &str) -> bool {
+        self.args.names.is_empty() || self.args.names.iter().any(|part| name.contains(part))
+    }
+
+    fn mistake(&mut self, name: &str, find: impl FnOnce() -> Option<Trace>) {
+        if !self.is_chosen(name) {
+            return;
+        }
+        if self.args.list {
+            return println!("{name}");
+        }
+        match find() {
+            Some(trace) if self.args.traces => println!("{name}: caught\n{trace}"),
+            Some(trace) => println!("{name}: caught in {} steps: {}", trace.steps.len(), trace.broken),
+            None => {
+                self.failures += 1;
+                println!("{name}: NOT CAUGHT");
+            }
+        }
+    }
+
+    fn as_built<B: Copy + std::fmt::Debug, R: Rules>(
+        &mut self,
+        model: &str,
+        walks: &[(&str, B)],
+        searches: &[(&str, B)],
+        rules: impl Fn(B) -> R,
+    ) {
+        let (threads, seeds) = (self.threads, self.args.walks);
+        for (name, bounds) in walks {
+            let find = || wander(&rules(*bounds), 0..seeds, threads);
+            self.check(&format!("{model}/walks/{name}"), bounds, "steps", find);
+        }
+        for (name, bounds) in searches {
+            self.check(&format!("{model}/all/{name}"), bounds, "states", || {
+                exhaust(&rules(*bounds), threads)
+            });
+        }
+    }
+
+    fn check(
+        &mut self,
+        name: &str,
+        bounds: impl std::fmt::Debug,
+        unit: &str,
+        find: impl FnOnce() -> Finding,
+    ) {
+        if !self.is_chosen(name) {
+            return;
+        }
+        if self.args.list {
+            return println!("{name}: {bounds:?}");
+        }
+        let began = Instant::now();
+        let Finding { count, trace } = find();
+        self.failures += usize::from(trace.is_some());
+        let verdict = trace.map_or("clean".into(), |trace| format!("BROKEN\n{trace}"));
+        println!("{name}: {count} {unit} in {:.0?}, {verdict}", began.elapsed());
+    }
+}

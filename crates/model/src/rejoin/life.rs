@@ -1,0 +1,135 @@
+//! Restarts, lives and rejoining, after `life/lives.rs`, `rejoin.rs` and `tenancy.rs`.
+
+use super::state::{Answer, Body, BySeat, Life, LogEnd, Message, Node, Role, SUPERSEDED, State};
+use super::{Disk, Mistake, Rejoin, Step};
+use crate::{MAJORITY, SEATS};
+
+impl State {
+    pub fn settle(&mut self, at: u8) {
+        let node = self.at_mut(at);
+        if node.rejoined && node.bar.is_none_or(|bar| node.log.end() >= bar) {
+            (node.bar, node.founded, node.answers) = (None, true, Default::default());
+            self.forgetful.take_if(|seat| *seat == at);
+        }
+    }
+
+    fn retire_superseded(&mut self) {
+        (*self.at_mut(SUPERSEDED), self.superseded_seat) = (Node::default(), None);
+    }
+}
+
+impl Rejoin {
+    pub(super) fn restart_steps(&self, state: &State, steps: &mut Vec<Step>) {
+        for seat in 0..SEATS {
+            let alone = state.forgetful.is_none_or(|it| it == seat) || self.errs(Mistake::TwoOldDisksAtOnce);
+            let may_forget = alone && state.forgotten < self.bounds.forgetful;
+            let may_restart = state.restarts < self.bounds.restarts;
+            let has_restarted = state.at(seat).lives[usize::from(seat)].count > 0;
+            for &disk in self.bounds.disks.iter().chain(&[Disk::Good]) {
+                let may_tie = has_restarted && matches!(disk, Disk::Old | Disk::Empty);
+                let origins = &[false, true][..1 + usize::from(may_tie)];
+                let within_bounds = if disk == Disk::Good { may_restart } else { may_forget };
+                if within_bounds {
+                    steps.extend(origins.iter().map(|&low_origin| Step::Restart { seat, disk, low_origin }));
+                }
+            }
+        }
+    }
+
+    pub(super) fn restart(&self, state: &mut State, seat: u8, disk: Disk, low_origin: bool) {
+        if disk == Disk::Good {
+            state.restarts += 1;
+        } else {
+            (state.forgotten, state.forgetful) = (state.forgotten + 1, Some(seat));
+        }
+        let (before, me) = (*state.at(seat), usize::from(seat));
+        let mut node = match disk {
+            Disk::Good => before.disk(),
+            Disk::Old => state.backup.filter(|(of, _)| *of == seat).map_or(Node::founder(), |(_, disk)| disk),
+            Disk::Empty | Disk::Successor => Node::default(),
+        };
+        if disk == Disk::Successor {
+            (*state.at_mut(SUPERSEDED), state.superseded_seat) = (before, Some(seat));
+            for end in
+                state.late.iter_mut().flat_map(|it| [&mut it.from, &mut it.to]).filter(|end| **end == seat)
+            {
+                *end = SUPERSEDED;
+            }
+        }
+        if state.forgotten == self.bounds.forgetful {
+            state.backup = None;
+        }
+        let (last, since) = (node.lives[me], before.lives[me].since + u8::from(disk == Disk::Successor));
+        let count = if last.since == since { last.count + 1 } else { 1 };
+        let starts = (state.restarts + state.forgotten) as i8;
+        let origin = if low_origin { -starts } else { starts };
+        node.lives[me] = Life { since, count, origin };
+        node.rejoined = self.errs(Mistake::TrustTheDisk);
+        *state.at_mut(seat) = node;
+    }
+
+    pub(super) fn learn_lives(&self, state: &mut State, at: u8, lives: BySeat<Life>) {
+        let me = usize::from(state.seat(at));
+        let node = state.at_mut(at);
+        let own = node.lives[me];
+        if lives[me].since > own.since {
+            return state.retire_superseded();
+        }
+        for (seat, life) in lives.into_iter().enumerate() {
+            if life <= node.lives[seat] {
+                continue;
+            }
+            node.lives[seat] = life;
+            node.answers[seat] = None;
+            if seat == me {
+                *node = node.disk();
+                node.lives[me] = Life { count: life.count + 1, ..own };
+            } else if node.role == Role::Leader && !self.errs(Mistake::KeepAcknowledgements) {
+                node.tally[seat] = 0;
+            } else if node.role == Role::Candidate && !self.errs(Mistake::KeepVotes) {
+                node.follow(node.term);
+            }
+        }
+    }
+
+    pub(super) fn on_rejoin(&self, state: &mut State, message: Message) -> Option<Body> {
+        self.learn_lives(state, message.to, message.lives);
+        let Node { founded, term, log, .. } = *state.at(message.to);
+        state.is_live(message.to).then_some(Body::Rejoined(Answer { founded, term, log: log.end() }))
+    }
+
+    pub(super) fn on_rejoined(&self, state: &mut State, message: Message, answer: Answer) {
+        self.learn_lives(state, message.to, message.lives);
+        if !state.is_live(message.to) {
+            return;
+        }
+        let (me, node) = (state.seat(message.to), state.at_mut(message.to));
+        let knows = |seat: u8| message.lives[usize::from(seat)] == node.lives[usize::from(seat)];
+        let fresh = knows(me) || self.errs(Mistake::TakeAnswersToEarlierLives);
+        let kept = &mut node.answers[usize::from(message.seat)];
+        if fresh && knows(message.seat) && kept.is_none_or(|kept| !kept.founded) {
+            *kept = Some(answer);
+            self.weigh_answers(node, me);
+        }
+    }
+
+    fn weigh_answers(&self, node: &mut Node, me: u8) {
+        let enough = usize::from(SEATS) - MAJORITY + 1 - usize::from(self.errs(Mistake::RejoinFromTwo));
+        let answers = || node.answers.into_iter().flatten();
+        let mut logs: Vec<LogEnd> = answers().filter(|it| it.founded).map(|it| it.log).collect();
+        logs.sort_unstable();
+        let everyone =
+            answers().map(|it| it.log).max().filter(|_| answers().count() + 1 == usize::from(SEATS));
+        let Some(bar) = logs.get(enough - 1).copied().or(everyone) else { return };
+        if node.rejoined {
+            node.bar = node.bar.map(|earlier| earlier.min(bar));
+            return;
+        }
+        let term = answers().map(|it| it.term).max().filter(|_| !self.errs(Mistake::KeepOwnTerm));
+        node.follow(term.unwrap_or(0));
+        if node.term > 0 && !self.errs(Mistake::VoteInAdoptedTerm) {
+            node.vote.get_or_insert(me);
+        }
+        (node.rejoined, node.bar) = (true, Some(bar));
+    }
+}

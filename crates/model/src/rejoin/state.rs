@@ -1,0 +1,224 @@
+//! Nodes, messages, and the renumbering of seats.
+
+use arrayvec::ArrayVec;
+
+use super::Topic;
+use crate::{SEATS, Set};
+
+/// The place of a tenant that has been superseded and still runs.
+pub const SUPERSEDED: u8 = SEATS;
+pub const NODES: u8 = SEATS + 1;
+const MOST_ENTRIES: usize = 8;
+const MOST_IN_FLIGHT: usize = 4;
+
+pub type BySeat<T> = [T; SEATS as usize];
+/// A term and an index, ordered as Raft compares logs.
+pub type LogEnd = (u8, u8);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Log {
+    pub len: u8,
+    pub terms: [u8; MOST_ENTRIES],
+}
+
+impl Log {
+    pub fn end(&self) -> LogEnd {
+        (self.entries().last().copied().unwrap_or(0), self.len)
+    }
+
+    pub fn entries(&self) -> &[u8] {
+        &self.terms[..usize::from(self.len)]
+    }
+
+    pub fn extends(&self, other: &Self) -> bool {
+        self.entries().starts_with(other.entries())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Life {
+    pub since: u8,
+    pub count: u8,
+    pub origin: i8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Answer {
+    pub founded: bool,
+    pub term: u8,
+    pub log: LogEnd,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Node {
+    pub term: u8,
+    pub vote: Option<u8>,
+    pub log: Log,
+    pub lives: BySeat<Life>,
+    pub founded: bool,
+
+    pub role: Role,
+    /// A candidate's votes as 1 or 0; how much of a leader's log each seat has acknowledged.
+    pub tally: BySeat<u8>,
+    pub rejoined: bool,
+    pub answers: BySeat<Option<Answer>>,
+    pub bar: Option<LogEnd>,
+}
+
+impl Node {
+    /// A member of a cluster that has just been founded.
+    pub fn founder() -> Self {
+        Self { term: 1, founded: true, ..Self::default() }
+    }
+
+    /// What survives a restart.
+    pub fn disk(&self) -> Self {
+        let Self { term, vote, log, lives, founded, .. } = *self;
+        Self { term, vote, log, lives, founded, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Body {
+    RequestVote { term: u8, log: LogEnd },
+    Vote { term: u8, granted: bool },
+    Append { term: u8, log: Log },
+    Appended { term: u8, len: u8 },
+    Rejoin,
+    Rejoined(Answer),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Message {
+    pub body: Body,
+    pub from: u8,
+    pub seat: u8,
+    pub to: u8,
+    /// All that the sender knew. Raft's messages carry only a digest of them.
+    pub lives: BySeat<Life>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct State {
+    pub nodes: [Node; NODES as usize],
+    pub superseded_seat: Option<u8>,
+    pub late: ArrayVec<Message, MOST_IN_FLIGHT>,
+    pub backup: Option<(u8, Node)>,
+    /// The seat that has forgotten, and is not yet settled.
+    pub forgetful: Option<u8>,
+    pub candidacies: u8,
+    pub restarts: u8,
+    pub forgotten: u8,
+    pub backups: u8,
+
+    /// The terms that have had a leader, and the longest log that any has committed.
+    pub led: Set,
+    pub committed: Log,
+    pub is_over: bool,
+}
+
+impl State {
+    pub fn new() -> Self {
+        let mut state = Self { led: Set::of([1]), ..Self::default() };
+        state.nodes[..usize::from(SEATS)].fill(Node { rejoined: true, ..Node::founder() });
+        state.nodes[0].role = Role::Leader;
+        state.nodes[0].append();
+        state
+    }
+
+    pub fn at(&self, node: u8) -> &Node {
+        &self.nodes[usize::from(node)]
+    }
+
+    pub fn at_mut(&mut self, node: u8) -> &mut Node {
+        &mut self.nodes[usize::from(node)]
+    }
+
+    pub fn is_live(&self, node: u8) -> bool {
+        node != SUPERSEDED || self.superseded_seat.is_some()
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = u8> + use<> {
+        0..SEATS + u8::from(self.superseded_seat.is_some())
+    }
+
+    pub fn seat(&self, node: u8) -> u8 {
+        self.superseded_seat.filter(|_| node == SUPERSEDED).unwrap_or(node)
+    }
+
+    pub fn message(&self, from: u8, to: u8, body: Body) -> Message {
+        Message { body, from, seat: self.seat(from), to, lives: self.at(from).lives }
+    }
+
+    pub fn question(&self, from: u8, to: u8, about: Topic) -> Option<Message> {
+        let Node { term, log, role, rejoined, bar, ref answers, .. } = *self.at(from);
+        let silent = answers[usize::from(self.seat(to))].is_none_or(|answer| !answer.founded);
+        let body = match (about, role) {
+            (Topic::Raft, Role::Candidate) => Body::RequestVote { term, log: log.end() },
+            (Topic::Raft, Role::Leader) => Body::Append { term, log },
+            (Topic::Rejoin, _) if silent && (!rejoined || bar.is_some()) => Body::Rejoin,
+            _ => return None,
+        };
+        Some(self.message(from, to, body))
+    }
+
+    /// Sorts the seats by what can be said of them without naming others. Ties cost states, not soundness.
+    pub fn canonical(&self) -> Self {
+        let mut order: BySeat<u8> = std::array::from_fn(|seat| seat as u8);
+        let looks = order.map(|seat| {
+            let (node, at) = (self.at(seat), usize::from(seat));
+            let counted: u8 = self
+                .nodes
+                .iter()
+                .map(|it| it.tally[at] * it.term + 7 * u8::from(it.answers[at].is_some()))
+                .sum();
+            let late = self.late.iter().map(|it| (it.from == seat, it.to == seat)).max();
+            let known = node.lives.iter().filter(|life| life.count > 0).count();
+            let backed = self.backup.is_some_and(|(backed, _)| backed == seat);
+            let vote = node.vote.map(|vote| (vote == seat, self.at(vote).role, self.at(vote).term));
+            (node.lives[at], node.term, node.role, node.log, vote, known, counted, late, backed)
+        });
+        order.sort_unstable_by_key(|seat| &looks[usize::from(*seat)]);
+        self.renumbered(order)
+    }
+
+    /// `order` lists the old numbers in their new order.
+    fn renumbered(&self, order: BySeat<u8>) -> Self {
+        fn pick<T: Copy>(order: BySeat<u8>, by_seat: &[T]) -> BySeat<T> {
+            order.map(|old| by_seat[usize::from(old)])
+        }
+        let number = |old: u8| order.iter().position(|it| *it == old).map_or(old, |new| new as u8);
+        let node = |node: &Node| Node {
+            vote: node.vote.map(number),
+            lives: pick(order, &node.lives),
+            tally: pick(order, &node.tally),
+            answers: pick(order, &node.answers),
+            ..*node
+        };
+        let message = |it: &Message| Message {
+            from: number(it.from),
+            seat: number(it.seat),
+            to: number(it.to),
+            lives: pick(order, &it.lives),
+            body: it.body,
+        };
+        let mut late: ArrayVec<_, MOST_IN_FLIGHT> = self.late.iter().map(message).collect();
+        late.sort_unstable();
+        Self {
+            nodes: std::array::from_fn(|new| node(self.at(order.get(new).copied().unwrap_or(SUPERSEDED)))),
+            superseded_seat: self.superseded_seat.map(number),
+            late,
+            backup: self.backup.as_ref().map(|(seat, disk)| (number(*seat), node(disk))),
+            forgetful: self.forgetful.map(number),
+            ..*self
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Small bounds. `cargo run --release -p trellis-model` has the large ones.
+
+use clap::ValueEnum;
+use trellis_model::offers::{self, Offers};
+use trellis_model::rejoin::{self, Rejoin};
+use trellis_model::search::{Finding, exhaust, expose, replay, wander};
+
+/// `least` guards against a change that makes a model pass by doing nothing.
+#[track_caller]
+fn assert_clean(Finding { count, trace }: Finding, least: u64) {
+    if let Some(trace) = trace {
+        panic!("a promise is broken:\n{trace}");
+    }
+    assert!(count >= least, "only {count} were visited");
+}
+
+fn offers(bounds: offers::Bounds) -> Offers {
+    Offers { bounds, mistake: None }
+}
+
+fn rejoin(bounds: rejoin::Bounds) -> Rejoin {
+    Rejoin { bounds, mistake: None }
+}
+
+#[test]
+fn rivals_and_retries_have_one_winner_across_a_change_of_leader() {
+    assert_clean(exhaust(&offers(offers::Bounds::new(2, 1, 2)), 1), 100_000);
+}
+
+#[test]
+fn a_chain_is_taken_whole_or_demoted() {
+    assert_clean(exhaust(&offers(offers::Bounds::new(2, 2, 1)), 1), 10_000);
+}
+
+#[test]
+fn an_answer_survives_an_old_disk_and_a_change_of_leader() {
+    assert_clean(exhaust(&offers(offers::Bounds::new(1, 1, 2).restarts(1, 1)), 1), 100_000);
+}
+
+#[test]
+fn a_committed_entry_survives_a_forgetful_seat_with_a_reply_in_flight() {
+    let bounds = rejoin::Bounds { candidacies: 1, in_flight: 1, ..rejoin::Bounds::LEAST };
+    assert_clean(exhaust(&rejoin(bounds), 1), 100_000);
+}
+
+#[test]
+fn walks_within_larger_bounds_break_nothing() {
+    assert_clean(wander(&offers(offers::Bounds::new(4, 3, 3).restarts(3, 1)), 0..20_000, 1), 100_000);
+    let late = rejoin::Bounds { in_flight: 3, anything_late: true, ..rejoin::Bounds::LEAST };
+    let bounds = rejoin::Bounds { candidacies: 4, entries: 3, restarts: 2, forgetful: 2, backups: 1, ..late };
+    assert_clean(wander(&rejoin(bounds), 0..10_000, 1), 100_000);
+}
+
+#[test]
+fn a_search_of_every_state_finds_a_mistake() {
+    let mistake = offers::Mistake::AdoptNothing;
+    assert!(exhaust(&Offers { bounds: mistake.bounds(), mistake: Some(mistake) }, 1).trace.is_some());
+    let mistake = rejoin::Mistake::TrustTheDisk;
+    assert!(exhaust(&Rejoin { bounds: mistake.bounds(), mistake: Some(mistake) }, 1).trace.is_some());
+}
+
+#[test]
+fn every_rule_for_offers_is_needed() {
+    for &mistake in offers::Mistake::value_variants() {
+        let rules = Offers { bounds: mistake.bounds(), mistake: Some(mistake) };
+        assert!(expose(&rules, mistake.story(), 1).is_some(), "{mistake:?} went unnoticed");
+        assert_eq!(replay(&offers(rules.bounds), &mistake.story().unwrap_or_default()), Ok(()));
+    }
+}
+
+#[test]
+fn every_rule_for_rejoining_is_needed() {
+    for &mistake in rejoin::Mistake::value_variants() {
+        let rules = Rejoin { bounds: mistake.bounds(), mistake: Some(mistake) };
+        assert!(expose(&rules, mistake.story(), 1).is_some(), "{mistake:?} went unnoticed");
+        assert_eq!(replay(&rejoin(rules.bounds), &mistake.story().unwrap_or_default()), Ok(()));
+    }
+}
