@@ -169,3 +169,21 @@ fn a_new_tenant_without_a_copy_or_a_peer_shows_no_empty_list() {
     ",
     );
 }
+
+#[test]
+fn a_replica_that_was_away_learns_that_its_peers_have_rejoined_though_the_shard_is_idle() {
+    tell(
+        "
+        ann@east add milk 2  -> ok
+        wait 3000
+        cut east
+        crash central north south
+        wait 1000
+        mend central north south
+        wait 8000
+        heal
+        wait 8000
+        ann@east claim milk  -> won 2
+    ",
+    );
+}

@@ -162,28 +162,44 @@ impl Replica {
         };
         let Some(bar) = logs.get(enough - 1).copied().or_else(everyone) else { return };
         if !self.is_rejoined() {
+            let Some(offers) = self.offers_to_adopt(logs.len() < enough) else { return };
+            for offer in offers {
+                cx.counters.holds_adopted += 1;
+                self.write(cx, &Record::Hold(offer.clone()));
+                self.holds.insert(offer, true, cx.now());
+            }
             self.standing.bar = Some(bar);
-            self.adopt_holds(cx, logs.len() < enough);
             self.rejoin(cx);
         } else if let Some(earlier) = &mut self.standing.bar {
             *earlier = bar.min(*earlier);
         }
     }
 
-    /// Goes by the same answers as the bar did, since fewer could not tell two rivals apart.
-    fn adopt_holds(&mut self, cx: &mut Context, from_everyone: bool) {
-        let counted = self.standing.answers.iter().filter(|(_, answer)| answer.founded || from_everyone);
+    /// The offers that an earlier life may have held, by the same answers as the bar. None if it takes one more.
+    fn offers_to_adopt(&self, from_everyone: bool) -> Option<Vec<Offer>> {
+        let answers = &self.standing.answers;
+        let counted = answers.iter().filter(|(_, answer)| answer.founded || from_everyone);
         let held: Vec<_> = counted.map(|(seat, answer)| (*seat, answer.holds.as_slice())).collect();
         let me = self.tenancy.seat.expect("only a seat rejoins");
+        let is_refuted_twice = |own: &Offer| {
+            let lacks = |offers: &[Offer]| offers.iter().all(|offer| offer.attempt() != own.attempt());
+            held.iter().filter(|(seat, offers)| own.witnesses.has(*seat) && lacks(offers)).count() >= 2
+        };
+        let mut adopted = Vec::new();
         for offer in possibly_decided(&held).into_iter().filter(|offer| offer.witnesses.has(me)) {
-            let own = self.holds.at(&offer.key, offer.term, offer.turn());
-            // The old disk may be a peer's, and this one's hold the last trace of a decision.
-            if own.is_none_or(|own| own.offer.attempt() != offer.attempt() && !own.offer.outlasts(&offer)) {
-                cx.counters.holds_adopted += 1;
-                self.write(cx, &Record::Hold(offer.clone()));
-                self.holds.insert(offer, true, cx.now());
+            match self.holds.at(&offer.key, offer.term, offer.turn()).map(|own| &own.offer) {
+                Some(own) if own.attempt() == offer.attempt() => {}
+                // The old disk may be that of the one witness which lacks this replica's own hold.
+                Some(own) if !is_refuted_twice(own) && answers.len() < self.tenancy.others().len() => {
+                    if own.lives != offer.lives {
+                        return None;
+                    }
+                    adopted.extend((!own.outlasts(&offer)).then_some(offer));
+                }
+                _ => adopted.push(offer),
             }
         }
+        Some(adopted)
     }
 
     fn rejoin(&mut self, cx: &mut Context) {

@@ -63,7 +63,7 @@ impl Offer {
         self.bid.as_ref()?.parent
     }
 
-    /// Whether this is the one to keep, of two offers that one seat has held for the same term and turn.
+    /// Whether this is the one to keep, of two offers that one life has held for the same term and turn.
     /// The first was let go because Raft broke its chain, so the second began from a later turn.
     pub fn outlasts(&self, rival: &Offer) -> bool {
         let depth = |offer: &Offer| offer.bid.as_ref().map(|bid| bid.depth);

@@ -90,8 +90,13 @@ impl Replica {
     fn agrees_with(&self, node: NodeId, mine: &Progress) -> bool {
         self.sources.get(node).is_some_and(|Source { progress: theirs, .. }| {
             // A guest too must hear when a seat has rejoined, since only then can it copy from there.
-            let in_step = !mine.seated || (theirs.copied, theirs.lives) == (mine.copied, mine.lives);
-            theirs.have == mine.have && (self.tenancy.seat_of(node).is_none() || theirs.rejoined && in_step)
+            let in_step = |seat| {
+                // Its word that it has rejoined may have come before its life was known here.
+                let counts = self.standing.rejoined.has(seat);
+                !mine.seated || counts && (theirs.copied, theirs.lives) == (mine.copied, mine.lives)
+            };
+            theirs.have == mine.have
+                && self.tenancy.seat_of(node).is_none_or(|seat| theirs.rejoined && in_step(seat))
         })
     }
 
