@@ -40,6 +40,7 @@ const OFFER_SEARCHES: &[(&str, offers::Bounds)] = &[
 
 const OFFER_WALKS: &[(&str, offers::Bounds)] = &[
     ("narrow", offers::Bounds::new(3, 2, 2).restarts(2, 1)),
+    ("one-turn", offers::Bounds::new(3, 1, 2).restarts(4, 3)),
     ("one-old-disk", offers::Bounds::new(4, 3, 3).restarts(3, 1)),
     ("wide", offers::Bounds::new(6, 5, 4).restarts(4, 3)),
 ];

@@ -57,12 +57,12 @@ impl fmt::Display for Trace {
     }
 }
 
-/// Visits every state, breadth first, and stops at the first broken promise.
+/// Visits every state, and stops at the first broken promise.
 pub fn exhaust<R: Rules>(rules: &R, threads: usize) -> Finding {
-    let checker = Searched(rules.clone()).checker().threads(threads).spawn_bfs().join();
+    let checker = Searched(rules.clone()).checker().threads(threads).spawn_dfs().join();
     let trace = checker.discovery(PROPERTY).map(|path| {
         let broken = path.last_state().0.as_ref().expect_err("it broke the property");
-        Trace::new(broken, &path.clone().into_actions())
+        shorten(rules, path.clone().into_actions(), broken)
     });
     Finding { count: checker.unique_state_count() as u64, trace }
 }
@@ -142,7 +142,7 @@ pub fn expose<R: Rules>(rules: &R, story: Option<Vec<R::Step>>, threads: usize) 
 
 struct Searched<R>(R);
 
-/// Stateright knows a state by its hash. Hashing the canonical form gives a breadth-first search symmetry,
+/// Stateright knows a state by its hash. Hashing the canonical form gives the search symmetry,
 /// and leaves the seats in a trace their numbers.
 struct UpToSeats<R: Rules>(Result<R::State, Broken>);
 

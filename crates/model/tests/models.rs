@@ -2,7 +2,7 @@
 
 use clap::ValueEnum;
 use trellis_model::offers::{self, Offers};
-use trellis_model::rejoin::{self, Rejoin};
+use trellis_model::rejoin::{self, Disk, Rejoin};
 use trellis_model::search::{Finding, exhaust, expose, replay, wander};
 
 /// `least` guards against a change that makes a model pass by doing nothing.
@@ -39,7 +39,8 @@ fn an_answer_survives_an_old_disk_and_a_change_of_leader() {
 
 #[test]
 fn a_committed_entry_survives_a_forgetful_seat_with_a_reply_in_flight() {
-    let bounds = rejoin::Bounds { candidacies: 1, in_flight: 1, ..rejoin::Bounds::LEAST };
+    let bounds =
+        rejoin::Bounds { candidacies: 1, in_flight: 1, disks: &[Disk::Old], ..rejoin::Bounds::LEAST };
     assert_clean(exhaust(&rejoin(bounds), 1), 100_000);
 }
 

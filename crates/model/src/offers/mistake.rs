@@ -44,7 +44,10 @@ pub enum Mistake {
 
     RejoinFromTwo,
     AdoptNothing,
-    AdoptOverAnyHold,
+    /// A hold that only one witness lacks gives way to a rival from an earlier chain.
+    AdoptOverLaterChain,
+    /// Or to a rival that was offered under other lives, without waiting for the fourth answer.
+    AdoptOverOtherLives,
     /// Not a rule, but the assumption under them all.
     TwoOldDisksAtOnce,
 }
@@ -70,42 +73,59 @@ impl Mistake {
             HoldForEarlierLives | AdoptNothing => (1, 1, 2, 1, 1),
             RejoinFromTwo => (2, 1, 2, 1, 1),
             TwoOldDisksAtOnce => (1, 1, 2, 2, 2),
-            AdoptOverAnyHold => (3, 2, 2, 2, 1),
+            AdoptOverLaterChain => (3, 2, 2, 2, 1),
+            AdoptOverOtherLives => (2, 1, 2, 3, 2),
         };
         Bounds { offers, turns, terms, restarts, old_disks, retries: self == RepeatIdInChain }
     }
 
     /// The way there, if it is too narrow for a random walk.
     pub fn story(self) -> Option<Vec<Step>> {
-        let offer = |asker, head, parent, id| {
-            let witnesses = Set::of([0, 1, 2, asker]);
-            Step::Offer { asker, witnesses, term: 1, lives: Set::NONE, head, parent, id }
+        let beginning = match self {
+            Self::AdoptOverLaterChain => vec![
+                // Seats 2 and 4 hold a chain for turns 1 and 2, and the leader puts all of it into turn 1.
+                offer(4, Set::NONE, 0, None, 0),
+                offer(4, Set::NONE, 0, Some(0), 1),
+                Step::Hold { witness: 2, offer: 0 },
+                Step::Hold { witness: 2, offer: 1 },
+                Step::ProposeBatch { offers: Set::of([0, 1]) },
+                Step::Commit,
+                offer(3, Set::NONE, 1, None, 2),
+            ],
+            Self::AdoptOverOtherLives => vec![
+                // Seats 2 and 4 hold an offer, and seat 2 forgets it.
+                offer(4, Set::NONE, 0, None, 0),
+                Step::Hold { witness: 2, offer: 0 },
+                Step::Restart { seat: 2, old_disk: true, holds: Set::NONE },
+                Step::Rejoin { seat: 2, peer: 0, holds: Set::NONE },
+                Step::Rejoin { seat: 2, peer: 1, holds: Set::NONE },
+                Step::Rejoin { seat: 2, peer: 3, holds: Set::NONE },
+                offer(3, Set::of([0]), 0, None, 1),
+            ],
+            _ => return None,
         };
-        let hold = |witness, offer| Step::Hold { witness, offer };
-        let story = [
-            // Seats 2 and 4 hold a chain for turns 1 and 2, and the leader puts all of it into turn 1.
-            offer(4, 0, None, 0),
-            offer(4, 0, Some(0), 1),
-            hold(2, 0),
-            hold(2, 1),
-            Step::ProposeBatch { offers: Set::of([0, 1]) },
-            Step::Commit,
-            // Another offer is decided for turn 2.
-            offer(3, 1, None, 2),
-            hold(0, 2),
-            hold(1, 2),
-            hold(2, 2),
-            // An old disk brings the dead link back, and seat 1, whose disk is good, adopts it.
-            Step::Restart { seat: 2, old_disk: true, holds: Set::of([1]) },
-            Step::Restart { seat: 1, old_disk: false, holds: Set::of([2]) },
-            Step::Rejoin { seat: 1, peer: 2, holds: Set::of([1]) },
-            Step::Rejoin { seat: 1, peer: 3, holds: Set::of([2]) },
-            Step::Rejoin { seat: 1, peer: 4, holds: Set::of([1]) },
+        let decided = self.bounds().offers - 1;
+        let (holds_decided, holds_dead) = (Set::of([decided]), Set::of([decided - 1]));
+        let end = [
+            // Seat 3's offer is decided for the same turn.
+            Step::Hold { witness: 0, offer: decided },
+            Step::Hold { witness: 1, offer: decided },
+            Step::Hold { witness: 2, offer: decided },
+            // A disk brings the dead rival back, and seat 1, whose own disk is good, adopts it.
+            Step::Restart { seat: 2, old_disk: true, holds: holds_dead },
+            Step::Restart { seat: 1, old_disk: false, holds: holds_decided },
+            Step::Rejoin { seat: 1, peer: 2, holds: holds_dead },
+            Step::Rejoin { seat: 1, peer: 3, holds: holds_decided },
+            Step::Rejoin { seat: 1, peer: 4, holds: holds_dead },
             Step::Elect { leader: 3 },
-            Step::Recall { seat: 1, holds: Set::NONE },
-            Step::Recall { seat: 4, holds: Set::NONE },
+            Step::Recall { seat: 1, holds: holds_dead },
+            Step::Recall { seat: 4, holds: holds_dead },
             Step::Commit,
         ];
-        (self == Self::AdoptOverAnyHold).then(|| story.into())
+        Some([&beginning[..], &end].concat())
     }
+}
+
+fn offer(asker: u8, lives: Set, head: u8, parent: Option<u8>, id: u8) -> Step {
+    Step::Offer { asker, witnesses: Set::of([0, 1, 2, asker]), term: 1, lives, head, parent, id }
 }

@@ -77,15 +77,23 @@ impl Offers {
         if answers.iter().flatten().count() < MAJORITY - usize::from(self.errs(Mistake::RejoinFromTwo)) {
             return;
         }
-        let found = state.possibly_decided(|peer| answers[usize::from(peer)].map(|(_, holds)| holds));
-        for offer in found.and(state.at(seat).named_by).iter().filter(|_| !self.errs(Mistake::AdoptNothing)) {
-            let own = state.rivals(state.at(seat).holds, state.offer(offer));
-            let outlasts = own.iter().any(|own| state.offer(own).depth < state.offer(offer).depth);
-            if !outlasts || self.errs(Mistake::AdoptOverAnyHold) {
-                self.insert_hold(state, seat, offer);
-                state.at_mut(seat).inherited = state.at(seat).inherited.with(offer);
+        let holds_of = |peer: u8| answers[usize::from(peer)].map(|(_, holds)| holds);
+        let found = state.possibly_decided(holds_of).and(state.at(seat).named_by);
+        let mut adopted = Set::NONE;
+        for offer in found.iter().filter(|_| !self.errs(Mistake::AdoptNothing)) {
+            let bid = state.offer(offer);
+            let lacking =
+                |own| state.witnesses(own).filter(|peer| holds_of(peer).is_some_and(|it| !it.has(own)));
+            let own = state.rivals(state.at(seat).holds.without(offer), bid);
+            // The one witness that lacks it may be the one with the old disk.
+            match own.iter().find(|own| lacking(*own).len() < 2).map(|own| state.offer(own)) {
+                Some(own) if own.lives != bid.lives && !self.errs(Mistake::AdoptOverOtherLives) => return,
+                Some(own) if own.depth < bid.depth && !self.errs(Mistake::AdoptOverLaterChain) => {}
+                _ => adopted = adopted.with(offer),
             }
         }
+        adopted.iter().for_each(|offer| self.insert_hold(state, seat, offer));
+        state.at_mut(seat).inherited = state.at(seat).inherited.or(adopted);
         answers.iter().flatten().for_each(|(term, _)| state.hear_term(seat, *term));
         state.forget_answers(seat);
         state.at_mut(seat).forgetful = false;

@@ -16,8 +16,8 @@ mod state;
 pub use mistake::Mistake;
 use state::{Body, Message, NODES, Role, State};
 
-use crate::SEATS;
 use crate::search::{Broken, Rules};
+use crate::{SEATS, Set};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
@@ -165,9 +165,19 @@ impl Rejoin {
             let common =
                 leader.log.entries().iter().zip(committed.entries()).take_while(|(a, b)| a == b).count();
             leader.tally.iter_mut().filter(|len| usize::from(**len) <= common).for_each(|len| *len = 0);
+            let term = leader.term;
+            let spent = |body| matches!(body, Body::Appended { term: of, len } if of == term && len > 0 && usize::from(len) <= common);
+            state.late.retain(|late| !spent(late.body));
         }
         let nodes = &state.nodes;
         state.late.retain(|late| self.may_count(late, &nodes[usize::from(late.to)]));
+        let may_yet_stand = state.candidacies < self.bounds.candidacies;
+        let asking = state.late.iter().any(|late| matches!(late.body, Body::RequestVote { .. }));
+        let contested: Set = nodes.iter().filter(|it| it.role == Role::Candidate).map(|it| it.term).collect();
+        for node in &mut state.nodes {
+            node.vote.take_if(|_| !may_yet_stand && !asking && !contested.has(node.term));
+            node.answers.iter_mut().flatten().filter(|_| node.rejoined).for_each(|answer| answer.term = 0);
+        }
         // Only a candidate or a leader can break a promise, and not one last leader with all that is committed.
         let mut active = state.nodes.iter().filter(|node| node.role != Role::Follower);
         let harmless =
@@ -192,7 +202,9 @@ impl Rejoin {
         state.settle(message.to);
         match (reply.map(|body| state.message(message.to, message.from, body)), fate) {
             (Some(reply), Fate::Arrives) => return self.deliver(state, reply, fate),
-            (Some(reply), Fate::Late) => state.late.push(reply),
+            (Some(reply), Fate::Late) if self.bounds.anything_late || reply.body.is_assent() => {
+                state.late.push(reply)
+            }
             _ => {}
         }
         Ok(())

@@ -96,6 +96,12 @@ pub enum Body {
     Rejoined(Answer),
 }
 
+impl Body {
+    pub fn is_assent(self) -> bool {
+        matches!(self, Self::Vote { granted: true, .. } | Self::Appended { len: 1.., .. })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Message {
     pub body: Body,
