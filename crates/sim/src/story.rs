@@ -15,7 +15,7 @@
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `cut NODE…`, `cut NODE… from NODE…`, `mute NODE…` | from everyone else; from those; only what they send |
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
-//! | `lose PERCENT NODE…` | loses so much of what they receive |
+//! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `copy NODE`, `wipe\|flip\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
@@ -163,7 +163,7 @@ impl Teller {
             _ => {}
         }
         let mut sides =
-            words[if ["lag", "lose"].contains(&words[0]) { 2 } else { 1 }..].split(|word| *word == "from");
+            words[if ["lag", "flap"].contains(&words[0]) { 2 } else { 1 }..].split(|word| *word == "from");
         let mut side = || {
             sides.next().map(|names| names.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>())
         };
@@ -181,9 +181,9 @@ impl Teller {
                 let lag = Hazard::Lag(ms(number(words[1])?));
                 self.world.begin(Trouble::Network(Links::between(&nodes, &others), lag)).map(drop)
             }
-            "lose" => {
-                let loss = Hazard::Loss(number::<f64>(words[1])? / 100.0);
-                self.world.begin(Trouble::Network(Links::from_to(&others, &nodes), loss)).map(drop)
+            "flap" => {
+                let flap = Hazard::Flap(ms(number(words[1])?));
+                self.world.begin(Trouble::Network(Links::from_to(&others, &nodes), flap)).map(drop)
             }
             verb => nodes.into_iter().try_for_each(|node| self.befall_node(verb, node)),
         }

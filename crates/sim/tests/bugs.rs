@@ -148,7 +148,7 @@ fn a_leader_that_misses_half_of_what_it_is_told_is_replaced() {
         "
         with 4 sessions
         wait 3000
-        lose 50 west
+        flap 70 west
         wait 5000
         bob@east claim milk session  -> absent
         bob@east claim eggs session  -> absent
@@ -184,6 +184,23 @@ fn a_replica_that_was_away_learns_that_its_peers_have_rejoined_though_the_shard_
         heal
         wait 8000
         ann@east claim milk  -> won 2
+    ",
+    );
+}
+
+#[test]
+fn a_claim_that_is_taken_by_way_of_the_next_one_names_no_region_unheard() {
+    tell(
+        "
+        wait 3000
+        lag 60 east from north
+        wait 3000
+        flawless
+        ann@east claim milk
+        wait 120
+        bob@south claim milk  -> absent
+        ann@south again       -> absent
+        ann@north again       -> absent
     ",
     );
 }

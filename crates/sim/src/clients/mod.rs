@@ -260,7 +260,7 @@ impl World {
         self.trace.absorb(self.now(), kind.as_bytes());
         match answer {
             Answer::Decided { .. } => self.spring_ambush(node, Moment::Decided),
-            Answer::Edited { .. } if self.map.parties(request.shard).all(|party| party != node) => {
+            Answer::Edited { .. } if !self.map.answers_for(node, request.shard) => {
                 self.note_edits_away(node, open.sent);
             }
             Answer::Edited { .. } => self.spring_ambush(node, Moment::Edited),

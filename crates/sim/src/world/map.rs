@@ -40,8 +40,13 @@ impl Map {
         self.tenants.iter().flatten().any(|tenant| tenant.successor.or(tenant.predecessor).is_some())
     }
 
+    /// Whether a claim must hear from this node, or else name its region. A successor is no replica yet.
+    pub fn answers_for(&self, node: NodeId, shard: ShardId) -> bool {
+        self.tenants(shard).iter().any(|tenant| tenant.node == node || tenant.predecessor == Some(node))
+    }
+
     /// The tenants, successors and predecessors of a shard.
-    pub fn parties(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+    fn parties(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
         self.tenants(shard).iter().flat_map(|it| [Some(it.node), it.successor, it.predecessor]).flatten()
     }
 
