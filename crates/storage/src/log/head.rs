@@ -1,7 +1,8 @@
 //! The head file says which part of the log matters, and what recovery must find there.
 //!
 //! It holds two copies and is overwritten in place, so it can be changed on a full disk. The first copy is
-//! always at least as new as the second, and only one of them is ever unsynced.
+//! always at least as new as the second, and only one of them is ever unsynced. Each copy says everything
+//! twice, since the first may be alone in knowing how far the log got, and one flipped bit must not hide that.
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -46,15 +47,18 @@ impl Head {
     /// Reads the newest intact copy, and leaves both copies durable and equal to it.
     pub(super) fn load(disk: &mut impl Disk, files: &[(String, u64)]) -> Result<Option<Self>, LogError> {
         let length = files.iter().find(|(name, _)| name == NAME).map_or(0, |(_, length)| *length);
-        for (offset, other) in [(0, SECOND_COPY), (SECOND_COPY, 0)] {
+        let halves = |(own, other)| [(own, [other, own]), (own + COPY_BYTES as u64, [other, own])];
+        for (offset, to_mend) in [(0, SECOND_COPY), (SECOND_COPY, 0)].into_iter().flat_map(halves) {
             let mut copy = [0; COPY_BYTES];
             if length >= offset + COPY_BYTES as u64 {
                 disk.read(NAME, offset, &mut copy)?;
             }
             if let Some(head) = Self::decode(&copy)? {
                 disk.sync(NAME)?;
-                disk.write(NAME, other, &copy)?;
-                disk.sync(NAME)?;
+                for offset in to_mend {
+                    disk.write(NAME, offset, &head.encode())?;
+                    disk.sync(NAME)?;
+                }
                 return Ok(Some(head));
             }
         }
@@ -79,7 +83,7 @@ impl Head {
         let words = [FORMAT, self.start, self.reached, from, until];
         let mut bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        bytes
+        bytes.repeat(2)
     }
 
     fn decode(copy: &[u8; COPY_BYTES]) -> Result<Option<Self>, LogError> {
