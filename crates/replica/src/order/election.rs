@@ -147,6 +147,9 @@ impl Replica {
             let jitter = if voting { step.mul_f32(cx.rng.random()) / 2 } else { Duration::ZERO };
             (self.election.leaderless, self.election.next_try) = (Some((term, now)), now + wait + jitter);
         }
+        // The wait may have been reckoned while links crawled.
+        let longest_wait = step * (self.tenancy.seats().len() as u32 + 1) + AILING_GRACE;
+        self.election.next_try = self.election.next_try.min(now + longest_wait);
         if now >= self.election.next_try && self.may_lead() && cx.can_write() {
             cx.counters.campaigns += u64::from(self.group.raft().state != StateRole::PreCandidate);
             self.election.next_try = now

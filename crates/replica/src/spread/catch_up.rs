@@ -120,12 +120,13 @@ impl Replica {
     }
 
     pub fn tick_catch_up(&mut self, cx: &mut Context, admitted: bool) {
+        let is_outdone = self.pull.as_ref().is_some_and(|pull| self.has_better_source(cx, pull.from));
         if let Some(pull) = &mut self.pull {
             let patience = if pull.in_flight.is_empty() { LISTING_STALLED } else { STALLED };
             if pull.in_flight.is_empty() && !matches!(pull.listing, Listing::Asked) {
                 pull.moved = cx.now(); // It only waits for its share of the window.
             }
-            if !cx.reaches(pull.from) || cx.since(pull.moved) > patience {
+            if is_outdone || !cx.reaches(pull.from) || cx.since(pull.moved) > patience {
                 cx.counters.catch_ups_abandoned += 1;
                 self.pull = None;
             }
@@ -179,10 +180,20 @@ impl Replica {
                 useful.push((cx.health(source.node), source.node));
             }
         }
+        useful.retain(|(_, node)| !self.has_better_source(cx, *node));
         useful.sort_unstable();
         // Shards take different peers, so that no one region serves a whole healed one.
         let turn = self.id.0 as usize / cx.settings.hosts + self.sources.attempts;
         useful.get(turn % useful.len().max(1)).map(|(_, node)| *node)
+    }
+
+    /// Claims may be waiting for a snapshot, so it is not taken from an ailing peer if a well one has it.
+    fn has_better_source(&self, cx: &Context, node: NodeId) -> bool {
+        let is_well = |node| cx.health(node) == Health::Well;
+        let snapshot = self.group.awaited_snapshot().filter(|_| !is_well(node));
+        snapshot.is_some_and(|index| {
+            self.sources.known.iter().any(|it| is_well(it.node) && it.progress.copied >= index)
+        })
     }
 
     pub fn on_listed(&mut self, cx: &mut Context, listed: Listed) {

@@ -192,12 +192,13 @@ impl World {
     fn send_call(&mut self, node: NodeId, call: &Call, asker: Asker) -> Ticket {
         let session = if let Asker::Session(session) = asker { session } else { self.clients.sessions.len() };
         let (name, region) = (self.shape.name_of(node), REGIONS[self.shape.region_of(node)]);
-        let route =
-            Route { session: session as u64, node: name.into(), region: region.into(), passed_on: false };
+        let request = translation::request_of(call);
+        let passed_on = self.is_returning(node, self.shard_of(&request.0));
+        let route = Route { session: session as u64, node: name.into(), region: region.into(), passed_on };
         let attempt = Attempt::sent(route, self.now().as_micros() as u64, call);
         let index = self.history.attempts.len();
         self.history.push(attempt);
-        self.send(node, translation::request_of(call), asker, Some(index), 0)
+        self.send(node, request, asker, Some(index), 0)
     }
 
     fn send(

@@ -17,6 +17,8 @@ pub struct Map {
     /// By shard, then by seat.
     tenants: Vec<Vec<Tenant>>,
     pub destroyed: Vec<NodeId>,
+    /// Who has had to give up a seat in which shard.
+    deposed: Vec<(NodeId, ShardId)>,
 }
 
 impl Map {
@@ -25,7 +27,12 @@ impl Map {
             Tenant::founder(NodeId((region + shard % shape.nodes_per_region * shape.regions) as u16))
         };
         let seats = |shard| (0..shape.regions).map(|region| founder(shard, region)).collect();
-        Self { epoch: 0, tenants: (0..shape.shards).map(seats).collect(), destroyed: Vec::new() }
+        Self {
+            epoch: 0,
+            tenants: (0..shape.shards).map(seats).collect(),
+            destroyed: Vec::new(),
+            deposed: Vec::new(),
+        }
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -92,6 +99,13 @@ impl World {
         true
     }
 
+    /// A node that gets a seat back has erased its copy. Until it is settled, it is not the replica that it was.
+    pub fn is_returning(&self, node: NodeId, shard: ShardId) -> bool {
+        self.map.deposed.contains(&(node, shard))
+            && self.map.tenants(shard).iter().any(|tenant| tenant.node == node)
+            && !self.is_settled(node, shard)
+    }
+
     fn other_node_for(&self, shard: ShardId, seat: usize) -> Option<NodeId> {
         let tenant = self.map.tenants(shard)[seat];
         let is_free = tenant.successor.is_none() && tenant.predecessor.is_none();
@@ -146,6 +160,11 @@ impl World {
             {
                 self.trace.event(self.now(), || format!("map {}: shard {} {new:?}", map.epoch, shard.0));
             }
+        }
+        for shard in map.shards() {
+            let changes = self.map.tenants(shard).iter().zip(&map.tenants[shard.0 as usize]);
+            map.deposed
+                .extend(changes.filter(|(old, new)| old.node != new.node).map(|(old, _)| (old.node, shard)));
         }
         self.map = Rc::new(map);
         self.shape.nodes().for_each(|node| self.send_map(node));
