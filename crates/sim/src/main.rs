@@ -22,6 +22,9 @@ struct Args {
     /// How many to run at once. By default, one for each core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Fail if some path that the replicas count was never taken.
+    #[arg(long)]
+    every_path: bool,
     /// Replay this one seed, and print its faults, requests and answers.
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
@@ -40,7 +43,11 @@ fn main() -> ExitCode {
             let seeds = args.from..args.from.saturating_add(args.seeds);
             let sweep = trellis_sim::sweep(seeds, threads.map_or(1, NonZeroUsize::get));
             println!("{}\n{sweep}in {:.1?}", sweep.counts, began.elapsed());
-            sweep.failures.is_empty()
+            let missed = sweep.paths_missed();
+            if !missed.is_empty() {
+                println!("no seed reached: {}", missed.join(", "));
+            }
+            sweep.failures.is_empty() && (missed.is_empty() || !args.every_path)
         }
     };
     if clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }

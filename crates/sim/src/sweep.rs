@@ -19,6 +19,14 @@ pub struct Sweep {
     pub failures: BTreeMap<u64, Failure>,
 }
 
+impl Sweep {
+    /// The replicas' counters that stayed at zero.
+    pub fn paths_missed(&self) -> Vec<&str> {
+        let zeros = self.counts.iter().filter(|(_, count)| *count == 0);
+        zeros.filter_map(|(name, _)| name.strip_prefix("replica: ")).collect()
+    }
+}
+
 pub fn sweep(seeds: Range<u64>, threads: usize) -> Sweep {
     let next = AtomicU64::new(seeds.start);
     let sweep = Mutex::new(Sweep::default());

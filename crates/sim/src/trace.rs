@@ -51,10 +51,6 @@ impl Trace {
 pub struct Counts(BTreeMap<String, u64>);
 
 impl Counts {
-    pub fn get(&self, name: &str) -> u64 {
-        self.0.get(name).copied().unwrap_or(0)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
         self.0.iter().map(|(name, count)| (name.as_str(), *count))
     }

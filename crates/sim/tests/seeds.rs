@@ -1,16 +1,13 @@
-//! The first few hundred seeds, and proof that they reach every rare path. CI runs thousands more.
+//! The first few hundred seeds. CI runs thousands, and demands that they reach every rare path.
 
 use std::num::NonZeroUsize;
 
 use trellis_sim::{Detail, run, sweep};
 
 #[test]
-fn the_first_seeds_are_clean_and_reach_every_path() {
+fn the_first_seeds_are_clean() {
     let sweep = sweep(0..400, std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
     assert!(sweep.failures.is_empty(), "{sweep}");
-    let paths = sweep.counts.iter().filter(|(name, _)| name.starts_with("replica: "));
-    let missed: Vec<_> = paths.filter(|(_, count)| *count == 0).collect();
-    assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
 
 #[test]

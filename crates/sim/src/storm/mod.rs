@@ -55,6 +55,7 @@ impl World {
     pub fn spare(&mut self, nodes: Vec<NodeId>, links: Links) -> Checked {
         self.storm = Storm { spared: (nodes, links), lasting: true, ..Storm::default() };
         self.map_delay = ms(100);
+        self.reconnect(links);
         for (id, trouble) in self.troubles.all() {
             let rest = self.beyond_the_spared(trouble);
             if rest != Some(trouble) {

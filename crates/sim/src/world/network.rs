@@ -81,6 +81,16 @@ impl World {
         }
     }
 
+    /// New packets on these links no longer queue behind those that a lag still holds.
+    pub fn reconnect(&mut self, links: Links) {
+        let nodes = self.machines.len();
+        for (at, last) in self.last_arrivals.iter_mut().enumerate() {
+            if links.has(NodeId((at / nodes) as u16), NodeId((at % nodes) as u16)) {
+                *last = Default::default();
+            }
+        }
+    }
+
     /// Tells the checker of a cut that has ended, if it parted the regions completely.
     pub(super) fn note_partition(&mut self, links: Links, since: Duration) {
         let (far, near): (Vec<_>, Vec<_>) = self.shape.nodes().partition(|node| links.has(NodeId(0), *node));
