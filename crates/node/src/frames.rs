@@ -12,7 +12,7 @@ use crate::{errors, render};
 
 /// From host to host.
 pub const CORE: Channel = Channel(0);
-/// Calls that are passed on, each with its ticket; then the asking worker's number.
+/// Calls that are passed on, each with its ticket; then the asking worker's number. None at all is a ping.
 pub const CALLS: Channel = Channel(1);
 /// A `Responses` message whose tags are those tickets; then that number again.
 pub const ANSWERS: Channel = Channel(2);
@@ -37,6 +37,7 @@ pub fn deliver(inboxes: &Inboxes, frame: &Frame) -> Result<Option<Vec<u8>>, Malf
     let (body, &worker) = payload.split_last_chunk().ok_or(Malformed)?;
     let worker = u16::from_le_bytes(worker);
     match channel {
+        CALLS if body.is_empty() => Ok(Some(of_worker(Vec::new(), worker))),
         CALLS => deliver_calls(inboxes, from, worker, body),
         ANSWERS => {
             let inbox = inboxes.all().get(usize::from(worker)).ok_or(Malformed)?;

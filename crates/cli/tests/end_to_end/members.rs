@@ -268,3 +268,22 @@ fn verifying_names_a_list_that_differs_and_none_that_is_only_busy() {
     cluster.kill(SOUTH).unwrap();
     command(&cluster, "status --verify").prints(1, "south-1 was not compared in 32 shards");
 }
+
+#[test]
+fn requests_go_around_a_frozen_node_that_is_no_neighbour() {
+    // With more than sixteen in a region, its nodes exchange no heartbeats.
+    let regions = ["west", "central"].map(String::from).into();
+    let cluster = Cluster::launch(ClusterConfig {
+        regions,
+        nodes_per_region: 17,
+        ..Cluster::config().with("threads", 1)
+    });
+    let list = list_at(&cluster, WEST_2);
+    list.post_patiently(WEST, "add", json!({"item": "milk"})).expect_ok();
+    list.reaches("central-2", &json!({"milk": 1}));
+    cluster.pause(WEST_2).unwrap();
+    assert_eq!(list.get(WEST, "").expect_ok()["list"]["items"], json!({"milk": 1}));
+    let token = list.add(WEST, "eggs", 1).token();
+    cluster.resume(WEST_2).unwrap();
+    list.get_patiently(WEST_2, &format!("?token={token}")).expect_ok();
+}

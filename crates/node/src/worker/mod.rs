@@ -11,6 +11,7 @@ mod pass_on;
 mod replies;
 mod report;
 mod requests;
+mod strangers;
 mod tickets;
 mod waiting;
 
@@ -31,6 +32,7 @@ use self::pass_on::Parcel;
 pub use self::replies::Asker;
 use self::replies::{Replies, ReplyId};
 pub use self::report::{Report, Waits};
+use self::strangers::Strangers;
 use self::tickets::Tickets;
 use self::waiting::Waiting;
 use crate::frames;
@@ -61,6 +63,7 @@ pub struct Worker {
     seated: Vec<bool>,
     neighbours: BTreeSet<NodeId>,
     peers: Arc<Peers>,
+    strangers: Strangers,
 
     /// The rest of the batch that the last turn had no time for.
     intake: Option<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
@@ -91,6 +94,7 @@ impl Worker {
             seated: Vec::new(),
             neighbours: BTreeSet::new(),
             peers: Arc::default(),
+            strangers: Strangers::default(),
             intake: None,
             admission: Admission::default(),
             tickets: Tickets::new(),

@@ -40,14 +40,18 @@ impl Worker {
         self.passed_on += 1;
     }
 
-    /// The mesh watches only neighbours. Any other node is taken to be as good as its region, until a dial fails.
+    /// The mesh watches only neighbours. Any other node is taken to be as good as its region, until it falls silent.
     fn link(&self, node: NodeId) -> Link {
         if self.neighbours.contains(&node) {
             return self.peers.link(node);
         }
-        if self.node.transport.is_failing(node) {
-            return Link::default();
-        }
+        let link = self.link_to_region_of(node);
+        let is_failing =
+            self.node.transport.is_failing(node) || self.strangers.is_silent(node, link.round_trip, self.now);
+        if is_failing { Link::default() } else { link }
+    }
+
+    fn link_to_region_of(&self, node: NodeId) -> Link {
         let region = |node: &NodeId| self.map.member(*node).map(|member| &member.region);
         if region(&node) == region(&self.node.id) {
             return Link { health: Health::Well, ..Link::default() };
@@ -79,8 +83,14 @@ impl Worker {
 
     /// Stops waiting for nodes that have gone out of reach.
     pub(super) fn recall_from_the_lost(&mut self) {
+        let awaited = self.tickets.peers();
+        awaited.iter().for_each(|&node| self.strangers.await_answer(node, self.now));
+        let is_stranger = |node| !self.neighbours.contains(&node) && self.map.members.contains_key(&node);
+        for node in self.strangers.to_ping(self.now, is_stranger) {
+            self.node.transport.send(node, LANE, frames::CALLS, frames::of_worker(Vec::new(), self.number()));
+        }
         let lost: Vec<NodeId> =
-            self.tickets.peers().into_iter().filter(|&node| self.link(node).health == Health::Down).collect();
+            awaited.into_iter().filter(|&node| self.link(node).health == Health::Down).collect();
         for node in lost {
             for pending in self.tickets.take_all(|pending| pending.with == Holder::Peer(node)) {
                 if pending.call.may_take_effect() {
@@ -93,6 +103,7 @@ impl Worker {
     }
 
     pub(super) fn take_peer_answers(&mut self, from: NodeId, mut responses: &[u8]) {
+        self.strangers.hear_from(from);
         while let Some((ticket, answer)) = render::take_response(&mut responses) {
             let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
             if !self.refuse_if_unread(&pending, answer.len()) {
