@@ -4,6 +4,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -33,6 +34,8 @@ struct Sink {
     sample: f64,
     /// One moment on both clocks. Later ones are counted from it, in case the wall clock is stepped.
     epoch: (Instant, Duration),
+    /// From then on a client's map may be stale, so any node may have passed a request on.
+    shards_move: Arc<AtomicBool>,
 }
 
 impl Recorder {
@@ -44,7 +47,15 @@ impl Recorder {
             queue.into_iter().try_for_each(|record| file.write(record))?;
             file.finish().map(drop)
         });
-        Ok(Self { sink: Sink { records, sample, epoch: (Instant::now(), since_1970()) }, writer })
+        Ok(Self {
+            sink: Sink {
+                records,
+                sample,
+                epoch: (Instant::now(), since_1970()),
+                shards_move: Arc::default(),
+            },
+            writer,
+        })
     }
 
     pub fn covers(&self, list: &str) -> bool {
@@ -86,6 +97,10 @@ impl Recorder {
         self.sink.send(Fault::Cut { sides, since_us, until_us });
     }
 
+    pub fn shards_begin_to_move(&self) {
+        self.sink.shards_move.store(true, SeqCst);
+    }
+
     pub fn disk_lost(&self, node: &str, since: Option<Instant>, at: Instant) {
         let since_us = since.map_or(0, |since| self.sink.micros(since));
         self.sink.send(Fault::DiskLost { node: node.into(), since_us, at_us: self.sink.micros(at) });
@@ -111,7 +126,8 @@ impl Sink {
 
     fn convert(&self, attempt: &trellis_client::Attempt<'_>) -> Attempt {
         let (node, region) = (attempt.node.name.as_str().into(), attempt.node.region.as_str().into());
-        let route = Route { session: attempt.session, node, region, passed_on: attempt.passed_on };
+        let passed_on = attempt.passed_on || self.shards_move.load(SeqCst);
+        let route = Route { session: attempt.session, node, region, passed_on };
         Attempt::sent(route, self.micros(attempt.sent), attempt.call)
             .answered(self.micros(attempt.ended) + 1, attempt.answer)
     }

@@ -13,6 +13,7 @@ pub fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
     config.dir = args.dir.clone();
     config.regions = scenario.region_names().collect();
     config.nodes_per_region = args.nodes_per_region.unwrap_or(scenario.cluster.nodes_per_region);
+    config.spares_per_region = scenario.cluster.spares_per_region;
     config.settings.extend(scenario.cluster.node.clone());
     for setting in &args.node_setting {
         config

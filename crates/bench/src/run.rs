@@ -66,7 +66,7 @@ fn measure(args: &Args) -> Result<Measured> {
     let cluster = args.nodes.is_empty().then(|| launch::launch(args, &plan.scenario)).transpose()?;
     if let Some(cluster) = &cluster {
         plan.access = cluster.access().clone();
-        plan.nodes = cluster.nodes().iter().map(|node| node.grpc.to_string()).collect();
+        plan.nodes = cluster.founders().iter().map(|node| node.grpc.to_string()).collect();
     }
     let map = block_on(async { Ok(fetch_map(&plan.nodes, &plan.access).await?) })?;
     fit(&plan, &map)?;

@@ -118,6 +118,9 @@ pub struct Mix {
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
     pub nodes_per_region: usize,
+    /// Further nodes, for faults that `join` them.
+    #[serde(default)]
+    pub spares_per_region: usize,
     /// Each way between two regions, once the lists are loaded. It shrinks with the scale.
     pub bandwidth_mbit: Option<f64>,
     /// All nodes together get only this many cores, so that one machine can overload them.
@@ -210,7 +213,9 @@ impl Scenario {
             self.duration_s > 0 && self.times().all(|time| run.contains(time)),
             "all times lie within duration_s"
         );
-        let is_aimed = |timed: &TimedFault| timed.fault.is_repair() || !timed.fault.names().is_empty();
+        let is_aimed = |TimedFault { fault, .. }: &TimedFault| {
+            fault.is_repair() || fault.is_about_spares() || !fault.names().is_empty()
+        };
         ensure!(self.faults.iter().all(is_aimed), "a fault names a node or a region");
         ensure!(self.random_faults.iter().all(RandomFaults::is_valid), "last_s and rest_s are [least, most]");
         ensure!(

@@ -71,7 +71,7 @@ pub fn strike(saboteur: &Saboteur, kind: CutKind, rng: &mut SmallRng, until: Ins
         }
         CutKind::Node => {
             let node: Vec<_> =
-                saboteur.cluster.nodes().choose(rng).map(|node| node.name.clone()).into_iter().collect();
+                saboteur.nodes_in_use().choose(rng).map(|node| node.name.clone()).into_iter().collect();
             announce("cut_node", &node);
             saboteur.isolate(&node)?;
         }

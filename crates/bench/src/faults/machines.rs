@@ -15,7 +15,6 @@ use trellis_demo::LocalCluster;
 
 use super::Saboteur;
 use super::timed::stutter;
-use crate::nodes;
 use crate::plan::sleep_until;
 
 const COPY: &str = "old";
@@ -41,6 +40,10 @@ pub enum MachineKind {
     OldDisk,
     EmptyDisk,
     FlippedBits,
+    /// A spare joins.
+    Join,
+    /// A spare that has joined is removed. If there is none, one joins.
+    Leave,
 }
 
 pub struct Machines<'a> {
@@ -59,7 +62,7 @@ impl<'a> Machines<'a> {
     /// Returns once all nodes have been started again.
     pub fn strike(&mut self, kind: MachineKind, rng: &mut SmallRng, until: Instant) -> Result<()> {
         let (saboteur, cluster) = (self.saboteur, self.saboteur.cluster);
-        let node = cluster.nodes().choose(rng).context("the cluster has no node")?.name.clone();
+        let node = cluster.founders().choose(rng).context("the cluster has no node")?.name.clone();
         let one = std::slice::from_ref(&node);
         match kind {
             MachineKind::Kill => {
@@ -107,6 +110,13 @@ impl<'a> Machines<'a> {
                 return self.wipe(&node);
             }
             MachineKind::FlippedBits => return self.flip_bits(node, rng),
+            MachineKind::Join | MachineKind::Leave => {
+                self.replace_tainted()?;
+                if let Err(error) = saboteur.wait_for_disks() {
+                    saboteur.object(format_args!("the cluster does not settle: {error:#}"));
+                }
+                return saboteur.change_members(matches!(kind, MachineKind::Leave), rng, until);
+            }
         }
         sleep_until(until);
         eprintln!("-- all machines run");
@@ -164,10 +174,8 @@ impl<'a> Machines<'a> {
         since: Option<Instant>,
         damage: impl FnOnce(&LocalCluster) -> Result<()>,
     ) -> Result<()> {
-        let (saboteur, scene, one) = (self.saboteur, self.saboteur.scene, &[node.to_owned()]);
-        if let Err(error) =
-            nodes::wait_for(&scene.http, &scene.map.members, scene.patience(), |status| status.unsettled == 0)
-        {
+        let (saboteur, one) = (self.saboteur, &[node.to_owned()]);
+        if let Err(error) = saboteur.wait_for_moves().and_then(|()| saboteur.wait_for_disks()) {
             saboteur.object(format_args!("the cluster does not settle: {error:#}"));
             return Ok(());
         }

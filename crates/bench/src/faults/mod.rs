@@ -5,16 +5,19 @@
 
 mod cuts;
 mod machines;
+mod members;
 mod random;
 mod saboteur;
 mod timed;
 
 use anyhow::Result;
+use trellis_demo::LocalCluster;
 
 use crate::nodes::{self, Status};
-use crate::plan::join;
+use crate::plan::{join, sleep_until};
 use crate::report::Violations;
 use crate::scene::Scene;
+pub use members::FULLEST;
 pub use random::RandomFaults;
 pub use saboteur::LostDisks;
 use saboteur::Saboteur;
@@ -29,6 +32,11 @@ pub fn inflict(scene: &Scene, violations: &mut Violations) -> Result<Vec<TimedFa
         let timed = timed::inflict(scene, saboteur.as_ref());
         random.map(join).transpose().and(timed)
     })?;
+    // Only the saboteur knows which spares have become part of the cluster.
+    for saboteur in saboteur.iter().filter(|saboteur| !saboteur.cluster.spares().is_empty()) {
+        sleep_until(scene.timing.end);
+        saboteur.each(&[], LocalCluster::start)?;
+    }
     violations.merge(saboteur.map(Saboteur::finish).unwrap_or_default());
     Ok(faults)
 }
@@ -40,6 +48,10 @@ pub fn mend(scene: &Scene) -> Result<()> {
         cluster.network().set_bandwidth(None)?;
         cluster.nodes().iter().try_for_each(|node| cluster.resume(&node.name))?;
         cluster.start_all()?;
+        if !cluster.spares().is_empty() {
+            cluster.founders().iter().try_for_each(|node| cluster.wait_until_live(&node.name))?;
+            cluster.wait_until_at_rest()?;
+        }
     } else if !scene.plan.scenario.faults.is_empty() || scene.plan.scenario.random_faults.is_some() {
         eprintln!("-- due: end all faults");
     }

@@ -8,6 +8,7 @@ use std::time::Instant;
 use anyhow::Result;
 use trellis_demo::LocalCluster;
 
+use super::members::Spares;
 use crate::population::Region;
 use crate::report::Violations;
 use crate::scene::Scene;
@@ -33,6 +34,7 @@ impl LostDisks {
 pub struct Saboteur<'a> {
     pub scene: &'a Scene<'a>,
     pub cluster: &'a LocalCluster,
+    pub spares: Spares,
     /// The cuts that part whole regions from all others, and since when.
     clean_cuts: Mutex<Vec<(Vec<String>, Instant)>>,
     violations: Mutex<Violations>,
@@ -42,8 +44,8 @@ pub struct Saboteur<'a> {
 
 impl<'a> Saboteur<'a> {
     pub fn new(scene: &'a Scene<'a>, cluster: &'a LocalCluster) -> Self {
-        let (clean_cuts, violations, mourned) = Default::default();
-        Self { scene, cluster, clean_cuts, violations, mourned }
+        let (spares, clean_cuts, violations, mourned) = Default::default();
+        Self { scene, cluster, spares, clean_cuts, violations, mourned }
     }
 
     pub fn announce(&self, kind: &str, names: &[String]) {
@@ -57,7 +59,7 @@ impl<'a> Saboteur<'a> {
     pub fn each(&self, names: &[String], act: fn(&LocalCluster, &str) -> Result<()>) -> Result<()> {
         self.look_for_crashes();
         let is_named = |name: &String| names.is_empty() || names.contains(name);
-        let nodes = self.cluster.nodes().iter();
+        let nodes = self.nodes_in_use().into_iter();
         nodes
             .filter(|node| is_named(&node.name) || is_named(&node.region))
             .try_for_each(|node| act(self.cluster, &node.name))
@@ -127,6 +129,6 @@ impl<'a> Saboteur<'a> {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -45,6 +45,11 @@ pub enum Fault {
     CutOneWay(Vec<String>),
     /// Ends all cuts. Those named, if any, stay cut off.
     Heal(Vec<String>),
+    /// Spares, of which `cluster.spares_per_region` says how many there are. Without a name, all.
+    Join(Vec<String>),
+    Leave(Vec<String>),
+    /// Lasts until the shards have come to rest. It names nobody.
+    Rest(Vec<String>),
 }
 
 impl Fault {
@@ -58,25 +63,32 @@ impl Fault {
             Self::Cut(_) => "cut",
             Self::CutOneWay(_) => "cut_one_way",
             Self::Heal(_) => "heal",
+            Self::Join(_) => "join",
+            Self::Leave(_) => "leave",
+            Self::Rest(_) => "rest",
         }
     }
 
     pub fn names(&self) -> &[String] {
         use Fault::*;
         let (Kill(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names) | Cut(names)
-        | CutOneWay(names) | Heal(names)) = self;
+        | CutOneWay(names) | Heal(names) | Join(names) | Leave(names) | Rest(names)) = self;
         names
     }
 
     pub fn names_mut(&mut self) -> &mut Vec<String> {
         use Fault::*;
         let (Kill(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names) | Cut(names)
-        | CutOneWay(names) | Heal(names)) = self;
+        | CutOneWay(names) | Heal(names) | Join(names) | Leave(names) | Rest(names)) = self;
         names
     }
 
     pub fn is_repair(&self) -> bool {
-        matches!(self, Self::Start(_) | Self::Resume(_) | Self::Heal(_))
+        matches!(self, Self::Start(_) | Self::Resume(_) | Self::Heal(_) | Self::Rest(_))
+    }
+
+    pub fn is_about_spares(&self) -> bool {
+        matches!(self, Self::Join(_) | Self::Leave(_))
     }
 
     fn strike(&self, saboteur: &Saboteur, until: Instant) -> Result<()> {
@@ -93,6 +105,9 @@ impl Fault {
                 saboteur.heal_but(&[]).and_then(|()| saboteur.cluster.network().partition_one_way(names))
             }
             Self::Heal(_) => saboteur.heal_but(names),
+            Self::Join(_) => saboteur.join(names),
+            Self::Leave(_) => saboteur.leave(names),
+            Self::Rest(_) => saboteur.rest(),
         }
     }
 }
@@ -109,7 +124,12 @@ pub(super) fn stutter(saboteur: &Saboteur, names: &[String], beat: Duration, unt
 
 /// Finds a misspelt name before the lists are loaded.
 pub fn validate(faults: &[TimedFault], members: &[Member]) -> Result<()> {
-    for name in faults.iter().flat_map(|timed| timed.fault.names()).filter(|name| *name != LEADER) {
+    for name in faults
+        .iter()
+        .filter(|timed| !timed.fault.is_about_spares())
+        .flat_map(|timed| timed.fault.names())
+        .filter(|name| *name != LEADER)
+    {
         let is_known = members.iter().any(|member| member.name == *name || member.region == *name);
         ensure!(is_known, "a fault names {name}, which is no node or region of the cluster");
     }
@@ -141,6 +161,9 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
             Some(saboteur) => {
                 *at_s = scene.seconds_now();
                 fault.strike(saboteur, next)?;
+                if matches!(fault, Fault::Rest(_)) {
+                    *at_s = scene.seconds_now();
+                }
             }
             None => eprintln!("-- due: {} {}", fault.kind(), fault.names().join(" ")),
         }

@@ -86,7 +86,7 @@ impl Worker {
         let awaited = self.tickets.peers();
         awaited.iter().for_each(|&node| self.strangers.await_answer(node, self.now));
         let is_stranger = |node| !self.neighbours.contains(&node) && self.map.members.contains_key(&node);
-        for node in self.strangers.to_ping(self.now, is_stranger) {
+        for node in self.strangers.due_pings(self.now, is_stranger) {
             self.node.transport.send(node, LANE, frames::CALLS, frames::of_worker(Vec::new(), self.number()));
         }
         let lost: Vec<NodeId> =

@@ -36,7 +36,7 @@ impl Strangers {
     }
 
     /// Forgets those that are no longer `of_interest`, and names the rest if a ping is due.
-    pub fn to_ping(&mut self, now: Duration, of_interest: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    pub fn due_pings(&mut self, now: Duration, of_interest: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         self.0.retain(|&node, _| of_interest(node));
         let due = self.0.iter_mut().filter(|(_, silence)| now >= silence.pinged + PING_EVERY);
         due.map(|(&node, silence)| {

@@ -1,6 +1,7 @@
 //! The figures that only some scenarios have, worked out from the waits of each second.
 
 mod backlog;
+mod growth;
 mod hot_list;
 mod overload;
 mod stretches;
@@ -20,8 +21,13 @@ pub type Named = BTreeMap<String, f64>;
 
 pub fn of(measured: &Measured) -> Named {
     let (run, mut figures) = (Run(measured), measured.findings.figures.clone());
-    let found =
-        [hot_list::figures(&run), backlog::figures(&run), overload::figures(&run), stretches::figures(&run)];
+    let found = [
+        growth::figures(&run),
+        hot_list::figures(&run),
+        backlog::figures(&run),
+        overload::figures(&run),
+        stretches::figures(&run),
+    ];
     figures.extend(found.into_iter().flatten().flatten().map(|(name, value)| (name.into(), value)));
     let most_memory = measured.tally.seconds.values().map(|second| second.most_memory).max();
     figures.extend(most_memory.map(|bytes| ("most_memory_mib".into(), (bytes >> 20) as f64)));
