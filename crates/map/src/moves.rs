@@ -63,7 +63,8 @@ impl ClusterMap {
     }
 
     /// Takes every step that the nodes' progress allows, in a [draft](Self::draft). Says whether there was any.
-    pub fn advance(&mut self, heard: &BTreeMap<NodeId, Progress>) -> bool {
+    /// Each move away from a live node that it begins comes out of the `allowance`.
+    pub fn advance(&mut self, heard: &BTreeMap<NodeId, Progress>, allowance: &mut usize) -> bool {
         let mut stepped = false;
         for shard in self.shard_ids() {
             for seat in self.seats() {
@@ -73,7 +74,7 @@ impl ClusterMap {
                 stepped |= self.change_hands(shard, seat, heard);
             }
         }
-        stepped | self.begin_moves() | self.remove_the_departed(heard)
+        stepped | self.begin_moves(allowance) | self.remove_the_departed(heard)
     }
 
     fn is_settling(&self, shard: ShardId, seat: Seat) -> bool {
@@ -112,7 +113,7 @@ impl ClusterMap {
         settles || lets_go
     }
 
-    fn begin_moves(&mut self) -> bool {
+    fn begin_moves(&mut self, allowance: &mut usize) -> bool {
         let (mut incoming, mut outgoing) =
             (BTreeMap::<NodeId, usize>::new(), BTreeMap::<NodeId, usize>::new());
         let (mut waiting, mut stepped) = (Vec::new(), false);
@@ -143,10 +144,13 @@ impl ClusterMap {
             let tenant = &mut tenants[seat.index()];
             let (incoming, outgoing) =
                 (incoming.entry(wanted).or_default(), outgoing.entry(tenant.node).or_default());
-            let is_busy =
-                tenant.predecessor.is_some() || moving >= MOST_IN_ONE_SHARD || *outgoing >= MOST_OUTGOING;
+            let is_busy = tenant.predecessor.is_some()
+                || moving >= MOST_IN_ONE_SHARD
+                || *outgoing >= MOST_OUTGOING
+                || *allowance == 0;
             if *incoming < MOST_INCOMING && !(is_present && is_busy) {
                 tenant.successor = Some(wanted);
+                *allowance -= usize::from(is_present);
                 (*incoming, *outgoing, stepped) = (*incoming + 1, *outgoing + 1, true);
             }
         }

@@ -48,6 +48,9 @@ pub struct ServeArgs {
     /// Replace a neighbour that has been silent for this long; 0 is never [default: 600]
     #[arg(long, value_name = "SECONDS")]
     pub replace_after_s: Option<u64>,
+    /// How many replicas may begin to move each second in the whole cluster, while it is in use [default: 10]
+    #[arg(long, value_name = "N")]
+    pub moves_per_s: Option<u32>,
     /// How many threads share the shards [default: half of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
@@ -106,6 +109,7 @@ pub struct Config {
     pub region: Option<String>,
     pub advertise: Option<String>,
     pub replace_after_s: u64,
+    pub moves_per_s: u32,
 }
 
 /// Where to listen, if not on the addresses by which others know this node.
@@ -137,6 +141,7 @@ impl Default for Config {
             region: None,
             advertise: None,
             replace_after_s: 600,
+            moves_per_s: 10,
         }
     }
 }
@@ -177,6 +182,7 @@ impl Config {
             region: args.region.or(file.region),
             advertise: args.advertise.or(file.advertise),
             replace_after_s: args.replace_after_s.unwrap_or(file.replace_after_s),
+            moves_per_s: args.moves_per_s.unwrap_or(file.moves_per_s),
         };
         if !config.join.is_empty() {
             config.prepare_to_join()?;
@@ -254,6 +260,7 @@ impl Config {
         ensure!((1..=MOST_SHARDS).contains(&self.shards), "shards must be from 1 to {MOST_SHARDS}");
         ensure!(self.memory_mib >= LEAST_MEMORY_MIB, "memory_mib must be at least {LEAST_MEMORY_MIB}");
         ensure!(self.members.len() <= usize::from(u16::MAX), "a cluster has at most {} members", u16::MAX);
+        ensure!(self.moves_per_s > 0, "moves_per_s must be at least 1");
         check_name("cluster", &self.cluster)?;
         ensure!(self.tls.is_none() || !self.insecure, "`insecure` and [tls] contradict each other; drop one");
         ensure!(

@@ -63,7 +63,8 @@ impl DigestScope {
 pub async fn digests(node: Arc<Node>, DigestQuery { shard, scope }: DigestQuery) -> Result<Digests, Error> {
     let permit = SCANS.acquire().await.expect("it is never closed");
     let (sender, unstored) = oneshot::channel();
-    node.inboxes.all()[shard.host(node.inboxes.all().len())].post(Event::Digests(shard, sender));
+    let inbox = &node.inboxes.all()[shard.host(node.inboxes.all().len())];
+    inbox.post(Event::Visit(Box::new(move |host| drop(sender.send(host.unstored_digests(shard))))));
     let unstored = unstored.await.ok().flatten().ok_or_else(|| errors::refused(Refusal::NotHere))?;
     let scan = move || {
         let _permit = permit;

@@ -74,6 +74,7 @@ fn listen(config: &Config, what: &str, address: &str) -> Result<TcpListener> {
 }
 
 async fn face_clients(node: Arc<Node>, http: TcpListener, grpc: TcpListener) -> Result<()> {
+    crate::membership::await_news(&node).await;
     let http = tokio::spawn(http::serve(node.clone(), http.try_into()?));
     let grpc = tokio::spawn(grpc::serve(node.clone(), grpc.try_into()?));
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

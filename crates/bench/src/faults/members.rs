@@ -62,6 +62,7 @@ impl Saboteur<'_> {
 
     /// Waits until the shards have come to rest, and notes how evenly.
     pub fn rest(&self) -> Result<()> {
+        self.nodes_in_use().iter().try_for_each(|node| self.cluster.wait_until_live(&node.name))?;
         let view = self.cluster.wait_until_at_rest()?;
         let members = view["members"].as_array().into_iter().flatten();
         let shares: Vec<u64> = members.filter_map(|member| member["shards"].as_u64()).collect();

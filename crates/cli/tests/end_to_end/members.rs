@@ -287,3 +287,17 @@ fn requests_go_around_a_frozen_node_that_is_no_neighbour() {
     cluster.resume(WEST_2).unwrap();
     list.get_patiently(WEST_2, &format!("?token={token}")).expect_ok();
 }
+
+#[test]
+fn a_founder_that_lost_its_map_takes_no_edits_for_shards_that_have_moved() {
+    let cluster = with_spares();
+    cluster.join(WEST_2).unwrap();
+    cluster.wait_until_at_rest().unwrap();
+    let list = list_at(&cluster, WEST_2);
+    cluster.kill(WEST).unwrap();
+    cluster.wipe_disk(WEST).unwrap();
+    cluster.restart(WEST);
+    list.post_patiently(WEST, "add", json!({"item": "milk"})).expect_ok();
+    let claim = list.decide(EAST, "claim", json!({"item": "milk", "shopper": "ann", "sync": "all"}));
+    assert_eq!(claim["outcome"]["verdict"], "won");
+}

@@ -47,13 +47,19 @@ impl LocalCluster {
 
     /// Waits until every shard is where it ought to be, and returns the view that says so.
     pub fn wait_until_at_rest(&self) -> Result<Value> {
-        let deadline = Instant::now() + self.config.ready_timeout;
+        let (mut epoch, mut moved) = (Value::Null, Instant::now());
         loop {
             let (_, view) = self.members_view().context("no member answers")?;
             if view["at_rest"] == true {
                 return Ok(view);
             }
-            ensure!(Instant::now() < deadline, "the shards did not come to rest in time: {view}");
+            if view["epoch"] != epoch {
+                (epoch, moved) = (view["epoch"].clone(), Instant::now());
+            }
+            ensure!(
+                moved.elapsed() < self.config.ready_timeout,
+                "the shards have stopped short of their places: {view}"
+            );
             std::thread::sleep(10 * PROBE_INTERVAL);
         }
     }

@@ -60,3 +60,14 @@ fn the_name_of_a_destroyed_node_comes_back_under_a_new_number() {
     cluster.apply(Change::Join(member(0, "west"))).unwrap();
     assert_eq!((cluster.map.node_named("n0"), &*cluster.map.destroyed), (Some(NodeId(10)), &[NodeId(0)][..]));
 }
+
+#[test]
+fn only_the_seats_of_a_lost_node_move_beyond_the_allowance() {
+    let mut cluster = Cluster::found(&REGIONS.repeat(2), 64);
+    cluster.apply(Change::Leave(NodeId(0))).unwrap();
+    cluster.apply(Change::Lose(NodeId(1))).unwrap();
+    let (mut next, mut allowance) = (cluster.map.draft(), 3);
+    next.advance(&Default::default(), &mut allowance);
+    let begun = |seat: usize| next.shards.iter().filter(|tenants| tenants[seat].successor.is_some()).count();
+    assert_eq!((begun(0), begun(1), allowance), (3, 32, 0));
+}

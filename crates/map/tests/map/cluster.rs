@@ -7,6 +7,8 @@ use trellis_mesh::NodeId;
 
 pub const REGIONS: [&str; 5] = ["west", "central", "north", "south", "east"];
 
+const ALLOWANCE: usize = 1000;
+
 pub struct Cluster {
     pub map: ClusterMap,
     /// How many seats have changed hands.
@@ -61,7 +63,7 @@ impl Cluster {
         self.unsettled.retain(|&shard, seat| !heard.contains_key(&self.map.shards[shard][*seat].node));
 
         let mut next = self.map.draft();
-        let stepped = next.advance(&heard);
+        let stepped = next.advance(&heard, &mut { ALLOWANCE });
         for (shard, (before, after)) in self.map.shards.iter().zip(&next.shards).enumerate() {
             for (seat, (before, after)) in before.iter().zip(after).enumerate() {
                 assert_eq!(next.members[&after.node].region, next.regions[seat], "a replica in each region");

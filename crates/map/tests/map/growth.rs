@@ -103,7 +103,7 @@ proptest! {
         let mut bytes = Cluster::found(&REGIONS, 8).map.encode();
         *at.get_mut(&mut bytes) = byte;
         if let Ok(map) = ClusterMap::decode(&bytes) {
-            map.draft().advance(&Default::default());
+            map.draft().advance(&Default::default(), &mut 10);
         }
     }
 }

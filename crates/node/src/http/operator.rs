@@ -54,8 +54,9 @@ async fn takes_edits(State(node): Shared) -> impl IntoResponse {
 }
 
 async fn takes_claims(State(node): Shared) -> Result<impl IntoResponse, Failure> {
-    let NodeStatus { shards, ordering, rejoining, .. } = NodeStatus::of(&node, &reports(&node).await?);
-    let lacking = (ordering < shards).then(|| {
+    let NodeStatus { takes_claims, shards, ordering, rejoining, .. } =
+        NodeStatus::of(&node, &reports(&node).await?);
+    let lacking = (!takes_claims).then(|| {
         format!(
             "{} of {shards} shards cannot order; {rejoining} have yet to rejoin since the start",
             shards - ordering

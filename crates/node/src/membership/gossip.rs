@@ -15,8 +15,10 @@ use crate::map::ClusterMap;
 use crate::node::Node;
 use crate::worker::uptime;
 
-/// Makes up for lost messages.
+/// Makes up for lost messages. A node that has just started, whose map may be old, does not wait so long.
 const REMIND_EVERY: Duration = Duration::from_secs(5);
+const NEWS_PATIENCE: Duration = Duration::from_millis(1500);
+const ASK_FOR_NEWS_EVERY: Duration = Duration::from_millis(40);
 const FETCH_PATIENCE: Duration = Duration::from_millis(400);
 
 pub async fn run(node: &Node, mut mailbox: Mailbox) {
@@ -43,7 +45,7 @@ pub async fn run(node: &Node, mut mailbox: Mailbox) {
             fetching_until = Instant::now() + FETCH_PATIENCE;
         }
         if Instant::now() >= next_reminder {
-            next_reminder = Instant::now() + REMIND_EVERY;
+            next_reminder = Instant::now() + uptime().clamp(FETCH_PATIENCE, REMIND_EVERY);
             remind(node);
         }
     }
@@ -52,6 +54,10 @@ pub async fn run(node: &Node, mut mailbox: Mailbox) {
 /// Says whether the message was a map.
 fn take_in(node: &Node, from: NodeId, message: Message) -> bool {
     let (membership, own) = (&node.membership, node.map.borrow().epoch);
+    if let Message::Epoch { epoch, .. } = message {
+        let latest = &mut *lock(&membership.latest_heard_of);
+        *latest = Some(epoch).max(*latest);
+    }
     lock(&membership.heard_at).insert(from, uptime());
     match message {
         Message::Epoch { epoch, wants_reply } if wants_reply || epoch < own => {
@@ -91,6 +97,19 @@ pub fn adopt(node: &Node, map: ClusterMap, encoded: Bytes) {
     *lock(&node.membership.encoded) = encoded;
     node.adopt(map);
     news.send(node, told);
+}
+
+/// A node may have lost seats while it was down, or its map with its disk. Edits that it took for those shards
+/// would merge, but claims would not wait for them. So it hears of the map before it opens its doors, if it can.
+pub async fn await_news(node: &Node) {
+    let (map, deadline) = (current(node), Instant::now() + NEWS_PATIENCE);
+    let contacts = contacts(&map, node.id);
+    let is_current =
+        || lock(&node.membership.latest_heard_of).is_some_and(|epoch| epoch <= current(node).epoch);
+    while !contacts.is_empty() && !is_current() && Instant::now() < deadline {
+        Message::Epoch { epoch: map.epoch, wants_reply: true }.send(node, contacts.iter().copied());
+        tokio::time::sleep(ASK_FOR_NEWS_EVERY).await;
+    }
 }
 
 fn contacts(map: &ClusterMap, me: NodeId) -> BTreeSet<NodeId> {

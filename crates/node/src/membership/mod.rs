@@ -12,6 +12,7 @@ mod disk;
 mod gossip;
 mod join;
 mod message;
+mod pace;
 mod register;
 mod report;
 mod steward;
@@ -29,6 +30,7 @@ use trellis_storage::DataFolder;
 
 pub use self::commands::{ClusterStatus, MemberCommand, MemberStatus};
 pub use self::disk::first_map;
+pub use self::gossip::await_news;
 pub use self::join::{JoinKey, admit};
 use self::message::Message;
 pub use self::register::ANSWER_FIELD;
@@ -46,6 +48,7 @@ pub struct Membership {
     /// This node as its config describes it, which the map is made to follow.
     me: Member,
     replace_after: Option<Duration>,
+    moves_per_s: u32,
     join_key: JoinKey,
     folder: Arc<DataFolder>,
     mailbox: mpsc::Sender<(NodeId, Message)>,
@@ -53,6 +56,8 @@ pub struct Membership {
     encoded: Mutex<Bytes>,
     /// The uptime at which each node last said anything here.
     heard_at: Mutex<BTreeMap<NodeId, Duration>>,
+    /// The highest epoch that any other node has named.
+    latest_heard_of: Mutex<Option<u64>>,
     desk: Desk,
 }
 
@@ -67,11 +72,13 @@ impl Membership {
         let membership = Self {
             me: config.me().clone(),
             replace_after: Some(Duration::from_secs(config.replace_after_s)).filter(|after| !after.is_zero()),
+            moves_per_s: config.moves_per_s,
             join_key,
             folder,
             mailbox: sender,
             encoded: Mutex::new(map.encode().into()),
             heard_at: Mutex::default(),
+            latest_heard_of: Mutex::default(),
             desk: Desk::default(),
         };
         (membership, mailbox)

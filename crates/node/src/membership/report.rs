@@ -46,7 +46,7 @@ pub async fn run(node: &Node) {
     }
 }
 
-pub async fn held_shards(node: &Node) -> Option<Vec<ShardStatus>> {
+async fn held_shards(node: &Node) -> Option<Vec<ShardStatus>> {
     Some(observe::reports(node).await?.into_iter().flat_map(|report| report.host.shards).collect())
 }
 

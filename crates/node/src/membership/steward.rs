@@ -13,11 +13,12 @@ use trellis_map::{Change, Progress};
 use trellis_mesh::NodeId;
 
 use super::message::probe;
-use super::report::held_shards;
+use super::pace::Pace;
 use super::{current, gossip, lock, register};
 use crate::map::ClusterMap;
 use crate::node::Node;
-use crate::worker::uptime;
+use crate::observe;
+use crate::worker::{Report, uptime};
 
 /// What has not been said again for this long is no longer meant.
 const FRESH_FOR: Duration = Duration::from_secs(2);
@@ -73,20 +74,19 @@ fn is_fresh(at: Duration) -> bool {
     uptime() < at + FRESH_FOR
 }
 
-async fn is_in_office(node: &Node) -> bool {
+/// The workers' reports, if this node leads the register's shard.
+async fn if_in_office(node: &Node) -> Option<Vec<Report>> {
     let map = current(node);
-    let shard = register::shard(&map);
-    map.is_seated(node.id, shard)
-        && held_shards(node)
-            .await
-            .into_iter()
-            .flatten()
-            .any(|it| it.shard == shard && it.ordering && it.leader == it.seat)
+    let shard = Some(register::shard(&map)).filter(|&shard| map.is_seated(node.id, shard))?;
+    let reports = observe::reports(node).await?;
+    let status =
+        reports.iter().flat_map(|report| &report.host.shards).find(|status| status.shard == shard)?;
+    (status.ordering && status.leader == status.seat).then_some(reports)
 }
 
 pub async fn run(node: &Node) {
     let (desk, mut maps) = (&node.membership.desk, node.map.subscribe());
-    let mut steward = Steward { node, lead: 0, crowd: None };
+    let mut steward = Steward { node, lead: 0, crowd: None, pace: Pace::new(node.membership.moves_per_s) };
     loop {
         let map = maps.borrow_and_update().clone();
         if !map.is_seated(node.id, register::shard(&map)) || map.is_at_rest() {
@@ -96,8 +96,8 @@ pub async fn run(node: &Node) {
             }
         }
         let wishes = desk.take_wishes();
-        if is_in_office(node).await
-            && let Err(error) = steward.write_next_map(wishes).await
+        if let Some(reports) = if_in_office(node).await
+            && let Err(error) = steward.write_next_map(wishes, &reports).await
         {
             tracing::debug!(error.message, "the cluster map stays as it is for now");
         }
@@ -111,10 +111,11 @@ struct Steward<'a> {
     lead: u64,
     /// The uptimes of the first and the last in a run of changes.
     crowd: Option<(Duration, Duration)>,
+    pace: Pace,
 }
 
 impl Steward<'_> {
-    async fn write_next_map(&mut self, wishes: Vec<Change>) -> Result<(), Error> {
+    async fn write_next_map(&mut self, wishes: Vec<Change>, reports: &[Report]) -> Result<(), Error> {
         let (node, map, now) = (self.node, current(self.node), uptime());
         let mut next = map.draft();
         // Whoever made a wish that is refused finds that out from the same map.
@@ -123,7 +124,9 @@ impl Steward<'_> {
             self.crowd = Some((self.crowd.map_or(now, |(first, _)| first), now));
         }
         self.crowd.take_if(|(first, last)| now >= *last + LULL || now >= *first + LONGEST_WAIT_FOR_LULL);
-        let has_moved = self.crowd.is_none() && next.advance(&node.membership.desk.progress());
+        let edits = reports.iter().map(|it| it.host.counters.edits + it.host.counters.changes_merged).sum();
+        let advance = |allowance: &mut usize| next.advance(&node.membership.desk.progress(), allowance);
+        let has_moved = self.crowd.is_none() && self.pace.allow(now, edits, advance);
         if granted.is_empty() && !has_moved {
             return Ok(());
         }
@@ -168,7 +171,7 @@ pub async fn hold_inquests(node: &Node) {
         let silent = std::mem::take(&mut *lock(&desk.silent));
         let silent: BTreeSet<NodeId> =
             silent.into_iter().filter(|(_, at)| is_fresh(*at)).map(|(id, _)| id).collect();
-        if is_in_office(node).await {
+        if if_in_office(node).await.is_some() {
             let map = current(node);
             let sample = |seat| {
                 let others = map.active(seat).into_iter().filter(|other| !silent.contains(other));

@@ -57,6 +57,10 @@ impl ReachLog {
         for (&node, member) in map.members.iter().filter(|(node, _)| **node != me) {
             let is_in_reach = peers.link(node).health != Health::Down;
             match (self.was_in_reach.get(&node), is_in_reach) {
+                (Some(true), false) if !map.neighbours(me).contains(&node) => {
+                    self.was_in_reach.remove(&node);
+                    continue;
+                }
                 (Some(true), false) => tracing::warn!(peer = member.name, "a peer is out of reach"),
                 (Some(false), true) => tracing::info!(peer = member.name, "a peer is back in reach"),
                 (None, true) => {}

@@ -49,7 +49,6 @@ pub enum Event {
     Synced(BatchId),
     Finished(Done),
     Vouch,
-    Digests(ShardId, oneshot::Sender<Option<Vec<(trellis_lattice::Key, trellis_replica::Digest)>>>),
     Report(oneshot::Sender<Report>),
     Inspect {
         shard: ShardId,

@@ -157,7 +157,6 @@ impl Worker {
             Event::Finished(done) => self.host.finished(done),
             Event::Vouch => self.host.vouch(),
             Event::Report(asker) => drop(asker.send(self.report())),
-            Event::Digests(shard, asker) => drop(asker.send(self.host.unstored_digests(shard))),
             Event::Inspect { shard, key, asker } => drop(asker.send(self.host.inspect(shard, &key))),
             Event::Visit(work) => work(&mut self.host),
             Event::Look => self.look(),
