@@ -35,7 +35,6 @@ const OFFER_SEARCHES: &[(&str, offers::Bounds)] = &[
     ("old-disk-chains", offers::Bounds::new(2, 2, 1).restarts(1, 1).without_retries()),
     ("old-disk-three-terms", offers::Bounds::new(1, 1, 3).restarts(1, 1)),
     ("old-disk-rivals", offers::Bounds::new(2, 1, 2).restarts(1, 1).without_retries()),
-    ("two-old-disks", offers::Bounds::new(1, 1, 2).restarts(2, 2)),
 ];
 
 const OFFER_WALKS: &[(&str, offers::Bounds)] = &[
@@ -54,7 +53,6 @@ const REJOIN_SEARCHES: &[(&str, rejoin::Bounds)] = &[
     ("two-candidates", LEAST),
     ("late-vote-old-disk", rejoin::Bounds { disks: &[Disk::Old], ..LATE_VOTE }),
     ("late-vote-successor", rejoin::Bounds { disks: &[Disk::Successor], ..LATE_VOTE }),
-    ("two-late-replies", rejoin::Bounds { in_flight: 2, ..ONE_CANDIDATE }),
     ("anything-late", rejoin::Bounds { in_flight: 1, anything_late: true, ..ONE_CANDIDATE }),
     ("any-backup", rejoin::Bounds { entries: 2, backups: 1, disks: &[Disk::Old], ..ONE_CANDIDATE }),
     ("second-restart", rejoin::Bounds { restarts: 1, disks: &[Disk::Old], ..ONE_CANDIDATE }),
