@@ -177,6 +177,7 @@ impl<O: Object> Shard<O> {
     pub fn is_due(&self, cx: &Context) -> bool {
         !self.replica.tenancy.is_gone()
             && (self.cache.pending() > 0
+                || self.replica.checkpoints.is_drafting()
                 || cx.now() >= self.next_chores
                 || cx.since(self.last_input) < DOZE_AFTER
                 || self.health != self.current_health(cx)
@@ -193,6 +194,7 @@ impl<O: Object> Shard<O> {
         if !self.replica.is_open() {
             return false;
         }
+        self.continue_checkpoint(cx);
         let health = self.current_health(cx);
         let arrived = health.0.minus(self.health.0);
         let changed = std::mem::replace(&mut self.health, health) != health;

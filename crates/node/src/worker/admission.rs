@@ -16,9 +16,9 @@ use crate::errors;
 const LATE: Duration = Duration::from_millis(20);
 /// For how long the queue must have been late before floods are shed, and before anything is.
 const SHED_FLOODS_AFTER: Duration = Duration::from_millis(100);
-const SHED_ALL_AFTER: Duration = Duration::from_millis(300);
-/// The wait at which a queue is held in an overload.
-const TOO_LATE: Duration = Duration::from_millis(60);
+const SHED_ALL_AFTER: Duration = Duration::from_millis(600);
+/// The wait at which a queue is held in an overload. A shared machine can be slow for this long, and recover.
+const TOO_LATE: Duration = Duration::from_millis(200);
 /// After shedding a flood, a worker sheds the next without delay for this long.
 const WARY_FOR: Duration = Duration::from_secs(1);
 /// Of this many requests that are let in, one list may have `FAIR_SHARE`.

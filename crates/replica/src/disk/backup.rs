@@ -68,7 +68,8 @@ impl<O: Object> Shard<O> {
 
     /// The generation of the first checkpoint that holds every object as it is now.
     pub fn next_generation(&self) -> u64 {
-        self.replica.checkpoints.generation + u64::from(!self.cache.lists.dirty.is_empty())
+        self.replica.checkpoints.generation
+            + u64::from(self.replica.checkpoints.is_drafting() || !self.cache.lists.dirty.is_empty())
     }
 
     /// Whether the store has that generation. If not, hurries it.

@@ -12,11 +12,12 @@ use crate::host::context::Context;
 use crate::life::lives::Life;
 use crate::object::cache::Evicted;
 use crate::object::history::EXPIRY_SLACK_MILLIS;
+use crate::object::slot::prefetch;
 use crate::order::offer::Offer;
 use crate::order::raft_log::RaftLog;
 use crate::shard::Shard;
 use crate::store::{Row, Table};
-use crate::{BatchId, ShardId, wire};
+use crate::{BatchId, PREFETCHED, ShardId, wire};
 
 /// However short of memory or disk, a shard is not written more often than this.
 const LEAST_INTERVAL: Duration = Duration::from_millis(500);
@@ -60,9 +61,17 @@ pub struct Checkpoints {
     pub salvage: Salvage,
     /// The first batch with a record of this generation.
     first_batch: Option<BatchId>,
+    draft: Option<Draft>,
     writing: Option<Writing>,
     last: Duration,
     next: Duration,
+}
+
+#[derive(Default)]
+struct Draft {
+    rows: Vec<Row>,
+    histories: Vec<(Key, u64)>,
+    slice: usize,
 }
 
 struct Writing {
@@ -80,6 +89,7 @@ impl Checkpoints {
             replaying: 0,
             salvage: Salvage::default(),
             first_batch: None,
+            draft: None,
             writing: None,
             last: cx.now(),
             next: cx.now() + cx.settings.checkpoint_every.mul_f32(cx.rng.random()),
@@ -95,7 +105,11 @@ impl Checkpoints {
     }
 
     pub fn is_writing(&self) -> bool {
-        self.writing.is_some()
+        self.is_drafting() || self.writing.is_some()
+    }
+
+    pub fn is_drafting(&self) -> bool {
+        self.draft.is_some()
     }
 
     pub fn is_salvaging(&self) -> bool {
@@ -119,16 +133,14 @@ impl<O: Object> Shard<O> {
 
     /// Makes room in memory. Objects that changed must be written first.
     pub fn shrink(&mut self, cx: &mut Context) {
-        if self.replica.is_open() && !self.cache.evict(cx, self.replica.checkpoints.stored) {
+        if self.replica.is_open() && self.cache.evict(cx, self.replica.checkpoints.stored) {
             self.checkpoint(cx);
         }
     }
 
+    /// Begins one, unless one is under way or there is nothing to write.
     pub fn checkpoint(&mut self, cx: &mut Context) {
-        self.replica.drive_raft(cx);
-        self.run_tasks(cx);
-        let (id, replica) = (self.replica.id, &mut self.replica);
-        let checkpoints = &mut replica.checkpoints;
+        let checkpoints = &mut self.replica.checkpoints;
         if checkpoints.is_writing()
             || checkpoints.replaying > 0
             || cx.since(checkpoints.last) < LEAST_INTERVAL
@@ -137,31 +149,51 @@ impl<O: Object> Shard<O> {
         }
         // Uneven, so that shards which were once written together drift apart.
         checkpoints.next = cx.now() + cx.settings.checkpoint_every.mul_f32(cx.rng.random_range(0.85..1.0));
-        if checkpoints.first_batch.is_none() && self.cache.lists.dirty.is_empty() {
-            return;
+        if checkpoints.first_batch.is_some() || !self.cache.lists.dirty.is_empty() {
+            checkpoints.draft =
+                Some(Draft { slice: cx.settings.limits.checkpoint_slice, ..Draft::default() });
+            self.continue_checkpoint(cx);
         }
-        checkpoints.generation += 1;
-        checkpoints.last = cx.now();
+    }
 
-        let mut keys = std::mem::take(&mut self.cache.lists.dirty);
-        keys.sort_unstable();
-        let (mut rows, mut histories) = (Vec::with_capacity(keys.len() * 3 / 2 + 1), Vec::new());
-        cx.counters.checkpoints += 1;
+    /// Encodes a slice of the changed objects, so that no turn of the loop grows long. One that changes again
+    /// is encoded again, and the later row counts. The checkpoint is cut in the turn that leaves none over.
+    pub fn continue_checkpoint(&mut self, cx: &mut Context) {
+        let Some(mut draft) = self.replica.checkpoints.draft.take() else { return };
+        self.replica.drive_raft(cx);
+        self.run_tasks(cx);
+        let (id, dirty) = (self.replica.id, &mut self.cache.lists.dirty);
+        let keys: Vec<Key> = dirty.drain(..draft.slice.min(dirty.len())).collect();
         cx.counters.objects_written += keys.len() as u64;
-        for key in keys {
-            let slot = self.cache.get(&key).expect("a changed object stays in memory");
-            cx.scratch.clear();
-            slot.encode_row(&mut cx.scratch);
-            rows.push(Row {
-                table: Table::Objects,
-                key: object_key(id, key.as_bytes()),
-                value: Some(cx.scratch.clone()),
-            });
-            rows.extend(slot.history.recent.iter().map(|kept| outcome_row(id, &key, kept)));
-            if !slot.history.recent.is_empty() {
-                histories.push((key, slot.head.position));
+        for keys in keys.chunks(PREFETCHED) {
+            prefetch(keys.iter().filter_map(|key| self.cache.get(key)));
+            for key in keys {
+                let slot = self.cache.slots.get_mut(key).expect("a changed object stays in memory");
+                slot.listed_dirty = false;
+                cx.scratch.clear();
+                slot.encode_row(&mut cx.scratch);
+                let value = Some(cx.scratch.clone());
+                draft.rows.push(Row { table: Table::Objects, key: object_key(id, key.as_bytes()), value });
+                draft.rows.extend(slot.history.recent.iter().map(|kept| outcome_row(id, key, kept)));
+                if !slot.history.recent.is_empty() {
+                    draft.histories.push((key.clone(), slot.head.position));
+                }
             }
         }
+        if self.cache.lists.dirty.is_empty() {
+            self.cut_checkpoint(cx, draft);
+        } else {
+            // It must overtake whatever keeps changing objects.
+            draft.slice += draft.slice / 8 + 1;
+            self.replica.checkpoints.draft = Some(draft);
+        }
+    }
+
+    fn cut_checkpoint(&mut self, cx: &mut Context, Draft { mut rows, histories, .. }: Draft) {
+        let (id, replica) = (self.replica.id, &mut self.replica);
+        let checkpoints = &mut replica.checkpoints;
+        cx.counters.checkpoints += 1;
+        (checkpoints.generation, checkpoints.last) = (checkpoints.generation + 1, cx.now());
         checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
 
         let state = State {

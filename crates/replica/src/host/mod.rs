@@ -13,7 +13,6 @@ pub mod status;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use trellis_lattice::{Key, Malformed, Object};
 use trellis_mesh::{Clock, NodeId, Peers};
 
@@ -21,6 +20,7 @@ use self::context::Context;
 use crate::disk::checkpoint::Base;
 use crate::disk::record::Record;
 use crate::message::Message;
+use crate::object::slot::prefetch;
 use crate::shard::Shard;
 use crate::{
     Answer, BatchId, Done, ObjectStatus, Output, Refusal, Request, Settings, ShardId, Status, Tenant, wire,
@@ -159,9 +159,7 @@ impl<O: Object> Host<O> {
     /// most of the cost of a request, and this way the waits overlap.
     pub fn prefetch<'a>(&self, objects: impl Iterator<Item = (ShardId, &'a Key)>) {
         let caches = objects.filter_map(|(id, key)| Some((&self.shard(id)?.cache, key))).take(PREFETCHED);
-        let slots: SmallVec<[_; PREFETCHED]> = caches.filter_map(|(cache, key)| cache.get(key)).collect();
-        slots.iter().for_each(|slot| slot.prefetch());
-        slots.iter().for_each(|slot| slot.prefetch_contents());
+        prefetch(caches.filter_map(|(cache, key)| cache.get(key)));
     }
 
     /// This batch and all before it are on disk.
@@ -186,6 +184,7 @@ impl<O: Object> Host<O> {
             self.tick(out);
         }
         self.pull();
+        self.shrink_cache();
         for at in std::mem::take(&mut self.stirred) {
             let shard = self.shards[at].as_mut().expect("shards are never removed");
             shard.flush(&mut self.cx);
@@ -277,7 +276,8 @@ impl<O: Object> Host<O> {
     fn tick(&mut self, out: &mut Output) {
         let now = self.cx.now();
         self.cx.outbox.expire(now);
-        let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0;
+        let over_budget = self.cx.cached_bytes > self.cx.settings.cache_bytes;
+        let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
         for at in 0..self.shards.len() {
             let Some(shard) = &mut self.shards[at] else { continue };
             if !shard.is_due(&self.cx) {
@@ -291,7 +291,6 @@ impl<O: Object> Host<O> {
                 self.pulling.push_back(at);
             }
         }
-        self.shrink_cache();
         self.release_log(out);
         self.last_tick = now;
         self.next_tick = now + if restless { TICK } else { IDLE_TICK };
@@ -312,16 +311,13 @@ impl<O: Object> Host<O> {
         }
     }
 
+    /// A little in every turn, and more the further the cache is over its budget.
     fn shrink_cache(&mut self) {
-        // A few shards a tick, so that no turn of the loop grows long.
-        for _ in 0..self.shards.len().min(4) {
-            if self.cx.cached_bytes <= self.cx.settings.cache_bytes {
-                break;
-            }
-            self.next_to_shrink = (self.next_to_shrink + 1..self.shards.len())
-                .chain(0..=self.next_to_shrink)
-                .find(|at| self.shards[*at].is_some())
-                .unwrap_or(0);
+        let budget = self.cx.settings.cache_bytes;
+        let excess = self.cx.cached_bytes.saturating_sub(budget);
+        for _ in 0..(excess * 512).div_ceil(budget.max(1)).min(32) {
+            let mut later = (self.next_to_shrink + 1..self.shards.len()).chain(0..=self.next_to_shrink);
+            self.next_to_shrink = later.find(|at| self.shards[*at].is_some()).unwrap_or(0);
             self.with_index(self.next_to_shrink, Shard::shrink);
         }
     }

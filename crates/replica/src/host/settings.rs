@@ -39,6 +39,8 @@ pub struct Limits {
     pub unagreed_edits: usize,
     /// The largest delta that a bid carries to every witness. A larger one goes by the leader.
     pub bid_bytes: usize,
+    /// Objects that a checkpoint encodes in one turn, at first.
+    pub checkpoint_slice: usize,
     /// Objects named in one page of a catch-up.
     pub listed_objects: usize,
     /// Outcomes sent in one message.
@@ -60,6 +62,7 @@ impl Default for Limits {
             raft_entries: 2048,
             unagreed_edits: 48,
             bid_bytes: 32 << 10,
+            checkpoint_slice: 256,
             listed_objects: 4096,
             fetched_outcomes: 20_000,
             bulk_window: (256, 4096),
@@ -77,6 +80,7 @@ impl Limits {
             raft_entries: 3,
             unagreed_edits: 5,
             bid_bytes: 300,
+            checkpoint_slice: 1,
             listed_objects: 2,
             fetched_outcomes: 24,
             bulk_window: (1, 2),

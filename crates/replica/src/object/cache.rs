@@ -1,5 +1,8 @@
 //! The objects of one shard that are in memory: a bounded cache over the store.
 
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
 use trellis_lattice::{Key, Object, Seen};
 
 use super::edit_ids::{EditId, EditIds};
@@ -9,11 +12,15 @@ use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
 use crate::{Answer, Map, Refusal, ShardId};
 
+const EVICTION_LOOKS: usize = 64;
+
 pub struct Cache<O> {
     pub slots: Map<Key, Box<Slot<O>>>,
     pub lists: Lists,
     /// Covers every object that is only in the store, so that a short catch-up need not scan it.
     pub evicted: Evicted,
+    /// Every cached object, in the order in which eviction looks at them.
+    round: VecDeque<Key>,
     parked: Map<Key, Vec<Task>>,
     to_load: Vec<Key>,
     /// Edit ids outlive their object's stay in memory.
@@ -26,8 +33,8 @@ pub struct Lists {
     /// Visited in this turn, with something waiting.
     pub stirred: Vec<Key>,
     pub busy: Vec<Key>,
-    /// Changed since the last checkpoint began.
-    pub dirty: Vec<Key>,
+    /// Changed since a checkpoint last took them.
+    pub dirty: VecDeque<Key>,
 }
 
 #[derive(Default)]
@@ -42,6 +49,7 @@ impl<O: Object> Cache<O> {
             slots: cx.map(),
             lists: Lists::default(),
             evicted: Evicted::default(),
+            round: VecDeque::new(),
             parked: cx.map(),
             to_load: Vec::new(),
             loose_ids: cx.map(),
@@ -84,6 +92,7 @@ impl<O: Object> Cache<O> {
         let mut slot = Slot::new(key.clone(), row, ids).expect("the store returns what was written to it");
         slot.recount(cx);
         self.slots.insert(key.clone(), Box::new(slot));
+        self.round.push_back(key.clone());
         if self.parked.is_empty() {
             self.parked.shrink_to(64);
         }
@@ -128,22 +137,23 @@ impl<O: Object> Cache<O> {
         self.loose_ids.shrink_to(self.loose_ids.len() * 2);
     }
 
-    /// Drops the objects used longest ago, of those that the store has. Says whether that freed enough.
+    /// Looks at a few objects in turn, and drops those that the store has and nobody has used since the last
+    /// look. Says whether many had to stay only because they are not yet written.
     pub fn evict(&mut self, cx: &mut Context, stored_generation: u64) -> bool {
-        let wanted = self.slots.len() / 8 + 1;
-        let mut spare: Vec<_> = self
-            .slots
-            .values()
-            .filter(|slot| slot.saved_by <= stored_generation && slot.busy.is_none() && !slot.listed_busy)
-            .map(|slot| (slot.used_at, &slot.key))
-            .collect();
-        let enough = spare.len() >= wanted;
-        if spare.len() > wanted {
-            spare.select_nth_unstable_by_key(wanted, |(used_at, _)| *used_at);
-        }
-        let keys: Vec<Key> = spare.into_iter().take(wanted).map(|(_, key)| key.clone()).collect();
-        for key in keys {
-            let slot = self.slots.remove(&key).expect("just seen");
+        let (looks, mut unwritten) = (self.round.len().min(EVICTION_LOOKS), 0);
+        for _ in 0..looks {
+            let key = self.round.pop_front().expect("counted");
+            let Entry::Occupied(mut entry) = self.slots.entry(key) else {
+                unreachable!("the round names what is cached")
+            };
+            let slot = entry.get_mut();
+            let wanted = std::mem::take(&mut slot.used) || slot.busy.is_some() || slot.listed_busy;
+            if wanted || slot.saved_by > stored_generation {
+                unwritten += usize::from(!wanted);
+                self.round.push_back(slot.key.clone());
+                continue;
+            }
+            let (key, slot) = entry.remove_entry();
             cx.counters.evictions += 1;
             cx.cached_bytes -= slot.counted_bytes as usize;
             self.evicted.seen.join(slot.seen());
@@ -152,7 +162,7 @@ impl<O: Object> Cache<O> {
                 self.loose_ids.insert(key, slot.ids);
             }
         }
-        enough
+        unwritten * 2 > looks
     }
 
     /// Forgets everything, when the shard leaves this node.

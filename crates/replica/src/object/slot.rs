@@ -5,6 +5,7 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use trellis_lattice::{Key, Malformed, Object, Point, Seen};
 
 use super::edit_ids::EditIds;
@@ -17,7 +18,7 @@ use crate::order::offer::Attempt;
 use crate::spread::fetch::Fetching;
 use crate::spread::read::Reader;
 use crate::spread::stream::Delayed;
-use crate::{BatchId, Frontier, wire};
+use crate::{BatchId, Frontier, PREFETCHED, wire};
 
 /// Where `agreed` stands in the object's sequence of entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,11 +45,13 @@ pub struct Slot<O> {
     pub written_in: BatchId,
     /// Every turn after this one is known to have heard this replica, if it gathered.
     pub heard_after: u64,
-    pub used_at: u32,
+    /// Visited since eviction last looked at it.
+    pub used: bool,
     /// The memory that it was last counted at.
     pub counted_bytes: u32,
     /// The generation of the checkpoint that will hold, or holds, its latest state.
     pub saved_by: u64,
+    pub listed_dirty: bool,
     pub changed: bool,
     pub stirred: bool,
     pub listed_busy: bool,
@@ -82,6 +85,13 @@ pub fn decode_row(row: &[u8]) -> Result<((Head, Seen), &[u8]), Malformed> {
     wire::decode_front(row)
 }
 
+/// Brings a few objects into the processor's cache in two sweeps, so that the waits for memory overlap.
+pub fn prefetch<'a, O: Object>(slots: impl Iterator<Item = &'a Slot<O>>) {
+    let slots: SmallVec<[_; PREFETCHED]> = slots.collect();
+    slots.iter().for_each(|slot| slot.prefetch());
+    slots.iter().for_each(|slot| slot.prefetch_contents());
+}
+
 impl<O: Object> Slot<O> {
     pub fn new(key: Key, row: Option<&[u8]>, ids: EditIds) -> Result<Self, Malformed> {
         let (head, object) = match row {
@@ -100,9 +110,10 @@ impl<O: Object> Slot<O> {
             ids,
             busy: None,
             written_in: BatchId::default(),
-            used_at: 0,
+            used: false,
             counted_bytes: 0,
             saved_by: 0,
+            listed_dirty: false,
             changed: false,
             stirred: false,
             listed_busy: false,
@@ -110,13 +121,13 @@ impl<O: Object> Slot<O> {
     }
 
     /// Touches the slot's own cache lines.
-    pub fn prefetch(&self) {
-        black_box((self.head.turn, self.used_at, self.history.stored_through, self.object.heap_bytes()));
+    fn prefetch(&self) {
+        black_box((self.head.turn, self.used, self.history.stored_through, self.object.heap_bytes()));
         black_box((self.ids.heap_bytes(), self.key.kind(), self.seen().is_empty()));
     }
 
     /// Touches what the slot points to.
-    pub fn prefetch_contents(&self) {
+    fn prefetch_contents(&self) {
         self.object.prefetch();
         self.ids.prefetch();
     }

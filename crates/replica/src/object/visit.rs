@@ -79,11 +79,11 @@ impl<O: Object> Visit<'_, O> {
     /// Keeps the cache's books after a visit.
     pub fn finish(self, lists: &mut Lists) {
         let Self { replica, cx, slot } = self;
-        slot.used_at = cx.now().as_secs() as u32;
+        slot.used = true;
         if std::mem::take(&mut slot.changed) {
-            let generation = replica.checkpoints.generation + 1;
-            if std::mem::replace(&mut slot.saved_by, generation) != generation {
-                lists.dirty.push(slot.key.clone());
+            slot.saved_by = replica.checkpoints.generation + 1;
+            if !std::mem::replace(&mut slot.listed_dirty, true) {
+                lists.dirty.push_back(slot.key.clone());
             }
             slot.recount(cx);
             if replica.watched.contains(&slot.key) {
