@@ -204,3 +204,21 @@ fn a_claim_that_is_taken_by_way_of_the_next_one_names_no_region_unheard() {
     ",
     );
 }
+
+#[test]
+fn an_edit_from_behind_damage_does_not_escape_the_removal_that_saw_it() {
+    let edits = "ann@west add milk 1 -> ok\n".repeat(200);
+    tell(&format!(
+        "
+        cut west
+        {edits}
+        ann@west add eggs 6   -> ok
+        ann@east remove eggs  -> ok
+        crash west
+        flip west
+        heal
+        settle
+        bob@north claim eggs all  -> absent
+    "
+    ));
+}

@@ -2,7 +2,8 @@
 //!
 //! What comes before the damage is simply an old disk, and peers make up for the rest, except for this
 //! node's own edits that never left it. Once the replica has caught up, each of those that no peer has is
-//! merged after all, or, if what it built on was destroyed, made again under a new dot.
+//! merged after all, unless it built on an edit of the same object that was destroyed. Made again under a
+//! new dot, it would escape the removals that have seen it, and itself remove what it never saw.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -75,7 +76,7 @@ impl<O: Object> Visit<'_, O> {
         self.slot.busy().salvaged = salvaged;
     }
 
-    /// Says whether the edit is safe now.
+    /// Says whether the edit's fate is settled.
     fn rescue(&mut self, waiting: &Salvaged) -> bool {
         let change = Change::from_bytes(&waiting.encoded);
         if self.slot.seen().has(change.dot) {
@@ -85,17 +86,15 @@ impl<O: Object> Visit<'_, O> {
             self.replica.write(self.cx, &Record::Change(change.clone()));
             self.merge_change(&change);
             self.touch();
+            self.cx.counters.salvaged_edits += 1;
         } else {
-            // Made again while some peer has it, it could come back after it was bought.
+            // Some peer may yet have what it built on.
             let others = self.replica.tenancy.others();
             if !self.hear_from(others, waiting.since).covers(others) {
                 return false;
             }
-            if self.slot.ids.find(change.id).is_none() {
-                self.issue(change.id, change.payload);
-            }
+            self.cx.counters.unsalvageable_edits += 1;
         }
-        self.cx.counters.salvaged_edits += 1;
         true
     }
 }

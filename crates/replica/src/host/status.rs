@@ -34,6 +34,8 @@ counters! {
     touches,
     /// Edits rescued from behind damage in the log.
     salvaged_edits,
+    /// Edits from behind damage in the log that were lost with an edit on which they built.
+    unsalvageable_edits,
     /// Objects asked of peers on behalf of a request or a change.
     fetches,
     /// Objects taken whole from a peer that was some turns ahead.
