@@ -82,6 +82,7 @@ pub struct Pipeline<T> {
     serial: u32,
     /// The keys of the calls that are `Place::Waiting`.
     waiting: Vec<usize>,
+    retry_budget: retry::Budget,
     finished: Vec<Finished<T>>,
 }
 
@@ -96,8 +97,18 @@ impl<T> Pipeline<T> {
         let mut ticker = tokio::time::interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (pending, waiting, finished) = Default::default();
-        let mut pipeline =
-            Self { options, router, events, ticker, ticks: 0, pending, serial: 0, waiting, finished };
+        let mut pipeline = Self {
+            options,
+            router,
+            events,
+            ticker,
+            ticks: 0,
+            pending,
+            serial: 0,
+            waiting,
+            retry_budget: retry::Budget::full(),
+            finished,
+        };
         let started = Instant::now();
         while !pipeline.router.is_settled() && started.elapsed() < SETTLE_TIMEOUT {
             pipeline.turn().await;
@@ -120,6 +131,7 @@ impl<T> Pipeline<T> {
 
     /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
     pub fn submit(&mut self, mut submission: Submission, context: T) {
+        self.retry_budget.earn();
         let asks_for_outcome = submission.call.asks_for_outcome();
         if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && !asks_for_outcome) {
             *id = new_id();
@@ -397,8 +409,14 @@ impl<T> Pipeline<T> {
         let is_edit = call.is_edit();
         pending.in_doubt |= !code.is_refusal() && call.id().is_some() && !call.asks_for_outcome();
         pending.last_error = Some(Box::new(error));
-        let standing =
-            Standing { is_edit, attempts: pending.attempts, in_doubt: pending.in_doubt, has_alternative };
+        let in_budget = code == ErrorCode::Overloaded && self.retry_budget.spend();
+        let standing = Standing {
+            is_edit,
+            attempts: pending.attempts,
+            in_doubt: pending.in_doubt,
+            has_alternative,
+            in_budget,
+        };
         match retry::after(code, &standing) {
             _ if pending.deadline <= now => self.fail(key),
             Next::GiveUp => self.fail(key),

@@ -18,6 +18,29 @@ pub(crate) enum Next {
     Elsewhere,
 }
 
+/// Limits retries after `overloaded` to a share of all calls. Enough to go around one slow node, and too few to
+/// keep a cluster overloaded by themselves.
+pub(crate) struct Budget(f32);
+
+impl Budget {
+    const MOST: f32 = 10_000.0;
+    const EARNED_BY_A_CALL: f32 = 0.15;
+
+    pub fn full() -> Self {
+        Self(Self::MOST)
+    }
+
+    pub fn earn(&mut self) {
+        self.0 = (self.0 + Self::EARNED_BY_A_CALL).min(Self::MOST);
+    }
+
+    pub fn spend(&mut self) -> bool {
+        let allowed = self.0 >= 1.0;
+        self.0 -= f32::from(allowed);
+        allowed
+    }
+}
+
 /// What the attempts so far amount to.
 pub(crate) struct Standing {
     pub is_edit: bool,
@@ -26,6 +49,8 @@ pub(crate) struct Standing {
     pub in_doubt: bool,
     /// The route allows another replica that has not failed this call.
     pub has_alternative: bool,
+    /// The [`Budget`] has a retry for it.
+    pub in_budget: bool,
 }
 
 pub(crate) fn after(code: ErrorCode, standing: &Standing) -> Next {
@@ -38,7 +63,9 @@ pub(crate) fn after(code: ErrorCode, standing: &Standing) -> Next {
         Unknown if standing.is_edit => Next::Again,
         Unknown | NoMajority | Behind | NoReplica | DiskFull if standing.has_alternative => Next::Elsewhere,
         Unknown => Next::Again,
-        Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED => Next::Again,
+        Overloaded if standing.in_budget && standing.attempts < ATTEMPTS_WHEN_OVERLOADED => {
+            if standing.has_alternative && !standing.in_doubt { Next::Elsewhere } else { Next::Again }
+        }
         _ if standing.in_doubt => Next::Again,
         Overloaded | NoMajority | NotAllHeard | SessionUnreachable | Behind | NoReplica | DiskFull => {
             Next::GiveUp
@@ -55,7 +82,8 @@ pub(crate) fn pause(attempts: u32) -> Duration {
 mod tests {
     use super::*;
 
-    const FIRST: Standing = Standing { is_edit: false, attempts: 1, in_doubt: false, has_alternative: true };
+    const FIRST: Standing =
+        Standing { is_edit: false, attempts: 1, in_doubt: false, has_alternative: true, in_budget: true };
 
     #[test]
     fn an_edit_in_doubt_stays_with_its_node_and_a_claim_moves_on() {
