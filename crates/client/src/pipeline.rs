@@ -18,7 +18,7 @@ use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 use crate::dial::Channel;
 use crate::health::{Advice, TICK};
 use crate::link::{Event, News, PING_TAG, State};
-use crate::retry::{self, Next, Standing};
+use crate::retry::{self, Budget, Next, Standing};
 use crate::routing::Router;
 use crate::{Attempt, CallExt, Error, Options, Route, fetch_map, new_id};
 
@@ -80,6 +80,7 @@ pub struct Pipeline<T> {
     /// A tag is an attempt's serial number above its call's key in this table.
     pending: Slab<Pending<T>>,
     serial: u32,
+    retries: Budget,
     /// The keys of the calls that are `Place::Waiting`.
     waiting: Vec<usize>,
     finished: Vec<Finished<T>>,
@@ -95,9 +96,19 @@ impl<T> Pipeline<T> {
         }
         let mut ticker = tokio::time::interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (pending, waiting, finished) = Default::default();
-        let mut pipeline =
-            Self { options, router, events, ticker, ticks: 0, pending, serial: 0, waiting, finished };
+        let (pending, retries, waiting, finished) = Default::default();
+        let mut pipeline = Self {
+            options,
+            router,
+            events,
+            ticker,
+            ticks: 0,
+            pending,
+            serial: 0,
+            retries,
+            waiting,
+            finished,
+        };
         let started = Instant::now();
         while !pipeline.router.is_settled() && started.elapsed() < SETTLE_TIMEOUT {
             pipeline.turn().await;
@@ -377,6 +388,7 @@ impl<T> Pipeline<T> {
         match answer {
             Answer::Error(error) => self.retry(key, link, error, now),
             answer => {
+                self.retries.earn();
                 let Pending { context, submission, in_doubt, .. } = self.pending.remove(key);
                 self.finished.push(Finished {
                     context,
@@ -399,7 +411,7 @@ impl<T> Pipeline<T> {
         pending.last_error = Some(Box::new(error));
         let standing =
             Standing { is_edit, attempts: pending.attempts, in_doubt: pending.in_doubt, has_alternative };
-        match retry::after(code, &standing) {
+        match retry::after(code, &standing, &mut self.retries) {
             _ if pending.deadline <= now => self.fail(key),
             Next::GiveUp => self.fail(key),
             Next::Again if !(node_is_down && has_alternative) => {

@@ -6,8 +6,29 @@ use trellis_api::ErrorCode;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// More would turn an overload into a storm of retries.
 const ATTEMPTS_WHEN_OVERLOADED: u32 = 3;
+const ANSWERS_PER_RETRY: u32 = 20;
+const MOST_SAVED_RETRIES: u32 = 1000;
+
+/// Retries after `overloaded` must be earned by answers. So a hiccup fails no call, and a lasting overload is
+/// not tripled by the calls that it sheds.
+pub(crate) struct Budget(u32);
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self(MOST_SAVED_RETRIES * ANSWERS_PER_RETRY)
+    }
+}
+
+impl Budget {
+    pub fn earn(&mut self) {
+        self.0 = (self.0 + 1).min(Self::default().0);
+    }
+
+    fn spend(&mut self) -> bool {
+        self.0.checked_sub(ANSWERS_PER_RETRY).map(|left| self.0 = left).is_some()
+    }
+}
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Next {
@@ -28,7 +49,7 @@ pub(crate) struct Standing {
     pub has_alternative: bool,
 }
 
-pub(crate) fn after(code: ErrorCode, standing: &Standing) -> Next {
+pub(crate) fn after(code: ErrorCode, standing: &Standing, budget: &mut Budget) -> Next {
     use ErrorCode::*;
     match code {
         Invalid | Unauthenticated | Forbidden | NotFound | IdReused | IdExpired | TooLarge | SessionLost => {
@@ -38,7 +59,7 @@ pub(crate) fn after(code: ErrorCode, standing: &Standing) -> Next {
         Unknown if standing.is_edit => Next::Again,
         Unknown | NoMajority | Behind | NoReplica | DiskFull if standing.has_alternative => Next::Elsewhere,
         Unknown => Next::Again,
-        Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED => Next::Again,
+        Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED && budget.spend() => Next::Again,
         _ if standing.in_doubt => Next::Again,
         Overloaded | NoMajority | NotAllHeard | SessionUnreachable | Behind | NoReplica | DiskFull => {
             Next::GiveUp
@@ -56,6 +77,20 @@ mod tests {
     use super::*;
 
     const FIRST: Standing = Standing { is_edit: false, attempts: 1, in_doubt: false, has_alternative: true };
+
+    fn after(code: ErrorCode, standing: &Standing) -> Next {
+        super::after(code, standing, &mut Budget::default())
+    }
+
+    #[test]
+    fn in_a_lasting_overload_retries_are_a_small_share_of_the_answers() {
+        let mut budget = Budget::default();
+        let shed_one_and_answer_one = |_: &u32| {
+            budget.earn();
+            super::after(ErrorCode::Overloaded, &FIRST, &mut budget) == Next::Again
+        };
+        assert!((5000..6100).contains(&(0..100_000).filter(shed_one_and_answer_one).count()));
+    }
 
     #[test]
     fn an_edit_in_doubt_stays_with_its_node_and_a_claim_moves_on() {
