@@ -1,0 +1,85 @@
+//! A small run of each scenario, one at a time. They check answers and byte counts, never times.
+
+use std::process::{Command, Stdio};
+use std::sync::{Mutex, PoisonError};
+
+use serde_json::Value;
+
+const SMALL: &str = "--scale 0.0001 --seed 1 --warm-up 1 --node-setting shards=32 --json";
+
+static MACHINE: Mutex<()> = Mutex::new(());
+
+/// The report of a run in which nothing was violated.
+fn run(scenario: &str, duration_s: u32, settings: &[&str]) -> Value {
+    let _alone = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_trellis"));
+    command.arg("bench").arg(format!("{}/../../scenarios/{scenario}.toml", env!("CARGO_MANIFEST_DIR")));
+    command.args(SMALL.split(' ')).args(["--duration", &duration_s.to_string()]);
+    command.args(["history_sample = 1.0"].iter().chain(settings).flat_map(|line| ["--set", line]));
+    let output = command.stdin(Stdio::null()).output().unwrap();
+    let told = String::from_utf8_lossy(&output.stderr);
+    let mut report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{told}"));
+    assert!(
+        output.status.success() && report["violations"] == 0,
+        "{told}\n{:#}",
+        report["violation_examples"]
+    );
+    assert!(report["history"]["attempts"].as_u64() > Some(1000), "{}", report["history"]);
+    assert_eq!(report["history"]["coverage"]["lists_without_final_reads"], 0);
+    report["timeline"].take();
+    report
+}
+
+#[track_caller]
+fn expect(report: &Value, figure: &str, range: impl std::ops::RangeBounds<f64>) {
+    assert!(report[figure].as_f64().is_some_and(|value| range.contains(&value)), "{figure} in {report:#}");
+}
+
+#[test]
+fn the_peak_is_answered_rightly() {
+    let report = run("peak", 5, &[]);
+    assert!(report["checked"]["exact_share"].as_f64() > Some(0.5), "{report:#}");
+}
+
+#[test]
+fn every_promise_holds_under_random_faults() {
+    let brisk = ["auditors.lists = 8", "random_faults.last_s = [0.5, 3]", "random_faults.rest_s = [0.5, 2]"];
+    let report = run("faults", 60, &brisk);
+    assert!(report["history"]["faults"].as_object().unwrap().len() >= 10, "{}", report["history"]);
+}
+
+#[test]
+fn a_hot_list_is_decided_rightly_while_its_leaders_fail() {
+    let phases = "hot_list.phases = [{ from_s = 25, until_s = 105, claims_per_s = 100 }]";
+    let report = run(
+        "hot-list",
+        42,
+        &[phases, "hot_list.neighbour_claims_per_s = 10", "cluster.nodes_per_region = 2"],
+    );
+    expect(&report, "hottest_per_s", 1.0..);
+    expect(&report, "flood_overloaded", 1.0..);
+}
+
+#[test]
+fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
+    let report = run("tombstones", 10, &["tombstones.churn = 3000", "tombstones.restarts = 20"]);
+    for figure in ["claim_bytes", "away_claim_bytes"] {
+        expect(&report, figure, ..4096.0);
+    }
+    expect(&report, "stored_vs_fresh", ..2.0);
+}
+
+#[test]
+fn a_backlog_is_merged_whole() {
+    for scenario in ["backlog", "backlog-ragged"] {
+        let report = run(scenario, 20, &["backlog.marked_lists = 50", "cluster.bandwidth_mbit = 20_000"]);
+        expect(&report, "backlog_edits", 1.0..);
+        expect(&report, "cut_edits_failed", ..=0.0);
+        expect(&report, "cut_claims_answered", ..=0.0);
+    }
+}
+
+#[test]
+fn the_peak_is_answered_rightly_while_a_node_and_a_region_fail() {
+    run("peak-failure", 30, &["cluster.nodes_per_region = 2"]);
+}
