@@ -1,4 +1,4 @@
-//! Each node's memory and backlog, once a second.
+//! Each node's memory, CPU and backlog, once a second.
 
 use std::time::{Duration, Instant};
 
@@ -20,12 +20,14 @@ pub fn watch(scene: &Scene) {
 }
 
 fn follow(scene: &Scene, member: &Member) {
-    let (mut due, mut last_heard) = (scene.timing.start, None);
+    let (mut due, mut last_heard, mut last_cpu) = (scene.timing.start, None, None);
     while due < scene.timing.end {
         sleep_until(due);
         if let Ok(metrics) = Metrics::of(&scene.http, member) {
             let value = |name| metrics.value(name).unwrap_or_default();
+            let cpu = value("process_cpu_seconds_total");
             scene.tally(due, |second| {
+                second.cpu_seconds += (cpu - last_cpu.replace(cpu).unwrap_or(cpu)).max(0.0);
                 second.most_memory = second.most_memory.max(value("process_resident_memory_bytes") as u64);
                 second.edits_behind += value("trellis_edits_behind") as u64;
             });

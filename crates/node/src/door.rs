@@ -83,11 +83,23 @@ impl<'a> Door<'a> {
     pub fn submit_slice(&self, requests: &mut &[u8], outlet: &Outlet) -> Result<(), Error> {
         let mut sorter = Sorter::new(&self.node.inboxes, requests.len());
         let mut at_once = Vec::new();
+        let (share, mut busy) = (self.node.inboxes.share_to_read(), None);
+        let mut turn_away = |at_once: &mut Vec<u8>, tag| {
+            self.node.errors.count(ErrorCode::Overloaded);
+            render::error(at_once, tag, busy.get_or_insert_with(errors::busy));
+        };
         for _ in 0..SLICE {
             if requests.is_empty() {
                 break;
             }
             let bytes = render::take_message(requests).ok_or_else(|| self.refuse(malformed()))?;
+            if share < 1.0
+                && !rand::random_bool(share)
+                && let Some(tag) = render::leading_tag(bytes)
+            {
+                turn_away(&mut at_once, tag);
+                continue;
+            }
             match decode::<Request>(bytes) {
                 // A request for nothing is a ping.
                 Ok(Request { tag: 0, call: None }) => render::encoded(&mut at_once, 0, &[]),
@@ -105,10 +117,8 @@ impl<'a> Door<'a> {
                 }
             }
         }
-        let mut busy = None;
         for tag in sorter.offer(|| Asker::Stream(outlet.clone())) {
-            self.node.errors.count(ErrorCode::Overloaded);
-            render::error(&mut at_once, tag, busy.get_or_insert_with(errors::busy));
+            turn_away(&mut at_once, tag);
         }
         if !at_once.is_empty() {
             outlet.send(at_once);

@@ -50,6 +50,8 @@ pub struct Second {
     pub most_memory: u64,
     /// Summed over the nodes, as they judge it themselves.
     pub edits_behind: u64,
+    /// What the nodes spent in the second before.
+    pub cpu_seconds: f64,
     /// How long after its planned time each call left the generator.
     pub lateness: Waits,
     pub claims_won: u64,
@@ -93,6 +95,7 @@ impl Second {
         merge_by_key(&mut self.counts, &other.counts, |ours, theirs| *ours += theirs);
         self.most_memory = self.most_memory.max(other.most_memory);
         self.edits_behind += other.edits_behind;
+        self.cpu_seconds += other.cpu_seconds;
         self.lateness.merge(&other.lateness);
         self.claims_won += other.claims_won;
         self.claims_with_unheard += other.claims_with_unheard;

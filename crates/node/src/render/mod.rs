@@ -40,6 +40,11 @@ pub fn take_message<'a>(batch: &mut &'a [u8]) -> Option<&'a [u8]> {
     Some(message)
 }
 
+/// The tag of a `Request`, if it comes first, as it does from any usual encoder. A ping has none.
+pub fn leading_tag(request: &[u8]) -> Option<u64> {
+    decode_varint(&mut request.strip_prefix(&[FIRST_NUMBER])?).ok().filter(|tag| *tag != 0)
+}
+
 /// Takes the first tag and encoded answer off bytes that this module wrote.
 pub fn take_response<'a>(responses: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
     let mut response = take_message(responses)?.strip_prefix(&[FIRST_NUMBER])?;

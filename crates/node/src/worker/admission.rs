@@ -10,6 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use trellis_api::Error;
 
+use super::turnstile::Review;
 use crate::errors;
 
 /// A request that has queued for this long is late.
@@ -61,6 +62,7 @@ impl Shares {
 
 #[derive(Default)]
 pub struct Admission {
+    pub review: Review,
     late_since: Option<Duration>,
     wary_until: Duration,
     shares: Shares,
@@ -120,6 +122,7 @@ impl Admission {
 
     fn judge_wait(&mut self, list: u64, waited: Duration, now: Duration) -> Result<(), Error> {
         if waited < LATE {
+            self.review.count(false, false);
             self.queue_ran_empty();
             return Ok(());
         }
@@ -129,12 +132,11 @@ impl Admission {
         }
         if !self.shares.grant(list) {
             self.wary_until = now + WARY_FOR;
-            Err(flooded())
-        } else if late_for >= SHED_ALL_AFTER && waited >= TOO_LATE {
-            Err(errors::busy())
-        } else {
-            Ok(())
+            return Err(flooded());
         }
+        let is_too_late = late_for >= SHED_ALL_AFTER && waited >= TOO_LATE;
+        self.review.count(true, is_too_late);
+        if is_too_late { Err(errors::busy()) } else { Ok(()) }
     }
 }
 

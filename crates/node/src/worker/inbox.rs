@@ -20,6 +20,7 @@ use super::admission::Shares;
 use super::pace::Crowd;
 use super::replies::Asker;
 use super::report::Report;
+use super::turnstile::Turnstile;
 use crate::call::Call;
 use crate::errors;
 
@@ -93,6 +94,7 @@ pub struct Inbox {
     alarm: Condvar,
     /// The uptime in microseconds at which the worker's turn began, or zero between turns.
     turn_began: AtomicU64,
+    pub(super) turnstile: Turnstile,
 }
 
 impl Inbox {
@@ -208,6 +210,12 @@ impl Inboxes {
 
     pub fn all(&self) -> &[Inbox] {
         &self.inboxes
+    }
+
+    /// The share of a stream's requests that are worth reading now.
+    pub fn share_to_read(&self) -> f64 {
+        let now = uptime();
+        self.inboxes.iter().map(|inbox| inbox.turnstile.share(now)).fold(0.0, f64::max)
     }
 
     pub fn tell_all(&self, event: impl Fn() -> Event) {

@@ -13,6 +13,7 @@ mod report;
 mod requests;
 mod strangers;
 mod tickets;
+mod turnstile;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,6 +126,7 @@ impl Worker {
             let mut deliveries = events.len();
             events.drain(..).for_each(|event| self.take_event(event));
             deliveries += self.take_requests(inbox);
+            self.admission.review.hold_if_due(&inbox.turnstile, self.now);
             self.flush();
             inbox.note_turn(None);
             if self.intake.is_none() {

@@ -17,6 +17,13 @@ pub(super) fn figures(run: &Run) -> Found {
     };
     let best = surges.iter().map(|surge| per_second(surge).1).fold(0.0, f64::max);
     let (offered, succeeded) = per_second(last);
+    // On a shared machine the nodes' part of a core varies, and then these say more than the rates do.
+    let cpu_us_each = |surge: &Surge| {
+        let spent: Vec<_> =
+            run.seconds(surge.from_s + 2.0..surge.until_s + 1.0).map(|it| it.cpu_seconds).collect();
+        ratio(spent.iter().sum::<f64>() * 1e6, per_second(surge).1 * spent.len() as f64)
+    };
+    let least_cpu_us = surges.iter().map(cpu_us_each).fold(f64::INFINITY, f64::min);
     let recovery_s = |op: Op| {
         let pick = |second: &Second| second.op(op).clone();
         let usual =
@@ -25,6 +32,8 @@ pub(super) fn figures(run: &Run) -> Found {
     };
     Some(vec![
         ("best_per_s", best),
+        ("best_cpu_us_per_success", least_cpu_us),
+        ("overload_cpu_us_per_success", cpu_us_each(last)),
         ("overload_offered_vs_best", ratio(offered, best)),
         ("overload_succeeded_vs_best", ratio(succeeded, best)),
         (
