@@ -1,0 +1,67 @@
+//! Measures one kind of operation at a time, where `trellis bench` measures a whole scenario.
+//!
+//! Every system is driven by the same loop ([`drive`]) with the same lists and items ([`work`]), and its cost is
+//! read from the kernel ([`machine`]). Each run prints one line of JSON on standard error as it ends.
+
+mod drive;
+mod etcd;
+mod machine;
+mod peers;
+mod ratio;
+mod redis;
+mod sizes;
+mod trellis;
+mod work;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+#[derive(Parser)]
+#[command(about)]
+struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// The binary to measure [default: the `trellis` beside this one]
+    #[arg(long, global = true, value_name = "FILE")]
+    trellis: Option<PathBuf>,
+    /// How many times to run each side, in turn
+    #[arg(long, global = true, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    rounds: u32,
+    /// Multiplies every rate, for a smaller machine or a trial
+    #[arg(long, global = true, default_value_t = 1.0, value_name = "F")]
+    scale: f64,
+    /// End with the ratios as one JSON object
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Edits against Redis, claims and failover against etcd
+    Peers,
+    /// A list of 25,000 items against one of 12
+    LongList,
+    /// One node on 1, 2, 4 and 8 cores
+    Cores,
+    /// The disk that a list takes once nobody touches it
+    AtRest,
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let binary = match args.trellis {
+        Some(binary) => binary,
+        None => std::env::current_exe()?.with_file_name("trellis"),
+    };
+    let setup = machine::Setup::new(binary, args.rounds, args.scale)?;
+    let ratios = match args.command {
+        Command::Peers => peers::compare(&setup)?,
+        Command::LongList => sizes::long_list(&setup)?,
+        Command::Cores => sizes::cores(&setup)?,
+        Command::AtRest => sizes::at_rest(&setup)?,
+    };
+    ratio::print(&ratios, args.json);
+    Ok(())
+}
