@@ -8,7 +8,7 @@ use hdrhistogram::Histogram;
 use serde_json::json;
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::machine::Spent;
+use crate::machine::cpu_seconds;
 use crate::ratio::rounded;
 
 const TURN: Duration = Duration::from_millis(1);
@@ -39,7 +39,9 @@ pub struct Run {
     /// By each connection.
     pub sent: Vec<u64>,
     pub failed: u64,
-    pub spent: Spent,
+    /// To the logs and stores of all nodes, if the system tells.
+    pub written_bytes: Option<f64>,
+    cpu_seconds: f64,
     elapsed: Duration,
     waits_us: Histogram<u64>,
     /// The milliseconds since the start in which some answer came.
@@ -51,7 +53,8 @@ impl Run {
         Self {
             sent: Vec::new(),
             failed: 0,
-            spent: Spent::default(),
+            written_bytes: None,
+            cpu_seconds: 0.0,
             elapsed: Duration::ZERO,
             waits_us: Histogram::new(3).expect("three digits are within the histogram's range"),
             answered_at: Vec::new(),
@@ -68,11 +71,11 @@ impl Run {
     }
 
     pub fn cpu_us(&self) -> f64 {
-        self.spent.cpu_seconds * 1e6 / self.waits_us.len() as f64
+        self.cpu_seconds * 1e6 / self.waits_us.len() as f64
     }
 
     pub fn disk_bytes(&self) -> f64 {
-        self.spent.disk_bytes / self.waits_us.len() as f64
+        self.written_bytes.unwrap_or(f64::NAN) / self.waits_us.len() as f64
     }
 
     pub fn is_held(&self) -> bool {
@@ -96,7 +99,7 @@ impl Run {
             "failed": self.failed,
             "p50_p99_max_ms": ([0.5, 0.99, 1.0].map(|quantile| self.wait_ms(quantile).round() as u64)),
             "cpu_us": rounded(self.cpu_us(), 1),
-            "disk_bytes": self.disk_bytes().round() as u64,
+            "disk_bytes": self.written_bytes.map(|_| self.disk_bytes().round() as u64),
         });
         eprintln!("{}", json!({ name: figures }));
         self
@@ -107,11 +110,11 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
 
-/// Runs `work`, and charges its run with all that these processes spent meanwhile.
+/// Runs `work`, and charges its run with all the CPU that these processes spent meanwhile.
 pub fn metered(pids: &[u32], work: impl FnOnce() -> Result<Run>) -> Result<Run> {
-    let before = Spent::so_far(pids)?;
+    let before = cpu_seconds(pids)?;
     let run = work()?;
-    Ok(Run { spent: Spent::so_far(pids)?.since(before), ..run })
+    Ok(Run { cpu_seconds: cpu_seconds(pids)? - before, ..run })
 }
 
 pub fn drive<C: Connection>(

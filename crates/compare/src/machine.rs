@@ -50,36 +50,17 @@ fn set_of(cores: &[usize]) -> CpuSet {
     set
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Spent {
-    /// User and system time.
-    pub cpu_seconds: f64,
-    pub disk_bytes: f64,
-}
-
-impl Spent {
-    pub fn so_far(pids: &[u32]) -> Result<Self> {
-        let mut spent = Self::default();
-        for pid in pids {
-            let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
-            let (_, after_name) = stat.rsplit_once(") ").context("the kernel names each process")?;
-            // The process's own user and system ticks, and those of its children.
-            for ticks in after_name.split(' ').skip(11).take(4) {
-                spent.cpu_seconds += ticks.parse::<f64>()? / rustix::param::clock_ticks_per_second() as f64;
-            }
-            let io = fs::read_to_string(format!("/proc/{pid}/io"))?;
-            let written = io.lines().find_map(|line| line.strip_prefix("write_bytes: "));
-            spent.disk_bytes += written.context("the kernel does not count writes")?.parse::<f64>()?;
-        }
-        Ok(spent)
-    }
-
-    pub fn since(self, earlier: Self) -> Self {
-        Self {
-            cpu_seconds: self.cpu_seconds - earlier.cpu_seconds,
-            disk_bytes: self.disk_bytes - earlier.disk_bytes,
+/// User and system time so far.
+pub fn cpu_seconds(pids: &[u32]) -> Result<f64> {
+    let mut ticks = 0.0;
+    for pid in pids {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let (_, after_name) = stat.rsplit_once(") ").context("the kernel names each process")?;
+        for field in after_name.split(' ').skip(11).take(2) {
+            ticks += field.parse::<f64>()?;
         }
     }
+    Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 
 /// Another system's process. Dropping it is `kill -9`.

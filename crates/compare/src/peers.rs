@@ -121,7 +121,7 @@ fn trellis_edit_cpu_us(setup: &Setup) -> Result<f64> {
     let (trellis, lists) = (Trellis::start(setup)?, edited_lists(setup, 0));
     trellis.fill(&EVERY_REGION, lists)?;
     let pace = Pace::Open { per_s: EDITS_PER_S * setup.scale, seconds: EDIT_SECONDS };
-    Ok(trellis.metered(|| trellis.edit(&EVERY_REGION, lists, 1, pace))?.told("trellis edits").cpu_us())
+    Ok(trellis.edit(&EVERY_REGION, lists, pace)?.told("trellis edits").cpu_us())
 }
 
 /// The p99 of claims at a rate that is easy for both, and then the gap when `central` is killed.

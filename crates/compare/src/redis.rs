@@ -4,7 +4,6 @@
 //! for no compaction, and nothing delays its replication.
 
 use std::collections::HashMap;
-use std::io::Write;
 use std::net::SocketAddr;
 use std::process::Command;
 
@@ -49,12 +48,7 @@ impl Redis {
             Server::start(&mut command, &data.join("log"))
         };
         let servers = setup.on_server_cores(None, || addresses.iter().map(start).collect())?;
-        let primary = addresses[0];
-        eventually(|| {
-            let mut link = block_on(async { Link::open(primary).await?.ask(&["WAIT", "4", "100"]).await })?;
-            ensure!(link.pop() == Some(COPIES as i64 - 1), "Redis's replicas do not follow");
-            Ok(())
-        })?;
+        eventually(|| block_on(is_followed(addresses[0])))?;
         Ok(Self { servers, addresses, _dir: dir })
     }
 
@@ -78,14 +72,26 @@ impl Redis {
     }
 }
 
+async fn is_followed(primary: SocketAddr) -> Result<()> {
+    let mut link = Link::open(primary).await?;
+    link.queue(&["WAIT", "4", "100"]);
+    ensure!(link.numbers().await? == [4], "Redis's replicas do not follow");
+    Ok(())
+}
+
 async fn shows(copy: SocketAddr, audit: &[(String, HashMap<String, i64>)], earlier: i64) -> Result<()> {
     let mut link = Link::open(copy).await?;
+    let (mut due, mut shown) = (Vec::new(), Vec::new());
     for (list, added) in audit {
         for (item, added) in added {
-            let shown = link.ask(&["HGET", list, item]).await?;
-            ensure!(shown == [earlier + added], "Redis at {copy} shows {shown:?} of {item} on {list}");
+            link.queue(&["HGET", list, item]);
+            due.push(earlier + added);
         }
     }
+    while shown.len() < due.len() {
+        shown.extend(link.numbers().await?);
+    }
+    ensure!(shown == due, "Redis at {copy} does not show what was sent");
     Ok(())
 }
 
@@ -105,15 +111,10 @@ impl Link {
 
     fn queue(&mut self, words: &[&str]) {
         let mut line = |line: std::fmt::Arguments| {
-            Write::write_fmt(&mut self.unsent, line).expect("a vector takes any write");
+            std::io::Write::write_fmt(&mut self.unsent, line).expect("a vector takes any write");
         };
         line(format_args!("*{}\r\n", words.len()));
         words.iter().for_each(|word| line(format_args!("${}\r\n{word}\r\n", word.len())));
-    }
-
-    async fn ask(&mut self, words: &[&str]) -> Result<Vec<i64>> {
-        self.queue(words);
-        self.numbers().await
     }
 
     /// Sends what is queued, and waits for at least one answer. Safe to cancel.

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
-use trellis_api::{AddRequest, ClaimRequest, ReadRequest, ReleaseRequest, Verdict};
+use trellis_api::{AddRequest, ClaimRequest, ErrorCode, ReadRequest, ReleaseRequest, Verdict};
 use trellis_client::{Finished, Options, Pipeline, Route, Submission};
 
 use crate::drive::Connection;
@@ -15,6 +15,8 @@ const SHOPPER: &str = "shopper-ann";
 pub enum Kind {
     /// Adds 1 to an item.
     Add,
+    /// The same, sent again for as long as it is shed.
+    Fill,
     /// Three reads of a full list to each add.
     ReadsAndAdds,
     /// A brief claim of an item that nobody holds, with a rival now and then.
@@ -47,6 +49,10 @@ impl Calls {
         })
     }
 
+    fn submit(&mut self, call: Call, context: (u64, usize)) {
+        self.pipeline.submit(Submission { call, route: self.route.clone(), session: 0 }, context);
+    }
+
     fn judge(&mut self, number: u64, answer: Answer) -> Result<String> {
         match answer {
             Answer::Edited(edited) => Ok(edited.token),
@@ -72,7 +78,7 @@ impl Connection for Calls {
     fn send(&mut self, number: u64) {
         let pass = number / self.lists.count;
         let (wanted, shopper) = match self.kind {
-            Kind::Add | Kind::ReadsAndAdds => (number, SHOPPER),
+            Kind::Add | Kind::Fill | Kind::ReadsAndAdds => (number, SHOPPER),
             Kind::Race => Races::entrant(number),
             Kind::ClaimAndRelease => (pass / 2 * self.lists.count + number % self.lists.count, SHOPPER),
         };
@@ -82,7 +88,7 @@ impl Connection for Calls {
             Kind::ReadsAndAdds if !(number + pass).is_multiple_of(4) => {
                 Call::Read(ReadRequest { list, token, ordered: false })
             }
-            Kind::Add | Kind::ReadsAndAdds => {
+            Kind::Add | Kind::Fill | Kind::ReadsAndAdds => {
                 Call::Add(AddRequest { list, token, item: item_name(item), ..Default::default() })
             }
             Kind::ClaimAndRelease if pass % 2 == 1 => {
@@ -101,16 +107,26 @@ impl Connection for Calls {
                 Call::Claim(ClaimRequest { list, token, item, shopper, brief: true, ..Default::default() })
             }
         };
-        self.pipeline
-            .submit(Submission { call, route: self.route.clone(), session }, (number, session as usize));
+        self.submit(call, (number, session as usize));
     }
 
     async fn receive(&mut self, answers: &mut Vec<(u64, bool)>) -> Result<()> {
-        self.pipeline.finished(&mut self.finished).await;
-        while let Some(Finished { context: (number, session), result, .. }) = self.finished.pop() {
-            answers.push((number, result.is_ok()));
-            if let Ok(answer) = result {
-                self.tokens[session] = self.judge(number, answer)?;
+        while answers.is_empty() {
+            self.pipeline.finished(&mut self.finished).await;
+            while let Some(Finished { context, call, result, .. }) = self.finished.pop() {
+                let (number, session) = context;
+                match result {
+                    Ok(answer) => {
+                        self.tokens[session] = self.judge(number, answer)?;
+                        answers.push((number, true));
+                    }
+                    Err(error)
+                        if error.code() == ErrorCode::Overloaded && matches!(self.kind, Kind::Fill) =>
+                    {
+                        self.submit(call, context);
+                    }
+                    Err(_) => answers.push((number, false)),
+                }
             }
         }
         Ok(())

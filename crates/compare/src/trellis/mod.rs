@@ -4,10 +4,12 @@
 mod calls;
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use trellis_client::{Client, Options, Route};
 use trellis_demo::{ClusterConfig, LocalCluster, REGIONS};
+use trellis_security::Http;
 
 use crate::drive::{Pace, Run, block_on, drive, metered};
 use crate::machine::{Setup, eventually};
@@ -53,7 +55,24 @@ impl Trellis {
 
     /// Runs `work`, and charges it with all that the nodes spent meanwhile.
     pub fn metered(&self, work: impl FnOnce() -> Result<Run>) -> Result<Run> {
-        metered(&self.pids, work)
+        let before = self.written_bytes()?;
+        let mut run = metered(&self.pids, work)?;
+        run.written_bytes = Some(self.written_bytes()? - before);
+        Ok(run)
+    }
+
+    /// By the nodes' own count: the kernel's goes by whole pages of its cache, which may be megabytes.
+    fn written_bytes(&self) -> Result<f64> {
+        let (http, mut bytes) = (Http::new(self.cluster.access(), Duration::from_secs(30))?, 0.0);
+        for node in self.cluster.nodes() {
+            let metrics = http.get(&node.http.to_string(), "/metrics").call()?.body_mut().read_to_string()?;
+            for (name, value) in metrics.lines().filter_map(|line| line.split_once(' ')) {
+                if name.ends_with("_written_bytes_total") {
+                    bytes += value.parse::<f64>()?;
+                }
+            }
+        }
+        Ok(bytes)
     }
 
     /// A connection for each of `regions`, to that region's node.
@@ -66,12 +85,18 @@ impl Trellis {
 
     /// Gives each list one of each item.
     pub fn fill(&self, regions: &[usize], lists: Lists) -> Result<Run> {
-        self.edit(regions, lists, 0, Pace::Counted { window: FILL_WINDOW, count: lists.count * lists.items })
+        let pace = Pace::Counted { window: FILL_WINDOW, count: lists.count * lists.items };
+        self.spread(lists, 0, self.send(regions, Kind::Fill, lists, pace)?)
     }
 
-    /// Adds 1 to items, after `earlier` passes over all of them, and ends when every copy shows it.
-    pub fn edit(&self, regions: &[usize], lists: Lists, earlier: i64, pace: Pace) -> Result<Run> {
-        let run = self.send(regions, Kind::Add, lists, pace)?.without_failures()?;
+    /// Adds 1 to the items of filled lists.
+    pub fn edit(&self, regions: &[usize], lists: Lists, pace: Pace) -> Result<Run> {
+        self.metered(|| self.spread(lists, 1, self.send(regions, Kind::Add, lists, pace)?))
+    }
+
+    /// Waits until every copy shows a run's adds, on top of `earlier` passes over all items.
+    fn spread(&self, lists: Lists, earlier: i64, run: Run) -> Result<Run> {
+        let run = run.without_failures()?;
         eventually(|| block_on(self.audit(lists, earlier, &run.sent)))?;
         Ok(run)
     }

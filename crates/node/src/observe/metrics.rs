@@ -139,6 +139,13 @@ impl Snapshot {
         self.gauge("trellis_log_bytes", "How much of the log a restart would read.", log.live_bytes as f64);
         self.gauge("trellis_unsynced_bytes", "Bytes that wait for the disk.", status.unsynced_bytes as f64);
         self.gauge("trellis_store_bytes", "The object store's size on disk.", status.store_bytes as f64);
+        let store = node.disk.store.stats();
+        let help = "Bytes written to the object store, its merges included.";
+        self.counter(
+            "trellis_store_written_bytes",
+            help,
+            (store.appended_bytes + store.rewritten_bytes) as f64,
+        );
         self.gauge(
             "trellis_disk_full",
             "1 while edits are refused for lack of room.",
