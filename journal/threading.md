@@ -11,7 +11,7 @@ requests in four, costs besides.
 
 | Thread | How many | Does |
 |---|---|---|
-| door | one for every three workers | gRPC and HTTP on tokio. Decodes, checks, opens tokens, and splits a batch by worker. |
+| door | one for every two workers | gRPC and HTTP on tokio. Decodes, checks, opens tokens, and splits a batch by worker. |
 | worker | `threads` | Owns a `Host` and its shards. Admits, asks the host or passes on, renders answers. Never waits for I/O. |
 | log | 1 | One group commit for all workers. |
 | store | a few, by kind of job | Cold reads, scans and checkpoints, so that none queues behind another kind. |

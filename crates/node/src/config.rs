@@ -51,7 +51,7 @@ pub struct ServeArgs {
     /// How many replicas may begin to move each second in the whole cluster, while it is in use [default: 10]
     #[arg(long, value_name = "N")]
     pub moves_per_s: Option<u32>,
-    /// How many threads share the shards [default: half of the cores]
+    /// How many threads share the shards [default: two thirds of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
     /// The memory budget [default: 1024]
@@ -128,7 +128,7 @@ impl Default for Config {
             data: "trellis-data".into(),
             cluster: "trellis".into(),
             secret_file: None,
-            threads: std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2)),
+            threads: std::thread::available_parallelism().map_or(1, |cores| (2 * cores.get() + 1) / 3),
             memory_mib: 1024,
             shards: 1024,
             peer_proxy: None,

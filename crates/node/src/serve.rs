@@ -41,8 +41,8 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     let node = Node::start(&config, peer)?;
     tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
 
-    // Sockets cost a fraction of what shards do, and a lone thread has nobody to wake in vain.
-    let mut runtime = match config.threads.div_ceil(3) {
+    // Sockets cost up to half of what shards do, and a lone thread has nobody to wake in vain.
+    let mut runtime = match config.threads.div_ceil(2) {
         1 => tokio::runtime::Builder::new_current_thread(),
         threads => {
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
