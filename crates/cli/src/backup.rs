@@ -86,11 +86,15 @@ fn describe(Manifest { cluster, began_unix_seconds, unheard, contents, .. }: &Ma
         regions => format!(", but perhaps not the latest from {regions}, which could not be heard"),
     };
     format!(
-        "{} objects and {} outcomes: all that {cluster} had acknowledged by {}{but}.",
-        contents.objects,
-        contents.outcomes,
+        "{} and {}: all that {cluster} had acknowledged by {}{but}.",
+        counted(contents.objects, "object"),
+        counted(contents.outcomes, "outcome"),
         humantime::format_rfc3339_seconds(began)
     )
+}
+
+fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 /// A bar on a terminal. Anywhere else, a line for each tenth, once it has taken long enough to need one.

@@ -310,6 +310,15 @@ mod tests {
     }
 
     #[test]
+    fn the_example_is_valid_with_and_without_its_comments() {
+        let example = include_str!("../../../deploy/trellis.toml");
+        Config::parse(example).unwrap().validate().unwrap();
+        let settings =
+            example.lines().filter_map(|line| line.strip_prefix("# ")).filter(|it| it.contains(" = "));
+        Config::parse(&Vec::from_iter(settings).join("\n")).unwrap();
+    }
+
+    #[test]
     fn members_must_make_sense() {
         let (a, b) = ("a,west,h:1,h:2,h:3", "b,east,i:1,i:2,i:3");
         assert!(complaint("c", &[a, b]).contains("not among the members"));

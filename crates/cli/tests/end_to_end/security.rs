@@ -77,7 +77,12 @@ fn a_credential_allows_what_it_says_and_no_more() {
         other.post("/v1/admin/vouch", json!({})).expect_error("forbidden");
     }
     writer.get("/metrics").expect_error("forbidden");
-    monitor.get("/metrics").expect_ok();
+    let metrics = monitor.get("/metrics").expect_ok().text;
+    let words =
+        include_str!("../../../../deploy/alerts.yml").split(|it: char| !it.is_alphanumeric() && it != '_');
+    for name in words.filter(|word| word.starts_with("trellis_")) {
+        assert!(metrics.contains(name), "an alert needs {name}");
+    }
     admin.get("/v1/status").expect_ok();
 
     let credential = mint(&cluster, "write --prefix smiths.");

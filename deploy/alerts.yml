@@ -1,0 +1,93 @@
+# `page` means that shoppers are affected now. `ticket` means that they are not, but the margin is thinner.
+
+groups:
+  - name: trellis
+    rules:
+      - alert: TrellisRefusesClaims
+        expr: trellis_takes_claims == 0 and trellis_takes_edits == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot order claims for some of its lists. Edits still work."
+          action: >-
+            Run `trellis status`. If it says "cannot reach", bring back nodes or links until this node has a
+            majority of the regions. If it says "rejoining", this node has restarted and must hear from three
+            others: bring back a fourth region, or, only if its disk is surely no old copy,
+            POST /v1/admin/vouch to it.
+
+      - alert: TrellisDiskFull
+        expr: max_over_time(trellis_disk_full[1m]) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no room on its disk, and refuses edits."
+          action: >-
+            Grow the disk, or delete what is not the node's (`store.damaged` in its data folder may go too). It
+            recovers by itself. For the longer term, add a node to its region.
+
+      - alert: TrellisShedsLoad
+        expr: >-
+          sum by (instance) (rate(trellis_errors_total{code="overloaded"}[5m]))
+          > 0.01 * sum by (instance) (rate(trellis_wait_seconds_count[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} turns away more than 1% of its requests."
+          action: >-
+            If its CPU is busy, raise `threads` or add a node to its region. If trellis_cache_misses_total rises
+            fast, raise `memory_mib`. If trellis_unsynced_bytes is high, its disk is too slow.
+
+      - alert: TrellisNodeDown
+        expr: up{job="trellis"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gives no metrics."
+          action: >-
+            Read `journalctl -u trellis` there; a node that cannot start says why in its last line. If the disk is
+            lost, start the node on an empty one. If every node is listed, the monitor's credential has probably
+            expired: make another with `trellis credential monitor`.
+
+      - alert: TrellisPeerOutOfReach
+        expr: count by (peer) (trellis_peer_up == 0) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes cannot reach {{ $labels.peer }}, even through others."
+          action: >-
+            If it is running, mend the network to its peer port, and look in the logs for a certificate or secret
+            that does not match. Keep its disk: it may hold edits that no one else has yet.
+
+      - alert: TrellisClaimsSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (instance, le) (rate(trellis_wait_seconds_bucket{kind="ordered"}[5m])))
+          > on (instance) 0.05 + 3 * max by (instance) (trellis_peer_round_trip_seconds)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of claims at {{ $labels.instance }} take over three round trips."
+          action: >-
+            Run `trellis status`, and look for "does not wait for" or "needs a relay to", which name a node with a
+            slow disk or a broken link. Otherwise check each node's CPU.
+
+      - alert: TrellisDiskSlow
+        expr: rate(trellis_log_sync_seconds_total[5m]) / rate(trellis_log_syncs_total[5m]) > 0.025
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sync at {{ $labels.instance }} takes {{ $value | humanizeDuration }}, and every edit waits for one."
+          action: Find what else uses that disk, or move the node's data folder to a faster one.
+
+      - alert: TrellisNotCatchingUp
+        expr: trellis_edits_behind > 1000 and deriv(trellis_edits_behind[10m]) >= 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value | humanize }} edits, and is not gaining."
+          action: Its link, disk or CPU cannot carry live traffic and the backlog together. Widen whichever is full.
+
+      - alert: TrellisCertificateExpires
+        expr: trellis_certificate_expiry_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          action: Run `trellis cert node` for it again, copy the new certificate there, and restart the node.
