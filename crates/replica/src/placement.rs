@@ -19,7 +19,20 @@ impl ShardId {
 
 /// A region's number, from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u8")]
 pub struct Seat(pub u8);
+
+impl TryFrom<u8> for Seat {
+    type Error = &'static str;
+
+    fn try_from(number: u8) -> Result<Self, Self::Error> {
+        if usize::from(number) < Self::MOST {
+            Ok(Self(number))
+        } else {
+            Err("no cluster has so many regions")
+        }
+    }
+}
 
 impl Seat {
     pub const MOST: usize = 7;

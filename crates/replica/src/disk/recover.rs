@@ -15,14 +15,19 @@ use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::stream::Change;
 
+/// No shard lives to count this far, so counting on from one that passes cannot overflow.
+fn plausible(generation: u64) -> Result<u64, Malformed> {
+    if generation < 1 << 62 { Ok(generation) } else { Err(Malformed) }
+}
+
 impl Replica {
     pub fn restore(&mut self, cx: &mut Context, base: Base) -> Result<(), Malformed> {
-        self.checkpoints.start_at(base.generation);
+        self.checkpoints.start_at(plausible(base.generation)?);
         let Some(mut state) = base.state else {
             self.tenancy.presence = Presence::Gone;
             return Ok(());
         };
-        if state.lives.len() != cx.settings.regions {
+        if state.lives.len() != cx.settings.regions || !state.raft.is_sound() {
             return Err(Malformed);
         }
         self.checkpoints.restored = Evicted { seen: state.have.clone(), index: state.copied };
@@ -65,7 +70,7 @@ impl<O: Object> Shard<O> {
             return Ok(());
         }
         replica.tenancy.presence = Presence::Closed;
-        replica.checkpoints.generation = replica.checkpoints.generation.max(generation);
+        replica.checkpoints.generation = replica.checkpoints.generation.max(plausible(generation)?);
         replica.checkpoints.note_write(BatchId(0));
         match record {
             Record::Change(change) => {

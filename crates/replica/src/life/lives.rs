@@ -106,7 +106,7 @@ impl Replica {
     pub fn learn_lives(&mut self, cx: &mut Context, lives: &[Life]) {
         let mut learnt = false;
         for (seat, &life) in self.tenancy.seats().iter().zip(lives) {
-            if life > self.lives.of(seat) {
+            if life.node().is_some() && life > self.lives.of(seat) {
                 learnt = true;
                 // What Raft has yet to send was said under the lives known so far.
                 self.drive_raft(cx);

@@ -43,6 +43,12 @@ impl RaftLog {
         LogEnd { term: self.entries.back().map_or(self.start.term, |(term, _)| *term), index }
     }
 
+    /// Whether Raft could start on it.
+    pub fn is_sound(&self) -> bool {
+        let end = self.start.index.checked_add(self.entries.len() as u64);
+        end.is_some_and(|end| (self.start.index..=end).contains(&self.hard.commit))
+    }
+
     pub fn get(&self, index: u64) -> Option<&Logged> {
         self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
     }

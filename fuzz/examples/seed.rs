@@ -1,0 +1,128 @@
+//! Fills `corpus/` with real inputs for each target to start from.
+
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::time::Duration;
+
+use prost::Message;
+use trellis_api::{Request, Requests};
+use trellis_fuzz::cluster::{Cluster, Machine, SHARD, UNIX_MILLIS};
+use trellis_fuzz::{door, story};
+use trellis_lattice::Key;
+use trellis_map::Change;
+use trellis_mesh::{Mesh, NodeId, Now, Region, Settings};
+use trellis_replica::backup::{Item, export};
+use trellis_replica::store::{Store, Table};
+use trellis_replica::{Action, Answer};
+
+fn keep(target: &str, input: impl AsRef<[u8]>) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    fs::create_dir_all(&folder).unwrap();
+    fs::write(folder.join(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(input.as_ref()))), input).unwrap();
+}
+
+fn main() {
+    let requests = story::requests().into_iter().map(|call| Request { tag: 1, call: Some(call) }).collect();
+    keep("grpc_request", Requests { requests }.encode_to_vec());
+    keep("json_request", story::json());
+    keep("credential", "{\"alg\":\"HS256\"}\n{\"rights\":\"read\",\"prefix\":\"a\",\"exp\":1,\"iat\":0}");
+    keep("transport_frame", [&[7][..], &[0; 8], &[2, 0, 0, 0, 1, 0, 0, 1, 3, 0], b"hi"].concat());
+    let calls = story::calls();
+    keep(
+        "passed_on_call",
+        Vec::from_iter(calls.iter().flat_map(|call| postcard::to_stdvec(&(1u64, call)).unwrap())),
+    );
+
+    let mut map = door::map(3);
+    keep("cluster_map", postcard::to_stdvec(&map).unwrap());
+    map.apply(&Change::Leave(NodeId(1))).unwrap();
+    map.advance(&Default::default());
+    keep("cluster_map", postcard::to_stdvec(&map).unwrap());
+
+    heartbeats();
+    frames();
+    let mut alone = Cluster::new(1);
+    story::tell(&mut alone, &calls);
+    alone.run(20);
+    for (_, answer) in &alone.answers {
+        if let Answer::Edited { token } = answer {
+            let mut text = Vec::new();
+            door::seal().token(&Key::new('l', "home"), token).write_text(&mut text);
+            keep("token", text);
+            keep("token", postcard::to_stdvec(token).unwrap());
+        }
+    }
+    disk(&alone.machines[0]);
+}
+
+fn heartbeats() {
+    let now = |step: u64| Now {
+        uptime: Duration::from_millis(50 * step),
+        system_micros: (UNIX_MILLIS + 50 * step) * 1000,
+    };
+    let mesh = |n: u8| {
+        Mesh::new(Settings { node: NodeId(n.into()), region: Region(n), regions: 5, life: 1 }, now(0))
+    };
+    let (mut meshes, mut input) = ([0, 1, 2, 3, 4].map(mesh), Vec::new());
+    meshes.iter_mut().for_each(|mesh| mesh.set_neighbours(&[0, 1, 2, 3, 4].map(NodeId)));
+    for (step, from) in (1..12).flat_map(|step| (0..5).map(move |from| (step, from))) {
+        let mut sent = Vec::new();
+        meshes[usize::from(from)].tick(now(step), &mut sent);
+        for (NodeId(to), heartbeat) in sent {
+            meshes[usize::from(to)].receive(now(step), NodeId(from), &heartbeat).unwrap();
+            if to == 0 {
+                input.extend([&[heartbeat.len() as u8], &heartbeat[..]].concat());
+            }
+        }
+    }
+    keep("heartbeat", input);
+}
+
+/// Every message of a cluster in which one node starts again with an empty disk.
+fn frames() {
+    let mut cluster = story::under_way();
+    story::tell(&mut cluster, &story::calls()[4..]);
+    cluster.run(20);
+    cluster.hosts[2] = Cluster::unstarted(3).hosts.remove(2);
+    cluster.machines[2].store = Default::default();
+    cluster = cluster.start();
+    cluster.run(40);
+    for (to, machine) in (0..).zip(&cluster.machines) {
+        for (NodeId(from), frame) in &machine.received {
+            for (_, piece) in trellis_replica::split(frame).flatten() {
+                keep("host_frame", [&[to + 3 * *from as u8], piece].concat());
+            }
+        }
+    }
+}
+
+fn disk(Machine { store, log, .. }: &Machine) {
+    let Ok(Some(base)) = store.get(Table::Bases, &SHARD.0.to_be_bytes()) else { panic!("no checkpoint") };
+    keep("log_record", [&[0], &base[..]].concat());
+    for (kind, batches) in
+        [1, 2].into_iter().flat_map(|kind| (1..=log.len()).map(move |end| (kind, &log[..end])))
+    {
+        keep("log_record", [vec![kind], batches.concat()].concat());
+    }
+    let mut stream = Vec::new();
+    let Ok(()) = export(store, SHARD, |item| {
+        if let Item::Object(key, _, object) = &item {
+            let mut input = [&[key.as_bytes()[0], 0, object.len() as u8], *object].concat();
+            for call in story::calls().iter().filter(|call| call.key == *key) {
+                match &call.action {
+                    Action::Edit { edit, .. } => input.extend([&[6, edit.len() as u8], &edit[..]].concat()),
+                    Action::Order { operation, .. } => {
+                        input.extend([&[3, operation.len() as u8], &operation[..]].concat())
+                    }
+                    _ => {}
+                }
+            }
+            keep("object", input);
+        }
+        let item = postcard::to_stdvec(&item).unwrap();
+        stream.extend([&(item.len() as u32).to_le_bytes(), &item[..]].concat());
+        ControlFlow::Continue(())
+    });
+    keep("backup", stream);
+}

@@ -1,0 +1,38 @@
+//! An object, then deltas, changes and operations for it: each a kind, a length and its bytes.
+
+#![no_main]
+
+use trellis_lattice::{AnyObject, Dot, Key, Object, Origin, Point};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Some((&kind, mut rest)) = input.split_first() else { return };
+    let key = Key::new(kind.into(), "home");
+    let (mut object, mut out) = (AnyObject::empty(&key), Vec::new());
+    while let [what, length, after @ ..] = rest
+        && let Some((bytes, after)) = after.split_at_checked(usize::from(*length))
+    {
+        let (seen, origin) = (object.seen(Point::Merged).clone(), Origin(u64::from(what / 8)));
+        let dot = Dot { origin, number: seen.get(origin).saturating_add(1) };
+        match what % 8 {
+            0 => object = AnyObject::decode(&key, bytes).unwrap_or(object),
+            1 => drop(object.merge(bytes)),
+            2 => drop(object.agree(bytes)),
+            3 => drop(object.step(bytes, &mut out)),
+            4 => drop(object.apply(dot, dot.number, &seen, bytes)),
+            5 => object.fold(&seen),
+            _ => {
+                let mut change = Vec::new();
+                if object.prepare(bytes, &seen, true, &mut change).is_ok() {
+                    let _ = object.apply(dot, dot.number, &seen, &change);
+                }
+            }
+        }
+        object.view(Point::Merged, &mut out);
+        object.view(Point::Agreed, &mut out);
+        object.unagreed(&mut out);
+        out.clear();
+        object.encode(&mut out);
+        AnyObject::decode(&key, &out).expect("an object that was accepted can be stored and read back");
+        rest = after;
+    }
+});
