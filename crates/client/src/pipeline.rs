@@ -18,7 +18,7 @@ use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 use crate::dial::Channel;
 use crate::health::{Advice, TICK};
 use crate::link::{Event, News, PING_TAG, State};
-use crate::retry::{self, Next, Standing};
+use crate::retry::{self, Budget, Next, Standing};
 use crate::routing::Router;
 use crate::{Attempt, CallExt, Error, Options, Route, fetch_map, new_id};
 
@@ -80,9 +80,9 @@ pub struct Pipeline<T> {
     /// A tag is an attempt's serial number above its call's key in this table.
     pending: Slab<Pending<T>>,
     serial: u32,
+    retries: Budget,
     /// The keys of the calls that are `Place::Waiting`.
     waiting: Vec<usize>,
-    retry_budget: retry::Budget,
     finished: Vec<Finished<T>>,
 }
 
@@ -96,7 +96,7 @@ impl<T> Pipeline<T> {
         }
         let mut ticker = tokio::time::interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (pending, waiting, finished) = Default::default();
+        let (pending, retries, waiting, finished) = Default::default();
         let mut pipeline = Self {
             options,
             router,
@@ -105,8 +105,8 @@ impl<T> Pipeline<T> {
             ticks: 0,
             pending,
             serial: 0,
+            retries,
             waiting,
-            retry_budget: retry::Budget::full(),
             finished,
         };
         let started = Instant::now();
@@ -131,7 +131,6 @@ impl<T> Pipeline<T> {
 
     /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
     pub fn submit(&mut self, mut submission: Submission, context: T) {
-        self.retry_budget.earn();
         let asks_for_outcome = submission.call.asks_for_outcome();
         if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && !asks_for_outcome) {
             *id = new_id();
@@ -389,6 +388,7 @@ impl<T> Pipeline<T> {
         match answer {
             Answer::Error(error) => self.retry(key, link, error, now),
             answer => {
+                self.retries.earn();
                 let Pending { context, submission, in_doubt, .. } = self.pending.remove(key);
                 self.finished.push(Finished {
                     context,
@@ -409,15 +409,9 @@ impl<T> Pipeline<T> {
         let is_edit = call.is_edit();
         pending.in_doubt |= !code.is_refusal() && call.id().is_some() && !call.asks_for_outcome();
         pending.last_error = Some(Box::new(error));
-        let in_budget = code == ErrorCode::Overloaded && self.retry_budget.spend();
-        let standing = Standing {
-            is_edit,
-            attempts: pending.attempts,
-            in_doubt: pending.in_doubt,
-            has_alternative,
-            in_budget,
-        };
-        match retry::after(code, &standing) {
+        let standing =
+            Standing { is_edit, attempts: pending.attempts, in_doubt: pending.in_doubt, has_alternative };
+        match retry::after(code, &standing, &mut self.retries) {
             _ if pending.deadline <= now => self.fail(key),
             Next::GiveUp => self.fail(key),
             Next::Again if !(node_is_down && has_alternative) => {

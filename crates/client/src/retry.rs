@@ -6,8 +6,29 @@ use trellis_api::ErrorCode;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// More would turn an overload into a storm of retries.
 const ATTEMPTS_WHEN_OVERLOADED: u32 = 3;
+const ANSWERS_PER_RETRY: u32 = 20;
+const MOST_SAVED_RETRIES: u32 = 1000;
+
+/// Retries after `overloaded` must be earned by answers. So a hiccup fails no call, and a lasting overload is
+/// not tripled by the calls that it sheds.
+pub(crate) struct Budget(u32);
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self(MOST_SAVED_RETRIES * ANSWERS_PER_RETRY)
+    }
+}
+
+impl Budget {
+    pub fn earn(&mut self) {
+        self.0 = (self.0 + 1).min(Self::default().0);
+    }
+
+    fn spend(&mut self) -> bool {
+        self.0.checked_sub(ANSWERS_PER_RETRY).map(|left| self.0 = left).is_some()
+    }
+}
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Next {
@@ -18,29 +39,6 @@ pub(crate) enum Next {
     Elsewhere,
 }
 
-/// Limits retries after `overloaded` to a share of all calls. Enough to go around one slow node, and too few to
-/// keep a cluster overloaded by themselves.
-pub(crate) struct Budget(f32);
-
-impl Budget {
-    const MOST: f32 = 10_000.0;
-    const EARNED_BY_A_CALL: f32 = 0.15;
-
-    pub fn full() -> Self {
-        Self(Self::MOST)
-    }
-
-    pub fn earn(&mut self) {
-        self.0 = (self.0 + Self::EARNED_BY_A_CALL).min(Self::MOST);
-    }
-
-    pub fn spend(&mut self) -> bool {
-        let allowed = self.0 >= 1.0;
-        self.0 -= f32::from(allowed);
-        allowed
-    }
-}
-
 /// What the attempts so far amount to.
 pub(crate) struct Standing {
     pub is_edit: bool,
@@ -49,11 +47,9 @@ pub(crate) struct Standing {
     pub in_doubt: bool,
     /// The route allows another replica that has not failed this call.
     pub has_alternative: bool,
-    /// The [`Budget`] has a retry for it.
-    pub in_budget: bool,
 }
 
-pub(crate) fn after(code: ErrorCode, standing: &Standing) -> Next {
+pub(crate) fn after(code: ErrorCode, standing: &Standing, budget: &mut Budget) -> Next {
     use ErrorCode::*;
     match code {
         Invalid | Unauthenticated | Forbidden | NotFound | IdReused | IdExpired | TooLarge | SessionLost => {
@@ -63,7 +59,8 @@ pub(crate) fn after(code: ErrorCode, standing: &Standing) -> Next {
         Unknown if standing.is_edit => Next::Again,
         Unknown | NoMajority | Behind | NoReplica | DiskFull if standing.has_alternative => Next::Elsewhere,
         Unknown => Next::Again,
-        Overloaded if standing.in_budget && standing.attempts < ATTEMPTS_WHEN_OVERLOADED => {
+        Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED && budget.spend() => {
+            // One slow machine is commoner than five, and a refused call is free to go anywhere.
             if standing.has_alternative && !standing.in_doubt { Next::Elsewhere } else { Next::Again }
         }
         _ if standing.in_doubt => Next::Again,
@@ -82,8 +79,21 @@ pub(crate) fn pause(attempts: u32) -> Duration {
 mod tests {
     use super::*;
 
-    const FIRST: Standing =
-        Standing { is_edit: false, attempts: 1, in_doubt: false, has_alternative: true, in_budget: true };
+    const FIRST: Standing = Standing { is_edit: false, attempts: 1, in_doubt: false, has_alternative: true };
+
+    fn after(code: ErrorCode, standing: &Standing) -> Next {
+        super::after(code, standing, &mut Budget::default())
+    }
+
+    #[test]
+    fn in_a_lasting_overload_retries_are_a_small_share_of_the_answers() {
+        let mut budget = Budget::default();
+        let shed_one_and_answer_one = |_: &u32| {
+            budget.earn();
+            super::after(ErrorCode::Overloaded, &FIRST, &mut budget) == Next::Elsewhere
+        };
+        assert!((5000..6100).contains(&(0..100_000).filter(shed_one_and_answer_one).count()));
+    }
 
     #[test]
     fn an_edit_in_doubt_stays_with_its_node_and_a_claim_moves_on() {

@@ -51,7 +51,7 @@ pub struct ServeArgs {
     /// How many replicas may begin to move each second in the whole cluster, while it is in use [default: 10]
     #[arg(long, value_name = "N")]
     pub moves_per_s: Option<u32>,
-    /// How many threads share the shards [default: half of the cores]
+    /// How many threads share the shards [default: two thirds of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
     /// The memory budget [default: 1024]
@@ -128,7 +128,7 @@ impl Default for Config {
             data: "trellis-data".into(),
             cluster: "trellis".into(),
             secret_file: None,
-            threads: std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2)),
+            threads: std::thread::available_parallelism().map_or(1, |cores| (2 * cores.get() + 1) / 3),
             memory_mib: 1024,
             shards: 1024,
             peer_proxy: None,
@@ -307,6 +307,15 @@ mod tests {
     fn a_mistake_in_the_file_is_one_line_that_says_where() {
         let error = Config::parse("name = \"a\"\nthread = 2\n").unwrap_err().to_string();
         assert!(error.starts_with("line 2: unknown field `thread`") && !error.contains('\n'), "{error}");
+    }
+
+    #[test]
+    fn the_example_is_valid_with_and_without_its_comments() {
+        let example = include_str!("../../../deploy/trellis.toml");
+        Config::parse(example).unwrap().validate().unwrap();
+        let settings =
+            example.lines().filter_map(|line| line.strip_prefix("# ")).filter(|it| it.contains(" = "));
+        Config::parse(&Vec::from_iter(settings).join("\n")).unwrap();
     }
 
     #[test]
