@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use trellis_api::{Map, Member, shard_of};
@@ -86,10 +86,15 @@ pub fn replicas<'a>(map: &'a Map, list: &str) -> impl Iterator<Item = &'a Member
     replicas_of_shard(map, shard(map, list))
 }
 
-/// The node that leads the list's shard, as the first replica that knows of one has it.
-pub fn leader(http: &Http, map: &Map, list: &str) -> Result<String> {
-    let leader = replicas(map, list).find_map(|member| list_status(http, member, list).ok()?.leader);
-    leader.with_context(|| format!("no replica of {list} knows of a leader"))
+/// The node that leads the list's shard, as the first replica that knows of one has it. Waits out an election.
+pub fn leader(http: &Http, map: &Map, list: &str, deadline: Instant) -> Result<String> {
+    loop {
+        match replicas(map, list).find_map(|member| list_status(http, member, list).ok()?.leader) {
+            Some(leader) => return Ok(leader),
+            None if Instant::now() > deadline => bail!("no replica of {list} knows of a leader"),
+            None => std::thread::sleep(ASK_AGAIN_AFTER),
+        }
+    }
 }
 
 /// Waits for each node in turn until its status passes the test.

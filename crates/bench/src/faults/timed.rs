@@ -154,7 +154,7 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
         let TimedFault { at_s, fault } = &mut faults[index];
         for name in fault.names_mut().iter_mut().filter(|name| *name == LEADER) {
             sleep_until(scene.at(*at_s) - NAME_AHEAD);
-            *name = nodes::leader(&scene.http, scene.map, &cast::hot_list_name(scene))?;
+            *name = nodes::leader(&scene.http, scene.map, &cast::hot_list_name(scene), scene.patience())?;
         }
         sleep_until(scene.at(*at_s));
         match saboteur {
