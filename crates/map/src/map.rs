@@ -93,6 +93,7 @@ impl ClusterMap {
         (1..=Seat::MOST).contains(&seats)
             && shards > 0
             && self.shards.iter().all(|tenants| tenants.len() == seats)
+            && self.seats().all(|seat| !self.active(seat).is_empty())
             && self.wanted.len() == seats
             && self.wanted.iter().all(|region| region.len() == shards)
             && self.settling.iter().all(|(shard, seat)| (shard.0 as usize) < shards && seat.index() < seats)

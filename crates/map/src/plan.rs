@@ -2,13 +2,14 @@
 //!
 //! Three wishes pull against each other: even shares, few moves, and few neighbours. A newcomer that took one
 //! shard from everyone would have the first two, and would share shards with the whole cluster. So in a large
-//! region only a handful of nodes give or take, just enough to keep everyone near the mean; and a taker picks
-//! the shards whose other tenants it knows already. `journal/membership.md` has the numbers.
+//! region only a handful of nodes give or take, just enough to keep everyone near the mean. The same history
+//! gives the same layout in every region. `journal/membership.md` has the numbers.
 
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 
 use trellis_mesh::NodeId;
-use trellis_replica::Seat;
+use trellis_replica::{Seat, Tenant};
 
 use crate::ClusterMap;
 
@@ -24,49 +25,26 @@ impl ClusterMap {
         let mut counts: BTreeMap<NodeId, usize> =
             self.active(seat).into_iter().map(|node| (node, 0)).collect();
         // A copy that is under way is not wasted.
-        let holder = |tenants: &Vec<trellis_replica::Tenant>| {
-            tenants[seat.index()].successor.unwrap_or(tenants[seat.index()].node)
-        };
+        let holder =
+            |tenants: &Vec<Tenant>| tenants[seat.index()].successor.unwrap_or(tenants[seat.index()].node);
         let mut wanted: Vec<NodeId> = self.shards.iter().map(holder).collect();
         for node in &wanted {
             counts.entry(*node).and_modify(|count| *count += 1);
         }
         let quotas = quotas(&counts, wanted.len());
 
-        // How many shards each node has to give. Those that are not active give all.
-        let mut spare = vec![usize::MAX; usize::from(u16::MAX) + 1];
-        for (node, count) in &counts {
-            spare[usize::from(node.0)] = count.saturating_sub(quotas[node]);
-        }
-        for (&taker, &count) in &counts {
-            self.take(seat, taker, quotas[&taker].saturating_sub(count), &mut wanted, &mut spare);
+        // Givers part with their last shards, and takers take those in order, so ranges stay mostly whole.
+        let lacking =
+            |(&node, &count): (&NodeId, &usize)| repeat_n(node, quotas[&node].saturating_sub(count));
+        let mut takers: Vec<NodeId> = counts.iter().flat_map(lacking).collect();
+        for holder in wanted.iter_mut().rev() {
+            let count = counts.get_mut(holder);
+            if count.as_ref().is_none_or(|count| **count > quotas[holder]) {
+                count.into_iter().for_each(|count| *count -= 1);
+                *holder = takers.pop().expect("the quotas add up to the shards");
+            }
         }
         self.wanted[seat.index()] = wanted;
-    }
-
-    /// Gives `taker` so many spare shards, each time the one that brings it the fewest new neighbours.
-    fn take(&self, seat: Seat, taker: NodeId, count: usize, wanted: &mut [NodeId], spare: &mut [usize]) {
-        if count == 0 {
-            return;
-        }
-        let others = |shard: usize| {
-            let regions = self.seats().filter(move |&other| other != seat);
-            regions.map(move |other| usize::from(self.wanted[other.index()][shard].0))
-        };
-        let mut known = vec![false; spare.len()];
-        for shard in (0..wanted.len()).filter(|&shard| wanted[shard] == taker) {
-            others(shard).for_each(|node| known[node] = true);
-        }
-        let mut on_offer: Vec<usize> = (0..wanted.len()).collect();
-        for _ in 0..count {
-            on_offer.retain(|&shard| spare[usize::from(wanted[shard].0)] > 0);
-            // Of equals the last wins, so ranges are taken from their ends, and stay whole.
-            let familiarity = |shard: &usize| others(*shard).filter(|&node| known[node]).count();
-            let Some(shard) = on_offer.iter().copied().max_by_key(familiarity) else { return };
-            spare[usize::from(wanted[shard].0)] -= 1;
-            wanted[shard] = taker;
-            others(shard).for_each(|node| known[node] = true);
-        }
     }
 }
 

@@ -41,7 +41,7 @@ fn regions_that_grow_in_step_keep_few_neighbours() {
 #[test]
 fn regions_that_grow_each_in_its_own_way_keep_a_few_dozen() {
     let (neighbours, moves) = grow([1, 2, 3, 5, 7]);
-    assert!(neighbours <= 72 && moves < 1.1);
+    assert!(neighbours <= 48 && moves < 1.1);
 }
 
 #[test]
