@@ -83,3 +83,10 @@ fn a_backlog_is_merged_whole() {
 fn the_peak_is_answered_rightly_while_a_node_and_a_region_fail() {
     run("peak-failure", 30, &["cluster.nodes_per_region = 2"]);
 }
+
+#[test]
+fn no_claim_fails_while_the_cluster_doubles_and_halves() {
+    let report = run("grow", 50, &[]);
+    expect(&report, "failed_claims", 0.0..=0.0);
+    expect(&report, "fullest_node_ratio", 1.0..=1.25);
+}
