@@ -17,6 +17,9 @@ use crate::worker::{Event, Inboxes};
 /// One wake-up serves this many reads, and a burst still spreads over all the threads.
 const READS_AT_A_TIME: usize = 8;
 
+/// A disk gives its best only with several reads at once, which a burst of cold objects needs.
+const READS_IN_FLIGHT: usize = 8;
+
 type Queue = Sender<(usize, Vec<Job>)>;
 
 pub struct JobThreads {
@@ -57,7 +60,7 @@ impl JobThreads {
             Ok((queue, clocks))
         };
         let workers = inboxes.all().len();
-        let (reads, readers) = pool("store-read", workers.max(2))?;
+        let (reads, readers) = pool("store-read", (2 * workers).max(READS_IN_FLIGHT))?;
         Ok(Self {
             reads,
             readers,
