@@ -50,9 +50,7 @@ pub fn serve(args: ServeArgs) -> Result<()> {
             runtime
         }
     };
-    let inboxes = node.inboxes.clone();
-    let runtime =
-        runtime.on_thread_park(move || inboxes.crowd.nap()).thread_name("door").enable_all().build()?;
+    let runtime = runtime.thread_name("door").enable_all().build()?;
     let served = runtime.block_on(face_clients(node, http, grpc));
     runtime.shutdown_background();
     served

@@ -27,6 +27,7 @@ pub struct Shard<O> {
     pub stirred: bool,
     last_input: Duration,
     next_chores: Duration,
+    awaits_leader: bool,
     /// Who was in reach, and who was well, at the last chores.
     health: (Seats, Seats),
 }
@@ -39,6 +40,7 @@ impl<O: Object> Shard<O> {
             stirred: false,
             last_input: cx.now(),
             next_chores: Duration::ZERO,
+            awaits_leader: false,
             health: Default::default(),
         }
     }
@@ -171,17 +173,24 @@ impl<O: Object> Shard<O> {
             }
         }
         self.cache.start_loads(cx, self.replica.id);
+        self.awaits_leader |= self.replica.tenancy.seat.is_some() && self.replica.group.leader().is_none();
         self.stirred = false;
     }
 
-    pub fn is_due(&self, cx: &Context) -> bool {
+    /// Whether it wants this tick. A host has hundreds of shards, so this looks at little unless there is
+    /// `news` of the peers or the map.
+    pub fn is_due(&self, cx: &Context, news: bool) -> bool {
         !self.replica.tenancy.is_gone()
             && (self.cache.pending() > 0
                 || self.replica.checkpoints.is_drafting()
+                || self.awaits_leader
                 || cx.now() >= self.next_chores
-                || cx.since(self.last_input) < DOZE_AFTER
-                || self.health != self.current_health(cx)
-                || self.replica.is_restless(cx))
+                || self.is_dozing(cx) && cx.since(self.last_input) < DOZE_AFTER
+                || news && (self.health != self.current_health(cx) || self.replica.is_restless(cx)))
+    }
+
+    pub fn is_dozing(&self, cx: &Context) -> bool {
+        self.next_chores > cx.now() + CHORES_EVERY || self.replica.tenancy.is_gone()
     }
 
     fn current_health(&self, cx: &Context) -> (Seats, Seats) {
@@ -201,8 +210,9 @@ impl<O: Object> Shard<O> {
         let awake = cx.since(self.last_input) < DOZE_AFTER
             || self.cache.pending() > 0
             || self.replica.is_restless(cx);
-        let overdue = cx.now() >= self.next_chores || awake && self.next_chores > cx.now() + CHORES_EVERY;
-        if changed || overdue || !self.replica.can_order(cx) {
+        let overdue = cx.now() >= self.next_chores || awake && self.is_dozing(cx);
+        self.awaits_leader = self.replica.tenancy.seat.is_some() && !self.replica.can_order(cx);
+        if changed || overdue || self.awaits_leader {
             self.replica.tick_rejoin(cx, arrived);
             self.replica.tick_election(cx, arrived);
         }

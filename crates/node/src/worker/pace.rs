@@ -2,7 +2,7 @@
 //!
 //! A wake-up, a frame and a sync each cost as much as dozens of requests, whatever they carry. Under load a
 //! worker therefore turns only on the beat, and lets its inputs gather. All workers share the beat, so their
-//! batches share a sync, and the threads that read sockets nap until just before it. A rest that gathers next to
+//! batches share a sync, and the threads that read peers' sockets nap until just before it. A rest that gathers next to
 //! nothing has only made somebody wait, so after one of those the worker goes back to turning for every input,
 //! and tries resting again later.
 

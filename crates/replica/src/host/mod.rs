@@ -41,6 +41,8 @@ pub struct Host<O> {
     pulling: VecDeque<usize>,
     last_tick: Duration,
     next_tick: Duration,
+    /// The peers or the map have changed since the last tick.
+    has_news: bool,
     next_to_shrink: usize,
     /// The newest batch at moments in the past. The log keeps edits for as long as their ids count.
     batch_times: VecDeque<(Duration, BatchId)>,
@@ -56,6 +58,7 @@ impl<O: Object> Host<O> {
             pulling: VecDeque::new(),
             last_tick: clock.uptime,
             next_tick: clock.uptime,
+            has_news: true,
             next_to_shrink: 0,
             batch_times: VecDeque::new(),
             released: None,
@@ -95,6 +98,7 @@ impl<O: Object> Host<O> {
     /// Start-up, last, and whenever the map changes: who sits in each seat of a shard.
     pub fn place(&mut self, id: ShardId, tenants: &[Tenant]) {
         assert_eq!(tenants.len(), self.cx.settings.regions, "one tenant for each region");
+        self.has_news = true;
         let me = self.cx.settings.node;
         if tenants.iter().any(|tenant| tenant.node == me || tenant.successor == Some(me)) {
             self.create(id);
@@ -109,7 +113,7 @@ impl<O: Object> Host<O> {
     }
 
     pub fn set_peers(&mut self, peers: Peers) {
-        self.cx.peers = peers;
+        (self.cx.peers, self.has_news) = (peers, true);
         self.next_tick = self.cx.now();
     }
 
@@ -276,11 +280,13 @@ impl<O: Object> Host<O> {
     fn tick(&mut self, out: &mut Output) {
         let now = self.cx.now();
         self.cx.outbox.expire(now);
+        let news = std::mem::take(&mut self.has_news);
         let over_budget = self.cx.cached_bytes > self.cx.settings.cache_bytes;
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
         for at in 0..self.shards.len() {
             let Some(shard) = &mut self.shards[at] else { continue };
-            if !shard.is_due(&self.cx) {
+            restless |= !shard.is_dozing(&self.cx);
+            if !shard.is_due(&self.cx, news) {
                 continue;
             }
             restless = true;
