@@ -87,8 +87,8 @@ impl Object for AnyObject {
         dispatch!(self, object => object.unagreed_edits(), Self::Unknown(_) => 0)
     }
 
-    fn merge(&mut self, delta: &[u8]) -> Result<(), Malformed> {
-        dispatch!(self, object => object.merge(delta), Self::Unknown(_) => Err(Malformed))
+    fn merge(&mut self, delta: &[u8], retired: &Seen) -> Result<(), Malformed> {
+        dispatch!(self, object => object.merge(delta, retired), Self::Unknown(_) => Err(Malformed))
     }
 
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
@@ -105,5 +105,9 @@ impl Object for AnyObject {
 
     fn fold(&mut self, stable: &Seen) {
         dispatch!(self, object => object.fold(stable), Self::Unknown(_) => ())
+    }
+
+    fn retire(&mut self, last_dots: &Seen) {
+        dispatch!(self, object => object.retire(last_dots), Self::Unknown(_) => ())
     }
 }

@@ -79,12 +79,12 @@ impl Object for Counter {
         self.additions.unagreed_edits()
     }
 
-    fn merge(&mut self, delta: &[u8]) -> Result<(), Malformed> {
-        self.additions.join(delta, Point::Merged)
+    fn merge(&mut self, delta: &[u8], retired: &Seen) -> Result<(), Malformed> {
+        self.additions.join(delta, Point::Merged, retired)
     }
 
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
-        self.additions.join(delta, Point::Agreed)
+        self.additions.join(delta, Point::Agreed, &Seen::default())
     }
 
     fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
@@ -112,6 +112,10 @@ impl Object for Counter {
 
     fn fold(&mut self, stable: &Seen) {
         self.additions.fold(stable);
+    }
+
+    fn retire(&mut self, last_dots: &Seen) {
+        self.additions.retire(last_dots);
     }
 }
 

@@ -5,8 +5,9 @@ use crate::{Dot, Key, Seen};
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
 /// `merged` is everything that this replica has heard. `agreed` moves only by [`agree`](Self::agree),
-/// [`step`](Self::step) and [`fold`](Self::fold), which every replica calls in one order with the same
-/// bytes, so it passes through the same states everywhere, whatever `merged` holds.
+/// [`step`](Self::step), [`fold`](Self::fold) and [`retire`](Self::retire), which every replica calls in one
+/// order with the same bytes, so it passes through the same states everywhere,
+/// whatever `merged` holds.
 ///
 /// Edits, changes, deltas, operations, outcomes and views cross this trait as bytes: the protocol logs and
 /// sends them, and never looks inside. A method that returns an error has changed nothing.
@@ -44,9 +45,10 @@ pub trait Object: Sized + Send + 'static {
     fn unagreed(&self, delta: &mut Vec<u8>);
     /// About how many edits that delta has to name. Costs the same however large it is.
     fn unagreed_edits(&self) -> usize;
-    /// Joins a delta into `merged`.
-    fn merge(&mut self, delta: &[u8]) -> Result<(), Malformed>;
-    /// Joins a delta into both points.
+    /// Joins a delta into `merged`. `retired` covers all that this object has retired, and nothing that it lacks.
+    /// Removals that wait for such dots are dropped, even if the delta is empty.
+    fn merge(&mut self, delta: &[u8], retired: &Seen) -> Result<(), Malformed>;
+    /// Joins a delta into both points. It must have been made since the last retirement.
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed>;
 
     /// Takes an ordered operation on `agreed`, and joins the result into `merged`.
@@ -56,6 +58,9 @@ pub trait Object: Sized + Send + 'static {
     fn wants_folding(&self) -> bool;
     /// Sums up piles of agreed edits within `stable`, which every later removal will cover.
     fn fold(&mut self, stable: &Seen);
+    /// Takes these agreed dots out of what is [`seen`](Self::seen), and counts one more under
+    /// [`Origin::RETIRED`](crate::Origin::RETIRED). From then on the caller must know them for seen.
+    fn retire(&mut self, last_dots: &Seen);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -57,13 +57,20 @@ impl Points {
             }
             points.agreed.add(Dot { origin, number: agreed });
         }
-        Ok(points)
+        if points.agreed.retirements() == points.merged.retirements() { Ok(points) } else { Err(Malformed) }
     }
 
     /// Reads the head of a delta that is to be joined here. One made on a later `agreed` leaves out
     /// things that this object lacks, and is refused. No bytes at all are the empty delta.
-    pub fn read_span(&self, delta: &mut Reader) -> Result<Self, Malformed> {
-        let span = if delta.0.is_empty() { Self::default() } else { Self::read(delta)? };
-        if self.agreed.covers(&span.agreed) { Ok(span) } else { Err(Malformed) }
+    ///
+    /// One from before a retirement may name dots that `agreed` has forgotten, so it is only for `merged`.
+    pub fn read_span(&self, delta: &mut Reader, point: Point) -> Result<Self, Malformed> {
+        if delta.0.is_empty() {
+            return Ok(Self::default());
+        }
+        let span = Self::read(delta)?;
+        let is_outdated = span.agreed.retirements() < self.agreed.retirements();
+        let fits = if is_outdated { point == Point::Merged } else { self.agreed.covers(&span.agreed) };
+        if fits { Ok(span) } else { Err(Malformed) }
     }
 }

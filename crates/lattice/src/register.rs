@@ -17,7 +17,7 @@ pub struct Register {
 impl Register {
     fn join(&mut self, delta: &[u8], point: Point) -> Result<(), Malformed> {
         let mut reader = Reader(delta);
-        let span = self.seen.read_span(&mut reader)?;
+        let span = self.seen.read_span(&mut reader, point)?;
         reader.finish()?;
         self.seen.join(&span.merged, point);
         Ok(())
@@ -57,7 +57,7 @@ impl Object for Register {
     }
 
     fn apply(&mut self, dot: Dot, _: u64, _: &Seen, change: &[u8]) -> Result<(), Malformed> {
-        if change.is_empty() && self.seen.merged.add(dot) { Ok(()) } else { Err(Malformed) }
+        if change.is_empty() && dot.is_edit() && self.seen.merged.add(dot) { Ok(()) } else { Err(Malformed) }
     }
 
     fn unagreed(&self, delta: &mut Vec<u8>) {
@@ -68,7 +68,7 @@ impl Object for Register {
         0
     }
 
-    fn merge(&mut self, delta: &[u8]) -> Result<(), Malformed> {
+    fn merge(&mut self, delta: &[u8], _: &Seen) -> Result<(), Malformed> {
         self.join(delta, Point::Merged)
     }
 
@@ -93,6 +93,9 @@ impl Object for Register {
     }
 
     fn fold(&mut self, _: &Seen) {}
+
+    /// Without edits it has no origins.
+    fn retire(&mut self, _: &Seen) {}
 }
 
 /// Stores `value` as version `expected + 1`, if the version is now `expected`.

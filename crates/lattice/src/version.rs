@@ -7,12 +7,23 @@ use smallvec::SmallVec;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Origin(#[serde(with = "postcard::fixint::le")] pub u64);
 
+impl Origin {
+    /// No replica's. Its dots count an object's retirements, and each stands for all that was retired up to it.
+    pub const RETIRED: Self = Self(u64::MAX);
+}
+
 /// One edit. An origin numbers its edits from 1 across all the objects of a shard,
 /// so the numbers that one object sees rise, with jumps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Dot {
     pub origin: Origin,
     pub number: u64,
+}
+
+impl Dot {
+    pub fn is_edit(&self) -> bool {
+        self.origin != Origin::RETIRED
+    }
 }
 
 /// For each origin, the last edit that is included along with all that origin's earlier ones.
@@ -26,6 +37,11 @@ impl Seen {
 
     pub fn has(&self, dot: Dot) -> bool {
         self.get(dot.origin) >= dot.number
+    }
+
+    /// How many of its object's retirements it includes.
+    pub fn retirements(&self) -> u64 {
+        self.0.last().filter(|dot| !dot.is_edit()).map_or(0, |dot| dot.number)
     }
 
     pub fn covers(&self, other: &Self) -> bool {

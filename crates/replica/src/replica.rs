@@ -52,6 +52,8 @@ pub struct Replica {
     pub holds: Holds,
     /// Objects with piles of edits, to be folded when every replica can be heard.
     pub unfolded: BTreeSet<Key>,
+    /// As the leader: objects with origins to retire. The next edit or entry brings one that is lost back here.
+    pub crowded: BTreeSet<Key>,
 
     pub checkpoints: Checkpoints,
 }
@@ -81,6 +83,7 @@ impl Replica {
             office: Office::default(),
             holds: Holds::new(cx),
             unfolded: BTreeSet::new(),
+            crowded: BTreeSet::new(),
             checkpoints: Checkpoints::new(cx),
         }
     }

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use super::early::Early;
 use super::packed::{Packed, PackedDot, put_dot};
 use super::pile::{Pile, Run, Standing};
+use super::retired::Retired;
 use super::shelf::Stored;
 use super::{Bag, is_name};
 use crate::points::Points;
@@ -37,7 +38,7 @@ impl Bag {
             }
         };
         if self.shelf.unagreed() > 0 {
-            self.shelf.visit(origins, &self.seen.agreed, |item, stored| {
+            self.shelf.visit(origins, Some(&self.seen.agreed), |item, stored| {
                 while let Some((before, floor)) = early.next_if(|(name, _)| *name < item) {
                     put_item(before, floor, None);
                 }
@@ -58,9 +59,10 @@ impl Bag {
     }
 
     /// Joins a delta into `merged`, and into `agreed` too if that is the point.
-    pub fn join(&mut self, delta: &[u8], point: Point) -> Result<(), Malformed> {
+    /// Dots that `forgotten` covers count as seen.
+    pub fn join(&mut self, delta: &[u8], point: Point, forgotten: &Seen) -> Result<(), Malformed> {
         let mut reader = Reader(delta);
-        let span = self.seen.read_span(&mut reader)?;
+        let span = self.seen.read_span(&mut reader, point)?;
         let rows = Rows(reader.0);
         let mut has_early = false;
         rows.check(|row| {
@@ -71,17 +73,29 @@ impl Bag {
         })?;
 
         let before = self.seen.clone();
-        self.see(span.merged.iter());
-        let news = span.merged.iter().filter(|&dot| !before.merged.has(dot)).collect();
-        self.seen.join(&span.merged, point);
+        let news: Seen =
+            span.merged.iter().filter(|&dot| !before.merged.has(dot) && !forgotten.has(dot)).collect();
+        self.see(news.iter());
+        if point == Point::Agreed {
+            self.seen.agreed.join(&span.merged);
+        }
+        self.retired.follow(&self.seen);
         if has_early {
             self.keep_early(rows, &span, point);
         }
 
-        let Self { seen, shelf, agreed_early, merged_early } = self;
+        let Self { seen, shelf, agreed_early, merged_early, retired } = self;
         let stamp = Stamp { news: &news, all: &seen.merged };
-        let mut join =
-            Join { span: &span, before: &before, point, agreed_early, merged_early, outlived: Vec::new() };
+        let mut join = Join {
+            span: &span,
+            before: &before,
+            forgotten,
+            point,
+            agreed_early,
+            merged_early,
+            retired,
+            outlived: Vec::new(),
+        };
         // One pass over the recent items finds those that the span has removed, and most that the delta names.
         let (mut rows, mut elsewhere) = (rows.peekable(), SmallVec::<[Row; 8]>::new());
         let select = |item: &[u8], stored: Stored| {
@@ -102,6 +116,7 @@ impl Bag {
             shelf.update(&item, Stamp { news: &seen.merged, ..stamp }, |_| {});
         }
 
+        forgotten.iter().for_each(|dot| self.merged_early.forget_through(dot));
         for dot in span.merged.iter() {
             self.merged_early.forget_through(dot);
             if point == Point::Agreed {
@@ -165,9 +180,11 @@ struct Join<'a> {
     span: &'a Points,
     /// What the receiver had seen until now.
     before: &'a Points,
+    forgotten: &'a Seen,
     point: Point,
     agreed_early: &'a Early,
     merged_early: &'a Early,
+    retired: &'a Retired,
     /// Items that have gained an agreed dot that `merged` had already removed. The edits behind that
     /// are no news, so these rows need a stamp of their own.
     outlived: Vec<Name>,
@@ -184,7 +201,8 @@ impl Join<'_> {
         let mut is_outlived = false;
         for listed in fresh.filter(|listed| !floor.has(listed.dot())) {
             let dot = listed.dot();
-            let is_news = !self.before.merged.has(dot) && !self.merged_early.removes(item, dot);
+            let is_seen = self.before.merged.has(dot) || self.forgotten.has(dot);
+            let is_news = !is_seen && !self.merged_early.removes(item, dot);
             match self.point {
                 Point::Merged if is_news => pile.push(dot.origin, Standing::Fresh, listed.entry),
                 Point::Agreed if !self.before.agreed.has(dot) && !self.agreed_early.removes(item, dot) => {
@@ -215,6 +233,10 @@ impl Join<'_> {
         let unlisted =
             first_listed.map_or_else(|| self.span.merged.get(origin), |first| first.entry.number - 1);
         let number = run.last_through(point, unlisted);
-        floor.get(origin).max(if self.span.agreed.has(Dot { origin, number }) { 0 } else { number })
+        self.retired.reach(floor, origin).max(if self.span.agreed.has(Dot { origin, number }) {
+            0
+        } else {
+            number
+        })
     }
 }

@@ -7,18 +7,21 @@
 //! - [`pile`] has the dots of one item, and [`tally`] adds them up;
 //! - [`shelf`] keeps the piles in a table, in the form that [`packed`] gives them;
 //! - [`early`] holds removals that outran their dots;
-//! - [`delta`] takes differences and joins them.
+//! - [`delta`] takes differences and joins them;
+//! - [`retired`] keeps the version vectors short.
 
 mod delta;
 mod early;
 mod packed;
 mod pile;
+mod retired;
 mod shelf;
 mod tally;
 
 use early::Early;
 pub(crate) use pile::Kind;
 use pile::{Entry, Standing};
+use retired::Retired;
 use shelf::Shelf;
 
 use crate::points::Points;
@@ -49,6 +52,7 @@ pub(crate) struct Bag {
     shelf: Shelf,
     agreed_early: Early,
     merged_early: Early,
+    retired: Retired,
 }
 
 impl Bag {
@@ -56,7 +60,8 @@ impl Bag {
         let seen = Points::read(&mut reader)?;
         let agreed_early = Early::read(&mut reader, &seen.agreed)?;
         let merged_early = Early::read(&mut reader, &seen.merged)?;
-        Ok(Self { shelf: Shelf::decode(reader.0, &seen)?, seen, agreed_early, merged_early })
+        let retired = Retired::read(&mut reader, &seen)?;
+        Ok(Self { shelf: Shelf::decode(reader.0, &seen)?, seen, agreed_early, merged_early, retired })
     }
 
     /// Must come last in an object's bytes.
@@ -64,12 +69,13 @@ impl Bag {
         self.seen.write(out);
         self.agreed_early.write(out);
         self.merged_early.write(out);
+        self.retired.write(&self.seen, out);
         self.shelf.encode(&self.seen.merged, out);
     }
 
     pub fn heap_bytes(&self) -> usize {
         let early = self.agreed_early.heap_bytes() + self.merged_early.heap_bytes();
-        self.seen.heap_bytes() + self.shelf.heap_bytes() + early
+        self.seen.heap_bytes() + self.shelf.heap_bytes() + self.retired.heap_bytes() + early
     }
 
     pub fn prefetch(&self) {
@@ -77,7 +83,7 @@ impl Bag {
     }
 
     pub fn seen(&self, point: Point) -> &Seen {
-        self.seen.at(point)
+        self.retired.outer().unwrap_or(&self.seen).at(point)
     }
 
     /// How many items `merged` shows.
@@ -122,7 +128,8 @@ impl Bag {
         let stamp = Stamp { news: &Seen::from_iter([dot]), all: &self.seen.merged };
         self.shelf.update(item, stamp, |pile| {
             if let Some(beyond) = clears {
-                pile.remove(Point::Merged, |run| author.get(run.origin).max(beyond.get(run.origin)));
+                let reach = |seen, origin| self.retired.reach(seen, origin);
+                pile.remove(Point::Merged, |run| reach(author, run.origin).max(reach(beyond, run.origin)));
             }
             if let Some((kind, amount)) = puts {
                 let id = if kind == Kind::Add { id } else { 0 };
@@ -155,10 +162,11 @@ impl Bag {
 
     #[inline]
     fn see_next(&mut self, dot: Dot) -> Result<(), Malformed> {
-        if self.seen.merged.has(dot) {
+        if self.seen.merged.has(dot) || !dot.is_edit() {
             return Err(Malformed);
         }
         self.see(std::iter::once(dot));
+        self.retired.see(dot);
         Ok(())
     }
 

@@ -138,8 +138,8 @@ impl Shelf {
     }
 
     /// Visits, in order, at least the items that an edit beyond `since` has touched.
-    pub fn visit(&self, origins: &Seen, since: &Seen, mut visit: impl FnMut(&[u8], Stored)) {
-        self.table.visit(Some(since), |rows| {
+    pub fn visit(&self, origins: &Seen, since: Option<&Seen>, mut visit: impl FnMut(&[u8], Stored)) {
+        self.table.visit(since, |rows| {
             rows.for_each(|row| visit(row.name, self.ledger.stored(row.name, row.body, origins)));
         });
     }
@@ -176,6 +176,13 @@ impl Shelf {
             dots.for_each(|dot| put_dot(body, new, dots.usual, dot));
             Verdict::Write
         });
+    }
+
+    /// Starts afresh from its own rows, so that no stamp or empty run names an origin that is gone.
+    pub fn rebuild(&mut self, points: &Points) {
+        let mut rows = Vec::new();
+        self.encode(&points.merged, &mut rows);
+        *self = Self::decode(&rows, points).expect("a shelf decodes what it encodes");
     }
 
     /// The rows as they are in memory, except that tall piles are packed into theirs.

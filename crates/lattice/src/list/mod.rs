@@ -165,12 +165,12 @@ impl Object for List {
         self.items.unagreed_edits()
     }
 
-    fn merge(&mut self, delta: &[u8]) -> Result<(), Malformed> {
-        self.items.join(delta, Point::Merged)
+    fn merge(&mut self, delta: &[u8], retired: &Seen) -> Result<(), Malformed> {
+        self.items.join(delta, Point::Merged, retired)
     }
 
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
-        self.items.join(delta, Point::Agreed)
+        self.items.join(delta, Point::Agreed, &Seen::default())
     }
 
     fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
@@ -190,5 +190,9 @@ impl Object for List {
 
     fn fold(&mut self, stable: &Seen) {
         self.items.fold(stable);
+    }
+
+    fn retire(&mut self, last_dots: &Seen) {
+        self.items.retire(last_dots);
     }
 }

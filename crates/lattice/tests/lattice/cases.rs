@@ -164,7 +164,7 @@ fn a_delta_from_a_later_agreed_is_refused() {
     let mut ahead = with_milk(1);
     let mut behind = ahead.copy(1);
     ahead.settle();
-    assert!(behind.object.merge(&ahead.delta()).is_err());
+    assert!(behind.object.merge(&ahead.delta(), &behind.retired).is_err());
 }
 
 #[test]

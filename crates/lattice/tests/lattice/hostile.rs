@@ -42,6 +42,8 @@ fn still_works(mut replica: Replica, world: &World) {
     replica.settle();
     replica.object.fold(&replica.seen().clone());
     replica.reload();
+    replica.retire(&replica.seen().clone());
+    replica.reload();
     let view = replica.view(Point::Merged);
     assert!(replica.key.kind() != Some(list::KIND) || list::View::decode(&view).is_ok());
 }
@@ -66,7 +68,7 @@ fn attack(kind: char, script: &Script, damages: &[Damage]) {
         }
 
         let delta = damaged(&past[(choice + choice % 3) % past.len()].delta(), damage);
-        offer(replica, &world, |object| object.merge(&delta).is_ok());
+        offer(replica, &world, |object| object.merge(&delta, &replica.retired).is_ok());
         offer(replica, &world, |object| object.agree(&delta).is_ok());
 
         if let Some(made) = world.edits.get(choice % world.edits.len().max(1)) {

@@ -17,7 +17,7 @@ fn check_laws(kind: char, script: &Script) {
         assert!(replica.seen().covers(agreed.seen()));
 
         let mut rebuilt = agreed.clone();
-        rebuilt.object.merge(&delta).unwrap();
+        rebuilt.merge_delta(&delta);
         assert_eq!(rebuilt.bytes(), bytes, "agreed ⊔ (merged − agreed) = merged");
 
         rebuilt.object.agree(&delta).unwrap();
@@ -35,7 +35,11 @@ fn check_laws(kind: char, script: &Script) {
         assert_eq!(reloaded.object.unagreed_edits(), replica.object.unagreed_edits());
 
         for entry in world.log[..member.turn].iter().rev().take(3) {
-            entry.deltas.iter().for_each(|old| reloaded.object.agree(&old.bytes).unwrap());
+            for old in &entry.deltas {
+                let is_current = old.seen.retirements() == replica.seen().retirements();
+                assert_eq!(reloaded.object.agree(&old.bytes).is_ok(), is_current);
+                reloaded.merge_delta(&old.bytes);
+            }
         }
         assert_eq!(reloaded.bytes(), bytes, "a step only moves up, so no old delta undoes it");
         past.push(member.clone());

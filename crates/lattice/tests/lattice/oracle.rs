@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation, Outcome, Verdict, View};
-use trellis_lattice::{Dot, Object, Point, Seen};
+use trellis_lattice::{Dot, Object, Origin, Point, Seen};
 
 use crate::laws::list_scripts;
 use crate::replica::{Items, items_of};
@@ -30,6 +30,8 @@ struct Fact {
 struct Decided {
     seen: Seen,
     bought: Seen,
+    /// The dots of each retirement.
+    retired: Vec<Seen>,
     /// What has become of each dot that was folded.
     folded: BTreeMap<Dot, Option<Effect>>,
     claims: BTreeMap<String, String>,
@@ -68,7 +70,7 @@ impl Oracle {
         let known = || self.facts.iter().filter(|fact| seen.has(fact.dot));
         let mut removed = BTreeMap::<&str, Seen>::new();
         for fact in known() {
-            removed.entry(&fact.item).or_default().join(&fact.removes);
+            removed.entry(&fact.item).or_default().join(&decided.spell_out(&fact.removes));
         }
         let mut live = Live::new();
         for fact in
@@ -87,7 +89,7 @@ impl Oracle {
         let (item, effect, removes) = match Edit::decode(&made.edit).unwrap() {
             Edit::Add { item, quantity: amount } | Edit::Change { item, by: amount } => {
                 let decided = &self.turns[*turn];
-                let is_spent = match self.live(&sent.author, decided).get(item) {
+                let is_spent = match self.live(&decided.spell_out(&sent.author), decided).get(item) {
                     Some(dots) => sum(dots) <= 0,
                     None => self.live(&decided.seen, decided).contains_key(item),
                 };
@@ -116,6 +118,10 @@ impl Oracle {
                 Outcome::decode(&entry.outcome).unwrap(),
             );
         }
+        if let Some(last_dots) = &entry.retires {
+            next.retired.push(last_dots.clone());
+            next.seen.add(Dot { origin: Origin::RETIRED, number: next.retired.len() as u64 });
+        }
         self.turns.push(next);
     }
 
@@ -123,8 +129,8 @@ impl Oracle {
         world.log[self.turns.len() - 1..].iter().for_each(|entry| self.learn_entry(entry));
         world.edits[self.facts.len()..].iter().for_each(|made| self.learn_edit(made));
         let decided = &self.turns[member.turn];
-        assert_eq!(member.replica.object.seen(Point::Agreed), &decided.seen);
-        for (point, seen) in [(Point::Agreed, &decided.seen), (Point::Merged, member.replica.seen())] {
+        assert_eq!(decided.spell_out(member.replica.object.seen(Point::Agreed)), decided.seen);
+        for (point, seen) in [(Point::Agreed, &decided.seen), (Point::Merged, &member.replica.ever_seen())] {
             let bytes = member.replica.view(point);
             let view = View::decode(&bytes).unwrap();
             assert_eq!(items_of(view), shown(&self.live(seen, decided)), "{point:?}");
@@ -134,6 +140,10 @@ impl Oracle {
 }
 
 impl Decided {
+    fn spell_out(&self, seen: &Seen) -> Seen {
+        self.retired.iter().take(seen.retirements() as usize).chain([seen]).flat_map(Seen::iter).collect()
+    }
+
     fn fold(&mut self, dots: &[(Dot, Effect)], stable: &Seen) {
         let has_unstable_twin = |effect| {
             matches!(effect, Effect::Add { .. })

@@ -11,6 +11,8 @@ pub struct Replica {
     pub key: Key,
     pub object: AnyObject,
     pub origin: Origin,
+    /// What the object has retired, which its caller has to remember.
+    pub retired: Seen,
 }
 
 /// An edit on its way to the other replicas.
@@ -36,7 +38,7 @@ pub fn items_of(view: list::View) -> Items {
 impl Replica {
     pub fn new(kind: char, origin: u64) -> Self {
         let key = Key::new(kind, "home");
-        Self { object: AnyObject::empty(&key), key, origin: Origin(origin) }
+        Self { object: AnyObject::empty(&key), key, origin: Origin(origin), retired: Seen::default() }
     }
 
     /// The same state, under another origin.
@@ -48,10 +50,14 @@ impl Replica {
         self.object.seen(Point::Merged)
     }
 
+    pub fn ever_seen(&self) -> Seen {
+        self.seen().iter().chain(self.retired.iter()).collect()
+    }
+
     pub fn try_edit(&mut self, edit: &[u8], id: u64, session: &Seen, covers: bool) -> Result<Sent, Rejected> {
         let mut change = Vec::new();
         self.object.prepare(edit, session, covers, &mut change)?;
-        let dot = Dot { origin: self.origin, number: self.seen().get(self.origin) + 1 + id % 3 };
+        let dot = Dot { origin: self.origin, number: self.ever_seen().get(self.origin) + 1 + id % 3 };
         let sent = Sent { dot, id, author: self.seen().clone(), change };
         self.receive(&sent);
         Ok(sent)
@@ -59,12 +65,15 @@ impl Replica {
 
     /// Under a fresh id, for a session that has seen nothing.
     pub fn edit(&mut self, edit: &[u8]) -> Sent {
-        let id = self.origin.0 << 40 | self.seen().get(self.origin);
+        let id = self.origin.0 << 40 | self.ever_seen().get(self.origin);
         self.try_edit(edit, id, &Seen::default(), true).unwrap()
     }
 
     pub fn receive(&mut self, sent: &Sent) {
         self.object.apply(sent.dot, sent.id, &sent.author, &sent.change).unwrap();
+        if sent.author.retirements() < self.seen().retirements() {
+            self.merge_delta(&[]);
+        }
     }
 
     pub fn delta(&self) -> Vec<u8> {
@@ -72,7 +81,16 @@ impl Replica {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.object.merge(&other.delta()).unwrap();
+        self.merge_delta(&other.delta());
+    }
+
+    pub fn merge_delta(&mut self, delta: &[u8]) {
+        self.object.merge(delta, &self.retired).unwrap();
+    }
+
+    pub fn retire(&mut self, last_dots: &Seen) {
+        self.object.retire(last_dots);
+        self.retired.join(last_dots);
     }
 
     pub fn settle(&mut self) {

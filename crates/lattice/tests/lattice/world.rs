@@ -1,8 +1,8 @@
 //! Replicas of one object of any type, with consensus taken as given and all else adversarial.
 //!
 //! There is one log, which each replica takes at its own pace. Edits and deltas are lost, repeated and
-//! late, sessions roam, edits are retried elsewhere, replicas restart on old disks, and folds are made
-//! with no regard for whether their dots are really stable.
+//! late, sessions roam, edits are retried elsewhere, replicas restart on old disks, and folds and
+//! retirements are made with no regard for whether their dots are really stable, or their origins dead.
 
 use proptest::prelude::*;
 use trellis_lattice::{Dot, Object, Origin, Point, Seen};
@@ -22,6 +22,7 @@ pub enum Move {
     JoinWhole(usize),
     Propose { also: Option<usize>, operation: Option<Vec<u8>> },
     ProposeFold { lag: u64 },
+    ProposeRetirement { origins: u8, lag: u64 },
     TakeEntries(usize),
     Reload,
     SaveDisk,
@@ -47,6 +48,7 @@ pub fn scripts(
         10 => (prop::option::of(any()), prop::option::of(operations))
             .prop_map(|(also, operation)| Move::Propose { also, operation }),
         3 => (0..30_u64).prop_map(|lag| Move::ProposeFold { lag }),
+        2 => (0..=u8::MAX, 0..2_u64).prop_map(|(origins, lag)| Move::ProposeRetirement { origins, lag }),
         15 => (1..5_usize).prop_map(Move::TakeEntries),
         3 => Just(Move::Reload),
         1 => Just(Move::SaveDisk),
@@ -82,6 +84,7 @@ pub struct Entry {
     pub deltas: Vec<Delta>,
     pub operation: Option<Vec<u8>>,
     pub fold: Option<Seen>,
+    pub retires: Option<Seen>,
     pub outcome: Vec<u8>,
     /// The whole state, after this entry, of a replica that has heard nothing but the log.
     pub agreed: Replica,
@@ -156,7 +159,8 @@ impl World {
                     choice % 2 == 0 || sent.dot.origin.0 / 100 == 1 + (choice / 2 % REPLICAS) as u64
                 });
                 for sent in from.take(choice) {
-                    if member.replica.seen().covers(&sent.author) && !member.replica.seen().has(sent.dot) {
+                    let seen = member.replica.ever_seen();
+                    if seen.covers(&sent.author) && !seen.has(sent.dot) {
                         member.replica.receive(sent);
                     }
                 }
@@ -164,19 +168,26 @@ impl World {
             Move::SendDelta => self.deltas.push(member.delta()),
             Move::MergeDelta(choice) => {
                 if let Some(delta) = pick(&self.deltas, choice).filter(|delta| delta.turn <= member.turn) {
-                    member.replica.object.merge(&delta.bytes).unwrap();
+                    member.replica.merge_delta(&delta.bytes);
                 }
             }
             Move::JoinWhole(from) => self.members[at] = self.members[at].join(&self.members[from % REPLICAS]),
             Move::Propose { also, operation } => {
                 let also = also.and_then(|choice| pick(&self.deltas, choice)).cloned();
                 let deltas = [member.delta()].into_iter().chain(also).collect();
-                self.append(deltas, operation, None);
+                self.append(deltas, operation, None, None);
             }
             Move::ProposeFold { lag } => {
                 let lagging = |dot: Dot| Dot { number: dot.number.saturating_sub(lag), ..dot };
                 let (stable, delta) = (member.replica.seen().iter().map(lagging).collect(), member.delta());
-                self.append(vec![delta], None, Some(stable));
+                self.append(vec![delta], None, Some(stable), None);
+            }
+            Move::ProposeRetirement { origins, lag } => {
+                let deltas = vec![member.delta()];
+                let agreed = self.agreed_at(self.log.len()).seen().iter().filter(Dot::is_edit);
+                let chosen = agreed.enumerate().filter(|(at, _)| origins >> (at % 8) & 1 == 1);
+                let last_dots = chosen.map(|(_, dot)| Dot { number: dot.number - lag, ..dot }).collect();
+                self.append(deltas, None, None, Some(last_dots));
             }
             Move::TakeEntries(count) => {
                 for entry in self.log[member.turn..].iter().take(count) {
@@ -198,6 +209,10 @@ impl World {
     fn edit(&mut self, at: usize, edit: Vec<u8>, id: u64, session: usize) {
         let Member { replica, turn } = &mut self.members[at];
         let (session, session_turn) = &mut self.sessions[session % 3];
+        if session.iter().any(|dot| replica.retired.has(dot)) {
+            session.retain(|dot| !replica.retired.has(dot));
+            session.add(Dot { origin: Origin::RETIRED, number: replica.seen().retirements() });
+        }
         let covers_session = replica.seen().covers(session) && turn >= session_turn;
         if let Ok(sent) = replica.try_edit(&edit, id, session, covers_session) {
             self.edits.push(Made { edit, sent, turn: *turn, session: session.clone(), covers_session });
@@ -206,11 +221,18 @@ impl World {
         }
     }
 
-    fn append(&mut self, deltas: Vec<Delta>, operation: Option<Vec<u8>>, fold: Option<Seen>) {
+    fn append(
+        &mut self,
+        mut deltas: Vec<Delta>,
+        operation: Option<Vec<u8>>,
+        fold: Option<Seen>,
+        retires: Option<Seen>,
+    ) {
         let mut agreed = self.agreed_at(self.log.len()).clone();
         self.deltas.extend(deltas.first().cloned());
+        deltas.retain(|delta| delta.seen.retirements() == agreed.seen().retirements());
         let mut entry =
-            Entry { deltas, operation, fold, outcome: Vec::new(), agreed: self.untouched.clone() };
+            Entry { deltas, operation, fold, retires, outcome: Vec::new(), agreed: self.untouched.clone() };
         entry.outcome = entry.take(&mut agreed);
         self.log.push(Entry { agreed, ..entry });
     }
@@ -218,7 +240,7 @@ impl World {
 
 impl Member {
     fn delta(&self) -> Delta {
-        Delta { bytes: self.replica.delta(), seen: self.replica.seen().clone(), turn: self.turn }
+        Delta { bytes: self.replica.delta(), seen: self.replica.ever_seen(), turn: self.turn }
     }
 
     /// As the protocol joins whole objects: the one that is ahead merges the other's delta.
@@ -239,6 +261,12 @@ impl Entry {
             let before = replica.view(Point::Agreed);
             replica.object.fold(stable);
             assert_eq!(replica.view(Point::Agreed), before, "a fold changed what is agreed");
+        }
+        if let Some(last_dots) = &self.retires {
+            let before = replica.view(Point::Agreed);
+            replica.retire(last_dots);
+            assert_eq!(replica.view(Point::Agreed), before, "a retirement changed what is agreed");
+            assert!(replica.seen().iter().all(|dot| !last_dots.has(dot)), "a retired dot still shows");
         }
         written(|out| {
             self.operation.iter().for_each(|operation| replica.object.step(operation, out).unwrap())

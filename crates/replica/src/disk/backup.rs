@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Malformed, Object, Point, Seen};
+use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
 use super::checkpoint::{Base, State};
 use super::job::{base_row, object_key, outcome_row};
@@ -58,7 +58,9 @@ impl<O: Object> Shard<O> {
             && replica.streams.have().covers(&reach.have)
             && replica.copied() >= reach.index;
         for (key, frontier) in &reach.ahead {
-            if !self.cache.get(key).is_some_and(|slot| slot.covers(frontier)) {
+            let mut has_it = false;
+            self.visit(cx, key, |visit| has_it = visit.covers(frontier));
+            if !has_it {
                 covers = false;
                 self.run(cx, key, Task::Seek(frontier.clone()));
             }
@@ -88,6 +90,8 @@ pub enum Item<'a> {
     Outcome(Key, Kept),
     /// The last. Ids from before this have expired, and their outcomes may be missing.
     Horizon(u64),
+    /// Comes just before the horizon, and covers what the objects have retired.
+    Retired(Seen),
 }
 
 /// Shows `take` the items of a stored shard, until it breaks. There is no horizon unless the export is whole.
@@ -99,9 +103,13 @@ pub fn export<S: Store>(
     const WRITTEN: &str = "the store returns what was written to it";
     let (first, end) = (object_key(shard, &[]), object_key(ShardId(shard.0 + 1), &[]));
     let (mut positions, mut flow) = (HashMap::new(), ControlFlow::Continue(()));
+    let mut retired = Seen::default();
     store.scan(Table::Objects, &first..&end, false, &mut |key, row| {
         let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
-        let ((head, _), object) = decode_row(row).expect(WRITTEN);
+        let ((head, seen), object) = decode_row(row).expect(WRITTEN);
+        if seen.retirements() > 0 {
+            retired.join(&seen);
+        }
         if head.position > 0 {
             positions.insert(key.clone(), head.position);
         }
@@ -121,6 +129,10 @@ pub fn export<S: Store>(
     }
     // A shard that moves away leaves a tombstone before it erases anything.
     let base = store.get(Table::Bases, &first)?.map(|row| wire::decode::<Base>(&row).expect(WRITTEN));
+    if flow.is_continue() && !retired.is_empty() {
+        base.iter().flat_map(|base| &base.state).for_each(|state| _ = retired.join(&state.have));
+        flow = take(Item::Retired(retired));
+    }
     if flow.is_continue() && base.as_ref().is_none_or(|base| base.state.is_some()) {
         let _ = take(Item::Horizon(base.map_or(0, |base| base.horizon)));
     }
@@ -138,7 +150,7 @@ pub struct Founding {
 
 impl Founding {
     /// The horizon gives the shard's base, so it must be stored last.
-    pub fn row<O: Object>(&mut self, item: Item) -> Result<Row, Malformed> {
+    pub fn row<O: Object>(&mut self, item: Item) -> Result<Option<Row>, Malformed> {
         match item {
             Item::Object(key, head, encoded) => {
                 let object = O::decode(&key, encoded)?;
@@ -146,18 +158,22 @@ impl Founding {
                 let head = Head { tip: None, index: self.index, ..head };
                 let mut value = wire::encode(&(head, object.seen(Point::Merged)));
                 value.extend_from_slice(encoded);
-                Ok(Row {
+                Ok(Some(Row {
                     table: Table::Objects,
                     key: object_key(self.shard, key.as_bytes()),
                     value: Some(value),
-                })
+                }))
             }
-            Item::Outcome(key, kept) => Ok(outcome_row(self.shard, &key, &kept)),
+            Item::Outcome(key, kept) => Ok(Some(outcome_row(self.shard, &key, &kept))),
+            Item::Retired(retired) => {
+                self.have.join(&retired);
+                Ok(None)
+            }
             Item::Horizon(horizon) => {
                 let mut raft = RaftLog::default();
                 raft.skip_to(LogEnd { term: 1, index: self.index }, 0);
                 let state = State {
-                    have: self.have.clone(),
+                    have: self.have.iter().filter(Dot::is_edit).collect(),
                     copied: self.index,
                     strays: Vec::new(),
                     lives: Lives::new(self.regions).all().to_vec(),
@@ -168,7 +184,7 @@ impl Founding {
                     unfolded: Vec::new(),
                 };
                 let base = Base { shard: self.shard, generation: 1, horizon, state: Some(state) };
-                Ok(base_row(self.shard, wire::encode(&base)))
+                Ok(Some(base_row(self.shard, wire::encode(&base))))
             }
         }
     }

@@ -58,6 +58,8 @@ pub struct Checkpoints {
     pub restored: Evicted,
     /// Records from the log that still wait for their objects.
     pub replaying: usize,
+    /// What every object had before any of those records.
+    pub replays_onto: Seen,
     pub salvage: Salvage,
     /// The first batch with a record of this generation.
     first_batch: Option<BatchId>,
@@ -87,6 +89,7 @@ impl Checkpoints {
             stored: 0,
             restored: Evicted::default(),
             replaying: 0,
+            replays_onto: Seen::default(),
             salvage: Salvage::default(),
             first_batch: None,
             draft: None,

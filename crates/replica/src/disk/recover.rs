@@ -32,6 +32,7 @@ impl Replica {
         }
         self.checkpoints.restored = Evicted { seen: state.have.clone(), index: state.copied };
         self.resume_streams(&state.have);
+        self.checkpoints.replays_onto = state.have;
         self.sources.copied = state.copied;
         for (key, seen) in state.strays {
             self.strays.insert(cx.now(), key, seen);
@@ -113,16 +114,16 @@ impl<O: Object> Shard<O> {
 impl<O: Object> Visit<'_, O> {
     /// Records were written in the order in which they changed the object, so each finds what it needs.
     pub fn replay(&mut self, replay: Replay) {
-        self.replica.checkpoints.replaying -= 1;
         match replay {
             Replay::Change(encoded) => self.on_replayed_change(&Change::from_bytes(&encoded)),
             Replay::Fetched(fetched) => drop(self.merge_fetched(&fetched)),
             Replay::Entry(entry) => self.take_entry(&entry),
         }
+        self.replica.checkpoints.replaying -= 1;
     }
 
     fn on_replayed_change(&mut self, change: &Change) {
-        if self.slot.covers(&change.author) {
+        if self.covers(&change.author) {
             self.merge_change(change);
         } else {
             self.on_change(change);

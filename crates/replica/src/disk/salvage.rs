@@ -79,10 +79,10 @@ impl<O: Object> Visit<'_, O> {
     /// Says whether the edit's fate is settled.
     fn rescue(&mut self, waiting: &Salvaged) -> bool {
         let change = Change::from_bytes(&waiting.encoded);
-        if self.slot.seen().has(change.dot) {
+        if self.has(change.dot) {
             return true;
         }
-        if self.slot.covers(&change.author) {
+        if self.covers(&change.author) {
             self.replica.write(self.cx, &Record::Change(change.clone()));
             self.merge_change(&change);
             self.touch();

@@ -41,6 +41,8 @@ pub struct Limits {
     pub bid_bytes: usize,
     /// Objects that a checkpoint encodes in one turn, at first.
     pub checkpoint_slice: usize,
+    /// Origins of ended lives that an object keeps before it retires them.
+    pub dead_origins: usize,
     /// Objects named in one page of a catch-up.
     pub listed_objects: usize,
     /// Outcomes sent in one message.
@@ -61,6 +63,7 @@ impl Default for Limits {
             resent_changes: 4096,
             raft_entries: 2048,
             unagreed_edits: 48,
+            dead_origins: 3,
             bid_bytes: 32 << 10,
             checkpoint_slice: 256,
             listed_objects: 4096,
@@ -79,6 +82,7 @@ impl Limits {
             resent_changes: 3,
             raft_entries: 3,
             unagreed_edits: 5,
+            dead_origins: 0,
             bid_bytes: 300,
             checkpoint_slice: 1,
             listed_objects: 2,

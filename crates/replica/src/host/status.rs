@@ -74,6 +74,8 @@ counters! {
     settles,
     /// Entries proposed to fold piles of edits.
     folds,
+    /// Origins of ended lives that were proposed for retirement, once for each object.
+    retired_origins,
     /// Turns used up to end a hold that nobody came back for.
     turns_burnt,
     /// Held offers that a new leader recovered.
@@ -135,7 +137,7 @@ pub struct ShardStatus {
     /// Edits that peers in reach have and this replica lacks, if it is catching up.
     pub edits_behind: u64,
     pub catching_up: bool,
-    /// Objects that wait to be folded, and the seats that hold that back.
+    /// Objects that wait to be folded or to retire origins, and the seats that hold that back.
     pub unfolded: usize,
     pub collection_waits_for: Seats,
     /// Holds, parked tasks and objects on which something waits. Zero when all is quiet.

@@ -8,6 +8,7 @@
 pub mod cache;
 pub mod edit_ids;
 pub mod history;
+pub mod retired;
 pub mod slot;
 pub mod task;
 pub mod visit;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_lattice::{Key, Malformed, Object, Point, Seen};
+use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
 use super::edit_ids::EditIds;
 use super::history::{History, Lookups};
@@ -38,6 +38,8 @@ pub struct Slot<O> {
     pub key: Key,
     pub head: Head,
     pub object: O,
+    /// Covers the dots that it has retired and the shard's `have` lacks. Few objects have any.
+    pub unspoken: Option<Box<Seen>>,
     pub ids: EditIds,
     pub history: History,
     pub busy: Option<Box<Busy>>,
@@ -94,14 +96,16 @@ pub fn prefetch<'a, O: Object>(slots: impl Iterator<Item = &'a Slot<O>>) {
 
 impl<O: Object> Slot<O> {
     pub fn new(key: Key, row: Option<&[u8]>, ids: EditIds) -> Result<Self, Malformed> {
-        let (head, object) = match row {
+        let (head, mut unspoken, object) = match row {
             Some(row) => {
-                let ((head, _), object) = decode_row(row)?;
-                (head, O::decode(&key, object)?)
+                let ((head, merged), object) = decode_row(row)?;
+                (head, merged, O::decode(&key, object)?)
             }
-            None => (Head::default(), O::empty(&key)),
+            None => (Head::default(), Seen::default(), O::empty(&key)),
         };
+        unspoken.retain(|dot| !object.seen(Point::Merged).has(dot));
         Ok(Self {
+            unspoken: (!unspoken.is_empty()).then(|| Box::new(unspoken)),
             key,
             history: History::stored(&head),
             heard_after: head.turn,
@@ -133,7 +137,8 @@ impl<O: Object> Slot<O> {
     }
 
     pub fn encode_row(&self, out: &mut Vec<u8>) {
-        wire::append(out, &(&self.head, self.seen()));
+        let with_unspoken = self.unspoken.as_ref().map(|it| it.iter().chain(self.seen().iter()).collect());
+        wire::append(out, &(&self.head, with_unspoken.as_ref().unwrap_or(self.seen())));
         self.object.encode(out);
     }
 
@@ -145,10 +150,6 @@ impl<O: Object> Slot<O> {
         Frontier { turn: self.head.turn, seen: self.object.seen(point).clone() }
     }
 
-    pub fn covers(&self, frontier: &Frontier) -> bool {
-        self.head.turn >= frontier.turn && self.seen().covers(&frontier.seen)
-    }
-
     pub fn busy(&mut self) -> &mut Busy {
         self.busy.get_or_insert_default()
     }
@@ -157,7 +158,8 @@ impl<O: Object> Slot<O> {
     pub fn recount(&mut self, cx: &mut Context) {
         const MAP_ENTRY: usize = 56;
         let heap = self.object.heap_bytes() + self.ids.heap_bytes() + self.history.heap_bytes();
-        let bytes = size_of::<Self>() + MAP_ENTRY + heap;
+        let unspoken = self.unspoken.as_ref().map_or(0, |it| it.iter().len() * size_of::<Dot>());
+        let bytes = size_of::<Self>() + MAP_ENTRY + heap + unspoken;
         cx.cached_bytes = cx.cached_bytes + bytes - self.counted_bytes as usize;
         self.counted_bytes = bytes as u32;
     }

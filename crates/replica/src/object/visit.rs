@@ -1,6 +1,6 @@
 //! One task on one object, with its shard and host at hand.
 
-use trellis_lattice::{Object, Point};
+use trellis_lattice::{Object, Point, Seen};
 
 use super::cache::Lists;
 use super::slot::Slot;
@@ -28,7 +28,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Fetched { from, fetched, salvaging } => self.on_fetched(from, fetched, salvaging),
             Task::Staged(from, through, bulk) => self.on_staged(from, through, bulk),
             Task::Pull(summary) => self.pull(&summary),
-            Task::Seek(frontier) if self.slot.covers(&frontier) => {}
+            Task::Seek(frontier) if self.covers(&frontier) => {}
             Task::Seek(_) => _ = self.hear_from(self.replica.peers_in_reach(self.cx), self.cx.now()),
 
             Task::Offer(offer) => self.witness(*offer),
@@ -46,10 +46,11 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    fn on_request(&mut self, caller: Caller, action: Action) {
+    fn on_request(&mut self, mut caller: Caller, action: Action) {
         if self.replica.tenancy.seat.is_none() {
             return self.refuse(&caller, Refusal::NotHere);
         }
+        self.shorten(&mut caller.session);
         match action {
             Action::Edit { id, edit } => self.edit(&caller, id, &edit),
             Action::Read => self.read(caller, Wants::View),
@@ -84,6 +85,9 @@ impl<O: Object> Visit<'_, O> {
             slot.saved_by = replica.checkpoints.generation + 1;
             if !std::mem::replace(&mut slot.listed_dirty, true) {
                 lists.dirty.push_back(slot.key.clone());
+            }
+            if slot.unspoken.is_some() {
+                slot.remember(replica, &Seen::default());
             }
             slot.recount(cx);
             if replica.watched.contains(&slot.key) {

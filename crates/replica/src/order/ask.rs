@@ -148,7 +148,7 @@ impl<O: Object> Visit<'_, O> {
                 _ => Duration::ZERO,
             });
         }
-        if !self.slot.covers(&ask.caller.session) {
+        if !self.covers(&ask.caller.session) {
             return self
                 .seek_session(&ask.caller, Refusal::SessionUnreachable)
                 .map_or(Some(Next::Wait), refuse);

@@ -33,6 +33,7 @@ pub struct Entry {
     pub delta: Bytes,
     /// Of the latest edits in the delta, which may reach a replica this way before their stream does.
     pub ids: Vec<EditId>,
+    /// Dots to fold up to. If the next retirement's dot is among them, they are retired too.
     pub fold: Option<Seen>,
     pub operations: SmallVec<[Operation; 1]>,
 }
@@ -84,6 +85,10 @@ impl<O: Object> Visit<'_, O> {
         }
         if let Some(stable) = &entry.fold {
             self.slot.object.fold(stable);
+            if stable.retirements() > self.slot.seen().retirements() {
+                self.slot.object.retire(stable);
+                self.slot.remember(self.replica, stable);
+            }
         }
         for operation in &entry.operations {
             if self.replica.tenancy.seat.is_none_or(|me| operation.unheard.has(me)) {

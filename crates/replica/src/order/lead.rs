@@ -41,6 +41,8 @@ pub struct Desk {
     /// An entry is wanted even without an operation.
     pub wants_entry: bool,
     pub folding: Option<Folding>,
+    /// The turn of the last retirement proposed. A delta made before that is taken cannot be agreed after it.
+    retiring: u64,
 }
 
 #[derive(Default)]
@@ -148,7 +150,8 @@ impl<O: Object> Visit<'_, O> {
         }
         let paced = desk.tail.0 > turn && patience.now < desk.last_proposed + PACE;
         if !paced {
-            let free = can_propose && desk.held.is_empty() && self.replica.has_majority(self.cx);
+            let is_clear = desk.held.is_empty() && desk.retiring <= turn;
+            let free = can_propose && is_clear && self.replica.has_majority(self.cx);
             let operations = self.gathered(&mut desk, patience, free);
             let fold = self.advance_fold(&mut desk.folding, free);
             if free && (!operations.is_empty() || fold.is_some() || desk.wants_entry && desk.tail.0 <= turn) {
@@ -229,7 +232,7 @@ impl<O: Object> Visit<'_, O> {
         let mut complete = !offer.gather || !tally.awaits(offer, patience);
         let mut heard = tally.reported;
         let lacks = |visit: &mut Self, seat: Seat, seen: &Seen, since: Duration| {
-            let lacking = !visit.slot.seen().covers(seen);
+            let lacking = !visit.has_all(seen);
             if lacking && (patience.now >= since + FETCH_AFTER || visit.replica.is_catching_up()) {
                 visit.hear_from(Seats::NONE.with(seat), since);
             }
@@ -248,6 +251,9 @@ impl<O: Object> Visit<'_, O> {
     /// `awaited` says that someone will learn of it only from Raft.
     pub fn propose(&mut self, desk: &mut Desk, entry: Entry, awaited: bool) {
         desk.in_flight.extend(entry.operations.iter().map(|operation| (entry.turn, operation.id)));
+        if entry.fold.as_ref().is_some_and(|fold| fold.retirements() > self.slot.seen().retirements()) {
+            desk.retiring = entry.turn;
+        }
         desk.tail = desk.tail.max((entry.turn, entry.tip));
         (desk.last_proposed, desk.wants_entry) = (self.cx.now(), false);
         self.replica.propose(self.cx, &super::entry::Command::Take(Box::new(entry)), awaited);

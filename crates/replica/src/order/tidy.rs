@@ -3,10 +3,13 @@
 //! *Settling* agrees on edits as they are, so that no claim has many to carry. *Folding* sums up a pile
 //! of edits to one item. That is safe only for edits that every replica has, once nothing concurrent with
 //! them can still turn up. The leader learns both from one fetch of the object from all the others.
+//!
+//! *Retiring* takes the origins of ended lives out of an object's version vector. It too waits until every
+//! replica has their edits, so that tokens can do without them. It is safe even if such a life goes on.
 
 use std::time::Duration;
 
-use trellis_lattice::{Object, Seen};
+use trellis_lattice::{Dot, Object, Origin, Point, Seen};
 use trellis_mesh::Health;
 
 use crate::host::context::Context;
@@ -28,8 +31,12 @@ pub struct Folding {
 
 impl Replica {
     pub fn tick_folds(&mut self, cx: &Context) {
+        if self.group.leading_term().is_none() {
+            self.crowded.clear();
+        }
         if self.takes_bids() && self.voters(cx, Health::Well) == self.tenancy.seats() && !self.is_moving() {
-            self.tasks.extend(self.unfolded.iter().take(FOLDS_A_ROUND).map(|key| (key.clone(), Task::Fold)));
+            let due = self.unfolded.iter().take(FOLDS_A_ROUND).chain(self.crowded.iter().take(FOLDS_A_ROUND));
+            self.tasks.extend(due.map(|key| (key.clone(), Task::Fold)));
         }
     }
 }
@@ -43,6 +50,24 @@ impl<O: Object> Visit<'_, O> {
             desk.wants_entry = true;
         }
         self.note_piles();
+        self.note_crowd();
+    }
+
+    /// The dots of lives that have ended, if they are enough to be worth an entry.
+    fn crowd_among(&self, seen: &Seen) -> Option<Seen> {
+        let most = self.cx.settings.limits.dead_origins;
+        let is_dead =
+            |dot: &Dot| dot.is_edit() && self.replica.lives.all().iter().all(|it| it.origin != dot.origin);
+        (seen.iter().len() > most && seen.iter().filter(is_dead).count() > most)
+            .then(|| seen.iter().filter(is_dead).collect())
+    }
+
+    fn note_crowd(&mut self) {
+        if self.crowd_among(self.slot.seen()).is_none() {
+            self.replica.crowded.remove(&self.slot.key);
+        } else if self.replica.group.leading_term().is_some() && self.replica.crowded.len() < MOST_UNFOLDED {
+            self.replica.crowded.insert(self.slot.key.clone());
+        }
     }
 
     /// A pile may also vanish without a fold here: it is removed or bought, or a peer's object is adopted.
@@ -57,6 +82,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// Called after each entry, with what it folded.
     pub fn note_tidied(&mut self, folded: Option<&Seen>) {
+        self.note_crowd();
         if folded.is_some_and(|stable| stable.covers(self.slot.seen())) {
             self.replica.unfolded.remove(&self.slot.key);
         } else {
@@ -65,6 +91,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn start_fold(&mut self) {
+        self.note_crowd();
         let folding =
             Folding { since: self.cx.now(), stable: self.slot.seen().clone(), answered: Seats::NONE };
         if let Some(desk) = self.desk() {
@@ -80,13 +107,20 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    /// What can be folded, once all have answered and a turn is `free`.
+    /// What can be folded or retired, once all have answered and a turn is `free`.
     pub fn advance_fold(&mut self, folding: &mut Option<Folding>, free: bool) -> Option<Seen> {
         folding.take_if(|folding| self.cx.since(folding.since) > GIVE_UP_AFTER);
         let others = self.replica.tenancy.others();
         self.hear_from(others, folding.as_ref()?.since);
         let stable = folding.take_if(|folding| free && folding.answered.covers(others))?.stable;
-        self.cx.counters.folds += 1;
-        Some(stable)
+        let mut settled = self.slot.seen().clone();
+        settled.retain(|dot| stable.has(dot) && self.slot.object.seen(Point::Agreed).has(dot));
+        let Some(mut retiring) = self.crowd_among(&settled) else {
+            self.cx.counters.folds += 1;
+            return Some(stable);
+        };
+        self.cx.counters.retired_origins += retiring.iter().len() as u64;
+        retiring.add(Dot { origin: Origin::RETIRED, number: self.slot.seen().retirements() + 1 });
+        Some(retiring)
     }
 }

@@ -48,7 +48,8 @@ pub struct Mark {
 impl Span {
     pub fn includes(&self, seen: &Seen, index: u64) -> bool {
         let behind_on = |origin| self.to.have.get(origin) > self.from.have.get(origin);
-        self.to.index > self.from.index && index > self.from.index
+        // An object that has retired an origin no longer shows that it has that origin's edits.
+        (self.to.index > self.from.index || seen.retirements() > 0) && index > self.from.index
             || seen.iter().any(|dot| !self.from.have.has(dot) && behind_on(dot.origin))
     }
 }
@@ -293,11 +294,11 @@ impl<O: Object> Shard<O> {
 
 impl<O: Object> Visit<'_, O> {
     pub fn pull(&mut self, summary: &Summary) {
+        let has_it = self.covers(&summary.frontier) && self.slot.head.index >= summary.index;
         let Some(pull) = self.replica.pull.as_mut().filter(|pull| pull.in_flight.contains(&summary.key))
         else {
             return;
         };
-        let has_it = self.slot.covers(&summary.frontier) && self.slot.head.index >= summary.index;
         pull.moved = self.cx.now();
         if has_it && !summary.fresh_ids {
             pull.in_flight.remove(&summary.key);

@@ -38,7 +38,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();
-        let covers_session = self.slot.covers(&caller.session);
+        let covers_session = self.covers(&caller.session);
         let prepared = self.slot.object.prepare(edit, &caller.session.seen, covers_session, &mut change);
         if prepared.is_ok() {
             self.cx.counters.edits += 1;

@@ -50,6 +50,7 @@ pub struct Fetched {
     pub key: Key,
     pub echo: Echo,
     pub server: Origin,
+    /// With a whole object, this also covers what the object has retired.
     pub seen: Seen,
     pub index: u64,
     pub horizon: u64,
@@ -174,11 +175,13 @@ impl<O: Object> Visit<'_, O> {
             Body::Whole { object, outcomes, .. } => object.len() + outcomes.len() * 64 > LARGE,
             Body::Outcomes(_) => true,
         };
+        let mut seen = if matches!(body, Body::Whole { .. }) { self.retired() } else { Seen::default() };
+        seen.join(slot.seen());
         let fetched = Fetched {
             key: fetch.key,
             echo: fetch.echo,
             server: self.replica.origin,
-            seen: slot.seen().clone(),
+            seen,
             index: slot.head.index,
             horizon: self.cx.horizon,
             ids: slot.ids.newest(self.cx, if fetch.echo.bulk { usize::MAX } else { IDS_IN_HASTE }, u32::MAX),
@@ -240,15 +243,18 @@ impl<O: Object> Visit<'_, O> {
         let before = self.slot.frontier(Point::Merged);
         match &fetched.body {
             Body::Nothing | Body::Outcomes(_) => {}
-            Body::Delta(delta) => self.slot.object.merge(delta)?,
+            Body::Delta(delta) => self.slot.object.merge(delta, &self.retired())?,
             Body::Whole { head, object, after, outcomes } => {
                 let mut theirs = O::decode(&self.slot.key, object)?;
                 // `agreed` passes through the same states everywhere, so the later one simply wins.
                 if head.turn > self.slot.head.turn {
-                    theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)))?;
+                    theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &fetched.seen)?;
                     self.adopt(head, theirs, *after, outcomes);
+                    if self.slot.has_retired() {
+                        self.slot.remember(self.replica, &fetched.seen);
+                    }
                 } else {
-                    self.slot.object.merge(&self.cx.bytes(|out| theirs.unagreed(out)))?;
+                    self.slot.object.merge(&self.cx.bytes(|out| theirs.unagreed(out)), &self.retired())?;
                 }
             }
         }

@@ -55,7 +55,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn try_view(&mut self, caller: &Caller) -> Option<Answer> {
-        if !self.slot.covers(&caller.session) {
+        if !self.covers(&caller.session) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
         let unverified = !self.replica.standing.verified && self.hear_all_in_reach(caller)?.is_empty();
@@ -78,9 +78,7 @@ impl<O: Object> Visit<'_, O> {
                 });
             }
             Recorded::NotKnownYet => return None,
-            Recorded::No if !self.slot.covers(&caller.session) => {
-                self.seek_session(caller, Refusal::Behind)?
-            }
+            Recorded::No if !self.covers(&caller.session) => self.seek_session(caller, Refusal::Behind)?,
             // A peer may have taken it a moment ago.
             Recorded::No => self.hear_all_in_reach(caller).map(|_| Refusal::NotFound)?,
         };
@@ -99,7 +97,7 @@ impl<O: Object> Visit<'_, O> {
     /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
     pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
         let heard = self.hear_all_in_reach(caller)?;
-        let missing: Vec<_> = caller.session.seen.iter().filter(|dot| !self.slot.seen().has(*dot)).collect();
+        let missing: Vec<_> = caller.session.seen.iter().filter(|dot| !self.has(*dot)).collect();
         let lost = heard.covers(self.replica.tenancy.others())
             && missing.into_iter().any(|dot| self.has_lost_its_disk(dot.origin));
         Some(if lost { Refusal::SessionLost } else { out_of_reach })

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trellis_lattice::{Key, Seen};
+use trellis_lattice::{Dot, Key, Seen};
 
 use super::stream::Streams;
 use crate::host::context::Context;
@@ -27,8 +27,9 @@ struct Stray {
 
 impl Strays {
     pub fn note(&mut self, now: Duration, key: &Key, seen: &Seen, streams: &Streams) {
-        if !streams.have().covers(seen) {
-            self.insert(now, key.clone(), seen.clone());
+        let edits = || seen.iter().filter(Dot::is_edit);
+        if edits().any(|dot| dot.number > streams.have_of(dot.origin)) {
+            self.insert(now, key.clone(), edits().collect());
         }
     }
 

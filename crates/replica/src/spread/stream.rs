@@ -79,11 +79,16 @@ fn all_of(origin: Origin) -> std::ops::RangeInclusive<Dot> {
 impl Streams {
     /// The edits that are merged into every object of the shard.
     pub fn have(&self) -> Seen {
-        let merged = |last: Dot| match self.unmerged.range(all_of(last.origin)).next() {
-            Some(waiting) => Dot { number: last.number.min(waiting.number - 1), ..last },
-            None => last,
-        };
-        self.received.iter().map(merged).collect()
+        self.received.iter().map(|last| Dot { number: self.merged_through(last), ..last }).collect()
+    }
+
+    pub fn have_of(&self, origin: Origin) -> u64 {
+        self.merged_through(Dot { origin, number: self.received.get(origin) })
+    }
+
+    fn merged_through(&self, last: Dot) -> u64 {
+        let waiting = self.unmerged.range(all_of(last.origin)).next();
+        waiting.map_or(last.number, |waiting| last.number.min(waiting.number - 1))
     }
 
     pub fn next_own(&mut self, origin: Origin) -> u64 {
@@ -199,11 +204,18 @@ impl<O: Object> Shard<O> {
 
 impl<O: Object> Visit<'_, O> {
     pub fn on_parked_change(&mut self, encoded: &[u8]) {
-        self.on_change(&Change::from_bytes(encoded));
+        let change = Change::from_bytes(encoded);
+        if self.has(change.dot) && !self.slot.has(change.dot) {
+            // A catch-up overtook it, and it has been retired since.
+            self.slot.ids.note(self.cx, change.id);
+            self.replica.streams.unmerged.remove(&change.dot);
+        } else {
+            self.on_change(&change);
+        }
     }
 
     pub fn on_change(&mut self, change: &Change) {
-        if self.slot.covers(&change.author) {
+        if self.covers(&change.author) {
             self.cx.counters.changes_merged += 1;
             self.replica.write(self.cx, &Record::Change(change.clone()));
             self.merge_change(change);
@@ -220,11 +232,16 @@ impl<O: Object> Visit<'_, O> {
     /// Joins a change whose author's state is covered. It may have come already, by a fetch or an entry.
     pub fn merge_change(&mut self, change: &Change) {
         self.slot.ids.note(self.cx, change.id);
-        if !self.slot.seen().has(change.dot) {
+        // The stream already counts it, so only the slot can tell.
+        if !self.slot.has(change.dot) {
             let (object, author) = (&mut self.slot.object, &change.author.seen);
             if object.apply(change.dot, change.id.hash, author, change.payload).is_err() {
                 // It is as malformed at every other replica, so all count it as empty.
                 let _ = object.apply(change.dot, change.id.hash, author, &[]);
+            }
+            if author.retirements() < self.slot.seen().retirements() {
+                // It may have left a removal waiting for dots that are retired, and will never come.
+                let _ = self.slot.object.merge(&[], &self.retired());
             }
             self.slot.changed = true;
             self.consider_tidying();
@@ -236,7 +253,7 @@ impl<O: Object> Visit<'_, O> {
         let mut waiting = usize::MAX;
         while std::mem::replace(&mut waiting, delayed.len()) > delayed.len() && !delayed.is_empty() {
             delayed.retain(|change| {
-                let ready = self.slot.covers(&change.author);
+                let ready = self.covers(&change.author);
                 if ready {
                     self.on_parked_change(&change.encoded);
                 }

@@ -251,7 +251,7 @@ impl World {
         demand!(in_time, "a request waited more than five seconds", "{request:?}: {answer:?}");
         let (kind, token) = classify(&answer);
         demand!(
-            token.is_none_or(|it| it.covers(&request.session)),
+            token.is_none_or(|it| self.token_covers(&request.key, it, &request.session)),
             "a token went back",
             "{request:?}: {answer:?}"
         );

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use trellis_lattice::{Object, Point, Seen};
+use trellis_lattice::{Key, Object, Point, Seen};
 use trellis_mesh::NodeId;
-use trellis_replica::{Host, ShardId, ShardStatus, Status};
+use trellis_replica::{Frontier, Host, ShardId, ShardStatus, Status};
 
 use super::World;
 use crate::failure::{Checked, demand};
@@ -16,22 +16,28 @@ pub struct AgreedStates {
     first: BTreeMap<(usize, u64), (NodeId, Vec<u8>, Seen)>,
     /// By node and object: the life and turn at which it was last compared.
     compared: BTreeMap<(NodeId, usize), (u64, u64)>,
+    /// By object and count of retirements: all that any replica was seen to have agreed on.
+    retirable: BTreeMap<(usize, u64), Seen>,
 }
 
 impl World {
     /// Equal turns must mean equal agreed states, at any two replicas and any two times.
     pub(super) fn compare_agreed_states(&mut self, node: NodeId, host: usize) -> Checked {
-        // A node alone may take a turn before its log is synced, lose it, and take another in its place.
         let machine = &self.machines[usize::from(node.0)];
-        let Some(process) = machine.process().filter(|_| self.shape.regions > 1) else { return Ok(()) };
+        let Some(process) = machine.process() else { return Ok(()) };
         for (number, key) in self.clients.keys.iter().enumerate() {
             let Some((turn, object)) = process.hosts[host].peek(self.shard_of(key), key) else { continue };
-            let AgreedStates { first, compared } = &mut self.agreed_states;
+            let AgreedStates { first, compared, retirable } = &mut self.agreed_states;
             let before = compared.insert((node, number), (machine.life, turn));
             if before == Some((machine.life, turn)) {
                 continue;
             }
             let (mut view, seen) = (Vec::new(), object.seen(Point::Agreed));
+            retirable.entry((number, seen.retirements())).or_default().join(seen);
+            // A node alone may take a turn before its log is synced, lose it, and take another in its place.
+            if self.shape.regions == 1 {
+                continue;
+            }
             object.view(Point::Agreed, &mut view);
             let (other, its_view, its_seen) =
                 first.entry((number, turn)).or_insert((node, view.clone(), seen.clone()));
@@ -46,6 +52,18 @@ impl World {
             );
         }
         Ok(())
+    }
+
+    /// A token may leave a dot out only if that was agreed before a retirement that the token includes.
+    pub fn token_covers(&self, key: &Key, token: &Frontier, session: &Frontier) -> bool {
+        let number =
+            self.clients.keys.iter().position(|it| it == key).expect("requests are about known objects");
+        let mut spelt_out = token.clone();
+        for (_, agreed) in self.agreed_states.retirable.range((number, 0)..(number, token.seen.retirements()))
+        {
+            spelt_out.seen.join(agreed);
+        }
+        spelt_out.covers(session)
     }
 
     fn statuses(&self, node: NodeId) -> impl Iterator<Item = Status> {
