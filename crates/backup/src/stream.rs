@@ -85,10 +85,13 @@ pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Res
             Item::Object(key, ..) | Item::Outcome(key, _) if !belongs(key) => bail!("it is of another shard"),
             Item::Object(..) => contents.objects += 1,
             Item::Outcome(..) => contents.outcomes += 1,
+            Item::Retired(_) => {}
             // Reading to the end is also what checks the frame's checksum.
             Item::Horizon(_) => ensure!(input.read(&mut [0])? == 0, "it goes on after its end"),
         }
-        store(founding.row::<AnyObject>(item).context("an object cannot be read")?)?;
+        if let Some(row) = founding.row::<AnyObject>(item).context("an object cannot be read")? {
+            store(row)?;
+        }
         if is_last {
             return Ok(contents);
         }

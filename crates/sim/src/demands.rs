@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trellis_api::request::Call;
 use trellis_api::{ClaimRequest, ReadRequest};
-use trellis_lattice::{Key, list};
+use trellis_lattice::{Dot, Key, list};
 use trellis_mesh::NodeId;
 use trellis_replica::{Action, Answer, Refusal, View};
 
@@ -129,6 +129,7 @@ impl World {
             self.demand_claims(&key, &nodes[..nodes.len().min(2)], "a healed cluster did not order")?;
         }
         self.demand_rest()?;
+        self.demand_short_tokens()?;
         let views = self.demand_convergence()?;
         if self.dice.chance(0.2) {
             self.demand_survival_of_power_loss(&views)?;
@@ -175,6 +176,19 @@ impl World {
         let what =
             if self.is_idle() { "idle replicas keep talking" } else { "work is left pending for ever" };
         demand!(rested, what, "{}", self.describe_nodes());
+        Ok(())
+    }
+
+    /// However many lives have edited a list, its token names the present ones and few others.
+    fn demand_short_tokens(&mut self) -> Checked {
+        let most = self.shape.regions + self.shape.limits().dead_origins;
+        for key in self.clients.keys.clone().into_iter().take(self.shape.lists) {
+            let ticket = self.ask(self.replicas_of(&key)[0], &key, Action::Read);
+            if let Answer::Shown { token, .. } = self.await_answer(ticket)? {
+                let origins = token.seen.iter().filter(Dot::is_edit).count();
+                demand!(origins <= most, "ended lives were not retired", "{key:?}: {token:?}");
+            }
+        }
         Ok(())
     }
 

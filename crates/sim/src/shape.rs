@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use trellis_check::workload::Mix;
 use trellis_mesh::NodeId;
+use trellis_replica::Limits;
 
 use crate::dice::{Dice, ms};
 use crate::storm::Kind;
@@ -51,6 +52,8 @@ pub struct Shape {
     pub mix: Mix,
     /// The share of ordered operations that gather nothing, and so name only the nearest witnesses.
     pub hasty: f64,
+    /// The chance that a request is joined by one under a token from any time in the past.
+    pub old_tokens: f64,
 
     /// Empty for a calm run.
     pub faults: Vec<Kind>,
@@ -86,6 +89,7 @@ impl Shape {
             patience: ms(6000),
             mix: Mix::default(),
             hasty: 0.0,
+            old_tokens: 0.0,
             faults: Vec::new(),
             storm: Duration::ZERO,
             fault_gap: ms(1000),
@@ -127,6 +131,7 @@ impl Shape {
             patience: if faults.is_empty() { ms(6000) } else { dice.span(ms(200), ms(6000)) },
             mix: draw_mix(dice),
             hasty: dice.one_of(&[0.0, 0.0, 0.0, 0.5, 1.0]),
+            old_tokens: 0.0,
             storm: if faults.is_empty() { ms(3000) } else { dice.span(ms(2000), ms(14_000)) },
             faults,
             fault_gap: dice.span(ms(200), ms(3000)),
@@ -139,6 +144,8 @@ impl Shape {
             (shape.rest, shape.fault_gap) = (shape.rest.max(ms(300)) * 6, shape.fault_gap * 4);
         } else if regions > 1 && dice.chance(0.3) {
             shape.make_a_duel(dice);
+        } else if regions > 1 && dice.chance(0.2) {
+            shape.make_many_lives(dice);
         }
         shape
     }
@@ -153,6 +160,21 @@ impl Shape {
         (self.rest, self.patience) = (dice.span(ms(50), ms(500)), dice.span(ms(100), ms(1000)));
         (self.storm, self.fault_gap) = (ms(10_000), dice.span(ms(200), ms(1200)));
         (self.longest_fault, self.aim) = (dice.span(ms(300), ms(3000)), dice.one_of(&[0.3, 0.7]));
+    }
+
+    /// Quick restarts with calm between them, so that origins are retired again and again under old disks
+    /// and old tokens.
+    fn make_many_lives(&mut self, dice: &mut Dice) {
+        self.faults.retain(|_| dice.chance(0.3));
+        self.faults.extend([Kind::Crash, Kind::Crash, dice.one_of(&[Kind::OldDisk, Kind::EmptyDisk])]);
+        (self.tiny_limits, self.old_tokens) = (true, dice.one_of(&[0.02, 0.2]));
+        (self.storm, self.rest) = (ms(25_000), self.rest.max(ms(200)));
+        (self.fault_gap, self.longest_fault) = (dice.span(ms(1000), ms(5000)), dice.span(ms(150), ms(1500)));
+    }
+
+    pub fn limits(&self) -> Limits {
+        let limits = if self.tiny_limits { Limits::tiny() } else { Limits::default() };
+        Limits { edit_id_life: self.edit_id_life, ..limits }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {

@@ -14,7 +14,8 @@ use tally::{Books, CounterSession};
 pub use translation::api_answer;
 use trellis_api::request::Call;
 use trellis_api::response::Answer as ApiAnswer;
-use trellis_check::history::{Attempt, Route};
+use trellis_api::{ReadRequest, RemoveRequest};
+use trellis_check::history::{self, Attempt, Route};
 use trellis_check::workload;
 use trellis_lattice::{Key, counter, list};
 use trellis_mesh::NodeId;
@@ -161,7 +162,26 @@ impl World {
         }
     }
 
+    /// A session that has slept since some earlier request wakes anywhere, and reads or takes back its addition.
+    fn wake_a_sleeper(&mut self) -> Option<Ticket> {
+        let (id, region) = (self.new_id().to_string(), self.dice.within(0..=self.shape.regions - 1));
+        let last = &self.history.attempts[self.dice.any(0..self.history.attempts.len())?];
+        let (list, token) = (last.list.to_string(), last.answer.token()?.to_string());
+        let call = match &last.call {
+            history::Call::Add { item, .. } => {
+                Call::Remove(RemoveRequest { list, id, token, item: item.to_string() })
+            }
+            _ => Call::Read(ReadRequest { list, token, ordered: self.dice.chance(0.3) }),
+        };
+        self.trace.counts.add("client: old tokens", 1);
+        let node = self.replica_in(region, &translation::request_of(&call).0);
+        Some(self.send_call(node, &call, Asker::GaveUp))
+    }
+
     fn speak(&mut self, session: usize) {
+        if self.shape.old_tokens > 0.0 && self.dice.chance(self.shape.old_tokens) {
+            self.wake_a_sleeper();
+        }
         let (unix_ms, id) = (self.unix_micros() / 1000, RequestId(self.new_id().into_bytes()));
         let ticket = match &mut self.clients.sessions[session] {
             Session::List(shopper) => {

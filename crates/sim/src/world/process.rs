@@ -7,7 +7,7 @@ use std::time::Duration;
 use trellis_lattice::{AnyObject, Malformed};
 use trellis_mesh::{Condition, Mesh, NodeId, Now, Region};
 use trellis_replica::store::Table;
-use trellis_replica::{BatchId, Done, Host, Job, Limits, Output, Request, Settings};
+use trellis_replica::{BatchId, Done, Host, Job, Output, Request, Settings};
 use trellis_storage::{Log, LogError, LogOptions, Reading, Recovery, SimulatedDisk};
 
 use super::map::Map;
@@ -63,7 +63,6 @@ impl Process {
     ) -> Checked<(Self, Recovery)> {
         let (regions, region) = (shape.regions, Region(shape.region_of(id) as u8));
         let mesh = Mesh::new(trellis_mesh::Settings { node: id, region, regions, life: dice.number() }, now);
-        let limits = if shape.tiny_limits { Limits::tiny() } else { Limits::default() };
         let settings = |index| Settings {
             node: id,
             index,
@@ -73,7 +72,7 @@ impl Process {
             cache_bytes: shape.cache_bytes,
             checkpoint_every: shape.checkpoint_every,
             outcome_life: shape.outcome_life,
-            limits: Limits { edit_id_life: shape.edit_id_life, ..limits.clone() },
+            limits: shape.limits(),
         };
         let mut hosts: Vec<_> =
             (0..shape.hosts).map(settings).map(|it| Host::new(it, mesh.clock(now))).collect();
