@@ -52,7 +52,7 @@ pub struct Replica {
     pub holds: Holds,
     /// Objects with piles of edits, to be folded when every replica can be heard.
     pub unfolded: BTreeSet<Key>,
-    /// As the leader: objects with origins to retire. The next edit or entry brings one that is lost back here.
+    /// Objects with origins to retire. A restart forgets them until their next edit or entry.
     pub crowded: BTreeSet<Key>,
 
     pub checkpoints: Checkpoints,

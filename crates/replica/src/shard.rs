@@ -244,7 +244,7 @@ impl<O: Object> Shard<O> {
             handed_over: replica.has_handed_over(),
             edits_behind: replica.edits_behind(cx),
             catching_up: replica.is_catching_up(),
-            unfolded: replica.unfolded.len() + replica.crowded.len(),
+            unfolded: replica.untidy(),
             collection_waits_for: replica.tenancy.seats().minus(replica.voters(cx, Health::Well)),
             pending: replica.holds.len() + replica.strays.len() + self.cache.pending(),
         }
@@ -258,7 +258,7 @@ impl Replica {
         let departing = self.tenancy.seat.is_none();
         unsettled
             || departing
-            || self.unfolded.len() + self.crowded.len() > 0
+            || self.untidy() > 0
             || self.is_catching_up()
             || self.holds.len() + self.strays.len() > 0
             || self.has_news(cx)

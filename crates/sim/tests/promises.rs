@@ -259,3 +259,52 @@ fn a_session_is_lost_only_once_its_node_is_back_without_its_edits() {
     ",
     );
 }
+
+#[test]
+fn nothing_comes_back_with_a_disk_or_a_token_from_before_a_retirement() {
+    tell(
+        "
+        with tiny limits
+        ann@south add milk 2   -> ok
+        wait 500
+        copy east
+        bob@north remove milk  -> ok
+        crash south north
+        heal
+        settle
+        bob@north claim milk   -> absent
+        wait 5000
+        crash east
+        rollback east
+        heal
+        settle
+        ann@east read          -> empty
+        ann@west claim milk    -> absent
+    ",
+    );
+}
+
+#[test]
+fn a_token_that_names_no_retired_origin_still_removes_their_items_at_an_empty_disk() {
+    tell(
+        "
+        with tiny limits
+        ann@south add milk 2   -> ok
+        crash south
+        heal
+        settle
+        cat@west claim eggs    -> absent
+        wait 5000
+        bob@west read          -> milk 2
+        cut east
+        crash east
+        wipe east
+        mend east
+        wait 500
+        bob@east remove milk   -> ok
+        heal
+        settle
+        bob@west read          -> empty
+    ",
+    );
+}

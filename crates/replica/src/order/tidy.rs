@@ -30,10 +30,12 @@ pub struct Folding {
 }
 
 impl Replica {
+    /// How many objects wait to be tidied. A follower keeps its crowded ones only in case it comes to lead.
+    pub fn untidy(&self) -> usize {
+        self.unfolded.len() + self.group.leading_term().map_or(0, |_| self.crowded.len())
+    }
+
     pub fn tick_folds(&mut self, cx: &Context) {
-        if self.group.leading_term().is_none() {
-            self.crowded.clear();
-        }
         if self.takes_bids() && self.voters(cx, Health::Well) == self.tenancy.seats() && !self.is_moving() {
             let due = self.unfolded.iter().take(FOLDS_A_ROUND).chain(self.crowded.iter().take(FOLDS_A_ROUND));
             self.tasks.extend(due.map(|key| (key.clone(), Task::Fold)));
@@ -62,10 +64,10 @@ impl<O: Object> Visit<'_, O> {
             .then(|| seen.iter().filter(is_dead).collect())
     }
 
-    fn note_crowd(&mut self) {
+    pub fn note_crowd(&mut self) {
         if self.crowd_among(self.slot.seen()).is_none() {
             self.replica.crowded.remove(&self.slot.key);
-        } else if self.replica.group.leading_term().is_some() && self.replica.crowded.len() < MOST_UNFOLDED {
+        } else if self.replica.crowded.len() < MOST_UNFOLDED {
             self.replica.crowded.insert(self.slot.key.clone());
         }
     }

@@ -280,5 +280,6 @@ impl<O: Object> Visit<'_, O> {
         slot.head = Head { index: slot.head.index, ..head.clone() };
         (slot.object, slot.heard_after) = (object, head.turn);
         self.note_piles();
+        self.note_crowd();
     }
 }
