@@ -114,3 +114,23 @@ fn a_deep_tree_grows_and_shrinks_like_a_plain_map() {
         }
     }
 }
+
+#[test]
+fn two_hundred_lives_leave_a_list_under_twice_its_size() {
+    let set = |number: u64| {
+        list::Edit::Set { item: &format!("a-live-item-{:08}", number % 20), quantity: 5 }.encode()
+    };
+    let (mut fresh, mut old) = (Replica::new(list::KIND, 1), Replica::new(list::KIND, 1));
+    for life in 1..=200 {
+        (fresh, old) = (fresh.copy(1 + life % 5), old.copy(life));
+        fresh.edit(&set(life));
+        old.edit(&set(life));
+    }
+    fresh.settle();
+    old.settle();
+    assert!(old.bytes().len() > 3 * fresh.bytes().len());
+
+    old.retire(&old.seen().clone());
+    assert_eq!((old.items(), old.seen().iter().len()), (fresh.items(), 1));
+    assert!(old.bytes().len() < 2 * fresh.bytes().len());
+}
