@@ -4,6 +4,7 @@
 //! do: replicas that have the same edits or turns and show different contents; and a replica that still lacks,
 //! seconds later, what another had at the first look. Looking repairs nothing.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::time::Duration;
@@ -108,7 +109,7 @@ impl Inquiry<'_> {
             let answers = self.ask(admin, DigestScope::Buckets(uneven));
             let mut goals = BTreeMap::<Key, Frontier>::new();
             for (key, digest) in answers.iter().flat_map(|digests| &digests.objects) {
-                goals.entry(key.clone()).or_default().join(&digest.frontier);
+                raise(goals.entry(key.clone()).or_default(), &digest.frontier);
             }
             self.judge(goals, &answers);
         }
@@ -136,6 +137,19 @@ impl Inquiry<'_> {
     }
 }
 
+/// Frontiers from either side of a retirement name different origins, so no replica would ever cover their join.
+fn raise(goal: &mut Frontier, to: &Frontier) {
+    match to.seen.retirements().cmp(&goal.seen.retirements()) {
+        Ordering::Less => {}
+        Ordering::Equal => goal.join(to),
+        Ordering::Greater => goal.clone_from(to),
+    }
+}
+
+fn has_reached(frontier: &Frontier, goal: &Frontier) -> bool {
+    frontier.covers(goal) || frontier.seen.retirements() > goal.seen.retirements()
+}
+
 fn compare(key: &Key, goal: &Frontier, found: &[(&str, Option<&Digest>)]) -> Difference {
     let nodes = |test: &dyn Fn(Option<&Digest>) -> bool| {
         found.iter().filter(|(_, digest)| test(*digest)).map(|(node, _)| (*node).to_owned()).collect()
@@ -152,7 +166,7 @@ fn compare(key: &Key, goal: &Frontier, found: &[(&str, Option<&Digest>)]) -> Dif
         },
         name: key.name().to_owned(),
         contradicting: nodes(&|digest| most > 0 && digest.map(contradicted) == Some(most)),
-        behind: nodes(&|digest| digest.is_none_or(|digest| !digest.frontier.covers(goal))),
+        behind: nodes(&|digest| digest.is_none_or(|digest| !has_reached(&digest.frontier, goal))),
     }
 }
 
