@@ -37,7 +37,7 @@ fn main() {
     let mut map = door::map(3);
     keep("cluster_map", postcard::to_stdvec(&map).unwrap());
     map.apply(&Change::Leave(NodeId(1))).unwrap();
-    map.advance(&Default::default());
+    map.advance(&Default::default(), &mut 8);
     keep("cluster_map", postcard::to_stdvec(&map).unwrap());
 
     heartbeats();

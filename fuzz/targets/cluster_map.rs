@@ -13,5 +13,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         map.shard_ids().for_each(|shard| _ = map.nearest_replica(node, shard, &[], |_| Link::default()));
     }
     let _ = (map.shares(), map.is_at_rest(), map.peer_addresses().count());
-    map.draft().advance(&Default::default());
+    map.draft().advance(&Default::default(), &mut 8);
 });

@@ -2,12 +2,13 @@
 
 #![no_main]
 
-use trellis_lattice::{AnyObject, Dot, Key, Object, Origin, Point};
+use trellis_lattice::{AnyObject, Dot, Key, Object, Origin, Point, Seen};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&kind, mut rest)) = input.split_first() else { return };
     let key = Key::new(kind.into(), "home");
     let (mut object, mut out) = (AnyObject::empty(&key), Vec::new());
+    let mut retired = Seen::default();
     while let [what, length, after @ ..] = rest
         && let Some((bytes, after)) = after.split_at_checked(usize::from(*length))
     {
@@ -15,11 +16,16 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let dot = Dot { origin, number: seen.get(origin).saturating_add(1) };
         match what % 8 {
             0 => object = AnyObject::decode(&key, bytes).unwrap_or(object),
-            1 => drop(object.merge(bytes)),
+            1 => drop(object.merge(bytes, &retired)),
             2 => drop(object.agree(bytes)),
             3 => drop(object.step(bytes, &mut out)),
             4 => drop(object.apply(dot, dot.number, &seen, bytes)),
-            5 => object.fold(&seen),
+            5 if bytes.is_empty() => object.fold(&seen),
+            5 => {
+                let agreed = object.seen(Point::Agreed).clone();
+                object.retire(&agreed);
+                retired.join(&agreed.iter().filter(Dot::is_edit).collect());
+            }
             _ => {
                 let mut change = Vec::new();
                 if object.prepare(bytes, &seen, true, &mut change).is_ok() {
