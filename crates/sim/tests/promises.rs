@@ -293,7 +293,7 @@ fn a_token_that_names_no_retired_origin_still_removes_their_items_at_an_empty_di
         crash south
         heal
         settle
-        cat@west claim eggs    -> absent
+        cat@west claim eggs all -> absent
         wait 5000
         bob@west read          -> milk 2
         cut east
