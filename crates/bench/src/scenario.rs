@@ -112,6 +112,14 @@ pub struct Mix {
     pub claims_after_claim: f64,
     pub claims_with_rival: f64,
     pub rival_within_ms: u32,
+    pub sync_session: bool,
+}
+
+impl Mix {
+    /// The `sync` field of the traffic's claims.
+    pub fn sync(&self) -> i32 {
+        if self.sync_session { trellis_api::Sync::Session } else { trellis_api::Sync::Reachable }.into()
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -140,6 +140,7 @@ impl<'a> Races<'a> {
         let index = books.open(population, away.unwrap_or_else(|| population.home(household)));
         let ledger = books.ledger(index);
         let (list, item) = (ledger.list.to_string(), names::item(household, Owner::Race, number));
+        let sync = self.plan.scenario.mix.sync();
         let (intent, call) = match step {
             Step::Add => {
                 let host = Host {
@@ -157,12 +158,12 @@ impl<'a> Races<'a> {
                 let (token, shopper) = (host.token.clone(), HOST.into());
                 (
                     Intent::RaceClaim,
-                    Call::Claim(ClaimRequest { list, item, token, shopper, ..Default::default() }),
+                    Call::Claim(ClaimRequest { list, item, token, shopper, sync, ..Default::default() }),
                 )
             }
             Step::RivalClaim => (
                 Intent::RaceClaim,
-                Call::Claim(ClaimRequest { list, item, shopper: RIVAL.into(), ..Default::default() }),
+                Call::Claim(ClaimRequest { list, item, shopper: RIVAL.into(), sync, ..Default::default() }),
             ),
             Step::Remove => {
                 let token = self.hosts.remove(&number)?.token;

@@ -84,10 +84,11 @@ impl<'a> Shoppers<'a> {
             Op::Read => (Intent::Read, Call::Read(ReadRequest { list, ..Default::default() })),
             Op::Edit => self.choose_edit(ledger, list),
             Op::Claim => {
-                let (item, shopper) = (ledger.item_name(serial), shopper());
+                let (item, shopper, sync) =
+                    (ledger.item_name(serial), shopper(), self.plan.scenario.mix.sync());
                 (
                     Intent::Claim { serial },
-                    Call::Claim(ClaimRequest { list, item, shopper, ..Default::default() }),
+                    Call::Claim(ClaimRequest { list, item, shopper, sync, ..Default::default() }),
                 )
             }
             Op::Release => {
