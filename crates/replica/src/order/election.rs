@@ -35,6 +35,8 @@ pub struct Election {
     /// The term in which this replica has been without a leader, and since when.
     leaderless: Option<(u64, Duration)>,
     next_try: Duration,
+    /// Who has granted it a pre-vote since then.
+    granted: Seats,
     /// For each follower, how far it had come, and when it last moved or was prodded.
     followers: [((u64, u64), Duration); Seat::MOST],
     last_proposal: Duration,
@@ -146,6 +148,7 @@ impl Replica {
             let wait = step * (rank + u32::from(voting)) + if ailing { AILING_GRACE } else { Duration::ZERO };
             let jitter = if voting { step.mul_f32(cx.rng.random()) / 2 } else { Duration::ZERO };
             (self.election.leaderless, self.election.next_try) = (Some((term, now)), now + wait + jitter);
+            self.election.granted = Seats::NONE;
         }
         // The wait may have been reckoned while links crawled.
         let longest_wait = step * (self.tenancy.seats().len() as u32 + 1) + AILING_GRACE;
@@ -155,23 +158,26 @@ impl Replica {
             self.election.next_try = now
                 + PRE_VOTE_AGAIN
                 + cx.since(self.election.leaderless.map_or(now, |it| it.1)).min(step * 8) / 16;
-            // Starting over would throw away the pre-votes already granted, so they are only asked for again.
-            let granted: Vec<u64> = self.granted_pre_votes();
             let _ = self.group.node_mut().campaign();
-            for voter in granted {
-                self.group.raft_mut().mut_prs().record_vote(voter, true);
-            }
         }
     }
 
-    fn granted_pre_votes(&self) -> Vec<u64> {
-        let raft = self.group.raft();
-        let granted = raft
-            .prs()
-            .votes()
-            .iter()
-            .filter(|(_, granted)| **granted && raft.state == StateRole::PreCandidate);
-        granted.map(|(voter, _)| *voter).collect()
+    /// Raft forgets its pre-votes whenever it asks again or hears from the leader, which an ailing leader may
+    /// make it do more often than a round trip. So they are kept here, and handed over with the one that wins.
+    pub fn note_pre_vote(&mut self, voter: Seat, for_term: u64) {
+        let term = self.group.term();
+        if for_term != term + 1 || self.election.leaderless.is_none_or(|(since_term, _)| since_term != term) {
+            return;
+        }
+        self.election.granted = self.election.granted.with(voter);
+        let granted = self.election.granted;
+        if granted.len() + 1 >= self.majority() && self.group.leading_term().is_none() && self.may_lead() {
+            let raft = self.group.raft_mut();
+            raft.become_pre_candidate();
+            for voter in granted.iter().map(raft_id).chain([raft.id]) {
+                raft.mut_prs().record_vote(voter, true);
+            }
+        }
     }
 
     /// How far a follower has come, if that is short of this leader.

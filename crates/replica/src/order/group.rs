@@ -202,6 +202,7 @@ impl Replica {
             {
                 return;
             }
+            MessageType::MsgRequestPreVoteResponse if reject.is_none() => self.note_pre_vote(seat, term),
             MessageType::MsgTimeoutNow if !self.may_lead() => return,
             // The library stops on a commit beyond its log.
             MessageType::MsgHeartbeat if commit > self.group.raft().raft_log.last_index() => {
