@@ -1,0 +1,27 @@
+# The journal
+
+One file for each key decision: the problem and how it showed, the options with their numbers, the choice, and the
+wrong guesses. Its figures are from the day of the decision; [performance](../docs/performance.md) has today's.
+Start with the first two.
+
+| File | The decision |
+|---|---|
+| **The core** | |
+| [protocol](protocol.md) | Where Trellis departs from the paper: two points instead of a freeze, and entries that name their turn |
+| [lattice](lattice.md) | How a list is held, so that an edit costs the same on a long list and a removal leaves nothing |
+| [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
+| **The node** | |
+| [storage](storage.md) | A log and an object store of our own, measured against the libraries |
+| [threading](threading.md) | Which thread does what, and how batches spare them from waking |
+| [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
+| [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
+| [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |
+| **Around it** | |
+| [security](security.md) | Signed credentials, checked at the door, and one switch for all of it |
+| [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
+| [backups](backups.md) | Copying one replica, and knowing that it is whole |
+| **Checking** | |
+| [checking-histories](checking-histories.md) | Judging requests and answers from outside, without false alarms |
+| [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
+| [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
+| [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
