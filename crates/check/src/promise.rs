@@ -46,7 +46,7 @@ impl Promise {
             Self::RemovalsHold => "what was removed or replaced stays away",
             Self::NothingInvented => "nothing shows that no one sent",
             Self::ReplicasConverge => "replicas end identical",
-            Self::ErrorsJustified => "an error is given only where the contract allows it",
+            Self::ErrorsJustified => "an error is given only where the guarantees allow it",
             Self::WellFormed => "answers have the promised shape",
         }
     }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trellis_client::api::{Map, Member};
 use trellis_node::ClusterStatus;
-use trellis_security::Http;
+use trellis_security::{Http, Refused};
 
 use crate::target::Target;
 
@@ -22,8 +22,8 @@ const LONGEST_ANSWER: u64 = 1 << 30;
 pub enum AskError {
     #[error("{0}")]
     Silent(String),
-    #[error("{message}")]
-    Refused { code: String, message: String },
+    #[error("{}", .0.message)]
+    Refused(Refused),
 }
 
 pub struct Admin {
@@ -73,15 +73,8 @@ fn read<T: DeserializeOwned>(
     answer: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
 ) -> Result<T, AskError> {
     let silent = |error: ureq::Error| AskError::Silent(error.to_string());
-    let mut answer = answer.map_err(silent)?;
-    let is_success = answer.status().is_success();
-    let body = answer.body_mut().with_config().limit(LONGEST_ANSWER);
-    if is_success {
-        return body.read_json().map_err(silent);
-    }
-    let refusal: serde_json::Value = body.read_json().map_err(silent)?;
-    let field = |name: &str| refusal["error"][name].as_str().unwrap_or_default().to_owned();
-    Err(AskError::Refused { code: field("code"), message: field("message") })
+    let mut body = Http::body(answer.map_err(silent)?).map_err(AskError::Refused)?;
+    body.with_config().limit(LONGEST_ANSWER).read_json().map_err(silent)
 }
 
 /// The results come in the order of the inputs.

@@ -77,7 +77,7 @@ impl Follower<'_> {
         let name = self.name;
         loop {
             match self.order(&MemberCommand::Add { name: name.into() }) {
-                Err(AskError::Refused { code, .. }) if code == "not_found" => {
+                Err(AskError::Refused(refused)) if refused.code == "not_found" => {
                     let seed =
                         self.admin.members().next().ok_or_else(|| anyhow!("the cluster has no members"))?;
                     let hint = format!("trellis serve --name {name} --region REGION --join {} …", seed.http);

@@ -6,7 +6,6 @@
 
 mod cluster;
 mod command;
-mod http;
 mod network;
 
 pub use cluster::{ClusterConfig, LocalCluster, Manifest, ManifestNode, Node, Usage};

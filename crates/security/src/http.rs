@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde::Deserialize;
-use ureq::http::Response;
+use ureq::http::{Response, StatusCode};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 use ureq::typestate::{WithBody, WithoutBody};
 use ureq::{Agent, Body, RequestBuilder};
@@ -16,6 +16,15 @@ use crate::Access;
 pub struct Http {
     agent: Agent,
     access: Access,
+}
+
+/// An answer that is no success.
+#[derive(Debug, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct Refused {
+    pub status: StatusCode,
+    pub code: String,
+    pub message: String,
 }
 
 #[derive(Deserialize)]
@@ -57,15 +66,16 @@ impl Http {
     }
 
     /// The body of a success. Anything else is an error, in the node's own words if it has any.
-    pub fn body(response: Response<Body>) -> Result<Body> {
+    pub fn body(response: Response<Body>) -> Result<Body, Refused> {
         let (head, mut body) = response.into_parts();
         if head.status.is_success() {
             return Ok(body);
         }
-        match body.read_json() {
-            Ok(Failure { error: Explanation { code, message } }) => bail!("{code}: {message}"),
-            Err(_) => bail!("the node answered {}", head.status),
-        }
+        let (code, message) = match body.read_json() {
+            Ok(Failure { error }) => (error.code, error.message),
+            Err(_) => (head.status.to_string(), "the answer is not from Trellis".to_owned()),
+        };
+        Err(Refused { status: head.status, code, message })
     }
 
     fn authorize<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {

@@ -16,6 +16,6 @@ mod secret;
 pub use access::AccessArgs;
 pub use authority::{Authority, NodeFiles};
 pub use credential::{Grant, Rights, Signer};
-pub use http::Http;
+pub use http::{Http, Refused};
 pub use secret::Secret;
 pub use trellis_api::Access;

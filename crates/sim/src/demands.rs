@@ -17,7 +17,7 @@ const VIOLATIONS_SHOWN: usize = 2;
 const LOOK_EVERY: Duration = ms(100);
 /// For a healed cluster to settle, to converge, or to fall quiet.
 const TIME_TO_RECOVER: Duration = ms(30_000);
-/// The contract's age of a cut after which it is known, and how soon a refusal must then come.
+/// The promised age of a cut after which it is known, and how soon a refusal must then come.
 const TIME_TO_NOTICE: Duration = ms(3000);
 const TIME_TO_REFUSE: Duration = ms(1000);
 /// For a claim that is retried under its id while faults go on elsewhere.

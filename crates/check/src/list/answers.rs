@@ -42,7 +42,7 @@ pub fn check(timeline: &Timeline, run: &Circumstances, report: &mut Report) {
     }
 }
 
-/// Whether the contract lets the request in, leaving its id and token aside.
+/// Whether the API lets the request in, leaving its id and token aside.
 pub fn is_valid(attempt: &Attempt) -> bool {
     let is_name = |name: &str| (1..=LONGEST_NAME).contains(&name.len());
     is_name(&attempt.list)

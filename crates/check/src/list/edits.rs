@@ -1,8 +1,8 @@
 //! From attempts to edits, with all that times alone tell about each.
 //!
 //! Retries make one edit of several attempts. One that reaches a replica which has acknowledged
-//! the edit is an echo and changes nothing. Any other may leave a copy of its own, and the contract
-//! lets such a copy outlive the removal or purchase of another.
+//! the edit is an echo and changes nothing. Any other may leave a copy of its own, and the guarantees
+//! let such a copy outlive the removal or purchase of another.
 
 use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;

@@ -1,4 +1,4 @@
-//! One list on five replicas, as simply as the contract allows, with mistakes to switch on.
+//! One list on five replicas, as simply as the guarantees allow, with mistakes to switch on.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 

@@ -15,9 +15,10 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::{Json, Router, routing};
 use serde::{Deserialize, Serialize};
 use tower_http::cors::CorsLayer;
+use trellis_security::{Access, Http};
 
 use super::foreground::Demo;
-use crate::{LocalCluster, Manifest, http};
+use crate::{LocalCluster, Manifest};
 
 /// Long enough for a node to replay its log.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(150);
@@ -54,8 +55,8 @@ pub fn send(dir: &Path, order: &Order) -> Result<String> {
     let control = Manifest::read(dir)?.control.with_context(gone)?;
     // A demo that was killed leaves its cluster.json behind, and another may have its ports by now.
     ensure!(LocalCluster::is_running_in(dir), gone());
-    let url = format!("http://{control}/orders");
-    let mut answer = http::client(ORDER_TIMEOUT).post(url).send_json(order).with_context(gone)?;
+    let http = Http::new(&Access::default(), ORDER_TIMEOUT)?;
+    let mut answer = http.post(&control.to_string(), "/orders").send_json(order).with_context(gone)?;
     let report = answer.body_mut().read_to_string()?;
     if !answer.status().is_success() {
         bail!(report);

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
+use trellis_security::{Access, Http};
 
-use crate::{Node, http};
+use crate::Node;
 
 pub const SAMPLES: [(&str, &[(&str, u32)]); 3] = [
     ("smiths", &[("apples", 6), ("bread", 1), ("coffee", 1), ("milk", 2)]),
@@ -15,13 +16,12 @@ pub const SAMPLES: [(&str, &[(&str, u32)]); 3] = [
 
 /// Sets rather than adds, so that it does no harm to run this again after an interruption.
 pub fn load(node: &Node) -> Result<()> {
-    let client = http::client(Duration::from_secs(10));
+    let http = Http::new(&Access::default(), Duration::from_secs(10))?;
     for (list, items) in SAMPLES {
         for (item, quantity) in items {
-            let url = format!("http://{}/v1/lists/{list}/set", node.http);
-            let mut answer = client.post(url).send_json(json!({"item": item, "quantity": quantity}))?;
-            let body = answer.body_mut().read_to_string()?;
-            ensure!(answer.status().is_success(), "{} refused a sample list: {body}", node.name);
+            let request = http.post(&node.http.to_string(), &format!("/v1/lists/{list}/set"));
+            let answer = request.send_json(json!({"item": item, "quantity": quantity}))?;
+            Http::body(answer).with_context(|| format!("{} refused a sample list", node.name))?;
         }
     }
     Ok(())

@@ -57,14 +57,15 @@ pub fn join(config: &Config, key: &JoinKey) -> Result<ClusterMap> {
     loop {
         for address in &addresses {
             let answer = http.post(address, "/v1/join").send(&body);
-            let answer =
-                answer.and_then(|mut answer| Ok((answer.status(), answer.body_mut().read_to_vec()?)));
-            let obstacle = match answer {
-                Ok((status, map)) if status.is_success() => return Ok(ClusterMap::decode(&map)?),
-                Ok((status, error)) if matches!(status.as_u16(), 400..=403) => {
-                    bail!("cannot join through {address}: {}", message_of(&error))
+            let obstacle = match answer.map(Http::body) {
+                Ok(Ok(mut map)) => match map.read_to_vec() {
+                    Ok(map) => return Ok(ClusterMap::decode(&map)?),
+                    Err(error) => error.to_string(),
+                },
+                Ok(Err(refused)) if matches!(refused.status.as_u16(), 400..=403) => {
+                    bail!("cannot join through {address}: {}", refused.message)
                 }
-                Ok((_, error)) => message_of(&error),
+                Ok(Err(refused)) => refused.message,
                 Err(error) => format!("{error}; is that the HTTP address of a running member?"),
             };
             let obstacle = anyhow!("cannot join through {address}: {obstacle}");
@@ -75,11 +76,6 @@ pub fn join(config: &Config, key: &JoinKey) -> Result<ClusterMap> {
         }
         std::thread::sleep(BETWEEN_ROUNDS);
     }
-}
-
-fn message_of(error: &[u8]) -> String {
-    let error: serde_json::Value = serde_json::from_slice(error).unwrap_or_default();
-    error["error"]["message"].as_str().unwrap_or("the answer is not from Trellis").to_owned()
 }
 
 /// The member's end. Returns the bytes of a map that names the applicant.
