@@ -18,6 +18,11 @@ looked like an overload, and the list with the most of them like a flood.
 | One wait for each list, shared by its watches | Not tried: it saves most on crowded lists, but each watch has its own token to honour. |
 | **Places of their own for the reads of watches** | Chosen. A real request never competes with a watch for a place. |
 
+That was not all. On a busy machine the same test still lost a watch now and then. The 5,000 on one list wake together,
+a late worker sheds them as a flood, and they all came back after the same 250 ms, until three seconds of refusals
+ended some. Now a shed read never ends its watch, and comes back after a random pause that grows to two seconds.
+With three copies of the test on one core, all three failed before that, and none after.
+
 ## What they cost now
 
 One run of each, in the test build (`opt-level = 1`) on a shared machine under heavy load. The node began at 22 MB.

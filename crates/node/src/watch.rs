@@ -20,6 +20,8 @@ pub const MOST_WATCHES: usize = 100_000;
 /// Changes that come faster than this are folded together.
 const LEAST_GAP: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Reads that were shed come back at random within a span that doubles up to this.
+const LONGEST_SHED_PAUSE: Duration = Duration::from_secs(2);
 /// After this long with nothing but failures the watch ends, so that its client tries another node.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -55,7 +57,7 @@ pub async fn open(
 impl Watch {
     async fn next(&mut self) -> Result<Shown, Error> {
         let mut phase = self.caller.node.phase.subscribe();
-        let mut failing_since = None;
+        let mut setbacks = Setbacks::default();
         loop {
             let read = tokio::select! {
                 read = self.read() => read,
@@ -68,19 +70,10 @@ impl Watch {
                     if is_news {
                         return Ok(self.last.clone());
                     }
-                    failing_since = None;
+                    setbacks = Setbacks::default();
                 }
-                Ok(_) => failing_since = None,
-                Err(error) => {
-                    let is_final = matches!(
-                        error.code(),
-                        ErrorCode::Invalid | ErrorCode::SessionLost | ErrorCode::Unauthenticated
-                    );
-                    if is_final || failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
-                        return Err(error);
-                    }
-                    sleep(RETRY_PAUSE).await;
-                }
+                Ok(_) => setbacks = Setbacks::default(),
+                Err(error) => sleep(setbacks.pause_after(error.code(), Instant::now()).ok_or(error)?).await,
             }
         }
     }
@@ -102,6 +95,39 @@ impl Watch {
     }
 }
 
+/// The failures of a watch's reads since its last success.
+#[derive(Default)]
+struct Setbacks {
+    failing_since: Option<Instant>,
+    shed_span: Duration,
+}
+
+impl Setbacks {
+    /// `None` ends the watch.
+    fn pause_after(&mut self, code: ErrorCode, now: Instant) -> Option<Duration> {
+        match code {
+            ErrorCode::Invalid | ErrorCode::SessionLost | ErrorCode::Unauthenticated => None,
+            // The watches of one list wake together and look like a flood. Ending them would cost the node more
+            // than keeping them, and with equal pauses they would be shed together again.
+            ErrorCode::Overloaded => {
+                self.failing_since = None;
+                self.shed_span = (2 * self.shed_span).clamp(RETRY_PAUSE, LONGEST_SHED_PAUSE);
+                Some(rand::random_range(LEAST_GAP..self.shed_span))
+            }
+            _ => (now - *self.failing_since.get_or_insert(now) <= PATIENCE).then_some(RETRY_PAUSE),
+        }
+    }
+}
+
 fn read(list: &str, token: &str) -> request::Call {
     request::Call::Read(ReadRequest { list: list.into(), token: token.into(), ordered: false })
+}
+
+#[test]
+fn a_watch_outlasts_an_overload_but_not_a_lasting_failure() {
+    let (mut setbacks, start) = (Setbacks::default(), Instant::now());
+    let mut goes_on =
+        |code, seconds| setbacks.pause_after(code, start + Duration::from_secs(seconds)).is_some();
+    assert!((0..60).all(|second| goes_on(ErrorCode::Overloaded, second)));
+    assert!(goes_on(ErrorCode::Behind, 60) && !goes_on(ErrorCode::Behind, 64));
 }
