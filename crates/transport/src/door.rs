@@ -118,6 +118,13 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
     };
     let Introduction { node, life, track } = peer;
     let peer = hub.peer(node);
+    if peer.namesakes.lock().revealed_by(life) {
+        let address = hub.addresses.load().get(&node).cloned();
+        tracing::error!(
+            address,
+            "another process has the `name` of the peer at this address; stop or rename it"
+        );
+    }
     let connection = peer.adopt(track, Established { writer, session, peer_life: life, dialled_by_lower });
     if track == Track::Heartbeats {
         hub.with_mesh(|mesh, _| mesh.connection_opened(node));

@@ -19,6 +19,7 @@ mod frame;
 mod handshake;
 mod hub;
 mod line;
+mod namesakes;
 mod outbox;
 mod pacemaker;
 mod peer;

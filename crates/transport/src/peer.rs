@@ -9,6 +9,7 @@ use trellis_mesh::NodeId;
 
 use crate::connection::{Connection, Established};
 use crate::line::{Line, Track};
+use crate::namesakes::Namesakes;
 
 /// A dial that has taken this long counts as failing.
 const HANGING: Duration = Duration::from_millis(700);
@@ -41,6 +42,7 @@ pub(crate) struct Counters {
 pub(crate) struct Peer {
     pub node: NodeId,
     pub counters: Arc<Counters>,
+    pub namesakes: Mutex<Namesakes>,
     lines: [Line; 4],
     dials: Mutex<Dials>,
 }
@@ -56,7 +58,7 @@ impl Peer {
     pub fn new(node: NodeId) -> Self {
         let counters = Arc::<Counters>::default();
         let lines = Track::ALL.map(|track| Line::new(track, counters.clone()));
-        Self { node, counters, lines, dials: Mutex::default() }
+        Self { node, counters, namesakes: Mutex::default(), lines, dials: Mutex::default() }
     }
 
     pub fn line(&self, track: Track) -> &Line {
