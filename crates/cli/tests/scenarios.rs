@@ -1,17 +1,23 @@
-//! A small run of each scenario, one at a time. They check answers and byte counts, never times.
+//! A small run of each scenario. They check answers and byte counts, never times.
 
 use std::process::{Command, Stdio};
-use std::sync::{Mutex, PoisonError};
+use std::sync::LazyLock;
 
 use serde_json::Value;
+use tokio::sync::Semaphore;
 
 const SMALL: &str = "--scale 0.0001 --seed 1 --warm-up 1 --node-setting shards=32 --json";
 
-static MACHINE: Mutex<()> = Mutex::new(());
+const CORES_PER_RUN: usize = 10;
+
+static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    Semaphore::new((cores / CORES_PER_RUN).max(1))
+});
 
 /// The report of a run in which nothing was violated.
 fn run(scenario: &str, duration_s: u32, settings: &[&str]) -> Value {
-    let _alone = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let _room = tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(ROOM.acquire());
     let mut command = Command::new(env!("CARGO_BIN_EXE_trellis"));
     command.arg("bench").arg(format!("{}/../../scenarios/{scenario}.toml", env!("CARGO_MANIFEST_DIR")));
     command.args(SMALL.split(' ')).args(["--duration", &duration_s.to_string()]);
