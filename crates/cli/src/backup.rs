@@ -71,7 +71,9 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     verify(&archive)?;
     showing("restoring", restore.shards.len(), |progress| restore.write(progress))?;
     println!("{} has its {} shards of {}", config.name, restore.shards.len(), describe(archive.manifest()));
-    println!("Restore the other founders too, then start them all.");
+    if config.members.len() > 1 {
+        println!("Restore the other founders too, then start them all.");
+    }
     Ok(())
 }
 

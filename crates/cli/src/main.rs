@@ -10,6 +10,7 @@ mod target;
 mod verbs;
 mod verify;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -72,7 +73,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::Bench(args) => return trellis_bench::run(*args),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Cli::command(), "trellis", &mut std::io::stdout());
+            // The library panics on a pipe that is closed early.
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "trellis", &mut script);
+            std::io::stdout().write_all(&script)?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -4,12 +4,12 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anstyle::{AnsiColor, Style};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use trellis_client::api::Member;
 use trellis_node::{MemberStatus, NodeStatus, PeerStatus};
 
-use crate::admin::{self, Admin};
+use crate::admin::{self, Admin, AskError};
 use crate::members;
 use crate::target::Target;
 
@@ -31,20 +31,27 @@ pub struct StatusArgs {
 struct Asked {
     member: Member,
     in_map: Option<MemberStatus>,
-    status: Result<NodeStatus, String>,
+    status: Result<NodeStatus, AskError>,
 }
 
 /// Succeeds whenever the cluster could be asked, however it is doing, unless its replicas were to be compared.
 pub fn run(args: StatusArgs) -> Result<ExitCode> {
     let admin = Admin::connect(&args.target)?;
     let nodes = ask_all(&admin);
+    for node in &nodes {
+        if let Err(AskError::Refused(refused)) = &node.status {
+            ensure!(refused.code != "forbidden", "{refused}");
+        }
+    }
     let verdict = args.verify.then(|| crate::verify::verify(&admin));
     let mut out = anstream::stdout().lock();
     if args.json {
         let node = |Asked { member, in_map, status }: &Asked| {
             let mut node = match status {
                 Ok(status) => json!(status),
-                Err(error) => json!({"name": member.name, "region": member.region, "error": error}),
+                Err(error) => {
+                    json!({"name": member.name, "region": member.region, "error": error.to_string()})
+                }
             };
             node["in_map"] = json!(in_map);
             node
@@ -69,7 +76,7 @@ fn ask_all(admin: &Admin) -> Vec<Asked> {
     admin::in_parallel(members, ASKED_AT_ONCE, |member| Asked {
         member: member.clone(),
         in_map: in_map.iter().find(|other| other.name == member.name).cloned(),
-        status: admin.get(member, "/v1/status").map_err(|error| error.to_string()),
+        status: admin.get(member, "/v1/status"),
     })
 }
 

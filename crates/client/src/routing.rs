@@ -54,7 +54,7 @@ pub async fn fetch_map(addresses: &[impl AsRef<str>], access: &Access) -> Result
         error if error.code().is_refusal() => Error::Refused(error),
         error => Error::refused(
             ErrorCode::NoReplica,
-            format!("{}; is the cluster running, and does it use TLS?", error.message),
+            format!("{}; is that the gRPC address of a running node, and does it use TLS?", error.message),
         ),
     })
 }

@@ -103,7 +103,7 @@ fn a_credential_allows_what_it_says_and_no_more() {
     let to = format!("--nodes {} --ca certs/ca.crt --credential-file", cluster.grpc(WEST));
     trellis(cluster.dir(), &format!("show smiths.weekly {to} smiths")).prints(0, "milk");
     trellis(cluster.dir(), &format!("status {to} admin")).prints(0, "5 of 5 nodes take edits");
-    trellis(cluster.dir(), &format!("status {to} smiths")).prints(0, "needs admin rights");
+    trellis(cluster.dir(), &format!("status {to} smiths")).fails_in_one_line(1, "needs admin rights");
 }
 
 #[test]

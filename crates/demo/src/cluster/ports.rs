@@ -24,7 +24,10 @@ impl Ports {
         ensure!(first > 0 && ports.len() == count, "there are not {count} ports from {first} up");
         for &port in &ports {
             listen(port).with_context(|| {
-                format!("port {port} is not free, and the cluster needs {first} to {}", ports[count - 1])
+                let last = ports[count - 1];
+                format!(
+                    "the cluster needs ports {first} to {last}; choose others with --port, or free {port}"
+                )
             })?;
         }
         Ok(Self { ports, _blocks: Vec::new() })
