@@ -5,10 +5,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use trellis_api::{Map, Member, shard_of};
 use trellis_security::Http;
 
+use crate::plan::join;
+
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// One by one, a thousand nodes in far regions would take minutes.
+const ASKED_AT_ONCE: usize = 64;
 
 #[derive(Debug, Deserialize)]
 pub struct Status {
@@ -97,23 +102,36 @@ pub fn leader(http: &Http, map: &Map, list: &str, deadline: Instant) -> Result<S
     }
 }
 
-/// Waits for each node in turn until its status passes the test.
-pub fn wait_for<'a>(
+/// Waits until each node's status has passed the test.
+pub fn wait_for(
     http: &Http,
-    members: impl IntoIterator<Item = &'a Member>,
+    members: &[Member],
     deadline: Instant,
-    test: impl Fn(&Status) -> bool,
+    test: impl Fn(&Status) -> bool + Sync,
 ) -> Result<()> {
-    for member in members {
-        loop {
-            match status(http, member) {
-                Ok(status) if test(&status) => break,
-                last if Instant::now() > deadline => bail!("{} still says {last:?}", member.name),
-                _ => std::thread::sleep(ASK_AGAIN_AFTER),
-            }
+    let wait = |member: &Member| loop {
+        match status(http, member) {
+            Ok(status) if test(&status) => return Ok(()),
+            last if Instant::now() > deadline => bail!("{} still says {last:?}", member.name),
+            _ => std::thread::sleep(ASK_AGAIN_AFTER),
+        }
+    };
+    std::thread::scope(|scope| {
+        let shares = members.chunks(members.len().div_ceil(ASKED_AT_ONCE).max(1));
+        let askers: Vec<_> = shares.map(|share| scope.spawn(|| share.iter().try_for_each(wait))).collect();
+        askers.into_iter().try_for_each(join)
+    })
+}
+
+/// The first answer to `GET /v1/cluster` that says that every shard is where it ought to be.
+pub fn wait_for_rest(http: &Http, member: &Member, deadline: Instant) -> Option<Value> {
+    while Instant::now() < deadline {
+        match get_json::<Value>(http, member, "/v1/cluster") {
+            Ok(view) if view["at_rest"] == true => return Some(view),
+            _ => std::thread::sleep(10 * ASK_AGAIN_AFTER),
         }
     }
-    Ok(())
+    None
 }
 
 fn get_json<T: DeserializeOwned>(http: &Http, member: &Member, path: &str) -> Result<T> {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
+use serde_json::Value;
 use trellis_api::Member;
 use trellis_demo::{LocalCluster, Node};
 
@@ -14,6 +15,7 @@ use super::Saboteur;
 use super::saboteur::lock;
 use crate::nodes;
 use crate::plan::join;
+use crate::scene::Scene;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 /// Counted once for each time that the shards come to rest: the fullest node's, in thousandths of the mean.
@@ -63,12 +65,7 @@ impl Saboteur<'_> {
     /// Waits until the shards have come to rest, and notes how evenly.
     pub fn rest(&self) -> Result<()> {
         self.nodes_in_use().iter().try_for_each(|node| self.cluster.wait_until_live(&node.name))?;
-        let view = self.cluster.wait_until_at_rest()?;
-        let members = view["members"].as_array().into_iter().flatten();
-        let shares: Vec<u64> = members.filter_map(|member| member["shards"].as_u64()).collect();
-        let fullest = shares.iter().max().unwrap_or(&0) * 1000 * shares.len() as u64;
-        let permille = fullest / shares.iter().sum::<u64>().max(1);
-        self.scene.tally(Instant::now(), |second| _ = second.counts.insert(FULLEST.into(), permille));
+        note_evenness(self.scene, &self.cluster.wait_until_at_rest()?);
         Ok(())
     }
 
@@ -111,4 +108,20 @@ impl Saboteur<'_> {
         }
         Ok(())
     }
+}
+
+/// In a cluster that someone else changes: waits until the shards have come to rest, or the run is over.
+pub(super) fn watch_for_rest(scene: &Scene) {
+    let view = nodes::wait_for_rest(&scene.http, &scene.map.members[0], scene.timing.end);
+    if let Some(view) = view.filter(|_| scene.plan.speaks_for(0)) {
+        note_evenness(scene, &view);
+    }
+}
+
+fn note_evenness(scene: &Scene, view: &Value) {
+    let members = view["members"].as_array().into_iter().flatten();
+    let shares: Vec<u64> = members.filter_map(|member| member["shards"].as_u64()).collect();
+    let fullest = shares.iter().max().unwrap_or(&0) * 1000 * shares.len() as u64;
+    let permille = fullest / shares.iter().sum::<u64>().max(1);
+    scene.tally(Instant::now(), |second| _ = second.counts.insert(FULLEST.into(), permille));
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trellis_api::Member;
 use trellis_demo::LocalCluster;
 
-use super::Saboteur;
+use super::{Saboteur, members};
 use crate::plan::{since_1970, sleep_until};
 use crate::scene::Scene;
 use crate::{cast, nodes};
@@ -139,6 +139,9 @@ pub fn validate(faults: &[TimedFault], members: &[Member]) -> Result<()> {
 pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<TimedFault>> {
     let mut faults = scene.plan.scenario.faults.clone();
     if saboteur.is_none() {
+        if faults.iter().any(|timed| timed.fault.is_about_spares() || matches!(timed.fault, Fault::Rest(_))) {
+            scene.plan.recorder.iter().for_each(|recorder| recorder.shards_begin_to_move());
+        }
         for TimedFault { at_s, fault } in &faults {
             let time = since_1970() + scene.at(*at_s).saturating_duration_since(Instant::now());
             eprintln!(
@@ -164,6 +167,10 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
                 if matches!(fault, Fault::Rest(_)) {
                     *at_s = scene.seconds_now();
                 }
+            }
+            None if matches!(fault, Fault::Rest(_)) => {
+                members::watch_for_rest(scene);
+                *at_s = scene.seconds_now();
             }
             None => eprintln!("-- due: {} {}", fault.kind(), fault.names().join(" ")),
         }
