@@ -18,6 +18,20 @@ fn a_successor_that_first_heard_its_peers_before_they_rejoined_still_copies_the_
 }
 
 #[test]
+fn a_node_that_has_left_a_busy_shard_erases_it_while_the_edits_go_on() {
+    tell(
+        "
+        with two nodes a region
+        with 12 sessions
+        move west
+        move central
+        move east
+        settle
+    ",
+    );
+}
+
+#[test]
 fn a_pile_that_is_removed_no_longer_waits_to_be_folded() {
     let pile = "ann@north add milk 1 -> ok\n".repeat(100);
     tell(&format!(

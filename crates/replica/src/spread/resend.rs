@@ -59,6 +59,10 @@ impl Sent {
 impl Replica {
     /// Asks each peer whose stream has stopped short, unless that was tried from the same place before.
     pub fn ask_for_resends(&mut self, cx: &mut Context) {
+        // A node that is handing over would follow a busy shard for ever, and never be quiet enough to erase it.
+        if !self.tenancy.listeners().any(|node| node == cx.settings.node) {
+            return;
+        }
         let mut asks = Vec::new();
         for source in self.sources.known.iter_mut().filter(|source| cx.reaches(source.node)) {
             let Some(oldest) = source.progress.resends_from else { continue };
