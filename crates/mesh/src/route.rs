@@ -10,7 +10,7 @@
 //! relays existed, while a node behind a dead link never does.
 //!
 //! Only a node's neighbours can be reached or relay. The replicas of a shard are all each other's neighbours,
-//! so whichever of them are connected at all find each other.
+//! so whichever of them are connected at all find each other, unless the way round takes seconds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +21,9 @@ use crate::neighbour::Neighbour;
 
 /// Enough for seven regions in a row.
 pub const MOST_RELAYS: usize = 5;
+
+/// Word that a relay has lost its target is as slow as the route, and a cut must be known within three seconds.
+const SLOWEST_RELAYED: Duration = Duration::from_secs(2);
 
 const COST_OF_RELAY: Duration = Duration::from_millis(5);
 const COST_OF_AILING_RELAY: Duration = Duration::from_millis(500);
@@ -63,6 +66,7 @@ pub(crate) fn choose(
                 steady: offer.steady && relay.link.is_steady(now),
             })
         });
+    let relayed = relayed.filter(|route| route.round_trip <= SLOWEST_RELAYED);
     direct.into_iter().chain(relayed).min_by_key(|route| {
         let relay_cost = |node| match neighbours.get(node) {
             Some(relay) if relay.ailing => COST_OF_AILING_RELAY,

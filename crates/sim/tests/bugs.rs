@@ -236,3 +236,17 @@ fn an_edit_from_behind_damage_does_not_escape_the_removal_that_saw_it() {
     "
     ));
 }
+
+#[test]
+fn a_minority_does_not_believe_a_relay_whose_word_is_seconds_old() {
+    tell(
+        "
+        lag 2900 west from central
+        cut west from north south east
+        wait 20000
+        cut central from north south east
+        wait 3000
+        ann@west claim milk  -> no_majority
+    ",
+    );
+}
