@@ -30,6 +30,14 @@ impl World {
             !world.map.is_moving()
                 && nodes.all(|node| world.is_settled_everywhere(node) && !world.is_guest(node))
         };
+        let still: Vec<_> = self.map.shards().filter(|shard| !self.map.is_moving_in(*shard)).collect();
+        let are_settled = |world: &World| {
+            still
+                .iter()
+                .all(|shard| world.map.tenants(*shard).iter().all(|it| world.is_settled(it.node, *shard)))
+        };
+        let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, are_settled)?;
+        demand!(in_time, "a healthy shard did not settle", "{}", self.describe_nodes());
         // Seats move one after another, so each step of the map has the whole time to itself.
         while !is_settled(self) {
             let epoch = self.map.epoch;
@@ -61,8 +69,8 @@ impl World {
         self.run_for(TIME_TO_NOTICE)?;
 
         let key = self.clients.keys[self.dice.within(0..=self.shape.lists - 1)].clone();
-        let (shard, epoch, replicas) = (self.shard_of(&key), self.map.epoch, self.replicas_of(&key));
-        let (inside, beyond): (Vec<_>, Vec<_>) = replicas.into_iter().partition(|node| core.contains(node));
+        let (shard, replicas) = (self.shard_of(&key), self.replicas_of(&key));
+        let (inside, beyond): (Vec<_>, Vec<_>) = replicas.iter().partition(|node| core.contains(node));
         let is_able =
             |node: &&NodeId| outside.contains(node) && self.troubles.ailments(**node).next().is_none();
         if let Some(&node) = beyond.iter().find(is_able).filter(|_| is_cut_off) {
@@ -70,9 +78,15 @@ impl World {
         }
         if inside.iter().all(|node| self.is_settled(*node, shard)) {
             self.trace.counts.add("demand: order from a bare majority", 1);
-            let result = self.demand_claims(&key, &inside, "a connected majority did not order");
+            let undecided = self.claim_at(&key, &inside)?;
             // A seat that changed hands meanwhile was no settled replica.
-            return result.or_else(|failure| if self.map.epoch == epoch { Err(failure) } else { Ok(()) });
+            let replicas = self.replicas_of(&key);
+            demand!(
+                undecided.is_empty() || inside.iter().any(|node| !replicas.contains(node)),
+                "a connected majority did not order",
+                "{undecided:?}\n{}",
+                self.describe_nodes()
+            );
         }
         Ok(())
     }
@@ -92,18 +106,18 @@ impl World {
     }
 
     /// A claim at each of these nodes, all at once, each retried under its id until it is decided.
-    fn demand_claims(&mut self, key: &Key, nodes: &[NodeId], otherwise: &str) -> Checked {
+    /// Returns those that were not decided in time.
+    fn claim_at(&mut self, key: &Key, nodes: &[NodeId]) -> Checked<Vec<(NodeId, Call)>> {
         let mut claims: Vec<_> = nodes.iter().map(|node| (*node, self.new_claim(key))).collect();
         let deadline = self.now() + TIME_TO_DECIDE;
-        while !claims.is_empty() {
-            demand!(self.now() < deadline, otherwise, "{claims:?}\n{}", self.describe_nodes());
+        while !claims.is_empty() && self.now() < deadline {
             let tickets: Vec<_> = claims.iter().map(|(node, claim)| self.call(*node, claim)).collect();
             let answers = tickets.into_iter().map(|ticket| self.await_answer(ticket));
             let mut answers = answers.collect::<Checked<Vec<_>>>()?.into_iter();
             claims.retain(|_| !matches!(answers.next(), Some(Answer::Decided { .. })));
             self.run_for(LOOK_EVERY)?;
         }
-        Ok(())
+        Ok(claims)
     }
 
     fn new_claim(&mut self, key: &Key) -> Call {
@@ -126,7 +140,13 @@ impl World {
         self.demand_convergence()?;
         for key in self.clients.keys.clone().into_iter().take(self.shape.lists) {
             let nodes = self.dice.shuffled(self.replicas_of(&key));
-            self.demand_claims(&key, &nodes[..nodes.len().min(2)], "a healed cluster did not order")?;
+            let undecided = self.claim_at(&key, &nodes[..nodes.len().min(2)])?;
+            demand!(
+                undecided.is_empty(),
+                "a healed cluster did not order",
+                "{undecided:?}\n{}",
+                self.describe_nodes()
+            );
         }
         self.demand_rest()?;
         self.demand_short_tokens()?;
@@ -212,7 +232,7 @@ impl World {
                 let is_clear = matches!(answer, Answer::Recorded { .. } | Answer::Refused(Refusal::NotFound));
                 demand!(is_clear, "a healed cluster did not say what became of an id", "{answer:?}");
             }
-            self.clients.books[key].balance(view, &self.history.faults)?;
+            self.clients.books[key].balance(view, &self.faults_of(Some(self.shard_of(key))))?;
         }
         Ok(())
     }
@@ -226,16 +246,19 @@ impl World {
                 self.history.attempts.last_mut().into_iter().for_each(|read| read.is_final = true);
             }
         }
-        let mut report = trellis_check::check(&self.history);
-        report.violations.truncate(VIOLATIONS_SHOWN);
-        for (promise, tally) in &report.promises {
+        let mut reports: Vec<_> = self.histories().iter().map(trellis_check::check).collect();
+        for (promise, tally) in &reports[0].promises {
             self.trace.counts.add(&format!("checked: {promise:?}"), tally.checked);
         }
-        match report.violations.first() {
-            None => Ok(()),
-            Some(violation) => {
-                Err(Failure::new(format!("the history breaks {:?}", violation.promise), report.to_string()))
+        for report in &mut reports {
+            report.violations.truncate(VIOLATIONS_SHOWN);
+            if let Some(violation) = report.violations.first() {
+                return Err(Failure::new(
+                    format!("the history breaks {:?}", violation.promise),
+                    report.to_string(),
+                ));
             }
         }
+        Ok(())
     }
 }

@@ -16,10 +16,12 @@
 //! | `cut NODE…`, `cut NODE… from NODE…`, `mute NODE…` | from everyone else; from those; only what they send |
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
 //! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
+//! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `copy NODE`, `wipe\|flip\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
 //! | `wait MILLISECONDS`, `settle` | lets time pass; until every replica is settled |
+//! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
 //! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS` | opens a story |
@@ -31,7 +33,7 @@ use std::collections::BTreeMap;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{self as api};
-use trellis_mesh::NodeId;
+use trellis_mesh::{Lane, NodeId};
 use trellis_replica::ShardId;
 
 use crate::clients::api_answer;
@@ -158,12 +160,13 @@ impl Teller {
         match words {
             ["wait", millis] => return self.world.run_for(ms(number(millis)?)),
             ["settle"] => return self.world.demand_settling(),
+            ["election"] => return self.await_election(),
             ["heal"] => return self.world.heal(),
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
         }
-        let mut sides =
-            words[if ["lag", "flap"].contains(&words[0]) { 2 } else { 1 }..].split(|word| *word == "from");
+        let mut sides = words[if ["lag", "flap", "drop"].contains(&words[0]) { 2 } else { 1 }..]
+            .split(|word| *word == "from");
         let mut side = || {
             sides.next().map(|names| names.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>())
         };
@@ -185,8 +188,26 @@ impl Teller {
                 let flap = Hazard::Flap(ms(number(words[1])?));
                 self.world.begin(Trouble::Network(Links::from_to(&others, &nodes), flap)).map(drop)
             }
+            "drop" => {
+                let lane = match words[1] {
+                    "order" => Lane::Order,
+                    "live" => Lane::Live,
+                    "bulk" => Lane::Bulk,
+                    other => return Err(nonsense(other)),
+                };
+                let loss = Hazard::Unseen(Some(lane), 1.0, None);
+                self.world.begin(Trouble::Network(Links::from_to(&nodes, &others), loss)).map(drop)
+            }
             verb => nodes.into_iter().try_for_each(|node| self.befall_node(verb, node)),
         }
+    }
+
+    fn await_election(&mut self) -> Checked {
+        let old = self.world.leader_of(ShardId(0));
+        let is_over = |world: &World| world.leader_of(ShardId(0)).is_some_and(|new| Some(new) != old);
+        let elected = self.world.run_until(ms(1), ms(10_000), is_over)?;
+        demand!(elected, "the story went otherwise", "nobody was elected");
+        Ok(())
     }
 
     fn befall_node(&mut self, verb: &str, node: NodeId) -> Checked {

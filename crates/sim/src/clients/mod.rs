@@ -212,13 +212,12 @@ impl World {
     fn send_call(&mut self, node: NodeId, call: &Call, asker: Asker) -> Ticket {
         let session = if let Asker::Session(session) = asker { session } else { self.clients.sessions.len() };
         let (name, region) = (self.shape.name_of(node), REGIONS[self.shape.region_of(node)]);
-        let request = translation::request_of(call);
-        let passed_on = self.is_returning(node, self.shard_of(&request.0));
-        let route = Route { session: session as u64, node: name.into(), region: region.into(), passed_on };
+        let route =
+            Route { session: session as u64, node: name.into(), region: region.into(), passed_on: false };
         let attempt = Attempt::sent(route, self.now().as_micros() as u64, call);
         let index = self.history.attempts.len();
         self.history.push(attempt);
-        self.send(node, request, asker, Some(index), 0)
+        self.send(node, translation::request_of(call), asker, Some(index), 0)
     }
 
     fn send(
@@ -282,7 +281,7 @@ impl World {
         match answer {
             Answer::Decided { .. } => self.spring_ambush(node, Moment::Decided),
             Answer::Edited { .. } if !self.map.answers_for(node, request.shard) => {
-                self.note_edits_away(node, open.sent);
+                self.note_edits_away(node, request.shard, open.sent);
             }
             Answer::Edited { .. } => self.spring_ambush(node, Moment::Edited),
             _ => {}
@@ -292,10 +291,11 @@ impl World {
 
     fn close(&mut self, open: &OpenRequest, answer: Answer) -> Checked {
         let (now, Request { ticket, key, action, .. }) = (self.now(), &open.request);
-        let mut translated = None;
+        let (replica, mut translated) = (self.name_replica(open.node, open.request.shard), None);
         if let Some(attempt) = open.attempt.map(|index| &mut self.history.attempts[index]) {
             let unreadable = |_| Failure::new("a list's bytes are malformed", format!("{answer:?}"));
             let said = translated.insert(api_answer(key, &attempt.id, &answer).map_err(unreadable)?);
+            attempt.route.node = replica;
             *attempt = attempt.clone().answered(now.as_micros() as u64, said);
         } else if let Some(books) = self.clients.books.get_mut(key) {
             books.enter(

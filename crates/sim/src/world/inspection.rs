@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use trellis_lattice::{Key, Object, Point, Seen};
 use trellis_mesh::NodeId;
-use trellis_replica::{Frontier, Host, ShardId, ShardStatus, Status};
+use trellis_replica::{Frontier, Host, Seat, ShardId, ShardStatus, Status};
 
 use super::World;
 use crate::failure::{Checked, demand};
@@ -20,7 +20,27 @@ pub struct AgreedStates {
     retirable: BTreeMap<(usize, u64), Seen>,
 }
 
+/// The seat that was first seen to lead each shard in each term.
+pub type Leaders = BTreeMap<(ShardId, u64), Seat>;
+
 impl World {
+    /// No term has two leaders. That shows a double vote even where the two logs happen to do no harm.
+    pub(super) fn compare_leaders(&mut self) -> Checked {
+        let statuses = self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards);
+        let leading = statuses.filter(|status| status.leader == status.seat);
+        for (shard, term, seat) in
+            leading.filter_map(|it| Some((it.shard, it.term, it.seat?))).collect::<Vec<_>>()
+        {
+            let first = *self.leaders.entry((shard, term)).or_insert(seat);
+            demand!(
+                first == seat,
+                "a term had two leaders",
+                "{shard:?}, term {term}: {first:?} and {seat:?}"
+            );
+        }
+        Ok(())
+    }
+
     /// Equal turns must mean equal agreed states, at any two replicas and any two times.
     pub(super) fn compare_agreed_states(&mut self, node: NodeId, host: usize) -> Checked {
         let machine = &self.machines[usize::from(node.0)];

@@ -201,12 +201,6 @@ impl World {
         self.history.push(Fault::DiskLost { node: self.shape.name_of(node).into(), since_us, at_us });
     }
 
-    /// A node that the map no longer names is no replica. Its edits are owed only a merge in the end.
-    pub fn note_edits_away(&mut self, node: NodeId, since: Duration) {
-        let (since_us, at_us) = (since.as_micros() as u64, self.now().as_micros() as u64);
-        self.history.push(Fault::DiskAway { node: self.shape.name_of(node).into(), since_us, at_us });
-    }
-
     fn note_disk_returned(&mut self, node: NodeId, since: Duration, at: Duration) {
         let name = self.shape.name_of(node);
         let (since_us, at_us) = (since.as_micros() as u64, at.as_micros() as u64);

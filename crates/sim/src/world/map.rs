@@ -44,7 +44,17 @@ impl Map {
     }
 
     pub fn is_moving(&self) -> bool {
-        self.tenants.iter().flatten().any(|tenant| tenant.successor.or(tenant.predecessor).is_some())
+        self.shards().any(|shard| self.is_moving_in(shard))
+    }
+
+    pub fn is_moving_in(&self, shard: ShardId) -> bool {
+        self.tenants(shard).iter().any(|tenant| tenant.successor.or(tenant.predecessor).is_some())
+    }
+
+    /// Since when the node has had a seat in this shard, if it once had to give that up.
+    pub fn epoch_of_return(&self, node: NodeId, shard: ShardId) -> Option<u64> {
+        let tenant = self.tenants(shard).iter().find(|tenant| tenant.node == node)?;
+        self.deposed.contains(&(node, shard)).then_some(tenant.since)
     }
 
     /// Whether a claim must hear from this node, or else name its region. A successor is no replica yet.
@@ -99,13 +109,6 @@ impl World {
         true
     }
 
-    /// A node that gets a seat back has erased its copy. Until it is settled, it is not the replica that it was.
-    pub fn is_returning(&self, node: NodeId, shard: ShardId) -> bool {
-        self.map.deposed.contains(&(node, shard))
-            && self.map.tenants(shard).iter().any(|tenant| tenant.node == node)
-            && !self.is_settled(node, shard)
-    }
-
     fn other_node_for(&self, shard: ShardId, seat: usize) -> Option<NodeId> {
         let tenant = self.map.tenants(shard)[seat];
         let is_free = tenant.successor.is_none() && tenant.predecessor.is_none();
@@ -142,7 +145,7 @@ impl World {
                         && self.dice.chance(0.1) =>
                 {
                     self.trace.counts.add("world: dead predecessors let go", 1);
-                    self.note_edits_away(old, Duration::ZERO);
+                    self.note_edits_away(old, shard, Duration::ZERO);
                     Tenant { predecessor: None, ..tenant }
                 }
                 _ => continue,

@@ -6,19 +6,21 @@ mod map;
 mod network;
 mod process;
 mod store;
+mod tenancies;
 mod troubles;
 mod turn;
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use inspection::AgreedStates;
+use inspection::{AgreedStates, Leaders};
 pub use machine::Forgetting;
 use machine::Machine;
 use map::Map;
 use network::Packet;
 pub use process::Input;
 use process::Process;
+use tenancies::Tenancies;
 use trellis_check::history::{History, Setup};
 use trellis_mesh::NodeId;
 use troubles::Troubles;
@@ -76,6 +78,8 @@ pub struct World {
     /// By link, then by lane.
     last_arrivals: Vec<[Duration; 3]>,
     agreed_states: AgreedStates,
+    leaders: Leaders,
+    tenancies: Tenancies,
     relayed: u64,
     events: u64,
 }
@@ -102,6 +106,8 @@ impl World {
             last_frame_at: Duration::ZERO,
             last_arrivals: vec![[Duration::ZERO; 3]; machines.len().pow(2)],
             agreed_states: AgreedStates::default(),
+            leaders: Leaders::default(),
+            tenancies: Tenancies::default(),
             relayed: 0,
             events: 0,
             machines,
@@ -162,6 +168,7 @@ impl World {
             Event::Map(node, map) => self.learn_map(node, map),
             Event::Review => {
                 self.forgetful = self.forgetful.filter(|node| !self.is_settled_everywhere(*node));
+                self.compare_leaders()?;
                 self.review_moves();
                 self.agenda.after(REVIEW_EVERY, Event::Review);
             }

@@ -1,0 +1,79 @@
+//! What moving seats excuses in a history, and no more.
+//!
+//! The checker knows nodes, and the promises are about replicas. A node that is let go from one shard is still
+//! a replica of its others, and one that gets a seat back is a new replica under an old name.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use trellis_check::history::{Fault, History, Text};
+use trellis_mesh::NodeId;
+use trellis_replica::ShardId;
+
+use super::World;
+
+#[derive(Default)]
+pub struct Tenancies {
+    let_go: Vec<(ShardId, Fault)>,
+    /// Returning tenants that have been seen settled, with the epoch of their return.
+    settled_again: BTreeSet<(NodeId, ShardId, u64)>,
+    /// A node's name, and one under which it has answered.
+    other_names: BTreeSet<(Text, Text)>,
+}
+
+impl World {
+    /// A node that the map no longer names is no replica of that shard. Its edits are owed only a merge in the end.
+    pub fn note_edits_away(&mut self, node: NodeId, shard: ShardId, since: Duration) {
+        let (since_us, at_us) = (since.as_micros() as u64, self.now().as_micros() as u64);
+        let away = Fault::DiskAway { node: self.shape.name_of(node).into(), since_us, at_us };
+        self.tenancies.let_go.push((shard, away));
+    }
+
+    /// A node that gets a seat back has erased its copy, so until it is first settled it goes by another name.
+    pub fn name_replica(&mut self, node: NodeId, shard: ShardId) -> Text {
+        let (name, machine): (Text, _) = (self.shape.name_of(node).into(), self.machine(node));
+        let map = machine.process().map_or(&machine.map, |process| &process.map);
+        let Some(epoch) = map.epoch_of_return(node, shard) else { return name };
+        if self.is_settled(node, shard) {
+            self.tenancies.settled_again.insert((node, shard, epoch));
+        }
+        if self.tenancies.settled_again.contains(&(node, shard, epoch)) {
+            return name;
+        }
+        let other: Text = format!("{name} since map {epoch}").into();
+        self.tenancies.other_names.insert((name, other.clone()));
+        other
+    }
+
+    /// The faults that bear on one shard, or on any.
+    pub fn faults_of(&self, shard: Option<ShardId>) -> Vec<Fault> {
+        let let_go = self.tenancies.let_go.iter().filter(|(of, _)| shard.is_none_or(|shard| shard == *of));
+        let faults = self.history.faults.iter().chain(let_go.map(|(_, fault)| fault));
+        let mut all: Vec<_> = faults.clone().cloned().collect();
+        for (name, other) in &self.tenancies.other_names {
+            for mut fault in faults.clone().cloned() {
+                if let Fault::DiskLost { node, .. } | Fault::DiskAway { node, .. } = &mut fault
+                    && node == name
+                {
+                    *node = other.clone();
+                    all.push(fault);
+                }
+            }
+        }
+        all
+    }
+
+    /// The whole history first. Then each shard's by itself, if another's let-go node excused too much there.
+    pub fn histories(&self) -> Vec<History> {
+        let is_over_excused = |shard: &ShardId| self.tenancies.let_go.iter().any(|(of, _)| of != shard);
+        let parts = self.map.shards().filter(is_over_excused).map(Some);
+        let history_of = |shard: Option<ShardId>| {
+            let shard_of = |list: &str| ShardId(trellis_api::shard_of(list, self.shape.shards as u32));
+            let attempts = self.history.attempts.iter();
+            let attempts = attempts.filter(|it| shard.is_none_or(|shard| shard == shard_of(&it.list)));
+            let (setup, faults) = (self.history.setup.clone(), self.faults_of(shard));
+            History { setup, attempts: attempts.cloned().collect(), faults }
+        };
+        [None].into_iter().chain(parts).map(history_of).collect()
+    }
+}
