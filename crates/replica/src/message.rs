@@ -1,7 +1,7 @@
 //! Everything that one replica says to another. Any message may be lost or overtaken.
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key};
+use trellis_lattice::{Dot, Key, Origin};
 
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
@@ -57,6 +57,11 @@ pub enum Message<'a> {
     Rejoin(Vec<Life>),
     Rejoined(Box<Rejoined>),
     Lives(Vec<Life>),
+
+    /// Asks a node that has no seat whether edits of this life of its own may yet come.
+    Inquiry(Origin),
+    /// They will not: it holds nothing of the shard.
+    Disowned(Origin),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

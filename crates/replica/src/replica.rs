@@ -20,6 +20,7 @@ use crate::order::group::Group;
 use crate::order::holds::Holds;
 use crate::order::recall::Office;
 use crate::spread::catch_up::Pull;
+use crate::spread::lost::Disowned;
 use crate::spread::progress::Sources;
 use crate::spread::resend::Sent;
 use crate::spread::strays::Strays;
@@ -45,6 +46,7 @@ pub struct Replica {
     pub sources: Sources,
     pub pull: Option<Pull>,
     pub strays: Strays,
+    pub disowned: Disowned,
 
     pub group: Group,
     pub election: Election,
@@ -78,6 +80,7 @@ impl Replica {
             sources: Sources::default(),
             pull: None,
             strays: Strays::default(),
+            disowned: Disowned::default(),
             group: Group::new(cx.settings.regions),
             election: Election::default(),
             office: Office::default(),

@@ -77,6 +77,7 @@ impl<O: Object> Shard<O> {
             }
             (Message::ListChanged(query), _) => self.list_changed(cx, from, query),
             (Message::Listed(listed), _) => replica.on_listed(cx, listed),
+            (Message::Disowned(origin), _) => replica.disowned.note(cx, from, origin),
 
             // Whatever follows would be written to the log.
             _ if !cx.can_write() => {}
@@ -103,6 +104,7 @@ impl<O: Object> Shard<O> {
             (
                 Message::Fetch(_)
                 | Message::Fetched { .. }
+                | Message::Inquiry(_)
                 | Message::Offer(_)
                 | Message::Report(..)
                 | Message::Stale(..),

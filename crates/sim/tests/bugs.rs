@@ -250,3 +250,25 @@ fn a_minority_does_not_believe_a_relay_whose_word_is_seconds_old() {
     ",
     );
 }
+
+#[test]
+fn a_session_is_lost_though_its_node_comes_back_empty_to_no_seat() {
+    tell(
+        "
+        with two nodes a region
+        cut east
+        ann@east add milk 2  -> ok
+        crash east
+        replace east
+        wait 8000
+        ann@west read        -> behind
+        wipe east
+        heal
+        settle
+        ann@west read        -> behind           # which sets off the question
+        wait 500
+        ann@west read        -> session_lost
+        ann@west claim milk  -> session_lost
+    ",
+    );
+}

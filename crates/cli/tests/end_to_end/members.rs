@@ -188,6 +188,24 @@ fn a_node_removed_in_its_absence_still_hands_over_and_only_a_destroyed_disk_lose
 }
 
 #[test]
+fn a_session_is_lost_once_its_node_is_back_with_an_empty_disk_though_its_shard_has_moved() {
+    let cluster = with_two_in_each_region(0);
+    let ann = list_at(&cluster, EAST).session();
+    cluster.network().isolate(&[EAST]).unwrap();
+    ann.add(EAST, "milk", 3);
+    cluster.kill(EAST).unwrap();
+    cluster.network().heal();
+    command(&cluster, "node remove east-1").prints(0, "east-1 is removed");
+    ann.get(CENTRAL, "").expect_error("behind");
+
+    cluster.wipe_disk(EAST).unwrap();
+    cluster.start(EAST).unwrap();
+    ann.get_patiently(CENTRAL, "").expect_error("session_lost");
+    let claim = json!({"item": "milk", "shopper": "ann"});
+    ann.post_patiently("east-2", "claim", claim).expect_error("session_lost");
+}
+
+#[test]
 fn a_region_that_is_cut_off_is_not_replaced() {
     let cluster = with_two_in_each_region(1);
     cluster.cut_until_known(&["east"]);

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trellis_lattice::{Key, Malformed, Object};
-use trellis_mesh::{Clock, NodeId, Peers};
+use trellis_mesh::{Clock, Lane, NodeId, Peers};
 
 use self::context::Context;
 use crate::disk::checkpoint::Base;
@@ -147,13 +147,18 @@ impl<O: Object> Host<O> {
         while pieces.peek().is_some() {
             for piece in pieces.by_ref().take(PREFETCHED) {
                 let (id, piece) = piece?;
-                if self.shard(id).is_some() {
+                if self.index_of(id).is_some() {
                     messages.push((id, wire::decode(wire::body(piece))?));
                 }
             }
             self.prefetch(messages.iter().filter_map(|(id, message)| Some((*id, message.key()?))));
             for (id, message) in messages.drain(..) {
-                self.with(id, |shard, cx| shard.receive(cx, from, message));
+                match message {
+                    Message::Inquiry(origin) if self.holds_nothing_of(id) => {
+                        self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Disowned(origin));
+                    }
+                    _ => _ = self.with(id, |shard, cx| shard.receive(cx, from, message)),
+                }
             }
         }
         Ok(())
@@ -246,6 +251,10 @@ impl<O: Object> Host<O> {
 
     fn shard(&self, id: ShardId) -> Option<&Shard<O>> {
         self.shards.get(self.index_of(id)?)?.as_deref()
+    }
+
+    fn holds_nothing_of(&self, id: ShardId) -> bool {
+        self.shard(id).is_none_or(|shard| shard.replica.tenancy.is_gone())
     }
 
     fn index_of(&self, id: ShardId) -> Option<usize> {

@@ -3,11 +3,12 @@
 //! An [`edit`] is logged, and goes to the peers in its origin's [`stream`]. Replicas compare their
 //! [`progress`] once a second, and one that has fallen behind asks for a [`resend`], or will [`catch_up`]
 //! by asking any peer which objects changed. Objects move by [`fetch`], which also serves a [`read`] whose token is ahead.
-//! What a fetch brings ahead of every stream is passed on as [`strays`].
+//! What a fetch brings ahead of every stream is passed on as [`strays`]. What no replica has any more is [`lost`].
 
 pub mod catch_up;
 pub mod edit;
 pub mod fetch;
+pub mod lost;
 pub mod progress;
 pub mod read;
 pub mod resend;

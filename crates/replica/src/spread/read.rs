@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Object, Origin, Point};
+use trellis_lattice::{Object, Point};
 
 use crate::object::history::Recorded;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::replica::node_of;
 use crate::{Answer, Refusal, RequestId, Seats};
 
 /// How long a request waits for a peer that seems to be in reach, beyond the round trip.
@@ -92,23 +91,5 @@ impl<O: Object> Visit<'_, O> {
         let waited = self.cx.since(caller.arrived) > PATIENCE + self.replica.round_trip(self.cx, in_reach);
         let may_yet_come = self.cx.is_greeting() && in_reach != self.replica.tenancy.others();
         (waited || heard.covers(in_reach) && !may_yet_come).then_some(heard)
-    }
-
-    /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
-    pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
-        let heard = self.hear_all_in_reach(caller)?;
-        let missing: Vec<_> = caller.session.seen.iter().filter(|dot| !self.has(*dot)).collect();
-        let lost = heard.covers(self.replica.tenancy.others())
-            && missing.into_iter().any(|dot| self.has_lost_its_disk(dot.origin));
-        Some(if lost { Refusal::SessionLost } else { out_of_reach })
-    }
-
-    /// Of an origin whose edit every seat has just been found to lack. Either an operator says so, or its node
-    /// has answered in a later life, from another disk. A node that was only replaced may yet come back.
-    fn has_lost_its_disk(&mut self, origin: Origin) -> bool {
-        let (node, replica) = (node_of(origin), &*self.replica);
-        let own_life = (!replica.checkpoints.is_salvaging()).then_some(replica.origin);
-        let mut lives = self.slot.busy().fetching.whole_lives.into_iter().chain([own_life]).flatten();
-        self.cx.destroyed.contains(&node) || lives.any(|life| node_of(life) == node && life != origin)
     }
 }

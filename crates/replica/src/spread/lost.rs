@@ -1,0 +1,68 @@
+//! Telling a session that is lost from one that is only out of reach.
+//!
+//! An edit is lost if every seat lacks it, and the disk that took it is known to be gone. An operator may say so,
+//! or its node may answer from another disk. A node that was only replaced may yet come back with the edit.
+
+use std::collections::VecDeque;
+use std::iter::once;
+use std::time::Duration;
+
+use trellis_lattice::{Dot, Object, Origin};
+use trellis_mesh::{Lane, NodeId};
+
+use crate::Refusal;
+use crate::host::context::Context;
+use crate::message::Message;
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::replica::node_of;
+
+/// One that is forgotten is asked about again.
+const MOST_DISOWNED: usize = 16;
+
+/// Origins whose nodes have said that they hold nothing of the shard, and when that was heard.
+#[derive(Default)]
+pub struct Disowned(VecDeque<(Origin, Duration)>);
+
+impl Disowned {
+    pub fn note(&mut self, cx: &Context, from: NodeId, origin: Origin) {
+        if node_of(origin) == from && !self.was_by(origin, cx.now()) {
+            self.0.push_front((origin, cx.now()));
+            self.0.truncate(MOST_DISOWNED);
+        }
+    }
+
+    fn was_by(&self, origin: Origin, time: Duration) -> bool {
+        self.0.iter().any(|(known, at)| *known == origin && *at <= time)
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
+    pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
+        if !self.hear_all_in_reach(caller)?.covers(self.replica.tenancy.others()) {
+            return Some(out_of_reach);
+        }
+        let missing: Vec<_> = caller.session.seen.iter().filter(|dot| !self.has(*dot)).collect();
+        for Dot { origin, .. } in missing.into_iter().filter(Dot::is_edit) {
+            // The seats must have answered after it was disowned, or its node may have handed over in between.
+            if self.has_lost_its_disk(origin) || self.replica.disowned.was_by(origin, caller.arrived) {
+                return Some(Refusal::SessionLost);
+            }
+            if self.replica.tenancy.seat_of(node_of(origin)).is_none() {
+                // It may be no neighbour any more, so nothing is known of its health.
+                let inquiry = Message::Inquiry(origin);
+                self.cx.outbox.send(once(node_of(origin)), Lane::Order, self.replica.id, &inquiry);
+            }
+        }
+        Some(out_of_reach)
+    }
+
+    /// Going by the operator, and by the lives in which the seats have just answered.
+    fn has_lost_its_disk(&mut self, origin: Origin) -> bool {
+        let (node, replica) = (node_of(origin), &*self.replica);
+        let own_life = (!replica.checkpoints.is_salvaging()).then_some(replica.origin);
+        let mut lives = self.slot.busy().fetching.whole_lives.into_iter().chain([own_life]).flatten();
+        self.cx.destroyed.contains(&node) || lives.any(|life| node_of(life) == node && life != origin)
+    }
+}
