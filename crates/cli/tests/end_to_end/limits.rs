@@ -10,7 +10,7 @@ use trellis_api::lists_client::ListsClient;
 use trellis_api::request::Call;
 use trellis_api::{ReadRequest, Request, Requests};
 
-use crate::harness::{Cluster, EAST, WEST, block_on, concurrently, eventually, get, when};
+use crate::harness::{Cluster, EAST, WEST, block_on, concurrently, eventually, get, trellis, when};
 
 /// A file system in memory, mounted over a folder until it is dropped.
 struct SmallDisk(PathBuf);
@@ -69,6 +69,29 @@ fn a_full_disk_refuses_edits_serves_reads_and_recovers_when_there_is_room() {
     list.add(EAST, "tea", 3);
     assert_eq!(list.claim(EAST, "milk", "bob").outcome()["holder"], "ann");
     list.settles_on(json!({"eggs": 2, "milk": 1, "tea": 3}));
+}
+
+#[test]
+fn a_catch_up_that_meets_a_full_disk_ends_once_there_is_room() {
+    let cluster = Cluster::healthy();
+    cluster.kill(EAST).unwrap();
+    let Some(disk) = SmallDisk::mount(&cluster.node(EAST).unwrap().data) else {
+        return eprintln!("skipped: only root can mount the small disk that this test needs");
+    };
+    concurrently(0..16, |_| (0..250).for_each(|_| drop(cluster.list().add(WEST, "milk", 1))));
+    cluster.restart(EAST);
+    for _ in 0..3 {
+        std::thread::sleep(Duration::from_millis(700));
+        disk.fill();
+        eventually("it knows", || when(get(&cluster.url(EAST, "/readyz")), |reply| !reply.is_ok()));
+        concurrently(0..16, |_| (0..100).for_each(|_| drop(cluster.list().add(WEST, "milk", 1))));
+        cluster.list().claim(WEST, "milk", "ann");
+        disk.make_room();
+        cluster.wait_until_takes_edits(EAST).unwrap();
+    }
+    let verify = format!("status --verify --nodes {}", cluster.grpc(WEST));
+    eventually("all replicas are alike", || when(trellis(cluster.dir(), &verify), |it| it.code == Some(0)));
+    cluster.wait_until_takes_claims(EAST).unwrap();
 }
 
 #[test]
