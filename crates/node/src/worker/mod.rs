@@ -121,13 +121,17 @@ impl Worker {
             inbox.take_events(&mut events, patience);
             let began = uptime();
             inbox.note_turn(Some(began));
+            node.disk.log.begin_turn();
             self.now = began;
             self.host.set_clock(node.clock());
             let mut deliveries = events.len();
             events.drain(..).for_each(|event| self.take_event(event));
             deliveries += self.take_requests(inbox);
             self.admission.review.hold_if_due(&inbox.turnstile, self.now);
-            self.flush();
+            self.host.flush(&mut self.output);
+            self.hand_to_log();
+            node.disk.log.end_turn();
+            self.hand_on();
             inbox.note_turn(None);
             if self.intake.is_none() {
                 self.rest(inbox, pace.rest_until(deliveries, began, &node.inboxes.crowd));
@@ -222,20 +226,19 @@ impl Worker {
         batches
     }
 
-    fn flush(&mut self) {
-        self.host.flush(&mut self.output);
-        self.hand_on();
+    fn hand_to_log(&mut self) {
+        let log = &self.node.disk.log;
+        for (batch, bytes) in self.output.log.drain(..) {
+            log.append(self.index, batch.0, &bytes);
+        }
+        if let Some(batch) = self.output.release.take() {
+            log.release(self.index, batch.0);
+        }
     }
 
     fn hand_on(&mut self) {
         let mut output = std::mem::take(&mut self.output);
         let Node { disk, transport, .. } = &*self.node;
-        for (batch, bytes) in output.log.drain(..) {
-            disk.log.append(self.index, batch.0, &bytes);
-        }
-        if let Some(batch) = output.release.take() {
-            disk.log.release(self.index, batch.0);
-        }
         for (to, lane, frame) in output.frames.drain(..) {
             transport.send(to, lane, frames::CORE, frame);
         }

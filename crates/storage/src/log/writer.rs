@@ -2,7 +2,7 @@
 //!
 //! A sync costs about the same CPU whatever it carries, and so does waking a thread. The first batch after
 //! a pause is synced at once. One that follows closely on another waits a little, and shares its sync with
-//! whatever else has come by then.
+//! whatever else has come by then. So does one that comes while another host is about to add its own.
 
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -59,12 +59,17 @@ struct Shared {
     progress: Mutex<Progress>,
 }
 
+#[derive(Default)]
 struct Inbox {
     /// Bounded by the hosts, which stop taking work while too much of theirs is unsynced.
     group: Group,
     releases: Vec<Option<u64>>,
     writer_is_asleep: bool,
     stopping: bool,
+    /// How many hosts are in the middle of a turn.
+    expected: usize,
+    /// Since when the writer has been left asleep for their sake.
+    put_off_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -84,7 +89,7 @@ impl LogWriter {
         notify: impl FnMut(LogEvent) + Send + 'static,
     ) -> io::Result<Self> {
         let releases = vec![None; log.options.hosts];
-        let inbox = Inbox { group: Group::default(), releases, writer_is_asleep: false, stopping: false };
+        let inbox = Inbox { releases, ..Inbox::default() };
         let shared = Arc::new(Shared {
             inbox: Mutex::new(inbox),
             arrival: Condvar::new(),
@@ -108,7 +113,26 @@ impl LogWriter {
             return;
         }
         inbox.group.push(host, id, batch);
-        if std::mem::take(&mut inbox.writer_is_asleep) {
+        self.wake_if_due(inbox);
+    }
+
+    /// Says that a batch may come in a moment, and is worth waiting for. [`Self::end_turn`] must follow.
+    pub fn begin_turn(&self) {
+        lock(&self.shared.inbox).expected += 1;
+    }
+
+    pub fn end_turn(&self) {
+        let mut inbox = lock(&self.shared.inbox);
+        inbox.expected -= 1;
+        self.wake_if_due(inbox);
+    }
+
+    fn wake_if_due(&self, mut inbox: MutexGuard<Inbox>) {
+        if inbox.writer_is_asleep
+            && !inbox.group.is_empty()
+            && (inbox.expected == 0 || inbox.put_off_since.get_or_insert_with(Instant::now).elapsed() > PACE)
+        {
+            inbox.writer_is_asleep = false;
             drop(inbox);
             self.shared.arrival.notify_one();
         }
@@ -191,6 +215,7 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
                 self.shared.arrival.wait_timeout(inbox, patience).unwrap_or_else(PoisonError::into_inner).0;
             inbox.writer_is_asleep = false;
         }
+        inbox.put_off_since = None;
         self.log.queued.absorb(&mut inbox.group);
         for (host, release) in inbox.releases.iter_mut().enumerate() {
             if let Some(before) = release.take() {
