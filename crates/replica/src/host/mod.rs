@@ -22,6 +22,7 @@ use crate::disk::record::Record;
 use crate::message::Message;
 use crate::object::slot::prefetch;
 use crate::shard::Shard;
+use crate::spread::catch_up::Need;
 use crate::{
     Answer, BatchId, Done, ObjectStatus, Output, Refusal, Request, Settings, ShardId, Status, Tenant, wire,
 };
@@ -319,9 +320,11 @@ impl<O: Object> Host<O> {
         let (in_flight, queued) =
             pulls.fold((0, 0), |sum, pull| (sum.0 + pull.in_flight(), sum.1 + pull.queued()));
         self.cx.window.set_load(in_flight, queued);
-        for turn in 0..self.pulling.len() {
-            if self.cx.window.has_room() && self.cx.can_write() && self.cx.can_load() {
-                self.with_index(self.pulling[turn], |shard, cx| shard.replica.pull_more(cx));
+        for need in [Need::Soon, Need::Someday] {
+            for turn in 0..self.pulling.len() {
+                if self.cx.window.has_room() && self.cx.can_write() && self.cx.can_load() {
+                    self.with_index(self.pulling[turn], |shard, cx| shard.replica.pull_more(cx, need));
+                }
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::hint::black_box;
 
 use trellis_lattice::{Key, Object, Seen};
 
@@ -141,6 +142,9 @@ impl<O: Object> Cache<O> {
     /// look. Says whether many had to stay only because they are not yet written.
     pub fn evict(&mut self, cx: &mut Context, stored_generation: u64) -> bool {
         let (looks, mut unwritten) = (self.round.len().min(EVICTION_LOOKS), 0);
+        // These slots are cold by design, so let the waits for memory overlap.
+        let upcoming = self.round.iter().take(looks).filter_map(|key| self.get(key));
+        upcoming.for_each(|slot| _ = black_box((slot.used, slot.busy.is_some(), slot.saved_by)));
         for _ in 0..looks {
             let key = self.round.pop_front().expect("counted");
             let Entry::Occupied(mut entry) = self.slots.entry(key) else {

@@ -4,6 +4,9 @@
 //! asker fell behind. No queue or index of changes is kept for an absent peer. The same path serves a
 //! lost frame, a healed region, a restart, an empty disk, a Raft snapshot and a shard that moves.
 //! An interrupted catch-up lists again, and skips the objects that it already has.
+//!
+//! Objects that are edited here too come first. They are few, and they are the ones on which a claim made here
+//! would meet an edit that it lacks, and need a second round trip.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -89,10 +92,17 @@ pub struct Pull {
     from: NodeId,
     span: Option<Span>,
     listing: Listing,
-    queue: VecDeque<Summary>,
+    /// By [`Need`].
+    queues: [VecDeque<Summary>; 2],
     in_flight: BTreeSet<Key>,
     moved: Duration,
     began: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub enum Need {
+    Soon,
+    Someday,
 }
 
 enum Listing {
@@ -107,7 +117,7 @@ impl Pull {
     }
 
     pub fn queued(&self) -> usize {
-        self.queue.len()
+        self.queues.iter().map(VecDeque::len).sum()
     }
 
     pub fn note_progress(&mut self, now: Duration) {
@@ -145,13 +155,13 @@ impl Replica {
             cx.counters.catch_ups += 1;
             self.sources.attempts += 1;
             let (id, now) = (cx.rng.random(), cx.now());
-            let (queue, in_flight) = Default::default();
+            let (queues, in_flight) = Default::default();
             self.pull = Some(Pull {
                 id,
                 from,
                 span: None,
                 listing: Listing::Asked,
-                queue,
+                queues,
                 in_flight,
                 moved: now,
                 began: now,
@@ -201,23 +211,25 @@ impl Replica {
         let Some(pull) = self.pull.as_mut().filter(|pull| pull.id == listed.pull) else { return };
         pull.moved = cx.now();
         pull.span = Some(listed.span);
-        pull.queue.extend(listed.objects);
+        for summary in listed.objects {
+            let need = if cx.has_edited(&summary.frontier.seen) { Need::Soon } else { Need::Someday };
+            pull.queues[need as usize].push_back(summary);
+        }
         pull.listing = listed.next_key.map_or(Listing::Done, Listing::More);
         self.finish_pull(cx);
     }
 
     /// Starts on as many objects as the window allows.
-    pub fn pull_more(&mut self, cx: &mut Context) {
+    pub fn pull_more(&mut self, cx: &mut Context, need: Need) {
         let Some(pull) = &mut self.pull else { return };
-        while cx.window.has_room()
-            && pull.queue.front().is_some_and(|next| !pull.in_flight.contains(&next.key))
-        {
-            let summary = pull.queue.pop_front().expect("just seen");
+        let queue = &mut pull.queues[need as usize];
+        while cx.window.has_room() && queue.front().is_some_and(|next| !pull.in_flight.contains(&next.key)) {
+            let summary = queue.pop_front().expect("just seen");
             cx.window.take();
             pull.in_flight.insert(summary.key.clone());
             self.tasks.push_back((summary.key.clone(), Task::Pull(summary)));
         }
-        if pull.queue.len() < cx.settings.limits.listed_objects
+        if pull.queued() < cx.settings.limits.listed_objects
             && let (Listing::More(from_key), Some(span)) = (&mut pull.listing, &pull.span)
         {
             let query = ListChanged::Continue {
@@ -233,7 +245,7 @@ impl Replica {
 
     fn finish_pull(&mut self, cx: &mut Context) {
         let done = |pull: &mut Pull| {
-            matches!(pull.listing, Listing::Done) && pull.queue.is_empty() && pull.in_flight.is_empty()
+            matches!(pull.listing, Listing::Done) && pull.queued() == 0 && pull.in_flight.is_empty()
         };
         if let Some(Pull { span: Some(span), from, .. }) = self.pull.take_if(done) {
             self.write(cx, &Record::CaughtUp(span.to.clone()));

@@ -16,9 +16,9 @@ use crate::host::context::Context;
 use crate::object::edit_ids::EditId;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::replica::Replica;
+use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
-use crate::{Frontier, wire};
+use crate::{Frontier, Seats, wire};
 
 /// What a change lacks is usually on its way from a third replica.
 const FETCH_AFTER: Duration = Duration::from_millis(120);
@@ -185,6 +185,10 @@ impl<O: Object> Shard<O> {
             if streams.early.len() < cx.settings.limits.early_changes {
                 streams.early.insert(dot, (cx.now(), Some(change.to_bytes())));
             }
+            if self.replica.is_catching_up() && cx.has_edited(&change.author.seen) {
+                // Closing the gap may take minutes, and each claim made here would trip over this edit.
+                self.visit(cx, &change.key, |visit| visit.fetch_ahead(dot));
+            }
             return;
         }
         if !cx.can_load() && self.cache.get(&change.key).is_none() {
@@ -203,6 +207,12 @@ impl<O: Object> Shard<O> {
 }
 
 impl<O: Object> Visit<'_, O> {
+    fn fetch_ahead(&mut self, dot: Dot) {
+        if let Some(author) = self.replica.tenancy.seat_of(node_of(dot.origin)).filter(|_| !self.has(dot)) {
+            self.hear_from(Seats::NONE.with(author), self.cx.now());
+        }
+    }
+
     pub fn on_parked_change(&mut self, encoded: &[u8]) {
         let change = Change::from_bytes(encoded);
         if self.has(change.dot) && !self.slot.has(change.dot) {
@@ -266,10 +276,10 @@ impl<O: Object> Visit<'_, O> {
             self.replica.streams.abandon(Change::from_bytes(&change.encoded).dot);
         }
         if let Some(oldest) = delayed.first().filter(|change| self.cx.since(change.since) > FETCH_AFTER) {
-            let author = crate::replica::node_of(Change::from_bytes(&oldest.encoded).dot.origin);
+            let author = node_of(Change::from_bytes(&oldest.encoded).dot.origin);
             let in_reach = self.replica.peers_in_reach(self.cx);
             let author = self.replica.tenancy.seat_of(author).filter(|seat| in_reach.has(*seat));
-            self.hear_from(author.map_or(in_reach, |seat| crate::Seats::NONE.with(seat)), oldest.since);
+            self.hear_from(author.map_or(in_reach, |seat| Seats::NONE.with(seat)), oldest.since);
         }
         self.slot.busy().delayed = delayed;
     }
