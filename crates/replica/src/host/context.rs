@@ -33,8 +33,6 @@ pub struct Context {
     pub window: Window,
     pub cached_bytes: usize,
     pub parked_tasks: usize,
-    /// Leaders of busy shards move back to their places one at a time, and not before this.
-    pub next_rebalance: Duration,
     pub scratch: Vec<u8>,
     started: Duration,
 }
@@ -53,7 +51,6 @@ impl Context {
             window: Window::new(settings.limits.bulk_window),
             cached_bytes: 0,
             parked_tasks: 0,
-            next_rebalance: Duration::ZERO,
             scratch: Vec::new(),
             started: clock.uptime,
             settings,

@@ -10,7 +10,7 @@ use raft::StateRole;
 use raft::eraftpb::MessageType;
 use rand::Rng;
 use trellis_mesh::Health;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::group::raft_id;
 use super::raft_log::LogEnd;
@@ -27,8 +27,11 @@ const AILING_GRACE: Duration = Duration::from_millis(250);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
 /// The first seat must have been fit for this long before it gets its shard back.
 const STEADY: Duration = Duration::from_secs(3);
-/// A handover delays the claims that meet it, so a host moves one busy shard at a time.
-const REBALANCE_EVERY: Duration = Duration::from_secs(2);
+/// A handover delays the claims that meet it, and a region that returns is owed a fifth of the shards. Spread over
+/// this time, that is one claim in a thousand.
+const REBALANCE_WITHIN: Duration = Duration::from_secs(150);
+/// A shard that has ordered nothing for this long need not wait for that.
+const IDLE_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Election {
@@ -226,14 +229,12 @@ impl Replica {
             (self.election.handover, self.election.first_fit_since) = (None, None);
             return;
         };
-        let steady = now >= *self.election.first_fit_since.get_or_insert(now) + STEADY;
-        let idle = now >= self.election.last_proposal + STEADY;
+        let steady_at = *self.election.first_fit_since.get_or_insert(now) + STEADY;
         if self.election.handover.is_none() {
-            if self.is_fit(cx, me) && !(steady && (idle || now >= cx.next_rebalance)) {
+            let lot = xxh3_64(&self.id.0.to_le_bytes()) as f32 / u64::MAX as f32;
+            let idle_at = (self.election.last_proposal + IDLE_AFTER).max(steady_at);
+            if self.is_fit(cx, me) && now < idle_at.min(steady_at + REBALANCE_WITHIN.mul_f32(lot)) {
                 return;
-            }
-            if self.is_fit(cx, me) && !idle {
-                cx.next_rebalance = now + REBALANCE_EVERY;
             }
             self.election.handover = Some((now, None));
         }
