@@ -24,6 +24,8 @@ const SLACK: Duration = Duration::from_millis(60);
 const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
 /// An ailing leader gets this long to hand over by itself.
 const AILING_GRACE: Duration = Duration::from_millis(250);
+/// After this without a leader, perhaps only an ailing replica has the log to be one.
+const WELL_FIRST_FOR: Duration = Duration::from_secs(2);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
 /// The first seat must have been fit for this long before it gets its shard back.
 const STEADY: Duration = Duration::from_secs(3);
@@ -81,9 +83,10 @@ impl Replica {
             cx.counters.votes_barred += 1;
             return false;
         }
-        let Some(leader) = self.group.leader().filter(|_| kind == MessageType::MsgRequestPreVote) else {
+        if kind != MessageType::MsgRequestPreVote {
             return true;
-        };
+        }
+        let Some(leader) = self.group.leader() else { return self.is_worth_a_term(cx, candidate) };
         if leader == candidate && term > self.group.term() {
             self.forget_leader();
             return true;
@@ -92,7 +95,15 @@ impl Replica {
             self.group.raft_mut().ping();
         }
         // One replica that has lost sight of a sound leader must not unseat it.
-        term > self.group.term() + 1 || !self.is_sound(cx, leader)
+        term > self.group.term() + 1 || !self.is_sound(cx, leader) && self.is_worth_a_term(cx, candidate)
+    }
+
+    /// A candidate that ails may never hear its votes, and would keep starting terms. So the well go first.
+    fn is_worth_a_term(&self, cx: &Context, candidate: Seat) -> bool {
+        let well = self.voters(cx, Health::Well);
+        well.has(candidate)
+            || well.len() < self.majority()
+            || self.election.leaderless.is_some_and(|(_, since)| cx.since(since) > WELL_FIRST_FOR)
     }
 
     pub fn forget_leader(&mut self) {
