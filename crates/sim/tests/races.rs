@@ -46,13 +46,13 @@ fn a_claim_is_not_answered_on_a_hold_that_its_witness_has_forgotten() {
         "
         ann@east add milk 1  -> ok
         wait 3000
-        lag 500 east from west north
+        lag 800 east from west north
         ann@east claim milk session
         wait 90
         crash south
         wipe south
         heal                                     # the offer is still on its way to west and north
-        wait 450
+        wait 810
         drop order west east from central north south
         wait 250
         crash west east
