@@ -17,6 +17,7 @@
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
 //! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
 //! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
+//! | `crawl MILLISECONDS NODE…` | each job of their stores takes so long |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `copy NODE`, `wipe\|flip\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
@@ -165,7 +166,7 @@ impl Teller {
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
         }
-        let mut sides = words[if ["lag", "flap", "drop"].contains(&words[0]) { 2 } else { 1 }..]
+        let mut sides = words[if ["lag", "flap", "drop", "crawl"].contains(&words[0]) { 2 } else { 1 }..]
             .split(|word| *word == "from");
         let mut side = || {
             sides.next().map(|names| names.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>())
@@ -187,6 +188,10 @@ impl Teller {
             "flap" => {
                 let flap = Hazard::Flap(ms(number(words[1])?));
                 self.world.begin(Trouble::Network(Links::from_to(&others, &nodes), flap)).map(drop)
+            }
+            "crawl" => {
+                let slow = Ailment::SlowStore(ms(number(words[1])?));
+                nodes.into_iter().try_for_each(|node| self.world.begin(Trouble::Node(node, slow)).map(drop))
             }
             "drop" => {
                 let lane = match words[1] {
