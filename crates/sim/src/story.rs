@@ -17,7 +17,7 @@
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
 //! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
 //! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
-//! | `crawl MILLISECONDS NODE…` | each job of their stores takes so long |
+//! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `copy NODE`, `wipe\|flip\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
@@ -27,9 +27,11 @@
 //! | `with N sessions` | opens a story in which they shop in the background |
 //! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS` | opens a story |
 //!
-//! A node is `west`, `west-2` or `leader`. Every story ends healed, and is held to all of `demands`.
+//! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
+//! all of `demands`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
@@ -76,6 +78,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     let mut teller = Teller { world: World::new(shape, Dice::new(seed), detail), sessions: BTreeMap::new() };
     teller.world.boot()?;
     teller.world.demand_settling()?;
+    teller.await_leader(|node| node == NodeId(0), ms(30_000))?;
     teller.world.run_for(ms(2000))?;
     teller.world.start_sessions();
     for line in plot {
@@ -161,7 +164,10 @@ impl Teller {
         match words {
             ["wait", millis] => return self.world.run_for(ms(number(millis)?)),
             ["settle"] => return self.world.demand_settling(),
-            ["election"] => return self.await_election(),
+            ["election"] => {
+                let old = self.world.leader_of(ShardId(0));
+                return self.await_leader(|node| Some(node) != old, ms(10_000));
+            }
             ["heal"] => return self.world.heal(),
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
@@ -207,10 +213,9 @@ impl Teller {
         }
     }
 
-    fn await_election(&mut self) -> Checked {
-        let old = self.world.leader_of(ShardId(0));
-        let is_over = |world: &World| world.leader_of(ShardId(0)).is_some_and(|new| Some(new) != old);
-        let elected = self.world.run_until(ms(1), ms(10_000), is_over)?;
+    fn await_leader(&mut self, is_wanted: impl Fn(NodeId) -> bool, patience: Duration) -> Checked {
+        let is_over = |world: &World| world.leader_of(ShardId(0)).is_some_and(&is_wanted);
+        let elected = self.world.run_until(ms(1), patience, is_over)?;
         demand!(elected, "the story went otherwise", "nobody was elected");
         Ok(())
     }
