@@ -272,3 +272,28 @@ fn a_session_is_lost_though_its_node_comes_back_empty_to_no_seat() {
     ",
     );
 }
+
+#[test]
+fn a_new_leader_does_not_give_away_a_turn_that_waits_for_its_list_to_be_read() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 100
+        ann@west add milk 1  -> ok
+        wait 3000
+        drop order central north south east from west
+        ann@west claim milk                      # it is in every log, and nobody knows that
+        wait 400
+        cut west
+        election                                 # south wins
+        crawl 330 south
+        wait 40
+        bob@east claim milk                      # for the same turn, just before south commits ann's
+        drop order south from east
+        wait 200
+        heal
+        cut west
+        wait 2000
+    ",
+    );
+}

@@ -129,6 +129,11 @@ impl Group {
         self.log().term(self.dispatched).is_ok_and(|term| term == self.term())
     }
 
+    /// Whether the objects have taken them all, too.
+    pub fn has_applied_in_term(&self) -> bool {
+        self.log().term(self.applied()).is_ok_and(|term| term == self.term())
+    }
+
     pub fn applied(&self) -> u64 {
         self.unapplied.first().map_or(self.dispatched, |first| first - 1).max(self.log().start.index)
     }

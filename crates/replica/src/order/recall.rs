@@ -69,9 +69,13 @@ impl Replica {
         self.is_open_leader() && !self.group.is_transferring()
     }
 
-    /// Whether this is a leader that may hold offers.
+    /// Whether this is a leader that may hold offers. An object that is still being read in may meet an offer
+    /// before the entries of earlier terms that wait for it, and would then give their turn away again.
     pub fn takes_bids(&self) -> bool {
-        self.can_propose() && self.group.log().era == self.office.term && !self.election.is_handing_over()
+        self.can_propose()
+            && self.group.log().era == self.office.term
+            && self.group.has_applied_in_term()
+            && !self.election.is_handing_over()
     }
 
     pub fn advance_office(&mut self, cx: &mut Context) {
