@@ -290,6 +290,7 @@ impl<O: Object> Host<O> {
     fn tick(&mut self, out: &mut Output) {
         let now = self.cx.now();
         self.cx.outbox.expire(now);
+        self.cx.window.begin_tick();
         let news = std::mem::take(&mut self.has_news);
         let over_budget = self.cx.cached_bytes > self.cx.settings.cache_bytes;
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
@@ -300,11 +301,12 @@ impl<O: Object> Host<O> {
                 continue;
             }
             restless = true;
-            let admit = self.cx.window.admits_another(self.pulling.len());
+            let (admit, cached) = (self.cx.window.admits_another(self.pulling.len()), shard.cache.len());
             if self.with_index(at, |shard, cx| shard.tick(cx, admit)) == Some(true)
                 && !self.pulling.contains(&at)
             {
                 self.pulling.push_back(at);
+                self.cx.window.admitted(cached);
             }
         }
         self.release_log(out);
@@ -319,7 +321,7 @@ impl<O: Object> Host<O> {
         let pulls = self.pulling.iter().filter_map(|at| shards[*at].as_ref()?.replica.pull.as_ref());
         let (in_flight, queued) =
             pulls.fold((0, 0), |sum, pull| (sum.0 + pull.in_flight(), sum.1 + pull.queued()));
-        self.cx.window.set_load(in_flight, queued);
+        self.cx.window.begin_turn(in_flight, queued);
         for need in [Need::Soon, Need::Someday] {
             for turn in 0..self.pulling.len() {
                 if self.cx.window.has_room() && self.cx.can_write() && self.cx.can_load() {
