@@ -139,6 +139,9 @@ pub fn validate(faults: &[TimedFault], members: &[Member]) -> Result<()> {
 pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<TimedFault>> {
     let mut faults = scene.plan.scenario.faults.clone();
     if saboteur.is_none() {
+        if scene.plan.scenario.hot_list.is_some() {
+            eprintln!("-- {LEADER} leads the list {}", cast::hot_list_name(scene));
+        }
         if faults.iter().any(|timed| timed.fault.is_about_spares() || matches!(timed.fault, Fault::Rest(_))) {
             scene.plan.recorder.iter().for_each(|recorder| recorder.shards_begin_to_move());
         }
