@@ -29,6 +29,8 @@ pub enum Kind {
     Crash,
     PowerLoss,
     FlippedBit,
+    /// Behind a cut, where the damage hides edits that no peer has.
+    LonelyFlippedBit,
     OldDisk,
     EmptyDisk,
     Vouch,
@@ -37,7 +39,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 23] = {
+    pub const ALL: [Self; 24] = {
         use Kind::*;
         [
             UnseenLoss,
@@ -58,6 +60,7 @@ impl Kind {
             Crash,
             PowerLoss,
             FlippedBit,
+            LonelyFlippedBit,
             OldDisk,
             EmptyDisk,
             Vouch,
@@ -126,6 +129,7 @@ impl World {
                     .try_for_each(|node| self.afflict(Trouble::Node(node, Ailment::Down)));
             }
             Kind::FlippedBit => return self.spoil_disk(victim, Forgetting::FlipBit),
+            Kind::LonelyFlippedBit => return self.flip_bit_behind_cut(victim),
             Kind::EmptyDisk => return self.spoil_disk(victim, Forgetting::Wipe),
             Kind::OldDisk => return self.swap_disk(victim),
             Kind::Vouch => return self.vouch_for(victim),
@@ -158,6 +162,15 @@ impl World {
             self.afflict(Trouble::Node(victim, Ailment::Down))?;
             self.forget(victim, how);
         }
+        Ok(())
+    }
+
+    fn flip_bit_behind_cut(&mut self, victim: NodeId) -> Checked {
+        let everyone: Vec<_> = self.shape.nodes().collect();
+        let cut = self.begin(Trouble::Network(Links::between(&[victim], &everyone), Hazard::Cut))?;
+        let span = self.dice.span(ms(500), ms(5000));
+        self.agenda.after(span, world::Event::Storm(Event::Strike(Kind::FlippedBit, victim)));
+        self.agenda.after(span + ms(1), world::Event::Storm(Event::End(cut)));
         Ok(())
     }
 
