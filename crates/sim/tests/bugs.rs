@@ -297,3 +297,29 @@ fn a_new_leader_does_not_give_away_a_turn_that_waits_for_its_list_to_be_read() {
     ",
     );
 }
+
+#[test]
+fn an_edit_from_behind_damage_waits_for_a_turn_that_the_peers_only_hold() {
+    let edits = "ann@east add milk 1 -> ok\n".repeat(200);
+    tell(&format!(
+        "
+        {edits}
+        wait 3000
+        ann@east claim milk
+        wait 20
+        drop order east                          # nobody hears that it was decided
+        drop order central north south from west
+        wait 300
+        cut east
+        bob@east add eggs 6   -> ok
+        crash east
+        flip east
+        heal
+        drop order central north south east from west
+        wait 4000
+        heal
+        settle
+        cat@north claim eggs all  -> won 6
+    "
+    ));
+}

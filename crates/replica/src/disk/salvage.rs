@@ -19,6 +19,8 @@ use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
 
 const AT_ONCE: usize = 1024;
+/// Only the loss of several disks can lose a turn, but even that must not keep the log for ever.
+const TURN_PATIENCE: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Salvage {
@@ -91,6 +93,10 @@ impl<O: Object> Visit<'_, O> {
             // Some peer may yet have what it built on.
             let others = self.replica.tenancy.others();
             if !self.hear_from(others, waiting.since).covers(others) {
+                return false;
+            }
+            // A turn that was decided in one round trip may be in no peer's object yet, only among their holds.
+            if self.slot.head.turn < change.author.turn && self.cx.since(waiting.since) < TURN_PATIENCE {
                 return false;
             }
             self.cx.counters.unsalvageable_edits += 1;
