@@ -28,6 +28,7 @@ Each story was run without its fix and failed, except where noted.
 |---|---|---|
 | After damage to the log, all that later runs wrote was salvaged too, so a node forgot again at every start | two agreed states at one turn | storage: `what_is_written_after_damage_is_replayed…` (the old log's test demanded the opposite) |
 | A salvaged edit that built on a destroyed one was made again under a new dot: it escaped removals, and a set wiped what it had never seen | lost and resurrected edits, 8 seeds in 100,000 | `an_edit_from_behind_damage…` |
+| A salvaged edit was given up while the turn that it built on was only held by the peers; the next start brought it back | a power loss at rest changed a counter, 1 seed in 20,000 | `an_edit_from_behind_damage_waits…` |
 | A claim counted a region as heard while its last tenant still had edits | `unheard` empty, an edit missed | `a_region_is_unheard_while…` |
 | A new tenant acknowledged edits before anyone knew of it | the same | `a_new_tenant_takes_no_edit…` |
 | `sync: all` went ahead on answers from before a predecessor had handed over | the same | none: no short story reached it |
