@@ -160,6 +160,13 @@ impl Shape {
         (self.rest, self.patience) = (dice.span(ms(50), ms(500)), dice.span(ms(100), ms(1000)));
         (self.storm, self.fault_gap) = (ms(10_000), dice.span(ms(200), ms(1200)));
         (self.longest_fault, self.aim) = (dice.span(ms(300), ms(3000)), dice.one_of(&[0.3, 0.7]));
+        if dice.chance(0.4) {
+            // Cold lists, so that offers, entries and elections overtake each other while one is read in.
+            self.faults.extend([Kind::SlowStore; 3]);
+            (self.cache_bytes, self.checkpoint_every, self.job_time) =
+                (0, ms(150), dice.span(ms(3), ms(300)));
+            (self.lists, self.sessions_per_object, self.rest) = (5, 2, dice.span(ms(300), ms(2000)));
+        }
     }
 
     /// Quick restarts with calm between them, so that origins are retired again and again under old disks
