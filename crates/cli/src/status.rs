@@ -140,6 +140,7 @@ fn notes(status: &NodeStatus) -> Vec<String> {
         peers("does not wait for", |peer| peer.health == "ailing"),
         peers("needs a relay to", |peer| !peer.via.is_empty()),
         shards(status.rejoining, "rejoining"),
+        shards(status.unsettled.saturating_sub(status.rejoining), "unsettled"),
         shards(status.catching_up, "catching up"),
         shards(status.moving, "moving"),
     ];
