@@ -141,7 +141,12 @@ fn record(args: &Args, plan: &mut Plan, scratch: &Path) -> Result<Option<PathBuf
         "give each part a --history, and then all the files to `trellis check`"
     );
     let path = args.history.clone().unwrap_or_else(|| scratch.join("history.jsonl.zst"));
-    plan.recorder = Some(Recorder::create(&path, sample, Duration::from_millis(args.clock_error_ms))?);
+    let recorder = Recorder::create(&path, sample, Duration::from_millis(args.clock_error_ms))?;
+    // No one tells the benchmark when a spare joins a cluster that it did not start.
+    if !args.nodes.is_empty() && plan.scenario.cluster.spares_per_region > 0 {
+        recorder.shards_begin_to_move();
+    }
+    plan.recorder = Some(recorder);
     Ok((plan.is_whole() && !args.load_only && (!args.skip_load || sample == 0.0)).then_some(path))
 }
 

@@ -18,7 +18,7 @@ pub struct Circumstances {
 pub struct Side {
     regions: Vec<Text>,
     pub others: Vec<Text>,
-    since_us: u64,
+    pub since_us: u64,
     pub until_us: u64,
 }
 

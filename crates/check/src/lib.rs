@@ -18,6 +18,7 @@
 //! | `OutcomesNeverChange` | Every answer under an id has the same outcome. Every list shown has the claims and round of the replay at its position. The final reads are at the last position that anyone saw. |
 //! | `RefusedMeansNever` | Refused attempts are left out of all explanations, so any trace of one is a violation. |
 //! | `MinorityRefuses` | Nothing sent to the smaller side of a noted cut gets a new outcome or an ordered read while the cut lasts. |
+//! | `UnheardIsTrue` | What is asked and answered on the larger side of a noted cut names all of the other side in `unheard`. So `sync = all` must be refused there. |
 //! | `Stamps` | They rise along each list and are unique across all. Unless the nodes' clocks were skewed, an operation sent after another's answer has the higher one. |
 //! | `ClaimsSeeSession`, `ReadsCoverToken` | The items include every edit made or shown along the chain of tokens. |
 //! | `ClaimsSeeEarlier`, `ReadsAfterResults` | The items at a position include all that the operations up to it saw or had to see. A read is at or past the position that its token covers. |
@@ -27,7 +28,7 @@
 //! | `RemovalsHold` | A set or remove takes what its session knew and what its replica had acknowledged. What a session or an ordered operation found gone does not come back. |
 //! | `NothingInvented` | Every quantity is a sum of edits that had been sent. |
 //! | `ReplicasConverge` | The final reads of a list are equal. |
-//! | `ErrorsJustified` | No edit fails for want of a majority or a token. `session_lost` needs a lost disk, `invalid` a flaw, `id_reused` another request, `id_expired` an old id, `too_large` 50,000 items, and `not_found` a token that does not cover the outcome. |
+//! | `ErrorsJustified` | No edit fails for want of a majority or a token. `behind` and `session_unreachable` need a token, `no_replica` a node that holds none, `disk_full` more than a read, `session_lost` a lost disk, `invalid` a flaw, `id_reused` another request, `id_expired` an old id, `too_large` 50,000 items, and `not_found` a token that does not cover the outcome. |
 //! | `WellFormed` | Answers fit their requests, names are in order, quantities positive and tokens URL-safe. Invalid requests fail. |
 //!
 //! To "include" an edit is to count it, unless a receipt may have it or a set or remove may have
@@ -49,7 +50,8 @@
 //!
 //! - What a replica had received. A remove is allowed to take any edit that was sent before the
 //!   remove was answered, unless a [noted cut](history::Fault::Cut) lay between them.
-//! - Whether `no_majority`, `behind` or `unheard` was needed, or how long an answer should have taken.
+//! - Whether `no_majority`, `behind` or `unheard` was needed.
+//! - Whose fault a late answer was. [`Waits`] counts them.
 //! - That a negative remainder *must* be cleared by the next add, or that a forged token is refused.
 //!
 //! # Traffic that is checked exactly
@@ -79,4 +81,4 @@ pub use command::{Args, run};
 pub use in_memory::check;
 pub use on_disk::check_files;
 pub use promise::Promise;
-pub use report::{Coverage, Report, Tally, Violation};
+pub use report::{Coverage, Report, Tally, Violation, Waits};

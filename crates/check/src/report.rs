@@ -21,6 +21,7 @@ pub struct Report {
     pub faults: BTreeMap<Text, u64>,
     pub promises: BTreeMap<Promise, Tally>,
     pub coverage: Coverage,
+    pub waits: Waits,
     /// The first few violations of each promise.
     pub violations: Vec<Violation>,
 }
@@ -46,6 +47,17 @@ pub struct Coverage {
     /// Acknowledged edits that a lost disk may have taken with it.
     pub edits_excused: u64,
     pub lists_without_final_reads: u64,
+}
+
+/// Answers that took longer than promised. They are no violations, since a pause would explain them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Waits {
+    /// After more than five seconds.
+    pub answered_too_late: u64,
+    /// Ordered operations that the smaller side of a cut answered, when the cut was three seconds old.
+    pub asked_of_a_minority: u64,
+    /// Of those, the ones that took over a second or ended in `unknown`.
+    pub not_refused_in_time: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -89,6 +101,9 @@ impl Report {
         ours.unexplained_positions += theirs.unexplained_positions;
         ours.edits_excused += theirs.edits_excused;
         ours.lists_without_final_reads += theirs.lists_without_final_reads;
+        self.waits.answered_too_late += other.waits.answered_too_late;
+        self.waits.asked_of_a_minority += other.waits.asked_of_a_minority;
+        self.waits.not_refused_in_time += other.waits.not_refused_in_time;
         for violation in other.violations {
             if self.has_room_for(violation.promise) {
                 self.violations.push(violation);
@@ -161,6 +176,12 @@ impl fmt::Display for Report {
         write_counts(f, "calls", &self.calls)?;
         write_counts(f, "failures", &self.failures)?;
         write_counts(f, "faults", &self.faults)?;
+        let Waits { answered_too_late: late, asked_of_a_minority: asked, not_refused_in_time: slow } =
+            self.waits;
+        writeln!(
+            f,
+            "waits: {late} answers after 5 s, {slow} of {asked} not refused by a minority within 1 s"
+        )?;
         let coverage = &self.coverage;
         let (exact, ambiguous) = (coverage.quantities_exact, coverage.quantities_ambiguous);
         writeln!(f, "quantities: {exact} traced to their edits, {ambiguous} ambiguous")?;

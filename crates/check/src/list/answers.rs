@@ -170,7 +170,14 @@ impl<'a> Causes<'a> {
             }
             ErrorCode::NotAllHeard => (call.sync() != Some(SyncLevel::All), "`sync` was not `all`"),
             ErrorCode::NoMajority => (call.is_edit() || *call == Call::Read, "the request needs no majority"),
-            ErrorCode::SessionUnreachable | ErrorCode::Behind => (call.is_edit(), "an edit never waits"),
+            ErrorCode::SessionUnreachable | ErrorCode::Behind if call.is_edit() => {
+                (true, "an edit never waits")
+            }
+            ErrorCode::SessionUnreachable | ErrorCode::Behind => {
+                (attempt.token.is_empty(), "no token was sent")
+            }
+            ErrorCode::NoReplica => (!attempt.route.passed_on, "the node holds a replica"),
+            ErrorCode::DiskFull => (*call == Call::Read, "a full disk still serves reads"),
             _ => return None,
         };
         unjustified.then_some(why)

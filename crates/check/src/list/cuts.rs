@@ -1,9 +1,9 @@
-//! What a noted cut rules out: an order agreed by its smaller side, and news crossing it.
+//! What a noted cut rules out: an order agreed by its smaller side, and news crossing it or being said to.
 
 use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::circumstances::{Circumstances, Side};
-use crate::history::{Answer, Attempt, Call};
+use crate::history::{Answer, Attempt, Call, SyncLevel};
 use crate::{Promise, Report};
 
 /// How far back a session's past is searched before it is taken to have heard the news.
@@ -31,6 +31,25 @@ pub fn check_minorities(timeline: &Timeline, steps: &Steps, run: &Circumstances,
         {
             report.demand(Promise::MinorityRefuses, !matches!(attempt.answer, Answer::Shown { .. }), || {
                 ("an ordered read was answered on the smaller side of a cut", [attempt])
+            });
+        }
+    }
+}
+
+/// Whatever was asked and answered during a cut cannot have heard the other side, and must say so.
+pub fn check_unheard(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &mut Report) {
+    let operations = steps.taken.values().filter_map(|step| step.first_hand).map(|at| timeline.attempts[at]);
+    let reads = timeline.attempts.iter().copied();
+    let reads = reads.filter(|read| read.call == Call::OrderedRead && read.answer.list().is_some());
+    for attempt in operations.chain(reads).filter(|it| it.call.sync() != Some(SyncLevel::Session)) {
+        let lasts = |side: &&Side| !side.is_minority() && run.precedes(attempt.answered_us, side.until_us);
+        for side in run.sides_of(attempt).filter(lasts) {
+            let named = side.others.iter().all(|region| attempt.answer.unheard().contains(region));
+            report.demand(Promise::UnheardIsTrue, named, || {
+                (
+                    format!("{} lay across a cut, and cannot have been heard", side.others.join(", ")),
+                    [attempt],
+                )
             });
         }
     }

@@ -13,6 +13,7 @@ mod quantity;
 mod steps;
 mod timeline;
 mod view;
+mod waits;
 
 use crate::Report;
 use crate::circumstances::Circumstances;
@@ -29,6 +30,8 @@ pub fn check(attempts: Vec<&Attempt>, run: &Circumstances, report: &mut Report, 
     let steps = Steps::collect(&timeline, run, report);
     order::check(&timeline, &steps, run, report);
     cuts::check_minorities(&timeline, &steps, run, report);
+    cuts::check_unheard(&timeline, &steps, run, report);
+    waits::count(&timeline, run, &mut report.waits);
     ledger::check(&timeline, &steps, run, report);
     knowledge::check(&timeline, &steps, run, report);
     finals::check(&timeline, report);

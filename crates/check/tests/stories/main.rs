@@ -4,7 +4,7 @@ mod edits;
 mod ordered;
 mod script;
 
-use trellis_check::{Promise, check};
+use trellis_check::{Promise, Waits, check};
 
 /// Tries each ending after the same beginning. `None` is a history that must pass.
 #[track_caller]
@@ -56,4 +56,16 @@ fn an_inversion_is_found_however_many_operations_lie_between() {
     assert!(check(&history).is_clean());
     (history.attempts[3].sent_us, history.attempts[990].answered_us) = (600, 500);
     assert_eq!(check(&history).broken(), [Promise::OneOrder]);
+}
+
+#[test]
+fn late_answers_are_counted_but_break_nothing() {
+    let mut history =
+        script::history("wait 4\nann west claim a -> no_majority\nann west claim a -> no_majority");
+    let sides = [vec!["west".into()], vec!["north".into(), "east".into()]];
+    history.push(trellis_check::history::Fault::Cut { sides, since_us: 0, until_us: 20_000_000 });
+    history.attempts[1].answered_us += 6_000_000;
+    let report = check(&history);
+    assert!(report.is_clean());
+    assert_eq!(report.waits, Waits { answered_too_late: 1, asked_of_a_minority: 2, not_refused_in_time: 1 });
 }

@@ -177,3 +177,19 @@ fn a_minority_orders_nothing() {
         ],
     );
 }
+
+#[test]
+fn a_majority_owns_up_to_what_it_cannot_have_heard() {
+    judge(
+        "bob east claim a #x -> absent\ncut west",
+        &[
+            ("bob east claim a -> absent unheard=west", None),
+            ("bob east claim a sync=session -> absent", None),
+            ("bob east claim a #x -> absent @1", None),
+            ("wait 2; bob east claim a -> absent", None),
+            ("bob east claim a -> absent", Some(UnheardIsTrue)),
+            ("bob east claim a sync=all -> absent", Some(UnheardIsTrue)),
+            ("bob east ordered-read -> unheard=north", Some(UnheardIsTrue)),
+        ],
+    );
+}
