@@ -73,6 +73,9 @@ pub struct Args {
         help_heading = "The cluster"
     )]
     pub(crate) lost_disk: Vec<String>,
+    /// You will give `trellis check` the history with your own notes of the faults, so neither guess them nor check it
+    #[arg(long, requires_all = ["nodes", "history"], help_heading = "The cluster")]
+    pub(crate) own_notes: bool,
 
     /// Load the lists and stop
     #[arg(long, requires = "seed", conflicts_with = "skip_load", help_heading = "From several machines")]

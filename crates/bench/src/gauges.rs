@@ -45,7 +45,8 @@ fn follow(scene: &Scene, member: &Member) {
 
 /// Faults that come from outside are known only by the restarts that they lead to.
 fn restarted(scene: &Scene, member: &Member, at: Instant) {
-    let Some(recorder) = scene.plan.recorder.as_ref().filter(|_| scene.cluster.is_none()) else { return };
+    let must_guess = scene.cluster.is_none() && !scene.plan.own_notes;
+    let Some(recorder) = scene.plan.recorder.as_ref().filter(|_| must_guess) else { return };
     recorder.fault("restart", member.name.clone());
     if scene.plan.doomed_disks.contains(&member.name) {
         recorder.disk_lost(&member.name, None, at);

@@ -52,6 +52,8 @@ pub struct Plan {
     pub lost_disks: LostDisks,
     /// The nodes whose disks someone else will destroy.
     pub doomed_disks: Vec<String>,
+    /// Whoever does the damage also notes it for the history.
+    pub own_notes: bool,
 }
 
 /// When the traffic runs.
@@ -67,8 +69,19 @@ pub struct Timing {
 impl Plan {
     pub fn new(scenario: Scenario, seed: u64, part: Part) -> Result<Self> {
         let population = Population::new(&scenario, seed)?;
-        let (nodes, access, region, recorder, lost_disks, doomed_disks) = Default::default();
-        Ok(Self { scenario, population, nodes, access, region, part, recorder, lost_disks, doomed_disks })
+        let (nodes, access, region, recorder, lost_disks, doomed_disks, own_notes) = Default::default();
+        Ok(Self {
+            scenario,
+            population,
+            nodes,
+            access,
+            region,
+            part,
+            recorder,
+            lost_disks,
+            doomed_disks,
+            own_notes,
+        })
     }
 
     /// This process's share of the scenario's traffic.

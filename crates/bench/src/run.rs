@@ -119,6 +119,7 @@ fn plan(args: &Args, seed: u64) -> Result<Plan> {
     let mut plan = Plan::new(scenario, seed, args.part.unwrap_or(Part::WHOLE))?;
     plan.access = args.access.load()?;
     (plan.nodes, plan.doomed_disks) = (args.nodes.clone(), args.lost_disk.clone());
+    plan.own_notes = args.own_notes;
     if let Some(name) = &args.region {
         plan.region =
             Some(plan.region_named(name).with_context(|| format!("the scenario has no region {name}"))?);
@@ -147,7 +148,8 @@ fn record(args: &Args, plan: &mut Plan, scratch: &Path) -> Result<Option<PathBuf
         recorder.shards_begin_to_move();
     }
     plan.recorder = Some(recorder);
-    Ok((plan.is_whole() && !args.load_only && (!args.skip_load || sample == 0.0)).then_some(path))
+    let has_every_attempt = plan.is_whole() && !args.load_only && (!args.skip_load || sample == 0.0);
+    Ok((has_every_attempt && !args.own_notes).then_some(path))
 }
 
 /// Finds a misspelt name before the lists are loaded.
