@@ -176,7 +176,6 @@ impl<'a> Causes<'a> {
             ErrorCode::SessionUnreachable | ErrorCode::Behind => {
                 (attempt.token.is_empty(), "no token was sent")
             }
-            ErrorCode::NoReplica => (!attempt.route.passed_on, "the node holds a replica"),
             ErrorCode::DiskFull => (*call == Call::Read, "a full disk still serves reads"),
             _ => return None,
         };

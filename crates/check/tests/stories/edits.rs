@@ -174,7 +174,6 @@ fn errors_need_a_cause_and_answers_a_shape() {
             ("ann east add milk 1 -> behind", Some(ErrorsJustified)),
             ("cat east read -> behind", Some(ErrorsJustified)),
             ("cat east claim milk -> session_unreachable", Some(ErrorsJustified)),
-            ("ann east add milk 1 -> no_replica", Some(ErrorsJustified)),
             ("ann east read -> disk_full", Some(ErrorsJustified)),
             ("ann east add milk 1 -> disk_full", None),
             ("ann east add eggs 1 -> too_large", Some(ErrorsJustified)),
