@@ -21,7 +21,7 @@ fn assert_clean(seeds: u64, run: impl Fn(Run) -> Run) -> Report {
 #[test]
 fn a_correct_store_passes_and_the_workload_leaves_little_doubt() {
     let total = assert_clean(1000, |run| run);
-    assert_eq!(total.promises.values().filter(|tally| tally.checked > 0).count(), 19, "{total}");
+    assert_eq!(total.promises.values().filter(|tally| tally.checked > 0).count(), 20, "{total}");
     assert!(total.coverage.quantities_exact > 100 * total.coverage.quantities_ambiguous, "{total}");
     assert_eq!(total.coverage.untraced_tokens + total.coverage.lists_without_final_reads, 0);
 }
