@@ -76,7 +76,7 @@ impl<O: Object> Shard<O> {
                 self.run(cx, &fetched.key.clone(), Task::Fetched { from, fetched, salvaging });
             }
             (Message::ListChanged(query), _) => self.list_changed(cx, from, query),
-            (Message::Listed(listed), _) => replica.on_listed(cx, listed),
+            (Message::Listed(listed), _) => self.on_listed(cx, listed),
             (Message::Disowned(origin), _) => replica.disowned.note(cx, from, origin),
 
             // Whatever follows would be written to the log.

@@ -6,11 +6,9 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use trellis_lattice::Seen;
 use trellis_mesh::{Clock, Health, NodeId, Peers};
 
 use super::outbox::Outbox;
-use crate::replica::node_of;
 use crate::spread::window::Window;
 use crate::{Counters, Map, Settings};
 
@@ -81,11 +79,6 @@ impl Context {
 
     pub fn reaches(&self, node: NodeId) -> bool {
         self.health(node) != Health::Down
-    }
-
-    /// Whether this node has made one of these edits, which makes it likely that the object is in use here.
-    pub fn has_edited(&self, seen: &Seen) -> bool {
-        seen.iter().any(|dot| dot.is_edit() && node_of(dot.origin) == self.settings.node)
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Object, Origin, Seen};
+use trellis_lattice::{Dot, Key, Object, Origin, Seen};
 use trellis_mesh::{Health, Lane, NodeId};
 
 use crate::Frontier;
@@ -24,7 +24,7 @@ use crate::message::Message;
 use crate::object::slot::Head;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::replica::Replica;
+use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 
 /// What a peer has may still be on its way here.
@@ -207,18 +207,6 @@ impl Replica {
         })
     }
 
-    pub fn on_listed(&mut self, cx: &mut Context, listed: Listed) {
-        let Some(pull) = self.pull.as_mut().filter(|pull| pull.id == listed.pull) else { return };
-        pull.moved = cx.now();
-        pull.span = Some(listed.span);
-        for summary in listed.objects {
-            let need = if cx.has_edited(&summary.frontier.seen) { Need::Soon } else { Need::Someday };
-            pull.queues[need as usize].push_back(summary);
-        }
-        pull.listing = listed.next_key.map_or(Listing::Done, Listing::More);
-        self.finish_pull(cx);
-    }
-
     /// Starts on as many objects as the window allows.
     pub fn pull_more(&mut self, cx: &mut Context, need: Need) {
         let Some(pull) = &mut self.pull else { return };
@@ -269,6 +257,25 @@ impl Replica {
 }
 
 impl<O: Object> Shard<O> {
+    /// Going by whether it is in memory, and has an edit that this node took.
+    pub fn is_in_use(&self, cx: &Context, key: &Key) -> bool {
+        let is_own = |dot: Dot| dot.is_edit() && node_of(dot.origin) == cx.settings.node;
+        self.cache.get(key).is_some_and(|slot| slot.seen().iter().any(is_own))
+    }
+
+    pub fn on_listed(&mut self, cx: &mut Context, listed: Listed) {
+        let Some(mut pull) = self.replica.pull.take_if(|pull| pull.id == listed.pull) else { return };
+        pull.moved = cx.now();
+        pull.span = Some(listed.span);
+        for summary in listed.objects {
+            let need = if self.is_in_use(cx, &summary.key) { Need::Soon } else { Need::Someday };
+            pull.queues[need as usize].push_back(summary);
+        }
+        pull.listing = listed.next_key.map_or(Listing::Done, Listing::More);
+        self.replica.pull = Some(pull);
+        self.replica.finish_pull(cx);
+    }
+
     /// The first page names the objects in memory. The store is scanned only if it can hold others.
     pub fn list_changed(&mut self, cx: &mut Context, to: NodeId, query: ListChanged) {
         let replica = &self.replica;

@@ -185,7 +185,7 @@ impl<O: Object> Shard<O> {
             if streams.early.len() < cx.settings.limits.early_changes {
                 streams.early.insert(dot, (cx.now(), Some(change.to_bytes())));
             }
-            if self.replica.is_catching_up() && cx.has_edited(&change.author.seen) {
+            if self.replica.is_catching_up() && self.is_in_use(cx, &change.key) {
                 // Closing the gap may take minutes, and each claim made here would trip over this edit.
                 self.visit(cx, &change.key, |visit| visit.fetch_ahead(dot));
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// Queueing beyond this would be felt by live requests.
 const TOLERATED: Duration = Duration::from_millis(20);
-const MOST_SHARDS: usize = 64;
+const MOST_SHARDS: usize = 256;
 /// A window that opened all at once would make one turn of the loop long.
 const MOST_IN_A_TURN: usize = 128;
 /// Shards list well ahead of the window, so that what is needed soon on any of them goes first.
