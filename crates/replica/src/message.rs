@@ -21,7 +21,7 @@ pub enum Message<'a> {
     Fetch(Fetch),
     Fetched {
         fetched: Box<Fetched>,
-        /// The sender may yet find edits of its own behind damage in its log.
+        /// The sender has edits of this object from behind damage in its log, which are not in it yet.
         salvaging: bool,
     },
     ListChanged(ListChanged),

@@ -19,7 +19,7 @@
 //! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
 //! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
-//! | `copy NODE`, `wipe\|flip\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
+//! | `copy NODE`, `wipe\|flip\|unstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
 //! | `wait MILLISECONDS`, `settle` | lets time pass; until every replica is settled |
 //! | `election` | lets time pass until the moment at which another node leads |
@@ -237,6 +237,7 @@ impl Teller {
             "copy" => world.copy_disk(node),
             "wipe" => world.forget(node, Forgetting::Wipe),
             "flip" => world.forget(node, Forgetting::FlipBit),
+            "unstore" => world.forget(node, Forgetting::DropStore),
             "rollback" => world.forget(node, Forgetting::RollBack),
             "rollforward" => world.forget(node, Forgetting::RollForward),
             "vouch" => world.plan(node, ms(0), Step::Input(Input::Vouch)),

@@ -10,7 +10,6 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
 use super::edit_ids::EditIds;
 use super::history::{History, Lookups};
-use crate::disk::salvage::Salvaged;
 use crate::host::context::Context;
 use crate::order::ask::Ask;
 use crate::order::lead::Desk;
@@ -63,7 +62,7 @@ pub struct Slot<O> {
 #[derive(Default)]
 pub struct Busy {
     pub delayed: Vec<Delayed>,
-    pub salvaged: Vec<Salvaged>,
+    pub salvaging_since: Option<Duration>,
     pub readers: Vec<Reader>,
     pub asks: VecDeque<Ask>,
     pub desk: Option<Desk>,
@@ -74,7 +73,7 @@ pub struct Busy {
 impl Busy {
     pub fn is_idle(&self, now: Duration) -> bool {
         self.delayed.is_empty()
-            && self.salvaged.is_empty()
+            && self.salvaging_since.is_none()
             && self.readers.is_empty()
             && self.asks.is_empty()
             && self.desk.is_none()

@@ -49,8 +49,8 @@ pub enum Task {
     Found(RequestId, u64, Option<Box<Outcome>>),
 
     Replay(Replay),
-    /// An encoded change of this node's, from behind damage in the log.
-    Salvage(Bytes),
+    /// It has edits of this node's behind damage in the log.
+    Salvage,
 }
 
 /// What the log says had happened to the object.

@@ -18,6 +18,9 @@ pub struct Visit<'a, O> {
 
 impl<O: Object> Visit<'_, O> {
     pub fn run(&mut self, task: Task) {
+        if matches!(task, Task::Request(..) | Task::Offer(_) | Task::Serve(..)) {
+            self.begin_salvage();
+        }
         match task {
             Task::Request(caller, action) => self.on_request(caller, action),
 
@@ -42,7 +45,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Found(id, through, outcome) => self.slot.busy().lookups.found(id, through, outcome),
 
             Task::Replay(replay) => self.replay(replay),
-            Task::Salvage(encoded) => self.start_salvage(encoded),
+            Task::Salvage => self.begin_salvage(),
         }
     }
 
@@ -52,7 +55,7 @@ impl<O: Object> Visit<'_, O> {
         }
         self.shorten(&mut caller.session);
         match action {
-            Action::Edit { id, edit } => self.edit(&caller, id, &edit),
+            Action::Edit { id, edit } => self.edit(caller, id, &edit),
             Action::Read => self.read(caller, Wants::View),
             Action::Outcome { id } => self.read(caller, Wants::Outcome(id)),
             Action::Order { id, operation, sync, brief } => {
@@ -66,7 +69,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn advance(&mut self) {
         if self.slot.busy.is_some() {
             self.advance_delayed();
-            self.advance_salvaged();
+            self.advance_salvage();
             self.advance_readers();
             self.advance_asks();
             self.advance_desk();

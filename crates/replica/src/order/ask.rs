@@ -160,7 +160,9 @@ impl<O: Object> Visit<'_, O> {
             }
             match self.hear_all_in_reach(&ask.caller) {
                 None => return Some(Next::Wait),
-                Some(heard) if !heard.covers(others) => return refuse(Refusal::NotAllHeard),
+                Some(heard) if !heard.covers(others) || self.is_being_salvaged(others) => {
+                    return refuse(Refusal::NotAllHeard);
+                }
                 Some(_) if self.replica.undrained().is_empty() && self.has_heard_tenants(others, ask) => {}
                 Some(_) => {
                     let may_drain = self.replica.tenancy.predecessors().all(|node| self.cx.reaches(node));
@@ -170,6 +172,18 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         if self.replica.can_order(self.cx) { None } else { wait_until(ELECTION_PATIENCE) }
+    }
+
+    /// The seats that may have acknowledged edits which no report will name.
+    fn unspoken_for(&self) -> Seats {
+        let own = self.replica.tenancy.seat.filter(|_| self.awaits_salvage());
+        self.replica.undrained().or(own.into_iter().collect())
+    }
+
+    /// Here, or at one of these seats, which have just answered a fetch.
+    fn is_being_salvaged(&mut self, answered: Seats) -> bool {
+        let lives = self.slot.busy().fetching.whole_lives;
+        self.awaits_salvage() || answered.iter().any(|seat| lives[seat.index()].is_none())
     }
 
     /// A predecessor that the map has just let go handed its edits to seats that may have answered before that.
@@ -209,7 +223,7 @@ impl<O: Object> Visit<'_, O> {
                 asker: me,
                 time: self.cx.clock.wall_micros,
                 brief: ask.brief,
-                unheard: if gather { self.replica.undrained() } else { Seats::NONE },
+                unheard: if gather { self.unspoken_for() } else { Seats::NONE },
                 step: ask.step.clone(),
             },
             term: self.replica.group.term(),

@@ -115,6 +115,9 @@ impl<O: Object> Visit<'_, O> {
         let tally = desk.tallies.entry(offer.attempt()).or_default();
         tally.reported = tally.reported.with(me).with(offer.operation.asker);
         (tally.offer, tally.since) = (Some(offer), now);
+        if !report.unseen.is_empty() {
+            tally.unseen.push((me, report.unseen.clone(), now));
+        }
     }
 
     pub fn tally_at_leader(&mut self, witness: Seat, report: &Report) {

@@ -36,7 +36,10 @@ impl Replica {
     }
 
     pub fn tick_folds(&mut self, cx: &Context) {
-        if self.takes_bids() && self.voters(cx, Health::Well) == self.tenancy.seats() && !self.is_moving() {
+        // A witness that is behind a retirement would report the retired dots as news, and slow down every claim.
+        let all_follow = self.voters(cx, Health::Well) == self.tenancy.seats()
+            && !self.tenancy.seats().iter().any(|seat| self.will_miss_commit(seat));
+        if self.takes_bids() && all_follow && !self.is_moving() {
             let due = self.unfolded.iter().take(FOLDS_A_ROUND).chain(self.crowded.iter().take(FOLDS_A_ROUND));
             self.tasks.extend(due.map(|key| (key.clone(), Task::Fold)));
         }

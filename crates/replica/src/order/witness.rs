@@ -53,7 +53,10 @@ impl<O: Object> Visit<'_, O> {
             offer.lives == lives.digest()
                 && offer.witnesses.without(me).iter().any(|seat| lives.origin(seat) == origin)
         };
-        self.slot.seen().iter().filter(|dot| !offer.seen.has(*dot) && !spoken_for(dot.origin)).collect()
+        // An asker names itself as unheard instead.
+        let unsalvaged = self.unsalvaged().filter(|_| me != offer.operation.asker).map(|(_, dot)| dot);
+        let edits = self.slot.seen().iter().filter(|dot| !spoken_for(dot.origin)).chain(unsalvaged);
+        edits.filter(|dot| !offer.seen.has(*dot)).collect()
     }
 
     /// A witness may have had an earlier link of a chain from Raft, without ever having reported on it.

@@ -12,13 +12,19 @@ use crate::object::visit::Visit;
 use crate::{Answer, Refusal, RequestId};
 
 impl<O: Object> Visit<'_, O> {
-    pub fn edit(&mut self, caller: &Caller, id: RequestId, edit: &[u8]) {
-        match self.take_edit(caller, EditId::new(id, edit), edit) {
+    pub fn edit(&mut self, mut caller: Caller, id: RequestId, edit: &[u8]) {
+        let (id, mut is_repeat) = (EditId::new(id, edit), false);
+        // This replica has seen these too, though its object does not show them yet.
+        for (known, dot) in self.unsalvaged() {
+            caller.session.seen.add(dot);
+            is_repeat |= known == id;
+        }
+        match if is_repeat { Ok(()) } else { self.take_edit(&caller, id, edit) } {
             Ok(()) => {
                 let token = caller.token(self.slot.frontier(Point::Merged));
-                self.answer(caller, Answer::Edited { token });
+                self.answer(&caller, Answer::Edited { token });
             }
-            Err(refusal) => self.refuse(caller, refusal),
+            Err(refusal) => self.refuse(&caller, refusal),
         }
     }
 

@@ -188,7 +188,7 @@ impl<O: Object> Visit<'_, O> {
             body,
         };
         let lane = if fetch.echo.bulk || large { Lane::Bulk } else { Lane::Order };
-        let salvaging = self.replica.checkpoints.is_salvaging();
+        let salvaging = self.awaits_salvage();
         self.replica.send(self.cx, to, lane, &Message::Fetched { fetched: Box::new(fetched), salvaging });
     }
 

@@ -61,7 +61,7 @@ impl<O: Object> Visit<'_, O> {
     /// Going by the operator, and by the lives in which the seats have just answered.
     fn has_lost_its_disk(&mut self, origin: Origin) -> bool {
         let (node, replica) = (node_of(origin), &*self.replica);
-        let own_life = (!replica.checkpoints.is_salvaging()).then_some(replica.origin);
+        let own_life = (!self.awaits_salvage()).then_some(replica.origin);
         let mut lives = self.slot.busy().fetching.whole_lives.into_iter().chain([own_life]).flatten();
         self.cx.destroyed.contains(&node) || lives.any(|life| node_of(life) == node && life != origin)
     }

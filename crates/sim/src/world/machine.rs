@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use trellis_check::history::Fault;
 use trellis_mesh::{NodeId, Now};
-use trellis_storage::SimulatedDisk;
+use trellis_storage::{Log, SimulatedDisk};
 
 use super::map::Map;
 use super::process::{Input, Process};
@@ -50,6 +50,8 @@ struct DiskImage {
 pub enum Forgetting {
     Wipe,
     FlipBit,
+    /// As a node does with a store that it finds damaged. All of the log is then left to be salvaged.
+    DropStore,
     /// Puts the copy made by `copy_disk` in the disk's place.
     RollBack,
     /// Puts back the disk that the last `RollBack` took out.
@@ -158,7 +160,7 @@ impl World {
         let machine = self.machine(node);
         self.forgetful.is_none_or(|forgetful| forgetful == node)
             && match how {
-                Forgetting::Wipe | Forgetting::FlipBit => true,
+                Forgetting::Wipe | Forgetting::FlipBit | Forgetting::DropStore => true,
                 Forgetting::RollBack => machine.copy.is_some(),
                 Forgetting::RollForward => machine.set_aside.is_some(),
             }
@@ -178,6 +180,10 @@ impl World {
                 machine.install(DiskImage { log, store, map: founding, taken: now });
             }
             Forgetting::FlipBit => drop(machine.disk().flip_bit()),
+            Forgetting::DropStore => {
+                machine.store = MemoryStore::default();
+                Log::distrust(machine.disk()).expect("a stopped machine's disk takes a write");
+            }
             Forgetting::RollBack => {
                 let Some(copy) = machine.copy.take() else { return };
                 lost_since = copy.taken;
