@@ -327,7 +327,7 @@ fn an_edit_from_behind_damage_waits_for_a_turn_that_the_peers_only_hold() {
 #[test]
 fn a_replica_that_has_dropped_its_store_does_not_pass_for_heard_without_the_edits_in_its_log() {
     for (request, answer) in [
-        ("bob@east claim eggs", "won 6"),
+        ("bob@east claim eggs", "absent, unheard west"),
         ("bob@east claim eggs all", "not_all_heard"),
         ("eve@west read", "eggs 6, milk 1"),
     ] {
