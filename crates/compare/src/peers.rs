@@ -19,7 +19,7 @@ pub const CENTRAL: usize = 1;
 const SURVIVORS: [usize; 4] = [0, 2, 3, 4];
 const ITEMS: u64 = 12;
 
-const EDITED_LISTS: f64 = 100_000.0;
+const EDITED_LISTS: f64 = 250_000.0;
 const EDITS_PER_S: f64 = 200_000.0;
 /// A whole period of Trellis's checkpoints.
 const EDIT_SECONDS: f64 = 30.0;
@@ -34,7 +34,7 @@ const KILL_AFTER: Duration = Duration::from_secs(1);
 
 const CAVEATS: &str = "\
 Redis takes writes at one primary, merges nothing, and may lose answered edits when a replica takes over.
-  It ran without delays, ids for retries, snapshots or rewrites of its log, at the cheaper of two paces.
+  It ran without delays, ids for retries, snapshots or rewrites of its log, flat out, where it is cheapest.
 etcd has no edits that merge or outlive a partition, and its compare-and-swap gathers none, checks no item,
   and keeps no outcome for a retry. It is one group with one leader, and it ran without compaction.
 Trellis has no transactions, ranges or leases, and none of their years in production.
@@ -72,9 +72,6 @@ pub fn compare(setup: &Setup) -> Result<Vec<Ratio>> {
 }
 
 fn round(setup: &Setup) -> Result<Round> {
-    let redis_cpu = redis_edit_cpu_us(setup)?;
-    let edit_cpu = trellis_edit_cpu_us(setup)? / redis_cpu;
-
     let light = LIGHT_CLAIMS_PER_S * setup.scale;
     let (etcd_p99, etcd_gap) = light_load(Etcd::start(setup)?, light)?;
     let (trellis_p99, trellis_gap) = light_load(Trellis::start(setup)?, light)?;
@@ -84,6 +81,10 @@ fn round(setup: &Setup) -> Result<Round> {
     // etcd's claims are cheapest at the most it holds, and Trellis's are dearer there than at any higher rate.
     let same_rate = claim_at(&trellis, 0, etcd_most.per_s())?.without_failures()?;
     let trellis_most = climb(&trellis, 6.4 * etcd_most.per_s())?;
+    drop(trellis);
+
+    let redis_cpu = redis_edit_cpu_us(setup)?;
+    let edit_cpu = trellis_edit_cpu_us(setup)? / redis_cpu;
     Ok(Round {
         edit_cpu,
         claim_cpu: same_rate.cpu_us() / etcd_most.cpu_us(),
@@ -94,31 +95,21 @@ fn round(setup: &Setup) -> Result<Round> {
     })
 }
 
-fn edited_lists(setup: &Setup, set: u64) -> Lists {
+fn edited_lists(setup: &Setup) -> Lists {
     let count = (EDITED_LISTS * setup.scale / EVERY_REGION.len() as f64).ceil() as u64;
-    Lists { set, connection: 0, count, items: ITEMS }
+    Lists { set: 0, connection: 0, count, items: ITEMS }
 }
 
-/// At Trellis's rate, or as fast as it goes with deep pipelines: whichever costs less.
+/// As fast as it goes, since the deepest pipelines cost it least.
 fn redis_edit_cpu_us(setup: &Setup) -> Result<f64> {
-    let (redis, connections) = (Redis::start(setup)?, EVERY_REGION.len());
-    let cpu_us = |set, name, pace| {
-        let lists = edited_lists(setup, set);
-        redis.edit(
-            lists,
-            0,
-            connections,
-            Pace::Counted { window: REDIS_WINDOW, count: lists.count * ITEMS },
-        )?;
-        anyhow::Ok(redis.edit(lists, 1, connections, pace)?.told(name).cpu_us())
-    };
-    let open = Pace::Open { per_s: EDITS_PER_S * setup.scale, seconds: REDIS_SECONDS };
-    let closed = Pace::Closed { window: REDIS_WINDOW, seconds: REDIS_SECONDS };
-    Ok(cpu_us(0, "redis edits", open)?.min(cpu_us(1, "redis edits flat out", closed)?))
+    let (redis, lists, connections) = (Redis::start(setup)?, edited_lists(setup), EVERY_REGION.len());
+    redis.edit(lists, 0, connections, Pace::Counted { window: REDIS_WINDOW, count: lists.count * ITEMS })?;
+    let pace = Pace::Closed { window: REDIS_WINDOW, seconds: REDIS_SECONDS };
+    Ok(redis.edit(lists, 1, connections, pace)?.told("redis edits").cpu_us())
 }
 
 fn trellis_edit_cpu_us(setup: &Setup) -> Result<f64> {
-    let (trellis, lists) = (Trellis::start(setup)?, edited_lists(setup, 0));
+    let (trellis, lists) = (Trellis::start(setup)?, edited_lists(setup));
     trellis.fill(&EVERY_REGION, lists)?;
     let pace = Pace::Open { per_s: EDITS_PER_S * setup.scale, seconds: EDIT_SECONDS };
     Ok(trellis.edit(&EVERY_REGION, lists, pace)?.told("trellis edits").cpu_us())

@@ -13,10 +13,8 @@ const SHOPPER: &str = "shopper-ann";
 
 #[derive(Clone, Copy)]
 pub enum Kind {
-    /// Adds 1 to an item.
+    /// Adds 1 to an item, and is sent again for as long as it is shed.
     Add,
-    /// The same, sent again for as long as it is shed.
-    Fill,
     /// Three reads of a full list to each add.
     ReadsAndAdds,
     /// A brief claim of an item that nobody holds, with a rival now and then.
@@ -78,7 +76,7 @@ impl Connection for Calls {
     fn send(&mut self, number: u64) {
         let pass = number / self.lists.count;
         let (wanted, shopper) = match self.kind {
-            Kind::Add | Kind::Fill | Kind::ReadsAndAdds => (number, SHOPPER),
+            Kind::Add | Kind::ReadsAndAdds => (number, SHOPPER),
             Kind::Race => Races::entrant(number),
             Kind::ClaimAndRelease => (pass / 2 * self.lists.count + number % self.lists.count, SHOPPER),
         };
@@ -88,7 +86,7 @@ impl Connection for Calls {
             Kind::ReadsAndAdds if !(number + pass).is_multiple_of(4) => {
                 Call::Read(ReadRequest { list, token, ordered: false })
             }
-            Kind::Add | Kind::Fill | Kind::ReadsAndAdds => {
+            Kind::Add | Kind::ReadsAndAdds => {
                 Call::Add(AddRequest { list, token, item: item_name(item), ..Default::default() })
             }
             Kind::ClaimAndRelease if pass % 2 == 1 => {
@@ -120,9 +118,7 @@ impl Connection for Calls {
                         self.tokens[session] = self.judge(number, answer)?;
                         answers.push((number, true));
                     }
-                    Err(error)
-                        if error.code() == ErrorCode::Overloaded && matches!(self.kind, Kind::Fill) =>
-                    {
+                    Err(error) if error.code() == ErrorCode::Overloaded && matches!(self.kind, Kind::Add) => {
                         self.submit(call, context);
                     }
                     Err(_) => answers.push((number, false)),

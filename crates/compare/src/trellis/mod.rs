@@ -1,5 +1,5 @@
 //! Trellis as the demo runs it: a node in each region, behind the same delays as etcd, with its default settings
-//! but for its threads.
+//! but for its threads and memory.
 
 mod calls;
 
@@ -29,7 +29,7 @@ pub struct Trellis {
 
 impl Trellis {
     pub fn start(setup: &Setup) -> Result<Self> {
-        Self::launch(setup, ClusterConfig::new(&setup.binary), None)
+        Self::launch(setup, ClusterConfig::new(&setup.binary).with("memory_mib", 4096), None)
     }
 
     /// One node, which chooses its own threads for this many cores.
@@ -86,7 +86,7 @@ impl Trellis {
     /// Gives each list one of each item.
     pub fn fill(&self, regions: &[usize], lists: Lists) -> Result<Run> {
         let pace = Pace::Counted { window: FILL_WINDOW, count: lists.count * lists.items };
-        self.spread(lists, 0, self.send(regions, Kind::Fill, lists, pace)?)
+        self.spread(lists, 0, self.send(regions, Kind::Add, lists, pace)?)
     }
 
     /// Adds 1 to the items of filled lists.
