@@ -14,6 +14,7 @@ pub fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
     config.regions = scenario.region_names().collect();
     config.nodes_per_region = args.nodes_per_region.unwrap_or(scenario.cluster.nodes_per_region);
     config.spares_per_region = scenario.cluster.spares_per_region;
+    config.settings.extend(size(args.scale / config.nodes_per_region as f64));
     config.settings.extend(scenario.cluster.node.clone());
     for setting in &args.node_setting {
         config
@@ -26,6 +27,12 @@ pub fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
     std::thread::scope(|scope| join(scope.spawn(start)))?;
     cluster.wait_until_ready()?;
     Ok(cluster)
+}
+
+/// For a node with this share of a region's full-size work. Below a share of a sixteenth, it is the demo's node.
+fn size(share: f64) -> [(String, toml::Value); 2] {
+    [("threads", 12.0, 2.0), ("memory_mib", 16_384.0, 1024.0)]
+        .map(|(key, whole, least)| (key.into(), ((share * whole).max(least).ceil() as i64).into()))
 }
 
 #[cfg(target_os = "linux")]

@@ -20,7 +20,8 @@ use crate::scene::Scene;
 use crate::traffic::{self, Books};
 use crate::{cast, faults, gauges, launch, load, meter, probe};
 
-const CALLS_PER_THREAD: f64 = 60_000.0;
+/// Sending and checking a call takes up to 20 µs, and a thread that is nearly full sends late.
+const CALLS_PER_THREAD: f64 = 35_000.0;
 /// For the threads to connect.
 const HEAD_START: Duration = Duration::from_secs(2);
 /// Threads hand in their waits on the second.

@@ -51,6 +51,11 @@ impl Calls {
         self.pipeline.submit(Submission { call, route: self.route.clone(), session: 0 }, context);
     }
 
+    /// A full pipeline sheds a call at once, and would do so for ever.
+    fn goes_again(&self, code: ErrorCode) -> bool {
+        code == ErrorCode::Overloaded && matches!(self.kind, Kind::Add) && self.pipeline.has_room()
+    }
+
     fn judge(&mut self, number: u64, answer: Answer) -> Result<String> {
         match answer {
             Answer::Edited(edited) => Ok(edited.token),
@@ -118,9 +123,7 @@ impl Connection for Calls {
                         self.tokens[session] = self.judge(number, answer)?;
                         answers.push((number, true));
                     }
-                    Err(error) if error.code() == ErrorCode::Overloaded && matches!(self.kind, Kind::Add) => {
-                        self.submit(call, context);
-                    }
+                    Err(error) if self.goes_again(error.code()) => self.submit(call, context),
                     Err(_) => answers.push((number, false)),
                 }
             }
