@@ -319,9 +319,7 @@ impl<O: Object> Host<O> {
         let shards = &self.shards;
         self.pulling.retain(|at| shards[*at].as_ref().is_some_and(|shard| shard.replica.pull.is_some()));
         let pulls = self.pulling.iter().filter_map(|at| shards[*at].as_ref()?.replica.pull.as_ref());
-        let (in_flight, queued) =
-            pulls.fold((0, 0), |sum, pull| (sum.0 + pull.in_flight(), sum.1 + pull.queued()));
-        self.cx.window.begin_turn(in_flight, queued);
+        self.cx.window.begin_turn(pulls);
         for need in [Need::Soon, Need::Someday] {
             for turn in 0..self.pulling.len() {
                 if self.cx.window.has_room() && self.cx.can_write() && self.cx.can_load() {

@@ -46,6 +46,8 @@ pub struct Slot<O> {
     pub written_in: BatchId,
     /// Every turn after this one is known to have heard this replica, if it gathered.
     pub heard_after: u64,
+    /// Has been fetched from the peers in reach since the start, so an old disk no longer shows in it.
+    pub verified: bool,
     /// Visited since eviction last looked at it.
     pub used: bool,
     /// The memory that it was last counted at.
@@ -113,6 +115,7 @@ impl<O: Object> Slot<O> {
             ids,
             busy: None,
             written_in: BatchId::default(),
+            verified: false,
             used: false,
             counted_bytes: 0,
             saved_by: 0,

@@ -18,6 +18,7 @@ use crate::life::lives::Digest;
 use crate::message::Message;
 use crate::object::task::Task;
 use crate::replica::Replica;
+use crate::spread::resend;
 use crate::{Seat, wire};
 
 /// The kinds of message that cross the wire. Proposals and the library's local messages never do.
@@ -341,8 +342,14 @@ impl Replica {
         let (applied, most) = (self.group.applied(), cx.settings.limits.raft_entries as u64);
         let needed_by = |seat| {
             let node = self.tenancy.node(seat);
-            let copied = self.sources.get(node).map_or(0, |source| source.progress.copied);
-            copied.max(applied.saturating_sub(if cx.reaches(node) { most } else { most / 8 }))
+            let source = self.sources.get(node);
+            let kept = match source {
+                _ if cx.reaches(node) => most,
+                // It will fetch these objects for their edits anyway, and the entries would clog the claims' lane.
+                Some(source) if cx.since(source.heard) > resend::KEEP_FOR => 0,
+                _ => most / 8,
+            };
+            source.map_or(0, |source| source.progress.copied).max(applied.saturating_sub(kept))
         };
         let through = self.tenancy.others().iter().map(needed_by).fold(applied, u64::min);
         self.group.log_mut().trim(through);

@@ -120,6 +120,10 @@ impl Pull {
         self.queues.iter().map(VecDeque::len).sum()
     }
 
+    pub fn awaits_listing(&self) -> bool {
+        matches!(self.listing, Listing::Asked)
+    }
+
     pub fn note_progress(&mut self, now: Duration) {
         self.moved = now;
     }
@@ -134,7 +138,7 @@ impl Replica {
         let is_outdone = self.pull.as_ref().is_some_and(|pull| self.has_better_source(cx, pull.from));
         if let Some(pull) = &mut self.pull {
             let patience = if pull.in_flight.is_empty() { LISTING_STALLED } else { STALLED };
-            if pull.in_flight.is_empty() && !matches!(pull.listing, Listing::Asked) {
+            if pull.in_flight.is_empty() && !pull.awaits_listing() {
                 pull.moved = cx.now(); // It only waits for its share of the window.
             }
             if is_outdone || !cx.reaches(pull.from) || cx.since(pull.moved) > patience {

@@ -33,7 +33,7 @@ pub struct Progress {
 pub struct Source {
     pub node: NodeId,
     pub progress: Progress,
-    heard: Duration,
+    pub heard: Duration,
     owed_reply: bool,
     /// It had this, which was lacking here, at this time.
     pub ahead: Option<(Seen, Duration)>,

@@ -57,7 +57,10 @@ impl<O: Object> Visit<'_, O> {
         if !self.covers(&caller.session) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
-        let unverified = !self.replica.standing.verified && self.hear_all_in_reach(caller)?.is_empty();
+        if !self.replica.standing.verified && !self.slot.verified {
+            self.slot.verified = !self.hear_all_in_reach(caller)?.is_empty();
+        }
+        let unverified = !self.replica.standing.verified && !self.slot.verified;
         if unverified && self.replica.is_empty_heir() {
             return Some(Answer::Refused(Refusal::NotHere));
         }

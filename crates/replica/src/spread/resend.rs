@@ -14,7 +14,7 @@ use crate::message::Message;
 use crate::replica::Replica;
 use crate::{ShardId, wire};
 
-const KEEP_FOR: Duration = Duration::from_secs(15);
+pub const KEEP_FOR: Duration = Duration::from_secs(15);
 const CHUNK_CHANGES: u64 = 64;
 /// Beyond the round trip, for the changes to be sent and to start arriving.
 const PATIENCE: Duration = Duration::from_millis(300);
