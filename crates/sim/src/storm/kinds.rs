@@ -31,6 +31,7 @@ pub enum Kind {
     FlippedBit,
     /// Behind a cut, where the damage hides edits that no peer has.
     LonelyFlippedBit,
+    DroppedStore,
     OldDisk,
     EmptyDisk,
     Vouch,
@@ -39,7 +40,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 24] = {
+    pub const ALL: [Self; 25] = {
         use Kind::*;
         [
             UnseenLoss,
@@ -61,6 +62,7 @@ impl Kind {
             PowerLoss,
             FlippedBit,
             LonelyFlippedBit,
+            DroppedStore,
             OldDisk,
             EmptyDisk,
             Vouch,
@@ -130,6 +132,7 @@ impl World {
             }
             Kind::FlippedBit => return self.spoil_disk(victim, Forgetting::FlipBit),
             Kind::LonelyFlippedBit => return self.flip_bit_behind_cut(victim),
+            Kind::DroppedStore => return self.spoil_disk(victim, Forgetting::DropStore),
             Kind::EmptyDisk => return self.spoil_disk(victim, Forgetting::Wipe),
             Kind::OldDisk => return self.swap_disk(victim),
             Kind::Vouch => return self.vouch_for(victim),
