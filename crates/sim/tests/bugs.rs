@@ -348,3 +348,25 @@ fn a_replica_that_has_dropped_its_store_does_not_pass_for_heard_without_the_edit
         ));
     }
 }
+
+#[test]
+fn a_retry_is_not_acknowledged_for_a_first_copy_that_salvage_may_lose() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        cut west
+        bob@west add eggs 6  -> ok               # it builds on the milk
+        crash west
+        unstore west
+        mend west
+        cat@west add tea 1   -> ok
+        cat@west read        -> tea 1, unverified   # her token names nothing that may be lost
+        bob@west again       -> unknown
+        heal
+        settle
+        bob@west again       -> ok
+        bob@east read        -> eggs 6, milk 1, tea 1
+    ",
+    );
+}

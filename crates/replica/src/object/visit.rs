@@ -55,7 +55,7 @@ impl<O: Object> Visit<'_, O> {
         }
         self.shorten(&mut caller.session);
         match action {
-            Action::Edit { id, edit } => self.edit(caller, id, &edit),
+            Action::Edit { id, edit } => self.edit(&caller, id, &edit),
             Action::Read => self.read(caller, Wants::View),
             Action::Outcome { id } => self.read(caller, Wants::Outcome(id)),
             Action::Order { id, operation, sync, brief } => {

@@ -1,5 +1,7 @@
 //! Taking an edit: one log record, and no word with any peer.
 
+use std::borrow::Cow;
+
 use trellis_lattice::{Dot, Object, Point, Rejected};
 use trellis_mesh::Lane;
 
@@ -12,19 +14,18 @@ use crate::object::visit::Visit;
 use crate::{Answer, Refusal, RequestId};
 
 impl<O: Object> Visit<'_, O> {
-    pub fn edit(&mut self, mut caller: Caller, id: RequestId, edit: &[u8]) {
-        let (id, mut is_repeat) = (EditId::new(id, edit), false);
-        // This replica has seen these too, though its object does not show them yet.
-        for (known, dot) in self.unsalvaged() {
-            caller.session.seen.add(dot);
-            is_repeat |= known == id;
+    pub fn edit(&mut self, caller: &Caller, id: RequestId, edit: &[u8]) {
+        let id = EditId::new(id, edit);
+        if self.unsalvaged().any(|(known, _)| known == id) {
+            // The first copy may yet be saved, or turn out to be lost.
+            return self.answer(caller, Answer::Unknown);
         }
-        match if is_repeat { Ok(()) } else { self.take_edit(&caller, id, edit) } {
+        match self.take_edit(caller, id, edit) {
             Ok(()) => {
                 let token = caller.token(self.slot.frontier(Point::Merged));
-                self.answer(&caller, Answer::Edited { token });
+                self.answer(caller, Answer::Edited { token });
             }
-            Err(refusal) => self.refuse(&caller, refusal),
+            Err(refusal) => self.refuse(caller, refusal),
         }
     }
 
@@ -44,8 +45,11 @@ impl<O: Object> Visit<'_, O> {
         }
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();
-        let covers_session = self.covers(&caller.session);
-        let prepared = self.slot.object.prepare(edit, &caller.session.seen, covers_session, &mut change);
+        // This replica has seen these too, though its object does not show them yet. They stay out of the token,
+        // which their loss would spoil.
+        let mut session = Cow::Borrowed(&caller.session);
+        self.unsalvaged().for_each(|(_, dot)| _ = session.to_mut().seen.add(dot));
+        let prepared = self.slot.object.prepare(edit, &session.seen, self.covers(&session), &mut change);
         if prepared.is_ok() {
             self.cx.counters.edits += 1;
             self.issue(id, &change);
