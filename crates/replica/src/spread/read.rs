@@ -57,7 +57,9 @@ impl<O: Object> Visit<'_, O> {
         if !self.covers(&caller.session) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
-        if !self.replica.standing.verified && !self.slot.verified {
+        // On a full link the answers would come too late, and the questions would keep it full.
+        let is_futile = self.cx.window.is_choked() && self.replica.standing.founded;
+        if !self.replica.standing.verified && !self.slot.verified && !is_futile {
             self.slot.verified = !self.hear_all_in_reach(caller)?.is_empty();
         }
         let unverified = !self.replica.standing.verified && !self.slot.verified;

@@ -59,6 +59,10 @@ impl Window {
         }
     }
 
+    pub fn is_choked(&self) -> bool {
+        self.in_flight > 0 && self.size < self.bounds.0 as f64 / 2.0
+    }
+
     pub fn has_room(&self) -> bool {
         self.in_flight < self.size as usize && self.taken_in_turn < MOST_IN_A_TURN
     }
