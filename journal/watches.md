@@ -37,4 +37,5 @@ One run of each, in the test build (`opt-level = 1`) on a shared machine under h
 So a watch takes about 7.5 kB, which is **not** counted in `memory_mib`. A node refuses more than 100,000.
 One that is passed on renews its wait every three seconds, which is the higher cost of the quiet.
 
-Watches over HTTP were not tried at this number: each takes a socket, and the machine allowed a process 20,000.
+Server-sent events were tried once by hand, on a node that ran alone: 50,000 watches of 5,000 lists over 500 HTTP/2
+connections took 218 MB, and each showed its edit. Over HTTP/1 each takes a socket, and the machine allowed only 20,000.
