@@ -370,3 +370,25 @@ fn a_retry_is_not_acknowledged_for_a_first_copy_that_salvage_may_lose() {
     ",
     );
 }
+
+#[test]
+fn a_candidate_that_needs_a_crawling_vote_does_not_keep_a_better_log_from_standing() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        lag 500 north
+        wait 8000
+        drop order west from south north east
+        ann@west claim eggs                      # only central gets the entry
+        wait 500
+        cut west
+        drop order central                       # so south stands first
+        wait 3000
+        heal
+        cut west
+        lag 500 north
+        wait 6000
+        bob@south claim milk session  -> won 1
+    ",
+    );
+}

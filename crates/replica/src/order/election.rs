@@ -42,6 +42,8 @@ pub struct Election {
     next_try: Duration,
     /// Who has granted it a pre-vote since then.
     granted: Seats,
+    /// The terms that it has stood in since there was last a leader.
+    candidacies: u32,
     /// For each follower, how far it had come, and when it last moved or was prodded.
     followers: [((u64, u64), Duration); Seat::MOST],
     last_proposal: Duration,
@@ -143,12 +145,15 @@ impl Replica {
             self.forget_leader();
         }
         if self.group.leading_term().is_some() {
-            self.election.leaderless = None;
+            (self.election.leaderless, self.election.candidacies) = (None, 0);
             self.prod_followers(cx, arrived);
             return self.consider_handover(cx, me);
         }
         self.election.handover = None;
         let leader = self.group.leader();
+        if leader.is_some() {
+            self.election.candidacies = 0;
+        }
         if leader.is_some_and(|leader| self.is_sound(cx, leader)) || !self.has_majority(cx) {
             return self.election.leaderless = None;
         }
@@ -159,7 +164,10 @@ impl Replica {
             let ailing = leader.is_some_and(|leader| cx.reaches(self.tenancy.node(leader)));
             // In a term that has not had a leader, some candidate is counting its votes.
             let voting = leader.is_none() && term > self.group.log().end().term;
-            let wait = step * (rank + u32::from(voting)) + if ailing { AILING_GRACE } else { Duration::ZERO };
+            // Each new term makes the others wait anew, so one that keeps losing must leave them more time.
+            let steps = rank + u32::from(voting) + self.election.candidacies;
+            self.election.candidacies += u32::from(voting && self.group.raft().vote == raft_id(me));
+            let wait = step * steps + if ailing { AILING_GRACE } else { Duration::ZERO };
             let jitter = if voting { step.mul_f32(cx.rng.random()) / 2 } else { Duration::ZERO };
             (self.election.leaderless, self.election.next_try) = (Some((term, now)), now + wait + jitter);
             self.election.granted = Seats::NONE;

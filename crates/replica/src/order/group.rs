@@ -208,6 +208,8 @@ impl Replica {
             {
                 return;
             }
+            // The library would count a late grant for the present term towards the next.
+            MessageType::MsgRequestPreVoteResponse if reject.is_none() && term <= self.group.term() => return,
             MessageType::MsgRequestPreVoteResponse if reject.is_none() => self.note_pre_vote(seat, term),
             MessageType::MsgTimeoutNow if !self.may_lead() => return,
             // The library stops on a commit beyond its log.
