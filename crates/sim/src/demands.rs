@@ -190,7 +190,7 @@ impl World {
     }
 
     /// With no requests, nothing may stay pending, and replicas must stop talking.
-    fn demand_rest(&mut self) -> Checked {
+    pub fn demand_rest(&mut self) -> Checked {
         let rests = |world: &World| world.now() >= world.last_frame_at + ms(1000) && world.is_idle();
         let rested = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, rests)?;
         let what =

@@ -21,7 +21,7 @@
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `copy NODE`, `wipe\|flip\|unstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
-//! | `wait MILLISECONDS`, `settle` | lets time pass; until every replica is settled |
+//! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
@@ -168,6 +168,7 @@ impl Teller {
                 let old = self.world.leader_of(ShardId(0));
                 return self.await_leader(|node| Some(node) != old, ms(10_000));
             }
+            ["rest"] => return self.world.demand_rest(),
             ["heal"] => return self.world.heal(),
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}

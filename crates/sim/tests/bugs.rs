@@ -392,3 +392,23 @@ fn a_candidate_that_needs_a_crawling_vote_does_not_keep_a_better_log_from_standi
     ",
     );
 }
+
+#[test]
+fn origins_are_retired_on_an_idle_shard_though_a_follower_was_once_out_of_reach() {
+    tell(
+        "
+        with tiny limits
+        ann@south add milk 1  -> ok
+        wait 1000
+        cut east
+        wait 3000
+        crash south
+        wait 1000
+        mend south
+        wait 3000
+        ann@west add eggs 1   -> ok
+        heal
+        rest
+    ",
+    );
+}

@@ -24,8 +24,6 @@ const SLACK: Duration = Duration::from_millis(60);
 const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
 /// An ailing leader gets this long to hand over by itself.
 const AILING_GRACE: Duration = Duration::from_millis(250);
-/// After this without a leader, perhaps only an ailing replica has the log to be one.
-const WELL_FIRST_FOR: Duration = Duration::from_secs(2);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
 /// The first seat must have been fit for this long before it gets its shard back.
 const STEADY: Duration = Duration::from_secs(3);
@@ -101,11 +99,21 @@ impl Replica {
     }
 
     /// A candidate that ails may never hear its votes, and would keep starting terms. So the well go first.
+    /// Once each has had its chance, perhaps only an ailing replica has the log to lead.
     fn is_worth_a_term(&self, cx: &Context, candidate: Seat) -> bool {
-        let well = self.voters(cx, Health::Well);
+        let (well, patience) = (self.voters(cx, Health::Well), self.longest_wait(cx) + self.step(cx));
         well.has(candidate)
             || well.len() < self.majority()
-            || self.election.leaderless.is_some_and(|(_, since)| cx.since(since) > WELL_FIRST_FOR)
+            || self.election.leaderless.is_some_and(|(_, since)| cx.since(since) > patience)
+    }
+
+    /// The time that one candidate is given before the next stands.
+    fn step(&self, cx: &Context) -> Duration {
+        2 * self.round_trip(cx, self.tenancy.seats()) + SLACK
+    }
+
+    fn longest_wait(&self, cx: &Context) -> Duration {
+        self.step(cx) * (self.tenancy.seats().len() as u32 + 1) + AILING_GRACE
     }
 
     pub fn forget_leader(&mut self) {
@@ -157,8 +165,7 @@ impl Replica {
         if leader.is_some_and(|leader| self.is_sound(cx, leader)) || !self.has_majority(cx) {
             return self.election.leaderless = None;
         }
-        let (now, term) = (cx.now(), self.group.term());
-        let step = 2 * self.round_trip(cx, self.tenancy.seats()) + SLACK;
+        let (now, term, step) = (cx.now(), self.group.term(), self.step(cx));
         if self.election.leaderless.is_none_or(|(since_term, _)| since_term != term) {
             let rank = self.candidates(cx).iter().position(|seat| *seat == me).unwrap_or(0) as u32;
             let ailing = leader.is_some_and(|leader| cx.reaches(self.tenancy.node(leader)));
@@ -173,8 +180,7 @@ impl Replica {
             self.election.granted = Seats::NONE;
         }
         // The wait may have been reckoned while links crawled.
-        let longest_wait = step * (self.tenancy.seats().len() as u32 + 1) + AILING_GRACE;
-        self.election.next_try = self.election.next_try.min(now + longest_wait);
+        self.election.next_try = self.election.next_try.min(now + self.longest_wait(cx));
         if now >= self.election.next_try && self.may_lead() && cx.can_write() {
             cx.counters.campaigns += u64::from(self.group.raft().state != StateRole::PreCandidate);
             self.election.next_try = now
@@ -203,7 +209,7 @@ impl Replica {
     }
 
     /// How far a follower has come, if that is short of this leader.
-    fn lag(&self, seat: Seat) -> Option<(u64, u64)> {
+    pub fn lag(&self, seat: Seat) -> Option<(u64, u64)> {
         let raft = self.group.raft();
         let follower = raft.prs().get(raft_id(seat))?;
         let behind = follower.matched < raft.raft_log.last_index()

@@ -37,8 +37,9 @@ impl Replica {
 
     pub fn tick_folds(&mut self, cx: &Context) {
         // A witness that is behind a retirement would report the retired dots as news, and slow down every claim.
-        let all_follow = self.voters(cx, Health::Well) == self.tenancy.seats()
-            && !self.tenancy.seats().iter().any(|seat| self.will_miss_commit(seat));
+        let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some();
+        let seats = self.tenancy.seats();
+        let all_follow = self.voters(cx, Health::Well) == seats && !seats.iter().any(is_behind);
         if self.takes_bids() && all_follow && !self.is_moving() {
             let due = self.unfolded.iter().take(FOLDS_A_ROUND).chain(self.crowded.iter().take(FOLDS_A_ROUND));
             self.tasks.extend(due.map(|key| (key.clone(), Task::Fold)));
