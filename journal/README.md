@@ -10,6 +10,7 @@ Start with the first two.
 | [protocol](protocol.md) | Where Trellis departs from the paper: two points instead of a freeze, and entries that name their turn |
 | [lattice](lattice.md) | How a list is held, so that an edit costs the same on a long list and a removal leaves nothing |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
+| [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
