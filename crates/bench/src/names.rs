@@ -29,8 +29,9 @@ pub enum Owner {
     Race = b'r',
 }
 
-pub fn list(seed_tag: u32, household: u32) -> CompactString {
-    format_compact!("{LIST_PREFIX}{seed_tag:06x}-{household:08}")
+/// Each `variant` lands in another shard.
+pub fn list(seed_tag: u32, household: u32, variant: u32) -> CompactString {
+    format_compact!("{LIST_PREFIX}{seed_tag:06x}-{household:08}-{variant:x}")
 }
 
 fn word(household: u32, serial: u32) -> &'static str {

@@ -78,6 +78,11 @@ pub fn replicas_of_shard(map: &Map, shard: usize) -> impl Iterator<Item = &Membe
     map.shards[shard].replicas.iter().filter_map(|&member| map.members.get(member as usize))
 }
 
+/// The node that leads the shard while all is well.
+pub fn home_of_shard(map: &Map, shard: usize) -> Option<&Member> {
+    replicas_of_shard(map, shard).nth(shard.checked_rem(map.shards[shard].replicas.len())?)
+}
+
 pub fn shard(map: &Map, list: &str) -> usize {
     shard_of(list, map.shards.len() as u32) as usize
 }

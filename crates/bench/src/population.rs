@@ -52,6 +52,8 @@ pub struct Population {
     popularity: Zipf<f64>,
     sizes: LogNormal<f64>,
     most_items: u16,
+    /// For each shard, the region in which its leader sits. Empty until the cluster is known.
+    pub shard_homes: Vec<Option<Region>>,
 }
 
 impl Population {
@@ -66,6 +68,7 @@ impl Population {
             popularity: Zipf::new(f64::from(lists.count), lists.zipf).context("lists.zipf")?,
             sizes: LogNormal::new(lists.median_items.ln(), lists.items_sigma).context("lists.items_sigma")?,
             most_items: lists.most_items,
+            shard_homes: Vec::new(),
         })
     }
 
@@ -83,8 +86,15 @@ impl Population {
         self.hash(Purpose::Tag, 0) as u32 & 0xff_ffff
     }
 
+    /// A name whose shard is at home where the household is, as an app would choose one for a new list.
     pub fn list_name(&self, household: u32) -> CompactString {
-        names::list(self.tag(), household)
+        const VARIANTS: u32 = 256;
+        let (tag, home, shards) = (self.tag(), self.home(household).region, self.shard_homes.len() as u32);
+        let is_at_home = |name: &CompactString| {
+            shards == 0 || self.shard_homes[trellis_api::shard_of(name, shards) as usize] == Some(home)
+        };
+        let name = |variant| names::list(tag, household, variant);
+        (0..VARIANTS).map(name).find(is_at_home).unwrap_or_else(|| name(0))
     }
 
     pub fn home(&self, household: u32) -> Side {

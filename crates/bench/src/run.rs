@@ -18,7 +18,7 @@ use crate::report::{Identity, LIVE_HEADING, Measured, Origin, Summary, Tally, Vi
 use crate::scenario::Scenario;
 use crate::scene::Scene;
 use crate::traffic::{self, Books};
-use crate::{cast, faults, gauges, launch, load, meter, probe};
+use crate::{cast, faults, gauges, launch, load, meter, nodes, probe};
 
 const CALLS_PER_THREAD: f64 = 60_000.0;
 /// For the threads to connect.
@@ -70,6 +70,8 @@ fn measure(args: &Args) -> Result<Measured> {
     }
     let map = block_on(async { Ok(fetch_map(&plan.nodes, &plan.access).await?) })?;
     fit(&plan, &map)?;
+    plan.population.shard_homes =
+        (0..map.shards.len()).map(|shard| plan.region_of(nodes::home_of_shard(&map, shard))).collect();
     let Scenario { name, lists, sessions, .. } = &plan.scenario;
     eprintln!(
         "{name} at scale {}, seed {seed}: {} lists, {} sessions",

@@ -6,7 +6,7 @@ use trellis_lattice::{Dot, Key};
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
 use crate::order::group::RaftMessage;
-use crate::order::offer::{Attempt, Offer, Report, Verdict};
+use crate::order::offer::{Offer, Report, Verdict};
 use crate::spread::catch_up::{ListChanged, Listed};
 use crate::spread::fetch::{Fetch, Fetched};
 use crate::spread::progress::Progress;
@@ -29,41 +29,13 @@ pub enum Message<'a> {
 
     Offer(Offer),
     Report(Key, Report),
-    /// Every witness held this offer, so it is decided. Raft will say so a little later.
-    /// The number is the turn after which they had all been heard for the offers that it builds on.
-    Confirmed(Key, Confirmed, u64),
     Verdict(Key, Box<Verdict>),
-    /// The sender has held an offer for this turn for a long time.
-    Stale(Key, u64),
-    /// Raft has recorded all that was decided up to this turn, in this term or before.
-    Released {
-        key: Key,
-        term: u64,
-        turn: u64,
-    },
 
     Raft(Digest, RaftMessage),
-    /// A new leader asks what is held.
-    Recall {
-        term: u64,
-        lives: Digest,
-    },
-    Recalled {
-        term: u64,
-        lives: Digest,
-        holds: Vec<Offer>,
-    },
 
     Rejoin(Vec<Life>),
     Rejoined(Box<Rejoined>),
     Lives(Vec<Life>),
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Confirmed {
-    pub term: u64,
-    pub turn: u64,
-    pub attempt: Attempt,
 }
 
 impl Message<'_> {

@@ -17,8 +17,7 @@ use crate::message::Message;
 use crate::object::task::Task;
 use crate::order::election::Election;
 use crate::order::group::Group;
-use crate::order::holds::Holds;
-use crate::order::recall::Office;
+use crate::order::undecided::Undecided;
 use crate::spread::catch_up::Pull;
 use crate::spread::progress::Sources;
 use crate::spread::resend::Sent;
@@ -48,8 +47,7 @@ pub struct Replica {
 
     pub group: Group,
     pub election: Election,
-    pub office: Office,
-    pub holds: Holds,
+    pub undecided: Undecided,
     /// Objects with piles of edits, to be folded when every replica can be heard.
     pub unfolded: BTreeSet<Key>,
 
@@ -78,8 +76,7 @@ impl Replica {
             strays: Strays::default(),
             group: Group::new(cx.settings.regions),
             election: Election::default(),
-            office: Office::default(),
-            holds: Holds::new(cx),
+            undecided: Undecided::default(),
             unfolded: BTreeSet::new(),
             checkpoints: Checkpoints::new(cx),
         }

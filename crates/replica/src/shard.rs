@@ -85,29 +85,13 @@ impl<O: Object> Shard<O> {
             (Message::Lives(lives), _) => replica.on_lives(cx, from, &lives),
 
             (Message::Raft(lives, message), _) => replica.on_raft(cx, from, lives, message),
-            (Message::Recall { term, lives }, _) => replica.on_recall(cx, from, term, lives),
-            (Message::Recalled { term, lives, holds }, _) => {
-                replica.on_recalled(cx, from, term, lives, holds)
-            }
 
             (Message::Offer(offer), Some(_)) if offer.is_well_formed(replica.tenancy.seats()) => {
                 self.run(cx, &offer.key.clone(), Task::Offer(Box::new(offer)));
             }
             (Message::Report(key, report), Some(seat)) => self.run(cx, &key, Task::Report(seat, report)),
-            (Message::Confirmed(key, confirmed, heard_after), _) => {
-                self.run(cx, &key, Task::Confirmed(confirmed, heard_after))
-            }
             (Message::Verdict(key, verdict), _) => self.run(cx, &key, Task::Verdict(verdict)),
-            (Message::Stale(key, turn), Some(seat)) => self.run(cx, &key, Task::Stale(seat, turn)),
-            (Message::Released { key, term, turn }, _) => replica.holds.release_through(&key, term, turn),
-            (
-                Message::Fetch(_)
-                | Message::Fetched { .. }
-                | Message::Offer(_)
-                | Message::Report(..)
-                | Message::Stale(..),
-                _,
-            ) => {}
+            (Message::Fetch(_) | Message::Fetched { .. } | Message::Offer(_) | Message::Report(..), _) => {}
         }
     }
 
@@ -221,7 +205,6 @@ impl<O: Object> Shard<O> {
             self.cache.expire_parked(cx);
             self.replica.tick_progress(cx, arrived);
             self.replica.tick_catch_up(cx, may_pull);
-            self.replica.tick_holds(cx);
             self.tick_checkpoint(cx);
             self.tick_departure(cx);
         }
@@ -246,7 +229,7 @@ impl<O: Object> Shard<O> {
             catching_up: replica.is_catching_up(),
             unfolded: replica.unfolded.len(),
             collection_waits_for: replica.tenancy.seats().minus(replica.voters(cx, Health::Well)),
-            pending: replica.holds.len() + replica.strays.len() + self.cache.pending(),
+            pending: replica.undecided.len() + replica.strays.len() + self.cache.pending(),
         }
     }
 }
@@ -260,7 +243,7 @@ impl Replica {
             || departing
             || !self.unfolded.is_empty()
             || self.is_catching_up()
-            || self.holds.len() + self.strays.len() > 0
+            || self.undecided.len() + self.strays.len() > 0
             || self.has_news(cx)
             || self.has_leader_chores(cx)
     }

@@ -29,7 +29,7 @@ use crate::{Frontier, ShardId, wire};
 pub struct Reach {
     have: Seen,
     index: u64,
-    /// Objects that are beyond both: with strays, or with turns that were decided without Raft.
+    /// Objects that are beyond both, since they have strays.
     ahead: Vec<(Key, Frontier)>,
 }
 
@@ -37,17 +37,12 @@ impl<O: Object> Shard<O> {
     /// None while it is still reading back what it acknowledged in an earlier life.
     pub fn reach(&self) -> Option<Reach> {
         let replica = &self.replica;
-        // A turn that is answered before Raft has it stays held until Raft does.
-        let held = replica.holds.to_vec().into_iter().map(|offer| {
-            let turn = self.cache.get(&offer.key).map_or(offer.turn(), |slot| slot.head.turn);
-            (offer.key, Frontier { turn, seen: Seen::default() })
-        });
         let strays = replica.strays.to_vec().into_iter().map(|(key, seen)| (key, Frontier { turn: 0, seen }));
         let is_whole = replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
         is_whole.then(|| Reach {
             have: replica.streams.have(),
             index: replica.copied().max(replica.group.dispatched),
-            ahead: held.chain(strays).collect(),
+            ahead: strays.collect(),
         })
     }
 
@@ -143,7 +138,7 @@ impl Founding {
             Item::Object(key, head, encoded) => {
                 let object = O::decode(&key, encoded)?;
                 self.have.join(object.seen(Point::Merged));
-                let head = Head { tip: None, index: self.index, ..head };
+                let head = Head { index: self.index, ..head };
                 let mut value = wire::encode(&(head, object.seen(Point::Merged)));
                 value.extend_from_slice(encoded);
                 Ok(Row {
@@ -155,7 +150,7 @@ impl Founding {
             Item::Outcome(key, kept) => Ok(outcome_row(self.shard, &key, &kept)),
             Item::Horizon(horizon) => {
                 let mut raft = RaftLog::default();
-                raft.skip_to(LogEnd { term: 1, index: self.index }, 0);
+                raft.skip_to(LogEnd { term: 1, index: self.index });
                 let state = State {
                     have: self.have.clone(),
                     copied: self.index,
@@ -164,7 +159,6 @@ impl Founding {
                     // So every seat must answer before the first election, which only the latest backup can win.
                     founded: false,
                     raft,
-                    holds: Vec::new(),
                     unfolded: Vec::new(),
                 };
                 let base = Base { shard: self.shard, generation: 1, horizon, state: Some(state) };

@@ -13,7 +13,6 @@ use crate::life::lives::Life;
 use crate::object::cache::Evicted;
 use crate::object::history::EXPIRY_SLACK_MILLIS;
 use crate::object::slot::prefetch;
-use crate::order::offer::Offer;
 use crate::order::raft_log::RaftLog;
 use crate::shard::Shard;
 use crate::store::{Row, Table};
@@ -40,7 +39,6 @@ pub struct State {
     pub lives: Vec<Life>,
     pub founded: bool,
     pub raft: RaftLog,
-    pub holds: Vec<Offer>,
     pub unfolded: Vec<Key>,
 }
 
@@ -203,7 +201,6 @@ impl<O: Object> Shard<O> {
             lives: replica.lives.all().to_vec(),
             founded: replica.standing.founded,
             raft: replica.group.log().after(replica.group.applied()),
-            holds: replica.holds.to_vec(),
             unfolded: replica.unfolded.iter().cloned().collect(),
         };
         let base = Base {

@@ -1,11 +1,8 @@
 //! One shard's records in the log. Each is written with the generation of the checkpoint that it follows.
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::Key;
 
 use crate::life::lives::Life;
-use crate::message::Confirmed;
-use crate::order::offer::Offer;
 use crate::order::raft_log::{Hard, LogEnd, Logged};
 use crate::spread::catch_up::Mark;
 use crate::spread::fetch::Fetched;
@@ -17,23 +14,9 @@ pub enum Record<'a> {
     Fetched(Box<Fetched>),
     CaughtUp(Mark),
 
-    Hold(Offer),
-    /// The object went from the turn `after` to the confirmed one, by the offers held.
-    Confirmed {
-        key: Key,
-        confirmed: Confirmed,
-        after: u64,
-    },
-
-    Entries {
-        first: u64,
-        entries: Vec<Logged>,
-    },
+    Entries { first: u64, entries: Vec<Logged> },
     Hard(Hard),
-    Snapshot {
-        start: LogEnd,
-        era: u64,
-    },
+    Snapshot { start: LogEnd },
 
     Lives(Vec<Life>),
     Founded,

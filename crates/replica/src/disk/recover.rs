@@ -39,9 +39,6 @@ impl Replica {
         self.lives.restore(&state.lives);
         self.standing.founded = state.founded;
         self.unfolded.extend(state.unfolded);
-        for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {
-            self.holds.insert(offer, true, cx.now());
-        }
         state.raft.seats = cx.settings.regions as u64;
         self.group.dispatched = state.raft.start.index;
         *self.group.log_mut() = state.raft;
@@ -84,25 +81,17 @@ impl<O: Object> Shard<O> {
                 restored.index = restored.index.max(mark.index);
                 replica.caught_up(&mark);
             }
-            Record::Hold(offer) if offer.bid.is_none() => return Err(Malformed),
-            Record::Hold(offer) => replica.holds.insert(offer, true, cx.now()),
-            Record::Confirmed { key, confirmed, after } => {
-                for entry in replica
-                    .confirmed_entries(&key, confirmed, after, confirmed.turn)
-                    .into_iter()
-                    .flatten()
-                    .rev()
-                {
-                    replica.replay_on(key.clone(), Replay::Entry(Box::new(entry)));
-                }
+            Record::Entries { first, entries } => {
+                replica.group.log_mut().append(first, entries)?;
+                replica.undecided.note_appended(first);
+                replica.dispatch_committed();
             }
-            Record::Entries { first, entries } => replica.group.log_mut().append(first, entries)?,
             Record::Hard(hard) if hard.commit > replica.group.log().end().index => return Err(Malformed),
             Record::Hard(hard) => {
                 replica.group.log_mut().hard = hard;
                 replica.dispatch_committed();
             }
-            Record::Snapshot { start, era } => replica.skip_to(start, era),
+            Record::Snapshot { start } => replica.skip_to(start),
             Record::Lives(lives) => replica.lives.restore(&lives),
             Record::Founded => replica.standing.founded = true,
         }
@@ -117,7 +106,6 @@ impl<O: Object> Visit<'_, O> {
         match replay {
             Replay::Change(encoded) => self.on_replayed_change(&Change::from_bytes(&encoded)),
             Replay::Fetched(fetched) => drop(self.merge_fetched(&fetched)),
-            Replay::Entry(entry) => self.take_entry(&entry),
         }
     }
 

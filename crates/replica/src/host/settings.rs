@@ -37,8 +37,6 @@ pub struct Limits {
     pub raft_entries: usize,
     /// Unagreed edits at which the leader settles an object, so that no claim has to carry more.
     pub unagreed_edits: usize,
-    /// The largest delta that a bid carries to every witness. A larger one goes by the leader.
-    pub bid_bytes: usize,
     /// Objects that a checkpoint encodes in one turn, at first.
     pub checkpoint_slice: usize,
     /// Objects named in one page of a catch-up.
@@ -61,7 +59,6 @@ impl Default for Limits {
             resent_changes: 4096,
             raft_entries: 2048,
             unagreed_edits: 48,
-            bid_bytes: 32 << 10,
             checkpoint_slice: 256,
             listed_objects: 4096,
             fetched_outcomes: 20_000,
@@ -79,7 +76,6 @@ impl Limits {
             resent_changes: 3,
             raft_entries: 3,
             unagreed_edits: 5,
-            bid_bytes: 300,
             checkpoint_slice: 1,
             listed_objects: 2,
             fetched_outcomes: 24,

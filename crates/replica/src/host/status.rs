@@ -52,18 +52,14 @@ counters! {
     objects_pulled,
     /// Pages of the store scanned for a peer that was catching up.
     store_scans,
-    /// Ordered operations answered after one round trip.
+    /// Ordered operations whose tentative entry stood.
     ordered_fast,
-    /// Offers made on top of another that was not yet decided.
-    ordered_chained,
-    /// Ordered operations that went by the leader because a witness had an edit that the asker lacked.
+    /// Offers that had to travel to a leader in another region.
+    ordered_away,
+    /// Ordered operations whose entry was amended, because a witness had an edit that it lacked.
     slow_unseen_edit,
-    /// Ordered operations that went by the leader because another was competing for the turn.
-    slow_contended,
-    /// Ordered operations that went by the leader because too few replicas were well.
-    slow_few_witnesses,
-    /// Ordered operations that went by the leader because they carried too much.
-    slow_large,
+    /// Ordered operations that waited for their gather, after an amendment or in a handover.
+    slow_gathered_first,
     /// Ordered operations offered again after a silence or a change of leader.
     slow_offered_again,
     /// Ordered operations answered from the record.
@@ -74,12 +70,8 @@ counters! {
     settles,
     /// Entries proposed to fold piles of edits.
     folds,
-    /// Turns used up to end a hold that nobody came back for.
-    turns_burnt,
-    /// Held offers that a new leader recovered.
-    offers_recovered,
-    /// Holds that a restarted replica took over from its peers.
-    holds_adopted,
+    /// Tentative entries that a new term let stand.
+    stood_by_default,
     /// Elections begun.
     campaigns,
     /// Terms opened as leader.
@@ -138,7 +130,7 @@ pub struct ShardStatus {
     /// Objects that wait to be folded, and the seats that hold that back.
     pub unfolded: usize,
     pub collection_waits_for: Seats,
-    /// Holds, parked tasks and objects on which something waits. Zero when all is quiet.
+    /// Undecided entries, parked tasks and objects on which something waits. Zero when all is quiet.
     pub pending: usize,
 }
 

@@ -1,6 +1,6 @@
 //! Which life each seat is in.
 //!
-//! A vote, an acknowledgement or a hold may still be in flight when its sender comes back with a disk that
+//! A vote or an acknowledgement may still be in flight when its sender comes back with a disk that
 //! has forgotten it. So each carries a digest of all the lives that its sender knows, and counts only where
 //! that is the receiver's too. Any quorum includes a peer that the new life has rejoined through, so whoever
 //! completes a tally has either heard of the new life, and dropped the old one's part, or was early enough
@@ -128,7 +128,6 @@ impl Replica {
             return self.begin_life(cx, Some(seat));
         }
         self.standing.forget(seat);
-        self.office.forget_answers();
         if self.tenancy.seat.is_none() {
             return;
         }

@@ -2,7 +2,7 @@
 //!
 //! Whatever an earlier life helped to decide is also known to enough of the others that any three of the
 //! four include one who knows. From three answers the new life takes: the highest term, in which it never
-//! votes; a bar, below which it votes for no log; and every offer that it may have held. Only then does it
+//! votes; and a bar, below which it votes for no log. Only then does it
 //! count. This allows for one forgetful disk in a shard at a time.
 //!
 //! A disk that has never been part of the shard says so, and its answer counts only if all have answered.
@@ -17,8 +17,6 @@ use super::lives::Life;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
-use crate::order::holds::possibly_decided;
-use crate::order::offer::Offer;
 use crate::order::raft_log::LogEnd;
 use crate::replica::Replica;
 use crate::spread::progress::Progress;
@@ -32,7 +30,6 @@ pub struct Rejoined {
     founded: bool,
     term: u64,
     log: LogEnd,
-    holds: Vec<Offer>,
     progress: Progress,
 }
 
@@ -118,13 +115,12 @@ impl Replica {
             founded: self.standing.founded,
             term: raft.term,
             log: LogEnd { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() },
-            holds: self.holds.to_vec(),
             progress: self.progress(),
         };
         self.send(cx, from, Lane::Order, &Message::Rejoined(Box::new(answer)));
     }
 
-    pub fn on_rejoined(&mut self, cx: &mut Context, from: NodeId, mut answer: Rejoined) {
+    pub fn on_rejoined(&mut self, cx: &mut Context, from: NodeId, answer: Rejoined) {
         self.learn_lives(cx, &answer.lives);
         let (Some(me), Some(seat)) = (self.tenancy.seat, self.tenancy.seat_of(from)) else { return };
         let knows = |seat: Seat| answer.lives.get(seat.index()) == Some(&self.lives.of(seat));
@@ -142,7 +138,6 @@ impl Replica {
         }
         standing.answers.retain(|(other, earlier)| *other != seat || earlier.founded);
         if standing.answers.iter().all(|(other, _)| *other != seat) {
-            answer.holds.retain(|offer| offer.bid.is_some());
             standing.answers.push((seat, answer));
             self.weigh_answers(cx);
         }
@@ -162,44 +157,11 @@ impl Replica {
         };
         let Some(bar) = logs.get(enough - 1).copied().or_else(everyone) else { return };
         if !self.is_rejoined() {
-            let Some(offers) = self.offers_to_adopt(logs.len() < enough) else { return };
-            for offer in offers {
-                cx.counters.holds_adopted += 1;
-                self.write(cx, &Record::Hold(offer.clone()));
-                self.holds.insert(offer, true, cx.now());
-            }
             self.standing.bar = Some(bar);
             self.rejoin(cx);
         } else if let Some(earlier) = &mut self.standing.bar {
             *earlier = bar.min(*earlier);
         }
-    }
-
-    /// The offers that an earlier life may have held, by the same answers as the bar. None if it takes one more.
-    fn offers_to_adopt(&self, from_everyone: bool) -> Option<Vec<Offer>> {
-        let answers = &self.standing.answers;
-        let counted = answers.iter().filter(|(_, answer)| answer.founded || from_everyone);
-        let held: Vec<_> = counted.map(|(seat, answer)| (*seat, answer.holds.as_slice())).collect();
-        let me = self.tenancy.seat.expect("only a seat rejoins");
-        let is_refuted_twice = |own: &Offer| {
-            let lacks = |offers: &[Offer]| offers.iter().all(|offer| offer.attempt() != own.attempt());
-            held.iter().filter(|(seat, offers)| own.witnesses.has(*seat) && lacks(offers)).count() >= 2
-        };
-        let mut adopted = Vec::new();
-        for offer in possibly_decided(&held).into_iter().filter(|offer| offer.witnesses.has(me)) {
-            match self.holds.at(&offer.key, offer.term, offer.turn()).map(|own| &own.offer) {
-                Some(own) if own.attempt() == offer.attempt() => {}
-                // The old disk may be that of the one witness which lacks this replica's own hold.
-                Some(own) if !is_refuted_twice(own) && answers.len() < self.tenancy.others().len() => {
-                    if own.lives != offer.lives {
-                        return None;
-                    }
-                    adopted.extend((!own.outlasts(&offer)).then_some(offer));
-                }
-                _ => adopted.push(offer),
-            }
-        }
-        Some(adopted)
     }
 
     fn rejoin(&mut self, cx: &mut Context) {
@@ -211,7 +173,6 @@ impl Replica {
         if term > 0 && raft.vote == raft::INVALID_ID {
             raft.vote = raft.id;
         }
-        self.standing.answers.iter_mut().for_each(|(_, answer)| answer.holds = Vec::new());
         self.standing.rejoined = self.standing.rejoined.with(me);
         self.settle(cx);
         self.tick_progress(cx, self.tenancy.others());

@@ -12,7 +12,6 @@ use trellis_mesh::NodeId;
 use crate::disk::checkpoint::Base;
 use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
-use crate::order::recall::Office;
 use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::progress::Source;
@@ -134,7 +133,6 @@ impl Replica {
             self.begin_life(cx, seat);
             (self.tenancy.since, self.tenancy.seated_at) = (since, cx.now());
             if seat.is_none() {
-                self.holds.release_before(u64::MAX);
                 // Should the seat come back, this disk will have missed what its other tenants did.
                 (self.sources.has_copy, self.standing.founded) = (false, false);
             }
@@ -148,8 +146,6 @@ impl Replica {
         self.tenancy.seat = seat;
         self.group.restart(seat.unwrap_or(Seat(0)));
         self.standing.anew();
-        self.office = Office::default();
-        self.holds.inherit_all();
     }
 
     /// Whether the last tenant is in reach and may still have edits that it acknowledged for this region.

@@ -14,7 +14,6 @@ use crate::disk::salvage::Salvaged;
 use crate::host::context::Context;
 use crate::order::ask::Ask;
 use crate::order::lead::Desk;
-use crate::order::offer::Attempt;
 use crate::spread::fetch::Fetching;
 use crate::spread::read::Reader;
 use crate::spread::stream::Delayed;
@@ -25,8 +24,6 @@ use crate::{BatchId, Frontier, PREFETCHED, wire};
 pub struct Head {
     pub turn: u64,
     pub position: u64,
-    /// The offer that took the last turn, if it was taken just as offered.
-    pub tip: Option<Attempt>,
     pub stamp: u64,
     /// The highest id among its outcomes, by [`rank`](super::history::rank).
     pub newest_id: u64,
@@ -43,8 +40,6 @@ pub struct Slot<O> {
     pub busy: Option<Box<Busy>>,
     /// It shows an edit of this node's that is only safe once this batch is.
     pub written_in: BatchId,
-    /// Every turn after this one is known to have heard this replica, if it gathered.
-    pub heard_after: u64,
     /// Visited since eviction last looked at it.
     pub used: bool,
     /// The memory that it was last counted at.
@@ -104,7 +99,6 @@ impl<O: Object> Slot<O> {
         Ok(Self {
             key,
             history: History::stored(&head),
-            heard_after: head.turn,
             head,
             object,
             ids,

@@ -7,7 +7,6 @@ use trellis_mesh::NodeId;
 
 use super::history::Kept;
 use crate::host::context::REQUEST_LIFE;
-use crate::message::Confirmed;
 use crate::order::entry::Entry;
 use crate::order::offer::{Offer, Report, Verdict};
 use crate::spread::catch_up::Summary;
@@ -37,13 +36,11 @@ pub enum Task {
 
     Offer(Box<Offer>),
     Report(Seat, Report),
-    Confirmed(Confirmed, u64),
     Verdict(Box<Verdict>),
-    Stale(Seat, u64),
+    /// A tentative entry is committed, so the leader may be able to rule.
+    Review,
     /// Raft has committed this entry at this index.
     Apply(u64, Box<Entry>),
-    /// In this term, propose again what may have been decided in an earlier one.
-    Recover(u64, Vec<Offer>),
     Fold,
     /// The store was searched for an id, up to a position.
     Found(RequestId, u64, Option<Box<Outcome>>),
@@ -58,7 +55,6 @@ pub enum Task {
 pub enum Replay {
     Change(Bytes),
     Fetched(Box<Fetched>),
-    Entry(Box<Entry>),
 }
 
 /// Who waits for an answer.

@@ -32,12 +32,10 @@ impl<O: Object> Visit<'_, O> {
             Task::Seek(_) => _ = self.hear_from(self.replica.peers_in_reach(self.cx), self.cx.now()),
 
             Task::Offer(offer) => self.witness(*offer),
-            Task::Report(seat, report) => self.on_report(seat, &report),
-            Task::Confirmed(confirmed, heard_after) => self.on_confirmed(confirmed, heard_after),
+            Task::Report(seat, report) => self.tally_at_leader(seat, &report),
             Task::Verdict(verdict) => self.on_verdict(*verdict),
-            Task::Stale(seat, turn) => self.on_stale(seat, turn),
+            Task::Review => {}
             Task::Apply(index, entry) => self.on_committed(index, &entry),
-            Task::Recover(term, offers) => self.recover(term, offers),
             Task::Fold => self.start_fold(),
             Task::Found(id, through, outcome) => self.slot.busy().lookups.found(id, through, outcome),
 

@@ -11,14 +11,13 @@ use trellis_lattice::{Object, Point};
 use trellis_mesh::Health;
 
 use super::entry::Operation;
-use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
-use crate::life::lives::Digest;
-use crate::message::{Confirmed, Message};
+use super::offer::{Attempt, Offer, Verdict};
+use crate::message::Message;
 use crate::object::edit_ids::fingerprint;
 use crate::object::history::{Kept, Recorded};
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seat, Seats, SyncLevel, View};
+use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seats, SyncLevel, View};
 
 /// How long to wait for peers that are in reach to finish rejoining.
 const REJOIN_PATIENCE: Duration = Duration::from_millis(800);
@@ -30,8 +29,6 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// An offer is taken for lost after this and three round trips.
 const OFFER_AGAIN: Duration = Duration::from_millis(400);
-/// Beyond this, the leader's batches cost less than a bid for each operation.
-const LONGEST_CHAIN: u64 = 16;
 
 pub struct Ask {
     caller: Caller,
@@ -46,18 +43,8 @@ pub struct Ask {
 
 /// The latest offer of an ask.
 struct Offered {
-    attempt: Attempt,
     term: u64,
-    lives: Digest,
     at: Duration,
-    witnesses: Seats,
-    /// The turn that it bids for, while it can still be decided that way.
-    turn: Option<u64>,
-    holding: Seats,
-    /// Witnesses that had no edit outside it.
-    heard: Seats,
-    undrained: Seats,
-    heard_after: u64,
 }
 
 enum Next {
@@ -80,18 +67,15 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         let mut asks = std::mem::take(&mut self.slot.busy().asks);
-        let mut contended = asks.iter().any(|ask| ask.offered.as_ref().is_some_and(|it| it.turn.is_none()));
         let patience = OFFER_AGAIN + 3 * self.replica.round_trip(self.cx, self.replica.tenancy.seats());
         let (term, now) = (self.replica.group.term(), self.cx.now());
-        let mut offers = Vec::new();
         asks.retain_mut(|ask| {
             let underway = ask.offered.as_ref().is_some_and(|it| it.term == term && now < it.at + patience);
             let next = match self.obstacle(ask, underway) {
                 Some(next) => next,
                 None => {
-                    let offer = self.offer(ask, contended);
-                    contended |= offer.bid.is_none();
-                    offers.push(self.witness_own(offer));
+                    let offer = self.offer(ask);
+                    self.witness(offer);
                     Next::Wait
                 }
             };
@@ -105,10 +89,6 @@ impl<O: Object> Visit<'_, O> {
             false
         });
         self.slot.busy().asks = asks;
-        for report in offers {
-            let seat = self.replica.tenancy.seat.expect("only a seat offers");
-            self.tally_at_asker(seat, &report);
-        }
     }
 
     /// What keeps the ask from being offered now, if anything.
@@ -189,18 +169,12 @@ impl<O: Object> Visit<'_, O> {
         answer(ask, Some(outcome), unheard, view, self.slot.frontier(Point::Agreed))
     }
 
-    fn offer(&mut self, ask: &mut Ask, contended: bool) -> Offer {
+    fn offer(&mut self, ask: &mut Ask) -> Offer {
         let replica = &*self.replica;
         let me = replica.tenancy.seat.expect("checked with the obstacles");
         let leader = replica.group.leader().expect("checked with the obstacles");
         let (needed, gather) = (Seats::NONE.with(me).with(leader), ask.sync == SyncLevel::Reachable);
-        let well = replica.voters(self.cx, Health::Well).or(needed);
-        let bid = self.bid(ask, well, contended);
-        let witnesses = match &bid {
-            _ if gather => well,
-            Some((_, inherited)) => self.nearest(well, needed.or(*inherited)),
-            None => needed,
-        };
+        let witnesses = if gather { replica.voters(self.cx, Health::Well).or(needed) } else { needed };
         let offer = Offer {
             key: self.slot.key.clone(),
             operation: Operation {
@@ -218,98 +192,13 @@ impl<O: Object> Visit<'_, O> {
             witnesses,
             gather,
             seen: self.slot.seen().clone(),
-            bid: bid.map(|(bid, _)| bid),
         };
+        self.cx.counters.slow_offered_again += u64::from(ask.offers > 0);
+        self.cx.counters.ordered_away += u64::from(me != leader);
         ask.offers += 1;
-        ask.offered = Some(Offered {
-            attempt: offer.attempt(),
-            term: offer.term,
-            lives: offer.lives,
-            at: self.cx.now(),
-            witnesses,
-            turn: offer.bid.as_ref().map(|bid| bid.turn),
-            holding: Seats::NONE,
-            heard: Seats::NONE,
-            undrained: offer.operation.unheard,
-            heard_after: 0,
-        });
+        ask.offered = Some(Offered { term: offer.term, at: self.cx.now() });
         self.replica.tell(self.cx, witnesses, &Message::Offer(offer.clone()));
         offer
-    }
-
-    /// A bid for the next free turn, if one can win, with the witnesses of the offers that it builds on.
-    fn bid(&mut self, ask: &Ask, well: Seats, contended: bool) -> Option<(Bid, Seats)> {
-        let counters = &mut self.cx.counters;
-        let lose = |reason: &mut u64| {
-            *reason += 1;
-            None
-        };
-        if ask.offers > 0 {
-            return lose(&mut counters.slow_offered_again);
-        }
-        if well.len() < fast_quorum(self.cx.settings.regions) {
-            return lose(&mut counters.slow_few_witnesses);
-        }
-        let chain = self.replica.holds.chain(&self.slot.key, self.replica.group.term(), &self.slot.head);
-        let Some(chain) = chain.filter(|chain| {
-            let usable = |link: &&Offer| link.operation.id != ask.id && well.covers(link.witnesses);
-            !contended && (chain.len() as u64) < LONGEST_CHAIN && chain.iter().all(usable)
-        }) else {
-            return lose(&mut counters.slow_contended);
-        };
-        let depth = chain.len() as u8;
-        let turn = self.slot.head.turn + u64::from(depth) + 1;
-        let (parent, inherited) =
-            chain.last().map_or((None, Seats::NONE), |last| (Some(last.attempt()), last.witnesses));
-        drop(chain);
-        let (delta, ids) = self.unagreed();
-        if delta.len() > self.cx.settings.limits.bid_bytes {
-            return lose(&mut self.cx.counters.slow_large);
-        }
-        self.cx.counters.ordered_chained += u64::from(parent.is_some());
-        Some((Bid { turn, parent, depth, delta, ids }, inherited))
-    }
-
-    /// `needed`, filled up to a fast quorum from the nearest of `well`.
-    fn nearest(&self, well: Seats, needed: Seats) -> Seats {
-        let mut spare: Vec<Seat> = well.minus(needed).iter().collect();
-        spare.sort_by_key(|seat| self.replica.round_trip(self.cx, Seats::NONE.with(*seat)));
-        let missing = fast_quorum(self.cx.settings.regions).saturating_sub(needed.len());
-        needed.or(spare.into_iter().take(missing).collect())
-    }
-
-    pub fn tally_at_asker(&mut self, witness: Seat, report: &Report) {
-        let Some(busy) = &mut self.slot.busy else { return };
-        let mut offers = busy.asks.iter_mut().filter_map(|ask| ask.offered.as_mut());
-        let Some(offered) = offers.find(|offered| offered.attempt == report.attempt) else { return };
-        if report.unseen.is_empty() && !offered.undrained.has(witness) {
-            offered.heard = offered.heard.with(witness);
-        }
-        let Some(turn) = offered.turn else { return };
-        // A witness that has restarted since may have forgotten its hold.
-        if !report.held || offered.lives != self.replica.lives.digest() {
-            offered.turn = None;
-            let counters = &mut self.cx.counters;
-            *(if report.unseen.is_empty() {
-                &mut counters.slow_contended
-            } else {
-                &mut counters.slow_unseen_edit
-            }) += 1;
-            return;
-        }
-        offered.holding = offered.holding.with(witness);
-        offered.heard_after = offered.heard_after.max(report.heard_after);
-        if offered.holding.covers(offered.witnesses) {
-            let (confirmed, witnesses) =
-                (Confirmed { term: offered.term, turn, attempt: offered.attempt }, offered.witnesses);
-            let heard_after = offered.heard_after;
-            self.replica.tell(
-                self.cx,
-                witnesses,
-                &Message::Confirmed(self.slot.key.clone(), confirmed, heard_after),
-            );
-            self.on_confirmed(confirmed, heard_after);
-        }
     }
 
     /// Whether one of these steps is owed to a client here, and Raft should be about to bring it. Adopting a
@@ -326,11 +215,9 @@ impl<O: Object> Visit<'_, O> {
     /// An operation has just been taken here. Answers whoever asked for it.
     pub fn on_taken(&mut self, operation: &Operation, outcome: Option<Outcome>) {
         while let Some(ask) = self.take_ask(|ask| ask.id == operation.id) {
-            let own = ask.offered.as_ref().filter(|offered| offered.attempt == operation.attempt);
-            self.cx.counters.ordered_fast += u64::from(own.is_some_and(|it| it.holding.covers(it.witnesses)));
-            let unheard = operation.unheard.minus(own.map_or(Seats::NONE, |offered| offered.heard));
             let view = (!ask.brief).then(|| self.view(Point::Agreed));
-            let answer = answer(&ask, outcome.clone(), unheard, view, self.slot.frontier(Point::Agreed));
+            let answer =
+                answer(&ask, outcome.clone(), operation.unheard, view, self.slot.frontier(Point::Agreed));
             self.answer(&ask.caller, answer);
         }
     }

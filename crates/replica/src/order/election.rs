@@ -27,8 +27,8 @@ const AILING_GRACE: Duration = Duration::from_millis(250);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
 /// The first seat must have been fit for this long before it gets its shard back.
 const STEADY: Duration = Duration::from_secs(3);
-/// A handover delays the claims that meet it, so a host moves one busy shard at a time.
-const REBALANCE_EVERY: Duration = Duration::from_secs(2);
+/// A handover delays the claims that meet it, but a leader away from home delays them all.
+const REBALANCE_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Election {
@@ -41,7 +41,7 @@ pub struct Election {
     followers: [((u64, u64), Duration); Seat::MOST],
     last_proposal: Duration,
     first_fit_since: Option<Duration>,
-    /// When bids were stopped for a handover, and when Raft was asked to make it.
+    /// When tentative entries were stopped for a handover, and when Raft was asked to make it.
     handover: Option<(Duration, Option<Duration>)>,
 }
 
@@ -192,7 +192,7 @@ impl Replica {
     pub fn has_leader_chores(&self, cx: &Context) -> bool {
         let me = self.tenancy.seat;
         self.group.leading_term().is_some()
-            && (self.is_taking_office()
+            && (!self.is_open_leader()
                 || self.election.is_handing_over()
                 || self.candidates(cx).first().copied() != me
                 || self.peers_in_reach(cx).iter().any(|seat| self.lag(seat).is_some()))
@@ -237,11 +237,11 @@ impl Replica {
             }
             self.election.handover = Some((now, None));
         }
-        // Offers that are held are best seen through first, but recovery would also find them.
+        // Tentative entries are best ruled on first, since the next term cannot say that every region was heard.
         let gather = (2 * self.round_trip(cx, self.tenancy.seats()) + SLACK).min(HANDOVER_LIMIT);
         let drain = if self.is_fit(cx, me) { gather } else { Duration::ZERO };
         if let Some((since, asked @ None)) = &mut self.election.handover
-            && (self.holds.len() == 0 || now >= *since + drain)
+            && (self.group.applied() == self.group.log().end().index || now >= *since + drain)
         {
             *asked = Some(now);
             cx.counters.handovers += 1;

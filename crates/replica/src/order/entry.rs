@@ -1,7 +1,7 @@
 //! One turn of one object, and taking it.
 //!
 //! An entry names its turn, so taking it twice does nothing. That is what lets an object run ahead of the
-//! Raft log, by a confirmed offer or by a fetch, and lets checkpoints ignore the log's position.
+//! Raft log, by a fetch, and lets checkpoints ignore the log's position.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,26 +9,37 @@ use smallvec::SmallVec;
 use trellis_lattice::{Key, Object, Point, Seen};
 
 use super::offer::{Attempt, Verdict};
+use super::ruling::Ruling;
 use crate::message::Message;
 use crate::object::edit_ids::{EditId, fingerprint};
 use crate::object::history::{Kept, rank};
 use crate::object::visit::Visit;
-use crate::{Outcome, RequestId, Seat, Seats};
+use crate::{Outcome, RequestId, Seat, Seats, wire};
 
 /// The content of a Raft entry.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
+    Rule(Ruling),
     Take(Box<Entry>),
-    /// This term's leader has recovered all that earlier terms held.
-    Open,
+}
+
+impl Command {
+    /// Reads no further than the kind, unless it is a ruling.
+    pub fn ruling_in(encoded: &[u8]) -> Option<Ruling> {
+        #[derive(Deserialize)]
+        enum FirstKind {
+            Rule(Ruling),
+        }
+        wire::decode(encoded).ok().map(|FirstKind::Rule(ruling)| ruling)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub key: Key,
     pub turn: u64,
-    /// The offer that this is, unchanged.
-    pub tip: Option<Attempt>,
+    /// It was proposed before its gathers had ended, and waits for a ruling.
+    pub tentative: bool,
     /// `merged − agreed` of whoever made it.
     pub delta: Bytes,
     /// Of the latest edits in the delta, which may reach a replica this way before their stream does.
@@ -77,7 +88,8 @@ impl<O: Object> Visit<'_, O> {
         // Bytes that are malformed are so at every replica, and change nothing at any.
         let _ = self.slot.object.agree(&entry.delta);
         self.slot.ids.note_all(self.cx, &entry.ids);
-        (self.slot.head.turn, self.slot.head.tip, self.slot.changed) = (entry.turn, entry.tip, true);
+        self.cx.counters.stood_by_default += u64::from(entry.tentative);
+        (self.slot.head.turn, self.slot.changed) = (entry.turn, true);
         if self.cx.settings.regions == 1 {
             // With peers, an entry is on their disks before it is taken. Alone, it is not yet on any.
             self.slot.written_in = self.cx.outbox.newest();
@@ -86,9 +98,6 @@ impl<O: Object> Visit<'_, O> {
             self.slot.object.fold(stable);
         }
         for operation in &entry.operations {
-            if self.replica.tenancy.seat.is_none_or(|me| operation.unheard.has(me)) {
-                self.slot.heard_after = entry.turn;
-            }
             let outcome = operation.step.as_ref().map(|step| self.step(operation, step));
             if self.replica.will_miss_commit(operation.asker) {
                 self.send_verdict(operation, outcome.clone(), true);

@@ -16,7 +16,6 @@ use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::life::lives::Digest;
 use crate::message::Message;
-use crate::object::task::Task;
 use crate::replica::Replica;
 use crate::{Seat, wire};
 
@@ -42,8 +41,6 @@ pub struct RaftMessage {
     at: LogEnd,
     commit: u64,
     reject: Option<u64>,
-    /// Comes with a snapshot.
-    era: u64,
     entries: Vec<Logged>,
 }
 
@@ -57,14 +54,15 @@ fn seat_of(raft_id: u64) -> Option<Seat> {
 
 pub struct Group {
     node: RawNode<RaftLog>,
-    /// Committed entries up to here have been handed to their objects.
+    /// Committed entries up to here have been handed to their objects, or are undecided.
     pub dispatched: u64,
-    /// Of those, the ones whose objects are still being read in.
+    /// Of those, the undecided ones, and those whose objects are still being read in.
     pub unapplied: BTreeSet<u64>,
     /// Entries whose commit the followers must be told of at once. Others ride on the next message.
     awaited: VecDeque<u64>,
     awaited_snapshot: Option<u64>,
-    snapshot_era: u64,
+    /// The last term in which this replica led and had dispatched all that earlier terms committed.
+    opened: u64,
 }
 
 impl Group {
@@ -77,7 +75,7 @@ impl Group {
             unapplied: BTreeSet::new(),
             awaited: VecDeque::new(),
             awaited_snapshot: None,
-            snapshot_era: 0,
+            opened: 0,
         }
     }
 
@@ -154,11 +152,30 @@ fn start(log: RaftLog, seat: Seat, applied: u64) -> RawNode<RaftLog> {
 }
 
 impl Replica {
-    pub fn propose(&mut self, cx: &mut Context, command: &Command, awaited: bool) {
+    /// Returns the index. `awaited` says that someone waits to hear of its commit.
+    pub fn propose(&mut self, cx: &mut Context, command: &Command, awaited: bool) -> u64 {
         self.group.node.propose(Vec::new(), wire::encode(command)).expect("only a leader in office proposes");
         self.election.note_proposal(cx.now());
-        if awaited {
-            self.group.awaited.push_back(self.group.raft().raft_log.last_index());
+        let index = self.group.raft().raft_log.last_index();
+        self.group.awaited.extend(awaited.then_some(index));
+        index
+    }
+
+    pub fn is_open_leader(&self) -> bool {
+        self.group.leading_term() == Some(self.group.opened)
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.is_open_leader() && !self.group.is_transferring()
+    }
+
+    /// The followers are told at once, since the commit decides what the last term left undecided.
+    fn open_term(&mut self, cx: &mut Context) {
+        if self.group.leading_term().is_some() && !self.is_open_leader() && self.group.has_committed_in_term()
+        {
+            cx.counters.terms_led += 1;
+            self.group.opened = self.group.term();
+            self.group.raft_mut().bcast_append();
         }
     }
 
@@ -178,7 +195,7 @@ impl Replica {
         let Some(seat) = self.current_seat(cx, from, lives).filter(|_| self.is_rejoined()) else { return };
         let Some(&kind) = KINDS.get(usize::from(message.kind)).filter(|_| message.term > 0) else { return };
         self.standing.rejoined = self.standing.rejoined.with(seat);
-        let RaftMessage { term, at, commit, reject, era, entries, .. } = message;
+        let RaftMessage { term, at, commit, reject, entries, .. } = message;
         let mut message = eraftpb::Message {
             msg_type: kind,
             from: raft_id(seat),
@@ -212,7 +229,6 @@ impl Replica {
                 return self.group.awaited_snapshot = Some(at.index);
             }
             MessageType::MsgSnapshot => {
-                self.group.snapshot_era = self.group.snapshot_era.max(era);
                 message.set_snapshot(self.group.log().snapshot_at(at));
             }
             _ => {}
@@ -232,7 +248,7 @@ impl Replica {
             while self.group.node.has_ready() {
                 self.take_ready(cx);
             }
-            self.advance_office(cx);
+            self.open_term(cx);
             if !self.group.node.has_ready() {
                 return;
             }
@@ -243,16 +259,16 @@ impl Replica {
         let mut ready = self.group.node.ready();
         if !ready.snapshot().is_empty() {
             let metadata = ready.snapshot().get_metadata();
-            let (start, era) =
-                (LogEnd { term: metadata.term, index: metadata.index }, self.group.snapshot_era);
+            let start = LogEnd { term: metadata.term, index: metadata.index };
             cx.counters.snapshots += 1;
-            self.write(cx, &Record::Snapshot { start, era });
-            self.skip_to(start, era);
+            self.write(cx, &Record::Snapshot { start });
+            self.skip_to(start);
         }
         if let Some(first) = ready.entries().first().map(|entry| entry.index) {
             let entries: Vec<Logged> =
                 ready.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect();
             self.group.log_mut().append(first, entries.iter().cloned()).expect("Raft appends without gaps");
+            self.undecided.note_appended(first);
             self.write(cx, &Record::Entries { first, entries });
         }
         let messages = [ready.take_messages(), ready.take_persisted_messages()];
@@ -264,8 +280,8 @@ impl Replica {
         let hard = Hard { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed };
         if std::mem::replace(&mut self.group.log_mut().hard, hard) != hard {
             self.write(cx, &Record::Hard(hard));
-            self.dispatch_committed();
         }
+        self.dispatch_committed();
         self.group.node.advance_apply();
         let committed = self.group.awaited.partition_point(|index| *index <= hard.commit);
         if self.group.leading_term().is_none() {
@@ -275,10 +291,10 @@ impl Replica {
         }
     }
 
-    pub fn skip_to(&mut self, start: LogEnd, era: u64) {
-        self.group.log_mut().skip_to(start, era);
+    pub fn skip_to(&mut self, start: LogEnd) {
+        self.group.log_mut().skip_to(start);
         self.group.dispatched = start.index;
-        self.holds.release_before(self.group.log().era);
+        self.forget_undecided();
     }
 
     fn send_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
@@ -287,10 +303,10 @@ impl Replica {
         else {
             return;
         };
-        let (mut at, mut era) = (LogEnd { term: message.log_term, index: message.index }, 0);
+        let mut at = LogEnd { term: message.log_term, index: message.index };
         if message.msg_type == MessageType::MsgSnapshot {
             let metadata = message.get_snapshot().get_metadata();
-            (at, era) = (LogEnd { term: metadata.term, index: metadata.index }, self.group.log().era);
+            at = LogEnd { term: metadata.term, index: metadata.index };
             // It is a few bytes. If the follower cannot take it yet, the next probe sends another.
             self.group.node.report_snapshot(message.to, SnapshotStatus::Failure);
         }
@@ -303,32 +319,9 @@ impl Replica {
             at,
             commit: message.commit,
             reject: message.reject.then_some(message.reject_hint),
-            era,
             entries: message.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect(),
         };
         self.tell_one(cx, to, &Message::Raft(self.lives.digest(), message));
-    }
-
-    /// Hands the newly committed entries to their objects, and lets go of the holds that they end.
-    pub fn dispatch_committed(&mut self) {
-        while self.group.dispatched < self.group.log().hard.commit {
-            let index = self.group.dispatched + 1;
-            let Some((term, command)) = self.group.log().get(index) else { break };
-            match (*term, wire::decode(command)) {
-                (_, Ok(Command::Take(entry))) => {
-                    self.holds.release(&entry.key, entry.turn, entry.operations.iter().map(|it| it.attempt));
-                    self.group.unapplied.insert(index);
-                    self.tasks.push_back((entry.key.clone(), Task::Apply(index, entry)));
-                }
-                (term, Ok(Command::Open)) => {
-                    self.group.log_mut().era = self.group.log().era.max(term);
-                    self.holds.release_before(term);
-                }
-                // The empty entry with which Raft begins a term.
-                (_, Err(_)) => {}
-            }
-            self.group.dispatched = index;
-        }
     }
 
     /// Drops the entries that every seat has. One that lags far, or is away, will catch up instead.

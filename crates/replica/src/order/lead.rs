@@ -1,7 +1,7 @@
 //! The leader's desk for one object: it gives out the turns.
 //!
-//! An offer that the leader holds may already be decided, so it is proposed unchanged, unless a witness
-//! says that it did not hold it. All other offers wait for their gather, and go into one entry together.
+//! An offer is proposed as soon as the asker's edits are here, in a tentative entry if its gather is still open.
+//! On an object that has just needed an amendment, and during a handover, offers wait for their gathers instead.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,10 +10,10 @@ use smallvec::SmallVec;
 use trellis_lattice::{Object, Seen};
 use trellis_mesh::Health;
 
-use super::entry::{Entry, Operation};
+use super::entry::{Command, Entry, Operation};
 use super::offer::{Attempt, Offer, Report};
+use super::ruling::Tentative;
 use super::tidy::Folding;
-use crate::message::Message;
 use crate::object::history::{EXPIRY_SLACK_MILLIS, Recorded};
 use crate::object::visit::Visit;
 use crate::{RequestId, Seat, Seats};
@@ -30,33 +30,36 @@ const PACE: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub struct Desk {
     term: u64,
-    /// The last turn proposed in this term, and the offer that took it.
-    tail: (u64, Option<Attempt>),
+    /// The last turn proposed in this term.
+    tail: u64,
     last_proposed: Duration,
     /// The ids in entries that are proposed and not yet taken, with their turns.
     in_flight: VecDeque<(u64, RequestId)>,
-    /// The offers held here, in the order of their turns.
-    held: VecDeque<Attempt>,
-    tallies: BTreeMap<Attempt, Tally>,
+    /// The entries that wait for a ruling, in the order of their turns.
+    pub tentative: VecDeque<Tentative>,
+    /// An amendment also holds up the turns behind it, so there is no further bet until the object is quiet.
+    pub has_amended: bool,
+    pub tallies: BTreeMap<Attempt, Tally>,
     /// An entry is wanted even without an operation.
     pub wants_entry: bool,
     pub folding: Option<Folding>,
 }
 
 #[derive(Default)]
-struct Tally {
+pub struct Tally {
     /// A report may overtake its offer.
-    offer: Option<Offer>,
+    pub offer: Option<Offer>,
     since: Duration,
     reported: Seats,
-    refused: bool,
+    /// Its operation is in a tentative entry.
+    proposed: bool,
     /// What each witness had that the asker lacked, and when it said so.
-    unseen: SmallVec<[(Seat, Seen, Duration); 1]>,
+    pub unseen: SmallVec<[(Seat, Seen, Duration); 1]>,
 }
 
 /// The clock and the health by which one look at the desk goes.
 #[derive(Clone, Copy)]
-struct Patience {
+pub struct Patience {
     now: Duration,
     limit: Duration,
     well: Seats,
@@ -79,35 +82,10 @@ impl<O: Object> Visit<'_, O> {
         Some(desk.get_or_insert_with(|| Desk { term, ..Desk::default() }))
     }
 
-    /// The last turn that is taken or proposed, and the offer that took it.
-    pub fn tail(&mut self) -> (u64, Option<Attempt>) {
-        let head = (self.slot.head.turn, self.slot.head.tip);
-        self.desk().map(|desk| desk.tail).filter(|tail| tail.0 > head.0).unwrap_or(head)
-    }
-
-    /// The leader holds only the very next turn, and none while others wait for one.
-    pub fn is_next_at_desk(&mut self, offer: &Offer) -> bool {
-        if !self.replica.takes_bids() {
-            return false;
-        }
-        let tail = self.tail();
-        let Some(desk) = self.desk() else { return false };
-        let last_held = desk.held.back().and_then(|attempt| desk.tallies[attempt].offer.as_ref());
-        let (turn, tip) = last_held.map_or(tail, |last| (last.turn(), Some(last.attempt())));
-        let offers =
-            desk.tallies.values().filter(|tally| tally.offer.is_some()).take(desk.held.len() + 1).count();
-        offer.turn() == turn + 1
-            && offer.parent().is_none_or(|parent| tip == Some(parent))
-            && offers == desk.held.len()
-            && desk.tallies.get(&offer.attempt()).is_none_or(|tally| !tally.refused)
-    }
-
-    pub fn open_tally(&mut self, me: Seat, offer: Offer, report: &Report) {
+    pub fn open_tally(&mut self, me: Seat, offer: Offer) {
         let (now, most) = (self.cx.now(), self.cx.settings.limits.waiters * self.cx.settings.regions);
         let Some(desk) = self.desk().filter(|desk| desk.term == offer.term) else { return };
-        if report.held {
-            desk.held.push_back(offer.attempt());
-        } else if desk.tallies.len() >= most {
+        if desk.tallies.len() >= most {
             return;
         }
         let tally = desk.tallies.entry(offer.attempt()).or_default();
@@ -121,7 +99,6 @@ impl<O: Object> Visit<'_, O> {
         let tally =
             desk.tallies.entry(report.attempt).or_insert_with(|| Tally { since: now, ..Tally::default() });
         tally.reported = tally.reported.with(witness);
-        tally.refused |= !report.held;
         if !report.unseen.is_empty() {
             tally.unseen.push((witness, report.unseen.clone(), now));
         }
@@ -144,59 +121,50 @@ impl<O: Object> Visit<'_, O> {
         };
         let can_propose = self.replica.can_propose();
         if can_propose {
-            self.propose_held(&mut desk, patience);
+            self.rule(&mut desk, patience);
         }
-        let paced = desk.tail.0 > turn && patience.now < desk.last_proposed + PACE;
+        let paced = desk.tail > turn && patience.now < desk.last_proposed + PACE;
         if !paced {
-            let free = can_propose && desk.held.is_empty() && self.replica.has_majority(self.cx);
-            let operations = self.gathered(&mut desk, patience, free);
+            let free = can_propose && self.replica.has_majority(self.cx);
+            let (operations, tentative) = self.gathered(&mut desk, patience, free);
             let fold = self.advance_fold(&mut desk.folding, free);
-            if free && (!operations.is_empty() || fold.is_some() || desk.wants_entry && desk.tail.0 <= turn) {
+            if free && (!operations.is_empty() || fold.is_some() || desk.wants_entry && desk.tail <= turn) {
                 self.cx.counters.settles += u64::from(operations.is_empty() && fold.is_none());
                 let (delta, ids) = self.unagreed();
-                let (key, turn) = (self.slot.key.clone(), desk.tail.0.max(turn) + 1);
-                self.propose(&mut desk, Entry { key, turn, tip: None, delta, ids, fold, operations }, true);
+                let (key, turn) = (self.slot.key.clone(), desk.tail.max(turn) + 1);
+                self.propose(&mut desk, Entry { key, turn, tentative, delta, ids, fold, operations });
             }
         }
         let idle =
-            desk.tallies.is_empty() && desk.tail.0 <= turn && !desk.wants_entry && desk.folding.is_none();
+            desk.tallies.is_empty() && desk.tail <= turn && !desk.wants_entry && desk.folding.is_none();
         self.slot.busy().desk = (!idle).then_some(desk);
     }
 
-    fn propose_held(&mut self, desk: &mut Desk, patience: Patience) {
-        // An offer that a witness refused cannot be decided, and neither can those that build on it.
-        if let Some(refused) = desk.held.iter().position(|attempt| desk.tallies[attempt].refused) {
-            desk.held.truncate(refused);
-        }
-        while let Some(&attempt) = desk.held.front() {
-            let tally = &desk.tallies[&attempt];
-            let offer = tally.offer.as_ref().expect("held with its offer");
-            let decided = offer.turn() <= self.slot.head.turn || tally.reported.covers(offer.witnesses);
-            if !decided && tally.awaits(offer, patience) {
-                break;
-            }
-            self.cx.counters.gathers_cut_short += u64::from(!decided);
-            let entry = offer
-                .entry(self.replica.tenancy.seats(), if decided { offer.witnesses } else { tally.reported });
-            desk.held.pop_front();
-            desk.tallies.remove(&attempt);
-            self.propose(desk, entry, !decided);
-        }
-    }
-
-    /// Moves every gather on. If a turn is `free`, takes out the operations that are ready for it.
-    fn gathered(&mut self, desk: &mut Desk, patience: Patience, free: bool) -> SmallVec<[Operation; 1]> {
-        let mut ready = Vec::new();
-        desk.tallies.retain(|attempt, tally| {
-            if desk.held.contains(attempt) {
+    /// Moves every gather on. If a turn is `free`, gives the operations that are ready for it, and says whether
+    /// any of their gathers is still open.
+    fn gathered(
+        &mut self,
+        desk: &mut Desk,
+        patience: Patience,
+        free: bool,
+    ) -> (SmallVec<[Operation; 1]>, bool) {
+        let (mut ready, mut tentative) = (Vec::new(), false);
+        let bets = !desk.has_amended && !self.replica.election.is_handing_over();
+        let (seats, me) = (self.replica.tenancy.seats(), self.replica.tenancy.seat.into_iter().collect());
+        desk.tallies.retain(|_, tally| {
+            if tally.proposed {
                 return true;
             }
             if patience.now > tally.since + FORGET_AFTER + patience.limit {
                 return false;
             }
             let Some(offer) = &tally.offer else { return true };
-            let Some(heard) = self.gather(tally, offer, patience).filter(|_| free) else { return true };
-            let operation = offer.operation(self.replica.tenancy.seats(), heard);
+            let heard = self.gather(tally, offer, patience);
+            if !free || heard.is_none() && !(bets && self.slot.seen().covers(&offer.seen)) {
+                return true;
+            }
+            let operation =
+                Operation { unheard: offer.unheard(seats, heard.unwrap_or(me)), ..offer.operation.clone() };
             let id = operation.id;
             if operation.step.is_some() {
                 let proposed = desk.in_flight.iter().any(|(_, other)| *other == id);
@@ -216,16 +184,20 @@ impl<O: Object> Visit<'_, O> {
                     Recorded::No => {}
                 }
             }
-            self.cx.counters.gathers_cut_short += u64::from(!heard.covers(offer.witnesses));
+            tentative |= heard.is_none();
+            self.cx.counters.slow_gathered_first += u64::from(!bets && offer.gather);
+            self.cx.counters.gathers_cut_short +=
+                u64::from(heard.is_some_and(|it| !it.covers(offer.witnesses)));
             ready.push(operation);
-            false
+            tally.proposed = true;
+            true
         });
         ready.sort_by_key(|operation| operation.time);
-        ready.into()
+        (ready.into(), tentative)
     }
 
     /// Once the operation has all that it must see, the witnesses whose edits are merged here.
-    fn gather(&mut self, tally: &Tally, offer: &Offer, patience: Patience) -> Option<Seats> {
+    pub fn gather(&mut self, tally: &Tally, offer: &Offer, patience: Patience) -> Option<Seats> {
         let mut complete = !offer.gather || !tally.awaits(offer, patience);
         let mut heard = tally.reported;
         let lacks = |visit: &mut Self, seat: Seat, seen: &Seen, since: Duration| {
@@ -245,27 +217,16 @@ impl<O: Object> Visit<'_, O> {
         complete.then_some(heard)
     }
 
-    /// `awaited` says that someone will learn of it only from Raft.
-    pub fn propose(&mut self, desk: &mut Desk, entry: Entry, awaited: bool) {
+    fn propose(&mut self, desk: &mut Desk, entry: Entry) {
         desk.in_flight.extend(entry.operations.iter().map(|operation| (entry.turn, operation.id)));
-        desk.tail = desk.tail.max((entry.turn, entry.tip));
-        (desk.last_proposed, desk.wants_entry) = (self.cx.now(), false);
-        self.replica.propose(self.cx, &super::entry::Command::Take(Box::new(entry)), awaited);
-    }
-
-    /// A replica still holds an offer for `turn`. Frees it, using the turn up if no one else has.
-    pub fn on_stale(&mut self, holder: Seat, turn: u64) {
-        if !self.replica.takes_bids() {
-            return;
-        }
-        let (key, taken) = (self.slot.key.clone(), self.slot.head.turn);
-        if turn > taken {
-            self.cx.counters.turns_burnt += 1;
-            self.desk().expect("it leads").wants_entry = true;
-        } else if self.replica.holds.on(&key).iter().all(|hold| hold.offer.turn() > turn) {
-            // Whatever is decided and not yet in Raft is held here too, unless a later term decided it.
-            let term = self.replica.group.term();
-            self.replica.tell_one(self.cx, holder, &Message::Released { key, term, turn });
+        (desk.tail, desk.last_proposed, desk.wants_entry) = (entry.turn, self.cx.now(), false);
+        let (tentative, attempts) = (entry.tentative, entry.operations.iter().map(|it| it.attempt).collect());
+        // The followers learn that a tentative entry is committed from its ruling.
+        let index = self.replica.propose(self.cx, &Command::Take(Box::new(entry)), !tentative);
+        if tentative {
+            desk.tentative.push_back(Tentative { index, seen: self.slot.seen().clone(), attempts });
+        } else {
+            attempts.iter().for_each(|attempt| drop(desk.tallies.remove(attempt)));
         }
     }
 }

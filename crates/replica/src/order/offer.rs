@@ -1,24 +1,15 @@
 //! What an asker sends to the witnesses, and what comes back.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::smallvec;
 use trellis_lattice::{Key, Seen};
 
-use super::entry::{Entry, Operation};
+use super::entry::Operation;
 use crate::life::lives::Digest;
-use crate::object::edit_ids::EditId;
 use crate::{Frontier, Outcome, RequestId, Seat, Seats, View};
 
 /// One offer of a request. Drawn at random, and sent to each witness once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Attempt(#[serde(with = "postcard::fixint::le")] pub u64);
-
-/// How many witnesses must hold an offer. Any two such sets and any majority have a seat in common,
-/// so a majority can always tell which of two rivals might have been decided.
-pub fn fast_quorum(seats: usize) -> usize {
-    seats - seats.div_ceil(4).saturating_sub(1) + usize::from(seats == 1)
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
@@ -33,20 +24,6 @@ pub struct Offer {
     pub gather: bool,
     /// All that the asker has merged.
     pub seen: Seen,
-    /// Without a bid, the offer is only a request to the leader.
-    pub bid: Option<Bid>,
-}
-
-/// A complete entry for one turn.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Bid {
-    pub turn: u64,
-    /// The undecided offer for the turn before, on which this one builds.
-    pub parent: Option<Attempt>,
-    /// How many undecided offers it builds on in all.
-    pub depth: u8,
-    pub delta: Bytes,
-    pub ids: Vec<EditId>,
 }
 
 impl Offer {
@@ -54,60 +31,26 @@ impl Offer {
         self.operation.attempt
     }
 
-    /// The turn that it bids for, or 0.
-    pub fn turn(&self) -> u64 {
-        self.bid.as_ref().map_or(0, |bid| bid.turn)
-    }
-
-    pub fn parent(&self) -> Option<Attempt> {
-        self.bid.as_ref()?.parent
-    }
-
-    /// Whether this is the one to keep, of two offers that one life has held for the same term and turn.
-    /// The first was let go because Raft broke its chain, so the second began from a later turn.
-    pub fn outlasts(&self, rival: &Offer) -> bool {
-        let depth = |offer: &Offer| offer.bid.as_ref().map(|bid| bid.depth);
-        depth(self) < depth(rival)
-    }
-
     pub fn is_well_formed(&self, seats: Seats) -> bool {
-        let named = self.witnesses.has(self.leader) && self.witnesses.has(self.operation.asker);
-        let enough = self.turn() > 0 && self.witnesses.len() >= fast_quorum(seats.len());
-        seats.covers(self.witnesses) && named && (self.bid.is_none() || enough)
+        seats.covers(self.witnesses)
+            && self.witnesses.has(self.leader)
+            && self.witnesses.has(self.operation.asker)
     }
 
-    /// Its operation, given which of all `seats` are known to have had no edit outside it.
-    pub fn operation(&self, seats: Seats, heard: Seats) -> Operation {
+    /// Whom its answer must name, given which of all `seats` are known to have had no edit outside its entry.
+    pub fn unheard(&self, seats: Seats, heard: Seats) -> Seats {
         let unheard =
             if self.gather { seats.minus(heard).without(self.operation.asker) } else { Seats::NONE };
-        Operation { unheard: unheard.or(self.operation.unheard), ..self.operation.clone() }
-    }
-
-    /// The entry that takes it just as it was offered.
-    pub fn entry(&self, seats: Seats, heard: Seats) -> Entry {
-        let bid = self.bid.clone().expect("only bids are held");
-        Entry {
-            key: self.key.clone(),
-            turn: bid.turn,
-            tip: Some(self.attempt()),
-            delta: bid.delta,
-            ids: bid.ids,
-            fold: None,
-            operations: smallvec![self.operation(seats, heard)],
-        }
+        unheard.or(self.operation.unheard)
     }
 }
 
-/// A witness's answer, the same to the asker and to the leader.
+/// A witness's answer, to the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub attempt: Attempt,
-    /// A witness that says no never holds this offer afterwards.
-    pub held: bool,
     /// The edits that the operation must see, and the asker had not.
     pub unseen: Seen,
-    /// If held: this witness was heard for every turn after this one that the offer builds on.
-    pub heard_after: u64,
 }
 
 /// The leader's answer to an asker that will not hear it from Raft in time, or that repeated a request.
@@ -121,12 +64,4 @@ pub struct Verdict {
     /// The view is the one right after the step, not a later one.
     pub exact: bool,
     pub agreed: Frontier,
-}
-
-#[test]
-fn two_fast_quorums_and_a_majority_always_meet() {
-    for seats in 2..=Seat::MOST {
-        assert!(2 * fast_quorum(seats) + seats / 2 + 1 > 2 * seats && fast_quorum(seats) <= seats);
-    }
-    assert_eq!([1, 3, 5].map(fast_quorum), [2, 3, 4], "a lone replica has no use for witnesses");
 }

@@ -28,8 +28,6 @@ pub type Logged = (u64, Bytes);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RaftLog {
     pub hard: Hard,
-    /// The last term whose `Open` entry is committed.
-    pub era: u64,
     /// The entry before the first that is kept. All up to it are in the objects.
     pub start: LogEnd,
     entries: VecDeque<Logged>,
@@ -79,9 +77,9 @@ impl RaftLog {
     }
 
     /// The objects hold everything up to `start`, which this log never had.
-    pub fn skip_to(&mut self, start: LogEnd, era: u64) {
+    pub fn skip_to(&mut self, start: LogEnd) {
         self.entries.clear();
-        (self.start, self.era) = (start, self.era.max(era));
+        self.start = start;
         self.hard.commit = self.hard.commit.max(start.index);
         self.hard.term = self.hard.term.max(start.term);
     }

@@ -28,7 +28,11 @@ pub struct Folding {
 
 impl Replica {
     pub fn tick_folds(&mut self, cx: &Context) {
-        if self.takes_bids() && self.voters(cx, Health::Well) == self.tenancy.seats() && !self.is_moving() {
+        if self.can_propose()
+            && !self.election.is_handing_over()
+            && self.voters(cx, Health::Well) == self.tenancy.seats()
+            && !self.is_moving()
+        {
             self.tasks.extend(self.unfolded.iter().take(FOLDS_A_ROUND).map(|key| (key.clone(), Task::Fold)));
         }
     }

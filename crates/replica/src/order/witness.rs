@@ -1,49 +1,22 @@
 //! The witness: what every replica does with an offer.
 
-use smallvec::SmallVec;
 use trellis_lattice::{Object, Seen};
 
-use super::entry::Entry;
 use super::offer::{Offer, Report};
 use crate::Seat;
-use crate::disk::record::Record;
-use crate::message::{Confirmed, Message};
+use crate::message::Message;
 use crate::object::visit::Visit;
 
 impl<O: Object> Visit<'_, O> {
+    /// The leader's own offers reach it with its entries, so those reports travel with the acknowledgements.
     pub fn witness(&mut self, offer: Offer) {
         let Some(me) = self.replica.tenancy.seat.filter(|me| offer.witnesses.has(*me)) else { return };
-        let mut to = crate::Seats::NONE.with(offer.leader);
-        if offer.bid.is_some() {
-            to = to.with(offer.operation.asker);
+        if offer.leader == me {
+            self.open_tally(me, offer);
+        } else if offer.operation.asker != me {
+            let report = Report { attempt: offer.attempt(), unseen: self.unseen_by(me, &offer) };
+            self.replica.tell_one(self.cx, offer.leader, &Message::Report(self.slot.key.clone(), report));
         }
-        let report = self.judge(me, offer);
-        self.replica.tell(self.cx, to, &Message::Report(self.slot.key.clone(), report));
-    }
-
-    /// The asker is a witness too, and says whether it holds its own offer. Unless it leads, it always
-    /// does, so the leader needs no report from it.
-    pub fn witness_own(&mut self, offer: Offer) -> Report {
-        let (me, leads, bids) =
-            (offer.operation.asker, offer.operation.asker == offer.leader, offer.bid.is_some());
-        let report = self.judge(me, offer);
-        assert!(leads || report.held == bids, "an asker bids only for what it can hold");
-        report
-    }
-
-    fn judge(&mut self, me: Seat, offer: Offer) -> Report {
-        let unseen = if offer.gather { self.unseen_by(me, &offer) } else { Seen::default() };
-        let leads = offer.leader == me;
-        let held = unseen.is_empty() && self.can_hold(&offer) && (!leads || self.is_next_at_desk(&offer));
-        let report = Report { attempt: offer.attempt(), held, unseen, heard_after: self.heard_after(&offer) };
-        if held {
-            self.replica.write(self.cx, &Record::Hold(offer.clone()));
-            self.replica.holds.insert(offer.clone(), false, self.cx.now());
-        }
-        if leads {
-            self.open_tally(me, offer, &report);
-        }
-        report
     }
 
     /// The edits here that the offer lacks, apart from those for which another witness will speak.
@@ -54,72 +27,5 @@ impl<O: Object> Visit<'_, O> {
                 && offer.witnesses.without(me).iter().any(|seat| lives.origin(seat) == origin)
         };
         self.slot.seen().iter().filter(|dot| !offer.seen.has(*dot) && !spoken_for(dot.origin)).collect()
-    }
-
-    /// A witness may have had an earlier link of a chain from Raft, without ever having reported on it.
-    fn heard_after(&self, offer: &Offer) -> u64 {
-        let own_parent = |child: &&Offer| {
-            let hold = self.replica.holds.at(&offer.key, offer.term, child.turn().checked_sub(1)?)?;
-            (child.parent() == Some(hold.offer.attempt()) && !hold.inherited).then_some(&hold.offer)
-        };
-        let first_held = std::iter::successors(Some(offer), own_parent).last().map_or(0, Offer::turn);
-        first_held.saturating_sub(1).min(self.slot.heard_after)
-    }
-
-    fn can_hold(&self, offer: &Offer) -> bool {
-        let (replica, head, turn) = (&*self.replica, &self.slot.head, offer.turn());
-        let held = |turn| replica.holds.at(&offer.key, offer.term, turn);
-        replica.is_rejoined()
-            && (offer.term, offer.lives) == (replica.group.term(), replica.lives.digest())
-            && turn > head.turn
-            && held(turn).is_none()
-            && offer.parent().is_none_or(|parent| match turn - 1 == head.turn {
-                true => head.tip == Some(parent),
-                false => held(turn - 1).is_some_and(|hold| hold.offer.attempt() == parent && !hold.inherited),
-            })
-    }
-
-    pub fn on_report(&mut self, witness: Seat, report: &Report) {
-        self.tally_at_leader(witness, report);
-        self.tally_at_asker(witness, report);
-    }
-
-    /// Takes a decided offer, and those that it builds on, without waiting for Raft.
-    pub fn on_confirmed(&mut self, confirmed: Confirmed, heard_after: u64) {
-        let after = self.slot.head.turn;
-        let entries =
-            self.replica.confirmed_entries(&self.slot.key, confirmed, after, heard_after).unwrap_or_default();
-        if !entries.is_empty() {
-            self.replica.write(self.cx, &Record::Confirmed { key: self.slot.key.clone(), confirmed, after });
-        }
-        for entry in entries.iter().rev() {
-            self.take_entry(entry);
-        }
-    }
-}
-
-impl crate::replica::Replica {
-    /// The entries from the confirmed one back to the one after `turn`, if all are held here.
-    pub fn confirmed_entries(
-        &self,
-        key: &trellis_lattice::Key,
-        last: Confirmed,
-        turn: u64,
-        heard_after: u64,
-    ) -> Option<SmallVec<[Entry; 1]>> {
-        let seats = crate::Seats::first(self.lives.all().len());
-        let mut attempt = Some(last.attempt);
-        let entry = |turn| {
-            let offer = &self
-                .holds
-                .at(key, last.term, turn)
-                .filter(|hold| Some(hold.offer.attempt()) == attempt)?
-                .offer;
-            attempt = offer.parent();
-            let heard =
-                if turn == last.turn || turn > heard_after { offer.witnesses } else { crate::Seats::NONE };
-            Some(offer.entry(seats, heard))
-        };
-        (turn + 1..=last.turn).rev().map(entry).collect()
     }
 }

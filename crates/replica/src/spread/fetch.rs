@@ -272,7 +272,7 @@ impl<O: Object> Visit<'_, O> {
             .recent
             .extend(outcomes.iter().filter(|kept| kept.outcome.position > slot.head.position).cloned());
         slot.head = Head { index: slot.head.index, ..head.clone() };
-        (slot.object, slot.heard_after) = (object, head.turn);
+        slot.object = object;
         self.note_piles();
     }
 }
