@@ -171,11 +171,13 @@ impl Replica {
             let ailing = leader.is_some_and(|leader| cx.reaches(self.tenancy.node(leader)));
             // In a term that has not had a leader, some candidate is counting its votes.
             let voting = leader.is_none() && term > self.group.log().end().term;
+            let wait = step * (rank + u32::from(voting)) + if ailing { AILING_GRACE } else { Duration::ZERO };
             // Each new term makes the others wait anew, so one that keeps losing must leave them more time.
-            let steps = rank + u32::from(voting) + self.election.candidacies;
+            // It is left to chance how much, or two that split the votes would stay in step.
+            let spread = step / 2 + step * 2 * self.election.candidacies;
+            let spread = spread.min(self.longest_wait(cx).saturating_sub(wait));
             self.election.candidacies += u32::from(voting && self.group.raft().vote == raft_id(me));
-            let wait = step * steps + if ailing { AILING_GRACE } else { Duration::ZERO };
-            let jitter = if voting { step.mul_f32(cx.rng.random()) / 2 } else { Duration::ZERO };
+            let jitter = if voting { spread.mul_f32(cx.rng.random()) } else { Duration::ZERO };
             (self.election.leaderless, self.election.next_try) = (Some((term, now)), now + wait + jitter);
             self.election.granted = Seats::NONE;
         }
