@@ -412,3 +412,18 @@ fn origins_are_retired_on_an_idle_shard_though_a_follower_was_once_out_of_reach(
     ",
     );
 }
+
+#[test]
+fn a_read_without_a_token_is_not_behind_because_slow_peers_keep_it_waiting() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        crash west
+        lag 1400 west
+        drop order west
+        mend west
+        wait 10000
+        bob@west read        -> milk 1, unverified
+    ",
+    );
+}

@@ -49,7 +49,8 @@ impl<O: Object> Visit<'_, O> {
             Wants::View => self.try_view(caller),
             Wants::Outcome(id) => self.try_outcome(caller, *id),
         };
-        let late = || (self.cx.now() >= caller.deadline()).then_some(Answer::Refused(Refusal::Behind));
+        // By then only the store can be keeping it.
+        let late = || (self.cx.now() >= caller.deadline()).then_some(Answer::Refused(Refusal::Overloaded));
         answer.or_else(late).map(|answer| self.answer(caller, answer)).is_some()
     }
 
@@ -93,7 +94,8 @@ impl<O: Object> Visit<'_, O> {
     pub fn hear_all_in_reach(&mut self, caller: &Caller) -> Option<Seats> {
         let in_reach = self.replica.peers_in_reach(self.cx);
         let heard = self.hear_from(in_reach, caller.arrived);
-        let waited = self.cx.since(caller.arrived) > PATIENCE + self.replica.round_trip(self.cx, in_reach);
+        let patience = PATIENCE + self.replica.round_trip(self.cx, in_reach);
+        let waited = self.cx.now() >= caller.deadline().min(caller.arrived + patience);
         let may_yet_come = self.cx.is_greeting() && in_reach != self.replica.tenancy.others();
         (waited || heard.covers(in_reach) && !may_yet_come).then_some(heard)
     }
