@@ -6,12 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use trellis_api::request::Call;
 use trellis_api::{AddRequest, ErrorCode};
-use trellis_client::{Client, Route, Submission};
+use trellis_client::{Client, Error, Route, Submission};
 
 use crate::converge::{self, Stage};
 use crate::ledger::{Checks, Ledger};
 use crate::names;
-use crate::plan::{Part, Plan, block_on, on_threads};
+use crate::plan::{CALL_DEADLINE, Part, Plan, block_on, on_threads};
 use crate::population::{Purpose, Region, Side};
 use crate::report::{Loaded, Violations};
 
@@ -77,12 +77,12 @@ pub fn load(plan: &Plan, rate: Option<f64>, violations: &mut Violations) -> Resu
 
 /// Returns how many items it added.
 async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> Result<u64> {
-    let mut pipeline = plan.connect::<(Region, Instant)>().await?;
+    let mut pipeline = plan.connect::<(Region, Option<Instant>)>().await?;
     let routes = plan.routes(Route::Region);
     let submission =
         |call, region: Region| Submission { call, route: routes[usize::from(region)].clone(), session: 0 };
     let (mut homes, mut finished, mut items) = (plan.homes(thread), Vec::new(), 0);
-    let (began, mut last_told) = (Instant::now(), Instant::now());
+    let (began, mut last_told, mut last_taken) = (Instant::now(), Instant::now(), Instant::now());
     loop {
         let ahead = Duration::from_secs_f64(items as f64 / rate).saturating_sub(began.elapsed());
         if !ahead.is_zero() {
@@ -96,7 +96,7 @@ async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> R
             for (serial, quantity) in plan.population.loaded(side) {
                 let (list, item) = (list.to_string(), names::item(side.household, side.owner, serial));
                 let add = AddRequest { list, item, quantity: Some(quantity.into()), ..Default::default() };
-                pipeline.submit(submission(Call::Add(add), side.region), (side.region, now));
+                pipeline.submit(submission(Call::Add(add), side.region), (side.region, None));
             }
             lists += 1;
         }
@@ -114,17 +114,20 @@ async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> R
         }
         pipeline.finished(&mut finished).await;
         for call in finished.drain(..) {
-            let (region, first_sent) = call.context;
+            let (region, in_doubt_since) = call.context;
             let Err(error) = call.result else {
-                items += 1;
+                (items, last_taken) = (items + 1, now);
                 continue;
             };
+            // An add that was only ever refused may be sent for as long as others get through.
+            let doubt = matches!(error, Error::Unknown { .. }).then(|| now - CALL_DEADLINE);
+            let in_doubt_since = in_doubt_since.or(doubt);
             let may_pass =
                 matches!(error.code(), ErrorCode::Overloaded | ErrorCode::Unknown | ErrorCode::NoReplica);
-            if !may_pass || first_sent.elapsed() > GIVE_UP_AFTER {
+            if !may_pass || in_doubt_since.unwrap_or(last_taken).elapsed() > GIVE_UP_AFTER {
                 bail!("cannot load in {}: {error}", plan.scenario.regions[usize::from(region)].name);
             }
-            pipeline.submit(submission(call.call, region), call.context);
+            pipeline.submit(submission(call.call, region), (region, in_doubt_since));
         }
     }
 }
