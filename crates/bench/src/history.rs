@@ -106,6 +106,11 @@ impl Recorder {
         self.sink.send(Fault::DiskLost { node: node.into(), since_us, at_us: self.sink.micros(at) });
     }
 
+    pub fn disk_away(&self, node: &str, since: Instant, at: Instant) {
+        let (since_us, at_us) = (self.sink.micros(since), self.sink.micros(at));
+        self.sink.send(Fault::DiskAway { node: node.into(), since_us, at_us });
+    }
+
     /// Waits for the file to be complete, which it is once every observer has been dropped.
     pub fn finish(self) -> Result<()> {
         drop(self.sink);

@@ -91,6 +91,15 @@ fn the_peak_is_answered_rightly_while_a_node_and_a_region_fail() {
 }
 
 #[test]
+fn the_last_edits_of_a_replaced_node_come_back_with_it() {
+    let faults = r#"faults = [
+        { at_s = 9.4, cut = ["west-1"] }, { at_s = 10, lose = ["west-1"] }, { at_s = 11, heal = [] },
+        { at_s = 44, start = [] }, { at_s = 50, rest = [] },
+    ]"#;
+    run("peak", 30, &[faults, "cluster.nodes_per_region = 2", "cluster.node.replace_after_s = 5"]);
+}
+
+#[test]
 fn no_claim_fails_while_the_cluster_doubles_and_halves() {
     let report = run("grow", 50, &[]);
     expect(&report, "failed_claims", 0.0..=0.0);

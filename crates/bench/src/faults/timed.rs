@@ -16,6 +16,10 @@ use crate::{cast, nodes};
 pub const LEADER: &str = "$leader";
 /// Someone else's fault may come a little early, and then the leader could no longer be named.
 const NAME_AHEAD: Duration = Duration::from_secs(1);
+/// For how long before its loss a node may have taken edits that reached nobody else.
+const LAST_MOMENTS: Duration = Duration::from_secs(5);
+/// By how much someone else's fault may be late.
+const LATE: Duration = Duration::from_secs(1);
 const STUTTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +35,8 @@ pub struct TimedFault {
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
     Kill(Vec<String>),
+    /// Nodes that are killed, and stay down until they have been replaced. Their last edits come back with them.
+    Lose(Vec<String>),
     /// Without a name, all that are down.
     Start(Vec<String>),
     /// To everyone else this is a loss of power: no connection closes, and nothing answers.
@@ -56,6 +62,7 @@ impl Fault {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Kill(_) => "kill",
+            Self::Lose(_) => "lose",
             Self::Start(_) => "start",
             Self::Pause(_) => "pause",
             Self::Stutter(_) => "stutter",
@@ -71,15 +78,15 @@ impl Fault {
 
     pub fn names(&self) -> &[String] {
         use Fault::*;
-        let (Kill(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names) | Cut(names)
-        | CutOneWay(names) | Heal(names) | Join(names) | Leave(names) | Rest(names)) = self;
+        let (Kill(names) | Lose(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names)
+        | Cut(names) | CutOneWay(names) | Heal(names) | Join(names) | Leave(names) | Rest(names)) = self;
         names
     }
 
     pub fn names_mut(&mut self) -> &mut Vec<String> {
         use Fault::*;
-        let (Kill(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names) | Cut(names)
-        | CutOneWay(names) | Heal(names) | Join(names) | Leave(names) | Rest(names)) = self;
+        let (Kill(names) | Lose(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names)
+        | Cut(names) | CutOneWay(names) | Heal(names) | Join(names) | Leave(names) | Rest(names)) = self;
         names
     }
 
@@ -95,7 +102,7 @@ impl Fault {
         let names = self.names();
         saboteur.announce(self.kind(), names);
         match self {
-            Self::Kill(_) => saboteur.each(names, LocalCluster::kill),
+            Self::Kill(_) | Self::Lose(_) => saboteur.each(names, LocalCluster::kill),
             Self::Start(_) => saboteur.each(names, LocalCluster::start),
             Self::Pause(_) => saboteur.each(names, LocalCluster::pause),
             Self::Stutter(_) => stutter(saboteur, names, STUTTER, until),
@@ -122,6 +129,19 @@ pub(super) fn stutter(saboteur: &Saboteur, names: &[String], beat: Duration, unt
     Ok(())
 }
 
+/// For each shard, if any node is lost: the regions in which it passes to a node that lacks the last one's edits.
+pub fn orphaned_seats(scene: &Scene) -> Vec<u8> {
+    let losses = scene.plan.scenario.faults.iter().filter(|timed| matches!(timed.fault, Fault::Lose(_)));
+    let lost: Vec<_> = losses.flat_map(|timed| timed.fault.names()).collect();
+    let regions = |shard| {
+        nodes::replicas_of_shard(scene.map, shard)
+            .filter(|member| lost.contains(&&member.name))
+            .filter_map(|member| scene.plan.region_of(Some(member)))
+            .fold(0, |bits, region| bits | 1 << region)
+    };
+    (0..if lost.is_empty() { 0 } else { scene.map.shards.len() }).map(regions).collect()
+}
+
 /// Finds a misspelt name before the lists are loaded.
 pub fn validate(faults: &[TimedFault], members: &[Member]) -> Result<()> {
     for name in faults
@@ -142,7 +162,7 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
         if scene.plan.scenario.hot_list.is_some() {
             eprintln!("-- {LEADER} leads the list {}", cast::hot_list_name(scene));
         }
-        if faults.iter().any(|timed| timed.fault.is_about_spares() || matches!(timed.fault, Fault::Rest(_))) {
+        if faults.iter().any(|timed| timed.fault.is_about_spares() || matches!(timed.fault, Fault::Lose(_))) {
             scene.plan.recorder.iter().for_each(|recorder| recorder.shards_begin_to_move());
         }
         for TimedFault { at_s, fault } in &faults {
@@ -176,6 +196,10 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
                 *at_s = scene.seconds_now();
             }
             None => eprintln!("-- due: {} {}", fault.kind(), fault.names().join(" ")),
+        }
+        if let (Fault::Lose(names), Some(recorder)) = (&*fault, &scene.plan.recorder) {
+            let now = Instant::now();
+            names.iter().for_each(|name| recorder.disk_away(name, now - LAST_MOMENTS, now + LATE));
         }
     }
     Ok(faults)

@@ -1,8 +1,8 @@
 //! The ledgers of all the sides that one thread has touched, and the way from an answer to its ledger.
 
 use foldhash::{HashMap, HashMapExt};
-use trellis_api::ErrorCode;
 use trellis_api::response::Answer;
+use trellis_api::{ErrorCode, shard_of};
 use trellis_client::{CallExt, Error, Finished};
 
 use super::UnderWay;
@@ -15,13 +15,14 @@ pub struct Books {
     pub by_side: HashMap<Side, u32>,
     pub checks: Checks,
     earlier_runs: u32,
+    orphaned_seats: Vec<u8>,
 }
 
 impl Books {
     /// Growing a table of millions would hold up the thread's calls, so it starts at its `expected` size.
-    pub fn new(earlier_runs: u32, expected: usize) -> Self {
+    pub fn new(earlier_runs: u32, expected: usize, orphaned_seats: Vec<u8>) -> Self {
         let (ledgers, by_side) = (Vec::with_capacity(expected), HashMap::with_capacity(expected));
-        Self { ledgers, by_side, checks: Checks::default(), earlier_runs }
+        Self { ledgers, by_side, checks: Checks::default(), earlier_runs, orphaned_seats }
     }
 
     pub fn open(&mut self, population: &Population, side: Side) -> u32 {
@@ -41,9 +42,15 @@ impl Books {
             Ok(answer) => answer,
             Err(error) => return self.failed(*ledger, ticket, error),
         };
+        // A region whose replica is replaced does not answer for all that it took. In the end it must.
+        let orphaned = match self.orphaned_seats.len() as u32 {
+            0 => 0,
+            shards => self.orphaned_seats[shard_of(call.list(), shards) as usize],
+        };
         let (region, repeated) = (plan.region_of(node.as_deref()), *repeated);
         let (ledger, checks) = (&mut self.ledgers[*ledger as usize], &mut self.checks);
         ledger.allow_for(&plan.lost_disks, region);
+        let region = region.filter(|region| orphaned & 1 << region == 0);
         let echoes = |id: &str, token: &str| call.id() == Some(id) && !token.is_empty();
         match answer {
             Answer::Shown(shown)

@@ -20,6 +20,7 @@ use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Verdict, shard_of};
 use trellis_client::{CallExt, Finished, Pipeline, Route, Sent, Submission};
 
+use crate::faults::orphaned_seats;
 use crate::ledger::{Intent, Ticket};
 use crate::plan::{CALL_DEADLINE, Part, Plan, sleep_until};
 use crate::population::Purpose;
@@ -136,7 +137,7 @@ pub async fn drive(scene: &Scene<'_>, thread: Part) -> Result<Driven> {
         overlaps: crate::cast::overlaps(scene),
         session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,
         arrivals,
-        books: Books::new(timing.earlier_runs, shoppers.sessions_within(end)),
+        books: Books::new(timing.earlier_runs, shoppers.sessions_within(end), orphaned_seats(scene)),
         shoppers,
         races: Races::new(plan, thread, timing.earlier_runs, end),
         tally: Tally::default(),
