@@ -16,6 +16,7 @@ Start with the first two.
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
+| [thousand-nodes](thousand-nodes.md) | What a thousand nodes cost, and two ways of making them cheaper that were not kept |
 | [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |
 | **Around it** | |
 | [security](security.md) | Signed credentials, checked at the door, and one switch for all of it |

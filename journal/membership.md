@@ -44,8 +44,8 @@ under a minute, which would delay one claim in fifty and so own the slowest 1%. 
 in 250. So that is the default while edits are coming in. An idle cluster, and the seats of a dead node, are not paced.
 
 `grow.toml` at scale 0.01, with a smaller stock of lists, doubled and halved in at most 266 s each. No request failed,
-nothing was violated, and the shards ended even. **Its ratio of waits is not yet known.** The run printed 11.8, but the
-machine's load passed 200 in the middle of it, and the generator itself sent 1.8 s late at p99.
+nothing was violated, and the shards ended even. Its waits meant nothing on so busy a machine. On separate ones
+their ratio is 1.28 ([scaling](../docs/scaling.md)).
 
 ## What the tests found
 
@@ -58,6 +58,10 @@ machine's load passed 200 in the middle of it, and the generator itself sent 1.8
   it opens its doors, for at most 1.5 s. One that reaches nobody still serves; `docs/operating.md` states that limit.
 - `/readyz/ordered` flapped on every node during moves, because some shard was always between leaders. Shards on the
   move no longer count.
+- A node stayed `leaving` for ever, in two of ten runs on a busy machine. It had left a shard, saw that the others had
+  edits which it lacked, and asked for them again. So it followed the shard, and was never quiet enough to erase it.
+  The simulator had not seen this, because its shoppers stop before it demands rest. Now only tenants and successors
+  ask, and a story keeps shopping through three moves.
 
 ## A hundred nodes on one machine
 
