@@ -11,6 +11,8 @@ Start with the first two.
 | [lattice](lattice.md) | How a list is held, so that an edit costs the same on a long list and a removal leaves nothing |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
+| [one-round-trip](one-round-trip.md) | Deciding a claim while gathering for it, so that it waits only for the farthest region |
+| [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
@@ -27,3 +29,7 @@ Start with the first two.
 | [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
+| **Measuring** | |
+| [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
+| [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |
+| [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
