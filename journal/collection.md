@@ -68,6 +68,24 @@ Three things follow, and each has a line of code:
 
 An object that has retired nothing is stored as it was before there were retirements.
 
+**What it gained.** A list of 20 items is edited in each life of its replicas, and compared with a fresh one.
+
+| Against the fresh list | Without retiring, 40 restarts | With it, 200 restarts, two runs | Target |
+|---|---|---|---|
+| Version vector | 11× | 1.5×, 2.0× | 2× |
+| Token | 8.6× | 1.4×, 1.8× | 2× |
+| Stored size | | 1.14×, 1.19× | 2× |
+
+    trellis bench scenarios/tombstones.toml --scale 0.001 --json --node-setting threads=2
+
+Only the background is scaled. Both [runs](../docs/reports/tombstones-restarts.json) were on one busy machine; the report of the
+earlier one without retiring was not kept. The second has no room to spare, and the benchmark stops waiting once a
+figure is within the target. What holds always is a bound, not a ratio: at rest a vector names the present lives, at most three
+ended ones, and the retirements. The simulator demands that of every seed.
+
+**What reading it again found.** `trellis status --verify` joined the replicas' vectors into a goal. Across a retirement
+nobody covers that join, so it would have called a sound list behind.
+
 ## Trimming the logs
 
 A Raft entry is dropped once every seat's objects include it, but no more than 2,048 applied entries are kept for a

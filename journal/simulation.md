@@ -4,7 +4,7 @@
 Tests on real processes meet them rarely, and cannot meet one twice.
 
 **The choice.** `crates/sim` runs the real hosts, mesh and log on one thread, on a seeded network, disk, store and clock.
-Clients' histories go to `trellis-check`. From inside it adds: equal turns have equal agreed states; every request is answered once,
+Clients' histories go to `trellis-check`. From inside it adds: equal turns have equal agreed states; no term has two leaders; every request is answered once,
 within five seconds; a connected, settled majority orders, and a minority refuses within a second; a healed cluster settles, converges
 without the help of a claim, and falls silent with nothing pending; a calm one fails no request. One seed in 32 is run twice, and must give one trace.
 
@@ -14,11 +14,14 @@ without the help of a claim, and falls silent with nothing pending; a calm one f
 A seed means something only on the commit that ran it, so each bug is kept as a story (`tests/bugs.rs`), not as a seed.
 Not simulated: threads, sockets, the real object store, passing requests on, and `crates/map` (the simulator's operator moves seats by `Tenant`'s rules).
 
-## The last long run
+## The long runs
 
-**100,000 clean seeds have not been reached.** A run of 100,000 failed 14: eleven from bugs in the table below, and three from mistakes of the simulator's own.
-With those mended, seeds 0 to 59,999 were run again, and 1 failed: see "Known, and not mended". That run had 30,586,101 answers, 1,386,745 faults drawn,
-and 746,115 starts of a node. Every path that the replicas count was taken; the rarest, `unsalvageable_edits`, 271 times.
+[Testing](../docs/testing.md) has the last one. The first run of 100,000 failed 14 seeds: eleven from bugs, and three from
+mistakes of the simulator's own. Every later change to the protocol was followed by tens of thousands more.
+
+**One clean run proves less than it seems.** The worst bug below, two outcomes for one turn, failed one seed in 100,000, after
+over 200,000 had been run without showing it. It needs only a change of leader and a list that is not in memory. Duels on
+cold lists were added for it, and still do not find it in 400 seeds. Only its story does.
 
 ## Bugs found
 
@@ -46,42 +49,37 @@ Each story was run without its fix and failed, except where noted.
 | A handover recovered offers that the old leader would have refuted, and gave up on verdicts that Raft was about to bring | `unknown` and `unheard` in a calm run | `a_handover_under_load…` |
 | A fetch carried an asker past its own step | `unknown` in a calm run | `a_fetch_does_not_carry…` |
 | An offer taken by way of the next one in its chain named every region unheard | `unheard` in a calm run | `a_claim_that_is_taken_by_way…` |
+| A minority believed a relay whose word was seconds old. A way round now counts only under 2 s | `unknown` where `no_majority` is promised | `a_minority_does_not_believe…` |
+| A new leader read a list in, and met an offer before the committed entries that waited behind it, so it gave their turn away again | one id took two positions, 1 seed in 100,000 | `a_new_leader_does_not_give_away…` |
+| A retry was acknowledged for a first copy that salvage then lost | an acknowledged edit absent | `a_retry_is_not_acknowledged…` (not run without its fix) |
+| Late pre-votes were counted, and a candidate that could not win kept the better log from standing | a majority did not order | `a_candidate_that_needs…` |
+| The fix for that made every loser wait the same longest time, so two kept splitting the votes | the same | none: no short story reached it |
+| An ailing candidate was let through after 2 s, before the well ones' turn on long links | the same | none: no short story reached it |
+| Collection waited for a follower that lacked nothing, on an idle shard | work pending for ever | `origins_are_retired_on_an_idle…` |
+| A read ran out of time waiting for slow peers | `behind` without a token | `a_read_without_a_token…` |
 
 ## Known, and not mended
 
-- A minority whose own link crawls (over a second each way) hears late that its relay has lost the others. Three seconds after a cut it may still
-  offer a claim, and answer `unknown` where `no_majority` is promised.
 - A link that drops frames while every heartbeat passes is not noticed. TCP makes that unlikely, so such faults are ended before progress is demanded.
 
 ## Where the simulator was wrong
 
-- It gave a queue of up to fifteen moves 30 s in all. Each step of the map now has that long.
-- It held a node that the map had let go to a replica's promises. Such a node's edits are owed only a merge in the end, which is still demanded.
-- It took a node that had erased a shard and got the seat back for the same replica. Until it is settled, its answers count as those of an unknown one.
+Each correction was read by someone who had not written it. The first three excused more than they had to, and were narrowed.
+
+- It gave a queue of up to fifteen moves 30 s in all. Each step of the map now has that long. A shard that is not moving still has 30 s.
+- It held a node that the map had let go to a replica's promises. Its edits are owed only a merge in the end, which is still demanded,
+  and only in the shard that let it go.
+- It took a node that had erased a shard and got the seat back for the same replica. Until it is first settled, it goes by another name.
 - Healed links stayed blocked behind packets that a lag still held.
+- It excused a bare majority whenever the map changed. Now only a change of one of its own seats does.
+- An answer's token had to name every dot of the request's. It may now leave out those agreed before a retirement that it includes.
+- Stories assumed that the west leads. They now wait until it does.
 
 ## Can it fail?
 
-Mistakes were planted in a copy, one at a time, and 1,000 seeds run on each, before the duels were added.
+`scripts/plant-mistakes` breaks one rule at a time; [testing](../docs/testing.md#can-the-checks-fail) has the results.
 
-| Mistake | Seeds that failed | Mostly caught by |
-|---|---|---|
-| Answer before the sync | 53 | the history; a counter's books |
-| Send frames before the sync | 52 | the same |
-| Keep the origin across restarts | 132 | the history |
-| Vote from an old disk | 6 | two agreed states |
-| Adopt no holds on rejoining | 9 | an entry that skips a turn |
-| Recall nothing as a new leader | 53 | two agreed states; a skipped turn |
-| Skip the gather | 430 | the history |
-| Forget ids once they are in the store | 569 | the history |
-| Ignore a read's token | 578 | a token that went back |
-| Drop changes without catching up | 656 | replicas that did not converge |
-| Ignore the digest of lives | 28 | only as replicas that never fall silent |
-| Decide with three witnesses | 0 | |
-| Never touch strays | 0 | |
-| Vote in the term adopted on rejoining | 0 | |
-| Count holds from a witness's earlier life | 0 | |
-
-The misses led to *duels*: nearly a third of the seeds now have little but rival claims, brief faults, and frames that are lost or held up while heartbeats
-pass, so that the fast path stays open. With them, three witnesses fail 4 seeds in 600. The last three mistakes still pass 600 seeds:
-random runs are weak on races that need three or four exact moves, and `crates/model` is the better tool for those.
+At first, four mistakes passed 1,000 seeds: deciding with three witnesses, never touching strays, voting in the term adopted on rejoining, and counting
+holds from a witness's earlier life. The misses led to *duels*: nearly a third of the seeds have little but rival claims, brief faults, and frames that are
+lost or held up while heartbeats pass, so that the fast path stays open. That caught the first. Random runs are weak on races that need three or four
+exact moves, so the other three are told as stories (`tests/races.rs`). Those depend on timing: after a change to the protocol, run the script to see that they still bite.
