@@ -31,7 +31,8 @@ pub enum Task {
     },
     /// A page of fetched outcomes, up to this position, is in the store.
     Staged(NodeId, u64, bool),
-    Pull(Summary),
+    /// Listed by the catch-up with this id.
+    Pull(u64, Summary),
     /// Fetches the object from every peer in reach, unless it has come this far.
     Seek(Frontier),
 

@@ -30,7 +30,7 @@ impl<O: Object> Visit<'_, O> {
             Task::ServeWith(to, fetch, stored, through) => self.serve(to, fetch, stored, through),
             Task::Fetched { from, fetched, salvaging } => self.on_fetched(from, fetched, salvaging),
             Task::Staged(from, through, bulk) => self.on_staged(from, through, bulk),
-            Task::Pull(summary) => self.pull(&summary),
+            Task::Pull(id, summary) => self.pull(id, &summary),
             Task::Seek(frontier) if self.covers(&frontier) => {}
             Task::Seek(_) => _ = self.hear_from(self.replica.peers_in_reach(self.cx), self.cx.now()),
 

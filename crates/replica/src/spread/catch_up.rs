@@ -96,7 +96,8 @@ pub struct Pull {
     queues: [VecDeque<Summary>; 2],
     in_flight: BTreeSet<Key>,
     moved: Duration,
-    began: Duration,
+    /// When the first page came. Only a fetch sent since then is sure to get all that was listed.
+    listed: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -168,7 +169,7 @@ impl Replica {
                 queues,
                 in_flight,
                 moved: now,
-                began: now,
+                listed: now,
             });
             let mark = Mark { have: self.streams.have(), index: self.copied() };
             self.send(
@@ -219,7 +220,7 @@ impl Replica {
             let summary = queue.pop_front().expect("just seen");
             cx.window.take();
             pull.in_flight.insert(summary.key.clone());
-            self.tasks.push_back((summary.key.clone(), Task::Pull(summary)));
+            self.tasks.push_back((summary.key.clone(), Task::Pull(pull.id, summary)));
         }
         if pull.queued() < cx.settings.limits.listed_objects
             && let (Listing::More(from_key), Some(span)) = (&mut pull.listing, &pull.span)
@@ -270,7 +271,9 @@ impl<O: Object> Shard<O> {
     pub fn on_listed(&mut self, cx: &mut Context, listed: Listed) {
         let Some(mut pull) = self.replica.pull.take_if(|pull| pull.id == listed.pull) else { return };
         pull.moved = cx.now();
-        pull.span = Some(listed.span);
+        if pull.span.replace(listed.span).is_none() {
+            pull.listed = cx.now();
+        }
         for summary in listed.objects {
             let need = if self.is_in_use(cx, &summary.key) { Need::Soon } else { Need::Someday };
             pull.queues[need as usize].push_back(summary);
@@ -316,12 +319,11 @@ impl<O: Object> Shard<O> {
 }
 
 impl<O: Object> Visit<'_, O> {
-    pub fn pull(&mut self, summary: &Summary) {
+    /// The object may have been read in for so long that another catch-up is under way, which wants more of it.
+    pub fn pull(&mut self, id: u64, summary: &Summary) {
         let has_it = self.covers(&summary.frontier) && self.slot.head.index >= summary.index;
-        let Some(pull) = self.replica.pull.as_mut().filter(|pull| pull.in_flight.contains(&summary.key))
-        else {
-            return;
-        };
+        let is_wanted = |pull: &&mut Pull| pull.id == id && pull.in_flight.contains(&summary.key);
+        let Some(pull) = self.replica.pull.as_mut().filter(is_wanted) else { return };
         pull.moved = self.cx.now();
         if has_it && !summary.fresh_ids {
             pull.in_flight.remove(&summary.key);
@@ -336,7 +338,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn pulled(&mut self, from: NodeId, server: Origin, sent: Duration) {
         let ours = |pull: &&mut Pull| {
             pull.from == from
-                && sent >= pull.began
+                && sent >= pull.listed
                 && pull.span.as_ref().is_some_and(|span| span.server == server)
         };
         let Some(pull) = self.replica.pull.as_mut().filter(ours) else { return };
