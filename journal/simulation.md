@@ -21,7 +21,8 @@ mistakes of the simulator's own. Every later change to the protocol was followed
 
 **One clean run proves less than it seems.** The worst bug below, two outcomes for one turn, failed one seed in 100,000, after
 over 200,000 had been run without showing it. It needs only a change of leader and a list that is not in memory. Duels on
-cold lists were added for it, and still do not find it in 400 seeds. Only its story does.
+cold lists were added for it, and still do not find it in 400 seeds. Only its story does. They did find the last bug in the table, again in one seed of
+100,000. So there are probably more that are as rare.
 
 ## Bugs found
 
@@ -57,6 +58,7 @@ Each story was run without its fix and failed, except where noted.
 | An ailing candidate was let through after 2 s, before the well ones' turn on long links | the same | none: no short story reached it |
 | Collection waited for a follower that lacked nothing, on an idle shard | work pending for ever | `origins_are_retired_on_an_idle…` |
 | A read ran out of time waiting for slow peers | `behind` without a token | `a_read_without_a_token…` |
+| A task of an abandoned catch-up waited for a slow store, and then ticked its list off for the next catch-up | an entry that skips a turn, 1 seed in 100,000; in the story, an edit that never arrives | `a_catch_up_that_was_abandoned…` |
 
 ## Known, and not mended
 

@@ -427,3 +427,28 @@ fn a_read_without_a_token_is_not_behind_because_slow_peers_keep_it_waiting() {
     ",
     );
 }
+
+#[test]
+fn a_catch_up_that_was_abandoned_does_not_tick_off_a_list_for_the_next() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 100
+        drop live west from east
+        drop bulk west central north south from east
+        ann@west add milk 1  -> ok
+        ann@east read        -> milk 1           # so the first catch-up will list nothing that is lacking
+        wait 70000
+        heal
+        drop live west from east
+        drop bulk west from east
+        crawl 40000 east
+        wait 11000
+        ann@west add milk 1  -> ok
+        wait 40000
+        heal
+        wait 10000
+        bob@east read        -> milk 2
+    ",
+    );
+}
