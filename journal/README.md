@@ -32,4 +32,5 @@ Start with the first two.
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |
+| [thousand-nodes](thousand-nodes.md) | What it took to run a thousand nodes, tried on a tenth first |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
