@@ -10,6 +10,7 @@ mod key;
 pub mod list;
 mod object;
 mod points;
+mod prefetch;
 pub mod register;
 mod table;
 mod version;
@@ -18,6 +19,7 @@ mod wire;
 pub use any::AnyObject;
 pub use key::Key;
 pub use object::{Malformed, Object, Point, Rejected};
+pub use prefetch::prefetch;
 pub use version::{Dot, Origin, Seen};
 
 /// An edit as its object's type encodes it. Most fit inline.

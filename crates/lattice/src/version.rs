@@ -77,6 +77,10 @@ impl Seen {
         self.0.iter().copied()
     }
 
+    pub fn prefetch(&self) {
+        crate::prefetch(&self.0[..]);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

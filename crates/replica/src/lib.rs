@@ -31,10 +31,11 @@ mod wire;
 pub use disk::backup;
 pub use disk::digest::Digest;
 pub use disk::job::{Done, Job, JobKind};
+pub use host::Host;
 pub use host::outbox::{BatchId, Output};
+pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
-pub use host::{Host, PREFETCHED};
 pub use placement::{Seat, Seats, ShardId, Tenant};
 pub use request::{
     Action, Answer, EditBytes, Frontier, Outcome, Refusal, Request, RequestId, SyncLevel, Ticket, View,
@@ -43,3 +44,10 @@ pub use wire::{describe_batch, describe_frame, split};
 
 /// Seeded by the host, so that a simulated run repeats exactly and a client cannot aim at a bucket.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+
+/// For a set that is nearly always empty. One that ever held anything keeps a node, which `remove` would wait for.
+fn remove_rare<T: Ord>(set: &mut std::collections::BTreeSet<T>, member: &T) {
+    if !set.is_empty() {
+        set.remove(member);
+    }
+}

@@ -77,6 +77,8 @@ impl Message<'_> {
         match self {
             Self::Change(Change { key, .. })
             | Self::Offer(Offer { key, .. })
+            | Self::Report(key, _)
+            | Self::Confirmed(key, ..)
             | Self::Fetch(Fetch { key, .. }) => Some(key),
             _ => None,
         }

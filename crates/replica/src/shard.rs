@@ -20,11 +20,19 @@ const CHORES_EVERY: Duration = Duration::from_millis(100);
 const DOZE_AFTER: Duration = Duration::from_secs(2);
 const DOZING_CHORES_EVERY: Duration = Duration::from_secs(5);
 
+/// What input a shard has had in this turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stirred {
+    No,
+    /// Only for its objects. Unless something waits on one of them, Raft can have nothing new to say.
+    Objects,
+    Wholly,
+}
+
 pub struct Shard<O> {
     pub replica: Replica,
     pub cache: Cache<O>,
-    /// It has had input in this turn.
-    pub stirred: bool,
+    pub stirred: Stirred,
     last_input: Duration,
     next_chores: Duration,
     awaits_leader: bool,
@@ -37,7 +45,7 @@ impl<O: Object> Shard<O> {
         Self {
             replica: Replica::new(cx, id),
             cache: Cache::new(cx),
-            stirred: false,
+            stirred: Stirred::No,
             last_input: cx.now(),
             next_chores: Duration::ZERO,
             awaits_leader: false,
@@ -159,6 +167,10 @@ impl<O: Object> Shard<O> {
 
     /// Ends a turn: looks again at whatever waits on the objects that were visited, and drives Raft.
     pub fn flush(&mut self, cx: &mut Context) {
+        let stirred = std::mem::replace(&mut self.stirred, Stirred::No);
+        if stirred == Stirred::Objects && self.cache.lists.stirred.is_empty() {
+            return self.cache.start_loads(cx, self.replica.id);
+        }
         loop {
             self.replica.drive_raft(cx);
             let had_tasks = !self.replica.tasks.is_empty();
@@ -176,7 +188,6 @@ impl<O: Object> Shard<O> {
         }
         self.cache.start_loads(cx, self.replica.id);
         self.awaits_leader |= self.replica.tenancy.seat.is_some() && self.replica.group.leader().is_none();
-        self.stirred = false;
     }
 
     /// Whether it wants this tick. A host has hundreds of shards, so this looks at little unless there is

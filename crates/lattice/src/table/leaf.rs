@@ -5,8 +5,8 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::{Body, Verdict};
-use crate::Malformed;
 use crate::wire::{Put, Reader};
+use crate::{Malformed, prefetch};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Row<'a> {
@@ -76,19 +76,10 @@ pub(crate) fn compare(mut left: &[u8], mut right: &[u8]) -> Ordering {
     left.iter().cmp(right)
 }
 
-/// Each row's place depends on the row before, so a walk over a cold leaf would wait for memory once for
-/// every row. These loads depend on nothing, so the processor waits for all of them at once.
-#[inline]
-pub(super) fn prefetch(leaf: &[u8]) {
-    const CACHE_LINE: usize = 64;
-    for &byte in leaf.iter().step_by(CACHE_LINE) {
-        std::hint::black_box(byte);
-    }
-}
-
 /// Where the row of that name is, with its body; or the empty place where it would go.
 #[inline]
 pub(super) fn find<'a>(leaf: &'a [u8], name: &[u8]) -> (Range<usize>, Option<&'a [u8]>) {
+    // Each row's place depends on the row before, so a walk over a cold leaf would wait once for every row.
     prefetch(leaf);
     let (mut rows, mut start) = (Rows(leaf), 0);
     while let Some(row) = rows.next() {
@@ -120,7 +111,7 @@ pub(super) fn update(
 
 /// Like [`update`], for every row in turn.
 pub(super) fn sweep(leaf: &mut Vec<u8>, decide: &mut impl FnMut(Row, &mut Body) -> Verdict) -> Option<isize> {
-    prefetch(leaf);
+    prefetch(&leaf[..]);
     let (mut start, mut grown, mut body) = (0, None, Body::new());
     loop {
         let mut rows = Rows(&leaf[start..]);

@@ -9,7 +9,7 @@ mod leaf;
 
 use smallvec::SmallVec;
 
-use crate::Seen;
+use crate::{Seen, prefetch};
 pub(crate) use leaf::{Row, Rows, compare, put_row};
 
 /// A table is one leaf up to this many bytes, and again once it has shrunk to half of that.
@@ -82,7 +82,7 @@ impl Table {
     #[inline]
     pub fn prefetch(&self) {
         if let Node::Leaf(leaf) = &self.root {
-            leaf::prefetch(leaf);
+            prefetch(&leaf[..]);
         }
     }
 
@@ -156,7 +156,7 @@ impl Node {
     fn visit<'a>(&'a self, since: Option<&Seen>, visit: &mut impl FnMut(Rows<'a>)) {
         match self {
             Self::Leaf(leaf) => {
-                leaf::prefetch(leaf);
+                prefetch(&leaf[..]);
                 visit(Rows(leaf));
             }
             Self::Branch(children) => {

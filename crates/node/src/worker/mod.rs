@@ -16,12 +16,13 @@ mod tickets;
 mod turnstile;
 mod waiting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::watch;
-use trellis_lattice::AnyObject;
+use trellis_lattice::{AnyObject, prefetch};
 use trellis_mesh::{NodeId, Peers};
 use trellis_replica::{Output, PREFETCHED};
 
@@ -44,7 +45,8 @@ pub type Host = trellis_replica::Host<AnyObject>;
 
 /// A turn takes no more requests after this long, so that those it has taken get their answers.
 const LONGEST_INTAKE: Duration = Duration::from_millis(2);
-const REQUESTS_BETWEEN_CLOCK_READINGS: usize = 16;
+/// Further into a frame, the processor sees for itself what will be read next.
+const FRAME_START: usize = 512;
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 const SWEEP_WAITS_EVERY: Duration = Duration::from_secs(1);
 /// With this much waiting for the disk, peers' frames are dropped. Clients' writes are refused at half of it.
@@ -66,8 +68,10 @@ pub struct Worker {
     peers: Arc<Peers>,
     strangers: Strangers,
 
-    /// The rest of the batch that the last turn had no time for.
-    intake: Option<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
+    /// Peers' frames that have come in this turn.
+    frames: Vec<(NodeId, Bytes)>,
+    /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
+    intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
     admission: Admission,
     tickets: Tickets,
     replies: Replies,
@@ -96,7 +100,8 @@ impl Worker {
             neighbours: BTreeSet::new(),
             peers: Arc::default(),
             strangers: Strangers::default(),
-            intake: None,
+            frames: Vec::new(),
+            intake: VecDeque::new(),
             admission: Admission::default(),
             tickets: Tickets::new(),
             replies: Replies::default(),
@@ -126,6 +131,7 @@ impl Worker {
             self.host.set_clock(node.clock());
             let mut deliveries = events.len();
             events.drain(..).for_each(|event| self.take_event(event));
+            self.take_frames();
             deliveries += self.take_requests(inbox);
             self.admission.review.hold_if_due(&inbox.turnstile, self.now);
             self.host.flush(&mut self.output);
@@ -133,7 +139,7 @@ impl Worker {
             node.disk.log.end_turn();
             self.hand_on();
             inbox.note_turn(None);
-            if self.intake.is_none() {
+            if self.intake.is_empty() {
                 self.rest(inbox, pace.rest_until(deliveries, began, &node.inboxes.crowd));
             }
             patience = self.patience();
@@ -151,12 +157,9 @@ impl Worker {
 
     fn take_event(&mut self, event: Event) {
         match event {
-            // Nothing can leave the host anyway until the disk has caught up.
-            Event::Frame { .. } if self.host.unsynced_bytes() > MOST_UNSYNCED_BYTES => {}
             Event::Frame { from, frame } => {
-                if self.host.receive(from, &frame).is_err() {
-                    self.node.malformed_frames.note(from);
-                }
+                prefetch(&frame[..frame.len().min(FRAME_START)]);
+                self.frames.push((from, frame));
             }
             Event::Answers { from, responses } => self.take_peer_answers(from, &responses),
             Event::Synced(batch) => self.host.synced(batch),
@@ -190,40 +193,57 @@ impl Worker {
         self.host.set_disk_full(self.node.disk.is_full());
     }
 
-    /// Returns how many batches it began.
-    fn take_requests(&mut self, inbox: &Inbox) -> usize {
-        let (until, mut batches, mut taken) = (uptime() + LONGEST_INTAKE, 0, 0);
-        loop {
-            let (reply, arrived, mut calls) = match self.intake.take() {
-                Some(rest) => rest,
-                None => {
-                    let Some(batch) = inbox.take_batch() else { break };
-                    batches += 1;
-                    (
-                        self.replies.open(batch.asker, batch.calls.len()),
-                        batch.arrived,
-                        batch.calls.into_iter(),
-                    )
-                }
-            };
-            for number in 0.. {
-                if number % PREFETCHED == 0 {
-                    self.host.prefetch(calls.as_slice().iter().map(|next| (next.shard, &next.call.key)));
-                }
-                let Some(call) = calls.next() else { break };
-                self.admit(reply, arrived, call);
-                taken += 1;
-                if taken % REQUESTS_BETWEEN_CLOCK_READINGS == 0 {
-                    self.now = uptime();
-                    if self.now >= until {
-                        self.intake = Some((reply, arrived, calls));
-                        return batches;
-                    }
+    fn take_frames(&mut self) {
+        for frames in self.frames.chunks(PREFETCHED) {
+            // Otherwise nothing can leave the host anyway, until the disk has caught up.
+            if self.host.unsynced_bytes() <= MOST_UNSYNCED_BYTES {
+                for from in self.host.receive_all(frames.iter().map(|(from, frame)| (*from, &frame[..]))) {
+                    self.node.malformed_frames.note(from);
                 }
             }
         }
-        self.admission.queue_ran_empty();
-        batches
+        self.frames.clear();
+    }
+
+    /// Returns how many batches it began.
+    fn take_requests(&mut self, inbox: &Inbox) -> usize {
+        let (until, mut batches) = (uptime() + LONGEST_INTAKE, 0);
+        loop {
+            batches += self.fill_intake(inbox);
+            if self.intake.is_empty() {
+                self.admission.queue_ran_empty();
+                return batches;
+            }
+            let upcoming = self.intake.iter().flat_map(|(.., calls)| calls.as_slice());
+            self.host.prefetch(upcoming.map(|next| (next.shard, &next.call.key, &next.call.action)));
+            for _ in 0..PREFETCHED {
+                let Some((reply, arrived, calls)) = self.intake.front_mut() else { break };
+                let (reply, arrived, call) = (*reply, *arrived, calls.next().expect("no batch is empty"));
+                if calls.len() == 0 {
+                    self.intake.pop_front();
+                }
+                self.admit(reply, arrived, call);
+            }
+            self.now = uptime();
+            if self.now >= until {
+                return batches;
+            }
+        }
+    }
+
+    /// Most batches are too small to be worth prefetching alone. Returns how many it took.
+    fn fill_intake(&mut self, inbox: &Inbox) -> usize {
+        let before = self.intake.len();
+        let mut calls: usize = self.intake.iter().map(|(.., calls)| calls.len()).sum();
+        while calls < PREFETCHED
+            && let Some(batch) = inbox.take_batch()
+        {
+            prefetch(&batch.calls[..batch.calls.len().min(PREFETCHED)]);
+            calls += batch.calls.len();
+            let reply = self.replies.open(batch.asker, batch.calls.len());
+            self.intake.push_back((reply, batch.arrived, batch.calls.into_iter()));
+        }
+        self.intake.len() - before
     }
 
     fn hand_to_log(&mut self) {
@@ -273,7 +293,7 @@ impl Worker {
 
     /// How long the worker may sleep if nothing arrives.
     fn patience(&self) -> Duration {
-        if self.intake.is_some() {
+        if !self.intake.is_empty() {
             return Duration::ZERO;
         }
         let own = [(!self.tickets.is_empty(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];

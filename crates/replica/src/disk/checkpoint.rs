@@ -9,10 +9,10 @@ use trellis_lattice::{Key, Object, Seen};
 use super::job::{Job, Work, base_row, object_key, outcome_row};
 use super::salvage::Salvage;
 use crate::host::context::Context;
+use crate::host::prefetch::prefetch_objects;
 use crate::life::lives::Life;
 use crate::object::cache::Evicted;
 use crate::object::history::EXPIRY_SLACK_MILLIS;
-use crate::object::slot::prefetch;
 use crate::order::offer::Offer;
 use crate::order::raft_log::RaftLog;
 use crate::shard::Shard;
@@ -169,7 +169,7 @@ impl<O: Object> Shard<O> {
         let keys: Vec<Key> = dirty.drain(..draft.slice.min(dirty.len())).collect();
         cx.counters.objects_written += keys.len() as u64;
         for keys in keys.chunks(PREFETCHED) {
-            prefetch(keys.iter().filter_map(|key| self.cache.get(key)));
+            prefetch_objects(keys.iter().map(|key| (&self.cache.slots, key)));
             for key in keys {
                 let slot = self.cache.slots.get_mut(key).expect("a changed object stays in memory");
                 slot.listed_dirty = false;

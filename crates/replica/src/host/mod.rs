@@ -7,6 +7,7 @@
 mod backup;
 pub mod context;
 pub mod outbox;
+pub mod prefetch;
 pub mod settings;
 pub mod status;
 
@@ -17,18 +18,17 @@ use trellis_lattice::{Key, Malformed, Object};
 use trellis_mesh::{Clock, Lane, NodeId, Peers};
 
 use self::context::Context;
+use self::prefetch::{Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
 use crate::disk::checkpoint::Base;
 use crate::disk::record::Record;
 use crate::message::Message;
-use crate::object::slot::prefetch;
-use crate::shard::Shard;
+use crate::shard::{Shard, Stirred};
 use crate::spread::catch_up::Need;
 use crate::{
-    Answer, BatchId, Done, ObjectStatus, Output, Refusal, Request, Settings, ShardId, Status, Tenant, wire,
+    Action, Answer, BatchId, Done, ObjectStatus, Output, Refusal, Request, Settings, ShardId, Status, Tenant,
+    wire,
 };
 
-/// How many objects are worth prefetching together.
-pub const PREFETCHED: usize = 32;
 const TICK: Duration = Duration::from_millis(25);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
@@ -136,40 +136,59 @@ impl<O: Object> Host<O> {
 
     pub fn request(&mut self, request: Request) {
         let ticket = request.ticket;
-        if self.with(request.shard, |shard, cx| shard.request(cx, request)).is_none() {
+        if self.stir(request.shard, Stirred::Objects, |shard, cx| shard.request(cx, request)).is_none() {
             self.cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
         }
     }
 
     /// Takes the messages of a frame that are for this host's shards.
     pub fn receive(&mut self, from: NodeId, frame: &[u8]) -> Result<(), Malformed> {
-        let mut pieces = wire::split(frame).peekable();
-        let mut messages: Vec<(ShardId, Message)> = Vec::new();
-        while pieces.peek().is_some() {
-            for piece in pieces.by_ref().take(PREFETCHED) {
-                let (id, piece) = piece?;
-                if self.index_of(id).is_some() {
-                    messages.push((id, wire::decode(wire::body(piece))?));
-                }
-            }
-            self.prefetch(messages.iter().filter_map(|(id, message)| Some((*id, message.key()?))));
-            for (id, message) in messages.drain(..) {
-                match message {
-                    Message::Inquiry(origin) if self.holds_nothing_of(id) => {
-                        self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Disowned(origin));
-                    }
-                    _ => _ = self.with(id, |shard, cx| shard.receive(cx, from, message)),
-                }
-            }
-        }
-        Ok(())
+        if self.receive_all([(from, frame)].into_iter()).is_empty() { Ok(()) } else { Err(Malformed) }
     }
 
-    /// Starts to bring the first [`PREFETCHED`] of these objects into the processor's cache. Waiting for memory is
-    /// most of the cost of a request, and this way the waits overlap.
-    pub fn prefetch<'a>(&self, objects: impl Iterator<Item = (ShardId, &'a Key)>) {
-        let caches = objects.filter_map(|(id, key)| Some((&self.shard(id)?.cache, key))).take(PREFETCHED);
-        prefetch(caches.filter_map(|(cache, key)| cache.get(key)));
+    /// The same for many frames, which is cheaper than one by one. Returns the senders of malformed ones.
+    pub fn receive_all<'a>(&mut self, frames: impl Iterator<Item = (NodeId, &'a [u8])>) -> Vec<NodeId> {
+        let (mut messages, mut malformed) = (Vec::new(), Vec::new());
+        for (from, frame) in frames {
+            let read = wire::split(frame).try_for_each(|piece| {
+                let (id, piece) = piece?;
+                if self.index_of(id).is_some() {
+                    messages.reserve_exact(PREFETCHED - messages.len());
+                    messages.push((from, id, wire::decode(wire::body(piece))?));
+                }
+                if messages.len() == PREFETCHED {
+                    self.take_messages(&mut messages);
+                }
+                Ok(())
+            });
+            malformed.extend(read.err().map(|Malformed| from));
+        }
+        self.take_messages(&mut messages);
+        malformed
+    }
+
+    fn take_messages(&mut self, messages: &mut Vec<(NodeId, ShardId, Message)>) {
+        prefetch_inputs(messages.iter().filter_map(|(_, id, message)| {
+            let orders = !matches!(message, Message::Change(_));
+            Some(Needs { shard: self.shard(*id)?, key: message.key(), orders })
+        }));
+        for (from, id, message) in messages.drain(..) {
+            let stirred = if message.key().is_some() { Stirred::Objects } else { Stirred::Wholly };
+            match message {
+                Message::Inquiry(origin) if self.holds_nothing_of(id) => {
+                    self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Disowned(origin));
+                }
+                _ => _ = self.stir(id, stirred, |shard, cx| shard.receive(cx, from, message)),
+            }
+        }
+    }
+
+    /// Starts to bring what the first [`PREFETCHED`] of these requests will need into the processor's cache.
+    pub fn prefetch<'a>(&self, requests: impl Iterator<Item = (ShardId, &'a Key, &'a Action)>) {
+        prefetch_inputs(requests.take(PREFETCHED).filter_map(|(id, key, action)| {
+            let orders = matches!(action, Action::Order { .. } | Action::OrderedRead);
+            Some(Needs { shard: self.shard(id)?, key: Some(key), orders })
+        }));
     }
 
     /// This batch and all before it are on disk.
@@ -195,11 +214,25 @@ impl<O: Object> Host<O> {
         }
         self.pull();
         self.shrink_cache();
-        for at in std::mem::take(&mut self.stirred) {
-            let shard = self.shards[at].as_mut().expect("shards are never removed");
-            shard.flush(&mut self.cx);
-        }
+        self.flush_shards();
         self.cx.outbox.flush(self.cx.now(), out);
+    }
+
+    fn flush_shards(&mut self) {
+        // Raft goes first in all shards, so that the objects of its entries can be prefetched together.
+        for at in &self.stirred {
+            let shard = self.shards[*at].as_mut().expect("shards are never removed");
+            if shard.stirred == Stirred::Wholly {
+                shard.replica.drive_raft(&mut self.cx);
+            }
+        }
+        let stirred = self.stirred.iter().filter_map(|at| self.shards[*at].as_deref());
+        prefetch_objects(
+            stirred.flat_map(|shard| shard.replica.tasks.iter().map(|(key, _)| (&shard.cache.slots, key))),
+        );
+        for at in self.stirred.drain(..) {
+            self.shards[at].as_mut().expect("shards are never removed").flush(&mut self.cx);
+        }
     }
 
     /// Between turns: lets out what [`synced`](Self::synced) has freed, and does nothing else.
@@ -278,12 +311,31 @@ impl<O: Object> Host<O> {
     }
 
     fn with_index<T>(&mut self, at: usize, work: impl FnOnce(&mut Shard<O>, &mut Context) -> T) -> Option<T> {
+        self.stir_index(at, Stirred::Wholly, work)
+    }
+
+    fn stir<T>(
+        &mut self,
+        id: ShardId,
+        stirred: Stirred,
+        work: impl FnOnce(&mut Shard<O>, &mut Context) -> T,
+    ) -> Option<T> {
+        self.stir_index(self.index_of(id)?, stirred, work)
+    }
+
+    fn stir_index<T>(
+        &mut self,
+        at: usize,
+        stirred: Stirred,
+        work: impl FnOnce(&mut Shard<O>, &mut Context) -> T,
+    ) -> Option<T> {
         let shard = self.shards.get_mut(at)?.as_mut()?;
         let result = work(shard, &mut self.cx);
         shard.run_tasks(&mut self.cx);
-        if !std::mem::replace(&mut shard.stirred, true) {
+        if shard.stirred == Stirred::No {
             self.stirred.push(at);
         }
+        shard.stirred = shard.stirred.max(stirred);
         Some(result)
     }
 
@@ -294,24 +346,34 @@ impl<O: Object> Host<O> {
         let news = std::mem::take(&mut self.has_news);
         let over_budget = self.cx.cached_bytes > self.cx.settings.cache_bytes;
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
-        for at in 0..self.shards.len() {
-            let Some(shard) = &mut self.shards[at] else { continue };
+        let mut due = Vec::new();
+        for (at, shard) in self.shards.iter().enumerate() {
+            let Some(shard) = shard else { continue };
             restless |= !shard.is_dozing(&self.cx);
-            if !shard.is_due(&self.cx, news) {
-                continue;
+            if shard.is_due(&self.cx, news) {
+                due.push(at);
             }
-            restless = true;
-            let (admit, cached) = (self.cx.window.admits_another(self.pulling.len()), shard.cache.len());
-            if self.with_index(at, |shard, cx| shard.tick(cx, admit)) == Some(true)
-                && !self.pulling.contains(&at)
-            {
-                self.pulling.push_back(at);
-                self.cx.window.admitted(cached);
-            }
+        }
+        restless |= !due.is_empty();
+        for due in due.chunks(PREFETCHED / 4) {
+            let shards = due.iter().filter_map(|at| self.shards[*at].as_deref());
+            prefetch_inputs(shards.map(|shard| Needs { shard, key: None, orders: true }));
+            due.iter().for_each(|at| self.tick_shard(*at));
         }
         self.release_log(out);
         self.last_tick = now;
         self.next_tick = now + if restless { TICK } else { IDLE_TICK };
+    }
+
+    fn tick_shard(&mut self, at: usize) {
+        let admit = self.cx.window.admits_another(self.pulling.len());
+        if let Some((cached, true)) =
+            self.with_index(at, |shard, cx| (shard.cache.len(), shard.tick(cx, admit)))
+            && !self.pulling.contains(&at)
+        {
+            self.pulling.push_back(at);
+            self.cx.window.admitted(cached);
+        }
     }
 
     /// Shares the window among the shards that are catching up. The oldest goes first, so that it ends.

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use trellis_lattice::Object;
 use trellis_mesh::NodeId;
 
@@ -36,7 +37,7 @@ pub struct Tenancy {
     pub presence: Presence,
     pub seat: Option<Seat>,
     /// As the map has them, unless a later life is known.
-    tenants: Vec<Tenant>,
+    tenants: SmallVec<[Tenant; 5]>,
     /// The epoch since which this node has had its seat.
     since: u64,
     seated_at: Duration,
@@ -107,8 +108,8 @@ impl Replica {
                 self.sources.forget(old.node);
             }
         }
-        if self.tenancy.tenants != tenants {
-            (self.tenancy.tenants, self.tenancy.changed_at) = (tenants.to_vec(), cx.now());
+        if *self.tenancy.tenants != *tenants {
+            (self.tenancy.tenants, self.tenancy.changed_at) = (tenants.into(), cx.now());
         }
         let wanted = self.tenancy.listeners().any(|node| node == cx.settings.node);
         match self.tenancy.presence {

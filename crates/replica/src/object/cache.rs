@@ -1,13 +1,13 @@
 //! The objects of one shard that are in memory: a bounded cache over the store.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
-use std::hint::black_box;
 
-use trellis_lattice::{Key, Object, Seen};
+use rand::Rng;
+use trellis_lattice::{Key, Object, Seen, prefetch};
 
 use super::edit_ids::{EditId, EditIds};
 use super::slot::Slot;
+use super::slots::Slots;
 use super::task::Task;
 use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
@@ -16,7 +16,7 @@ use crate::{Answer, Map, Refusal, ShardId};
 const EVICTION_LOOKS: usize = 64;
 
 pub struct Cache<O> {
-    pub slots: Map<Key, Box<Slot<O>>>,
+    pub slots: Slots<O>,
     pub lists: Lists,
     /// Covers every object that is only in the store, so that a short catch-up need not scan it.
     pub evicted: Evicted,
@@ -47,7 +47,7 @@ pub struct Evicted {
 impl<O: Object> Cache<O> {
     pub fn new(cx: &mut Context) -> Self {
         Self {
-            slots: cx.map(),
+            slots: Slots::new(cx.rng.random()),
             lists: Lists::default(),
             evicted: Evicted::default(),
             round: VecDeque::new(),
@@ -58,7 +58,7 @@ impl<O: Object> Cache<O> {
     }
 
     pub fn get(&self, key: &Key) -> Option<&Slot<O>> {
-        self.slots.get(key).map(AsRef::as_ref)
+        self.slots.get(key)
     }
 
     pub fn len(&self) -> usize {
@@ -92,7 +92,7 @@ impl<O: Object> Cache<O> {
         let ids = self.loose_ids.remove(key).unwrap_or_default();
         let mut slot = Slot::new(key.clone(), row, ids).expect("the store returns what was written to it");
         slot.recount(cx);
-        self.slots.insert(key.clone(), Box::new(slot));
+        self.slots.insert(Box::new(slot));
         self.round.push_back(key.clone());
         if self.parked.is_empty() {
             self.parked.shrink_to(64);
@@ -143,21 +143,19 @@ impl<O: Object> Cache<O> {
     pub fn evict(&mut self, cx: &mut Context, stored_generation: u64) -> bool {
         let (looks, mut unwritten) = (self.round.len().min(EVICTION_LOOKS), 0);
         // These slots are cold by design, so let the waits for memory overlap.
-        let upcoming = self.round.iter().take(looks).filter_map(|key| self.get(key));
-        upcoming.for_each(|slot| _ = black_box((slot.used, slot.busy.is_some(), slot.saved_by)));
+        let upcoming: Vec<_> =
+            self.round.iter().take(looks).map(|key| self.slots.prefetch_place(key)).collect();
+        upcoming.into_iter().filter_map(|hash| self.slots.likely(hash)).for_each(prefetch);
         for _ in 0..looks {
             let key = self.round.pop_front().expect("counted");
-            let Entry::Occupied(mut entry) = self.slots.entry(key) else {
-                unreachable!("the round names what is cached")
-            };
-            let slot = entry.get_mut();
+            let slot = self.slots.get_mut(&key).expect("the round names what is cached");
             let wanted = std::mem::take(&mut slot.used) || slot.busy.is_some() || slot.listed_busy;
             if wanted || slot.saved_by > stored_generation {
                 unwritten += usize::from(!wanted);
-                self.round.push_back(slot.key.clone());
+                self.round.push_back(key);
                 continue;
             }
-            let (key, slot) = entry.remove_entry();
+            let slot = self.slots.remove(&key).expect("just seen");
             cx.counters.evictions += 1;
             cx.cached_bytes -= slot.counted_bytes as usize;
             self.evicted.seen.join(slot.seen());

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
+use trellis_lattice::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::host::context::Context;
@@ -110,7 +111,11 @@ impl EditIds {
     }
 
     pub fn prefetch(&self) {
-        std::hint::black_box([self.noted.front(), self.noted.back()].map(|end| end.map(|(_, noted)| *noted)));
+        if self.index.is_none() {
+            let (older, newer) = self.noted.as_slices();
+            prefetch(older);
+            prefetch(newer);
+        }
     }
 
     pub fn is_fresh(&self, cx: &Context) -> bool {

@@ -10,5 +10,6 @@ pub mod edit_ids;
 pub mod history;
 pub mod retired;
 pub mod slot;
+pub mod slots;
 pub mod task;
 pub mod visit;

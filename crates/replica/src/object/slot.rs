@@ -1,11 +1,9 @@
 //! An object in memory, with what the protocol keeps beside it.
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
 use super::edit_ids::EditIds;
@@ -17,7 +15,7 @@ use crate::order::offer::Attempt;
 use crate::spread::fetch::Fetching;
 use crate::spread::read::Reader;
 use crate::spread::stream::Delayed;
-use crate::{BatchId, Frontier, PREFETCHED, wire};
+use crate::{BatchId, Frontier, wire};
 
 /// Where `agreed` stands in the object's sequence of entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -88,13 +86,6 @@ pub fn decode_row(row: &[u8]) -> Result<((Head, Seen), &[u8]), Malformed> {
     wire::decode_front(row)
 }
 
-/// Brings a few objects into the processor's cache in two sweeps, so that the waits for memory overlap.
-pub fn prefetch<'a, O: Object>(slots: impl Iterator<Item = &'a Slot<O>>) {
-    let slots: SmallVec<[_; PREFETCHED]> = slots.collect();
-    slots.iter().for_each(|slot| slot.prefetch());
-    slots.iter().for_each(|slot| slot.prefetch_contents());
-}
-
 impl<O: Object> Slot<O> {
     pub fn new(key: Key, row: Option<&[u8]>, ids: EditIds) -> Result<Self, Malformed> {
         let (head, mut unspoken, object) = match row {
@@ -124,18 +115,6 @@ impl<O: Object> Slot<O> {
             stirred: false,
             listed_busy: false,
         })
-    }
-
-    /// Touches the slot's own cache lines.
-    fn prefetch(&self) {
-        black_box((self.head.turn, self.used, self.history.stored_through, self.object.heap_bytes()));
-        black_box((self.ids.heap_bytes(), self.key.kind(), self.seen().is_empty()));
-    }
-
-    /// Touches what the slot points to.
-    fn prefetch_contents(&self) {
-        self.object.prefetch();
-        self.ids.prefetch();
     }
 
     pub fn encode_row(&self, out: &mut Vec<u8>) {

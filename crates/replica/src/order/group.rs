@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use raft::eraftpb::{self, MessageType};
 use raft::{Config, ProgressState, Raft, RawNode, SnapshotStatus, StateRole, Storage};
 use serde::{Deserialize, Serialize};
+use trellis_lattice::prefetch;
 use trellis_mesh::NodeId;
 
 use super::entry::Command;
@@ -107,6 +108,13 @@ impl Group {
 
     pub fn log_mut(&mut self) -> &mut RaftLog {
         self.node.mut_store()
+    }
+
+    pub fn prefetch(&self) {
+        self.log().prefetch_end();
+        if self.leading_term().is_some() {
+            self.raft().prs().iter().for_each(|(_, follower)| prefetch(follower));
+        }
     }
 
     pub fn term(&self) -> u64 {

@@ -43,6 +43,10 @@ impl RaftLog {
         LogEnd { term: self.entries.back().map_or(self.start.term, |(term, _)| *term), index }
     }
 
+    pub fn prefetch_end(&self) {
+        self.entries.back().map(trellis_lattice::prefetch);
+    }
+
     /// Whether Raft could start on it.
     pub fn is_sound(&self) -> bool {
         let end = self.start.index.checked_add(self.entries.len() as u64);

@@ -16,7 +16,7 @@ use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
-use crate::{Seat, Seats};
+use crate::{Seat, Seats, remove_rare};
 
 const MOST_UNFOLDED: usize = 1024;
 const FOLDS_A_ROUND: usize = 16;
@@ -70,7 +70,7 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn note_crowd(&mut self) {
         if self.crowd_among(self.slot.seen()).is_none() {
-            self.replica.crowded.remove(&self.slot.key);
+            remove_rare(&mut self.replica.crowded, &self.slot.key);
         } else if self.replica.crowded.len() < MOST_UNFOLDED {
             self.replica.crowded.insert(self.slot.key.clone());
         }
@@ -80,7 +80,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn note_piles(&mut self) {
         let unfolded = &mut self.replica.unfolded;
         if !self.slot.object.wants_folding() {
-            unfolded.remove(&self.slot.key);
+            remove_rare(unfolded, &self.slot.key);
         } else if unfolded.len() < MOST_UNFOLDED && !unfolded.contains(&self.slot.key) {
             unfolded.insert(self.slot.key.clone());
         }

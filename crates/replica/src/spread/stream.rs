@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use trellis_lattice::{Dot, Key, Object, Origin, Seen};
 
 use crate::disk::record::Record;
@@ -18,7 +19,7 @@ use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
-use crate::{Frontier, Seats, wire};
+use crate::{Frontier, Seats, remove_rare, wire};
 
 /// What a change lacks is usually on its way from a third replica.
 const FETCH_AFTER: Duration = Duration::from_millis(120);
@@ -69,7 +70,7 @@ pub struct Streams {
     /// Came after a gap. Without bytes, it is known from the log to be merged already.
     early: BTreeMap<Dot, (Duration, Option<Bytes>)>,
     /// Until when each stream counts as flowing.
-    flowing: Vec<(Origin, Duration)>,
+    flowing: SmallVec<[(Origin, Duration); 4]>,
 }
 
 fn all_of(origin: Origin) -> std::ops::RangeInclusive<Dot> {
@@ -80,6 +81,10 @@ impl Streams {
     /// The edits that are merged into every object of the shard.
     pub fn have(&self) -> Seen {
         self.received.iter().map(|last| Dot { number: self.merged_through(last), ..last }).collect()
+    }
+
+    pub fn prefetch(&self) {
+        self.received.prefetch();
     }
 
     pub fn have_of(&self, origin: Origin) -> u64 {
@@ -229,7 +234,7 @@ impl<O: Object> Visit<'_, O> {
             self.cx.counters.changes_merged += 1;
             self.replica.write(self.cx, &Record::Change(change.clone()));
             self.merge_change(change);
-            self.replica.streams.unmerged.remove(&change.dot);
+            remove_rare(&mut self.replica.streams.unmerged, &change.dot);
         } else {
             self.cx.counters.changes_delayed += 1;
             self.replica.streams.unmerged.insert(change.dot);
