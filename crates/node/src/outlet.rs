@@ -73,6 +73,11 @@ impl Outlet {
         let _ = self.answers.send(responses);
     }
 
+    /// The same for all its clones, and no other's while any of them lives.
+    pub fn identity(&self) -> usize {
+        Arc::as_ptr(&self.account).addr()
+    }
+
     pub fn is_clogged(&self) -> bool {
         self.account.is_over(MOST_UNREAD)
     }

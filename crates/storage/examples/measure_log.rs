@@ -25,7 +25,9 @@ fn main() -> anyhow::Result<()> {
     let (log, _) = folder.open_log(LogOptions::new(HOSTS), &mut |_, _| {})?;
     let (sender, synced) = mpsc::channel();
     let writer = LogWriter::start(log, move |event| {
-        if let LogEvent::Synced { host: 0, batch, .. } = event {
+        if let LogEvent::Synced { batches, .. } = event
+            && let Some(&(_, batch)) = batches.iter().find(|(host, _)| *host == 0)
+        {
             let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
             let _ = sender.send((batch, Instant::now(), cpu));
         }

@@ -337,8 +337,10 @@ fn the_writer_syncs_every_hosts_batches_in_order_to_real_files() {
     });
     let mut synced = [0; 3];
     while synced != [100, 200, 300] {
-        if let LogEvent::Synced { host, batch, .. } = events.recv_timeout(Duration::from_secs(60)).unwrap() {
-            assert!(batch > std::mem::replace(&mut synced[host], batch));
+        if let LogEvent::Synced { batches, .. } = events.recv_timeout(Duration::from_secs(60)).unwrap() {
+            for (host, batch) in batches {
+                assert!(batch > std::mem::replace(&mut synced[host], batch));
+            }
         }
     }
     drop(writer);

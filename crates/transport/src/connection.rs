@@ -46,6 +46,22 @@ pub(crate) struct Connection {
     abandoned: Notify,
 }
 
+/// Frames that have been queued and are written when this is dropped, with one system call for each connection.
+/// Until then nobody else writes to those connections, so it must not be kept.
+#[derive(Default)]
+pub struct Writes(Vec<Arc<Connection>>);
+
+impl Drop for Writes {
+    fn drop(&mut self) {
+        for connection in &self.0 {
+            // The task meets any error again, and deals with it.
+            if !connection.write_some().unwrap_or(false) {
+                connection.backed_up.notify_one();
+            }
+        }
+    }
+}
+
 impl Connection {
     pub fn new(established: Established, waiting: Backlog, counters: Arc<Counters>) -> Self {
         let Established { writer, session, peer_life, dialled_by_lower } = established;
@@ -63,13 +79,11 @@ impl Connection {
         }
     }
 
-    pub fn send(&self, frame: Outgoing, room: usize) -> bool {
+    pub fn send(self: Arc<Self>, frame: Outgoing, room: usize, writes: &mut Writes) -> bool {
         match self.outbox.push(frame, room) {
             Pushed::Refused => return false,
             Pushed::Queued => {}
-            // The task meets any error again, and deals with it.
-            Pushed::YourTurn if self.write_some().unwrap_or(false) => {}
-            Pushed::YourTurn => self.backed_up.notify_one(),
+            Pushed::YourTurn => writes.0.push(self),
         }
         true
     }

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use trellis_mesh::{ClockRule, Lane, Mesh, NodeId, Now, Peers, Settings};
 
+use crate::connection::Writes;
 use crate::frame::Envelope;
 use crate::handshake::Identity;
 use crate::line::Track;
@@ -110,7 +111,14 @@ impl Hub {
         self.runtimes.door.spawn(door::dial(self.clone(), peer.clone(), track))
     }
 
-    pub fn send(self: &Arc<Self>, to: NodeId, lane: Lane, channel: Channel, payload: Bytes) -> bool {
+    pub fn send(
+        self: &Arc<Self>,
+        to: NodeId,
+        lane: Lane,
+        channel: Channel,
+        payload: Bytes,
+        writes: &mut Writes,
+    ) -> bool {
         let origin = self.config.node;
         if to == origin {
             return false;
@@ -125,7 +133,7 @@ impl Hub {
             Some((next, later)) => (*next, [later, &[to]].concat()),
             None => (to, Vec::new()),
         };
-        self.pass(&self.peer(next), lane, Envelope { origin, channel, onward, payload })
+        self.pass(&self.peer(next), lane, Envelope { origin, channel, onward, payload }, writes)
     }
 
     /// Takes an envelope that came over the direct link from `from`.
@@ -144,13 +152,13 @@ impl Hub {
         if self.routes.load().contains_key(&next) {
             let next = self.peer(next);
             next.counters.relayed_frames.fetch_add(1, Relaxed);
-            self.pass(&next, lane, envelope);
+            self.pass(&next, lane, envelope, &mut Writes::default());
         }
     }
 
-    fn pass(self: &Arc<Self>, next: &Arc<Peer>, lane: Lane, envelope: Envelope) -> bool {
+    fn pass(self: &Arc<Self>, next: &Arc<Peer>, lane: Lane, envelope: Envelope, writes: &mut Writes) -> bool {
         let track = Track::Lane(lane);
         next.counters.frames_since_sweep.fetch_add(1, Relaxed);
-        next.line(track).send(envelope.seal(), || self.spawn_dial(next, track))
+        next.line(track).send(envelope.seal(), writes, || self.spawn_dial(next, track))
     }
 }

@@ -28,6 +28,7 @@ mod tls;
 mod transport;
 
 pub use config::{Config, Shell, StartError, Tls};
+pub use connection::Writes;
 pub use frame::{Channel, Frame, MAX_FRAME};
 pub use peer::Traffic;
 pub use transport::Transport;

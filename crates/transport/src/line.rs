@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use trellis_mesh::{LONGEST_HEARTBEAT, Lane};
 
 use crate::MAX_FRAME;
-use crate::connection::{Connection, Established};
+use crate::connection::{Connection, Established, Writes};
 use crate::frame::Outgoing;
 use crate::outbox::Backlog;
 use crate::peer::Counters;
@@ -77,11 +77,11 @@ impl Line {
     }
 
     /// Sends a frame, or keeps it while `dial` finds a connection. `false` means that it was dropped.
-    pub fn send(&self, frame: Outgoing, dial: impl FnOnce() -> JoinHandle<()>) -> bool {
+    pub fn send(&self, frame: Outgoing, writes: &mut Writes, dial: impl FnOnce() -> JoinHandle<()>) -> bool {
         let mut state = self.state.lock();
         let taken = if let Some(current) = state.connections.last().cloned() {
             drop(state);
-            current.send(frame, self.track.room())
+            current.send(frame, self.track.room(), writes)
         } else {
             state.dial.get_or_insert_with(dial);
             state.waiting.push(frame, self.track.room())
@@ -96,7 +96,7 @@ impl Line {
     pub fn send_if_connected(&self, frame: Outgoing) {
         let current = self.state.lock().connections.last().cloned();
         if let Some(current) = current {
-            current.send(frame, self.track.room());
+            current.send(frame, self.track.room(), &mut Writes::default());
         }
     }
 

@@ -10,7 +10,7 @@ use crate::hub::Hub;
 use crate::line::Track;
 use crate::pacemaker::Pacemaker;
 use crate::threads::Threads;
-use crate::{Channel, Config, Shell, StartError, Traffic, door};
+use crate::{Channel, Config, Shell, StartError, Traffic, Writes, door};
 
 /// After a heal, everyone dials at once.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -65,7 +65,19 @@ impl Transport {
     /// this node itself, too much waits already, or it is longer than [`MAX_FRAME`](crate::MAX_FRAME).
     /// `true` promises nothing. A member that is no neighbour is dialled, though it is `Down` in [`Peers`].
     pub fn send(&self, to: NodeId, lane: Lane, channel: Channel, payload: impl Into<Bytes>) -> bool {
-        self.hub.send(to, lane, channel, payload.into())
+        self.queue(to, lane, channel, payload, &mut Writes::default())
+    }
+
+    /// Like [`send`](Self::send), but the frame leaves with the other `writes`.
+    pub fn queue(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        channel: Channel,
+        payload: impl Into<Bytes>,
+        writes: &mut Writes,
+    ) -> bool {
+        self.hub.send(to, lane, channel, payload.into(), writes)
     }
 
     /// Whether there is reason to think that frames will not reach `node`: it is a neighbour that is `Down`,

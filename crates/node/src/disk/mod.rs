@@ -70,9 +70,9 @@ impl Disk {
 impl LogNews {
     fn take_in(&self, event: LogEvent, inboxes: &Inboxes) {
         match event {
-            LogEvent::Synced { host, batch, took } => {
+            LogEvent::Synced { batches, took } => {
                 self.slowest_sync_nanos.fetch_max(took.as_nanos() as u64, Relaxed);
-                inboxes.all()[host].post(Event::Synced(BatchId(batch)));
+                inboxes.synced(batches.into_iter().map(|(host, batch)| (host, BatchId(batch))));
             }
             LogEvent::Full(is_full) => {
                 if is_full {

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Condvar, LazyLock, Mutex, MutexGuard};
+use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use trellis_mesh::NodeId;
 use trellis_replica::{BatchId, Done, ObjectStatus, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Worker;
 use super::admission::Shares;
 use super::pace::Crowd;
 use super::replies::Asker;
@@ -95,6 +96,8 @@ pub struct Inbox {
     /// The uptime in microseconds at which the worker's turn began, or zero between turns.
     turn_began: AtomicU64,
     pub(super) turnstile: Turnstile,
+    /// Its thread holds the lock, except while it sleeps.
+    pub(super) worker: OnceLock<Mutex<Worker>>,
 }
 
 impl Inbox {

@@ -2,9 +2,11 @@
 //!
 //! Its loop takes in events and requests, flushes the host, and hands on what came out: a batch for the log, a
 //! frame for each peer, a buffer of answers for each client. It shares no state with other workers and never
-//! waits for a disk or a socket, so it can always keep its deadlines.
+//! waits for a disk or a socket, so it can always keep its deadlines. While it sleeps, the log's thread may run an
+//! [`errand`] for it.
 
 mod admission;
+mod errand;
 mod inbox;
 mod pace;
 mod pass_on;
@@ -17,14 +19,15 @@ mod turnstile;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::watch;
 use trellis_lattice::{AnyObject, prefetch};
 use trellis_mesh::{NodeId, Peers};
-use trellis_replica::{Output, PREFETCHED};
+use trellis_replica::{BatchId, Output, PREFETCHED};
+use trellis_transport::Writes;
 
 use self::admission::Admission;
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
@@ -122,37 +125,48 @@ impl Worker {
         let (mut pace, mut events, mut patience) = (Pace::default(), Vec::new(), Duration::ZERO);
         self.host.set_clock(node.clock());
         self.look();
+        let worker = inbox.worker.get_or_init(|| Mutex::new(self));
+        let lock = || worker.lock().expect("a panic ends the process");
         loop {
             inbox.take_events(&mut events, patience);
+            let mut worker = lock();
             let began = uptime();
-            inbox.note_turn(Some(began));
-            node.disk.log.begin_turn();
-            self.now = began;
-            self.host.set_clock(node.clock());
-            let mut deliveries = events.len();
-            events.drain(..).for_each(|event| self.take_event(event));
-            self.take_frames();
-            deliveries += self.take_requests(inbox);
-            self.admission.review.hold_if_due(&inbox.turnstile, self.now);
-            self.host.flush(&mut self.output);
-            self.hand_to_log();
-            node.disk.log.end_turn();
-            self.hand_on();
-            inbox.note_turn(None);
-            if self.intake.is_empty() {
-                self.rest(inbox, pace.rest_until(deliveries, began, &node.inboxes.crowd));
+            let deliveries = worker.turn(inbox, began, &mut events);
+            let beat =
+                worker.intake.is_empty().then(|| pace.rest_until(deliveries, began, &node.inboxes.crowd));
+            drop(worker);
+            // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
+            while let Some(batch) = beat.flatten().and_then(|beat| inbox.take_synced(beat)) {
+                let mut worker = lock();
+                worker.release(batch);
+                worker.hand_on();
             }
-            patience = self.patience();
+            patience = lock().patience();
         }
     }
 
-    /// Takes nothing in before the beat, but answers and frames that waited for a sync leave as soon as it ends.
-    fn rest(&mut self, inbox: &Inbox, until: Option<Duration>) {
-        while let Some(batch) = until.and_then(|until| inbox.take_synced(until)) {
-            self.host.synced(batch);
-            self.host.release(&mut self.output);
-            self.hand_on();
-        }
+    /// Returns how many deliveries it took in.
+    fn turn(&mut self, inbox: &Inbox, began: Duration, events: &mut Vec<Event>) -> usize {
+        inbox.note_turn(Some(began));
+        self.node.disk.log.begin_turn();
+        self.now = began;
+        self.host.set_clock(self.node.clock());
+        let mut deliveries = events.len();
+        events.drain(..).for_each(|event| self.take_event(event));
+        self.take_frames();
+        deliveries += self.take_requests(inbox);
+        self.admission.review.hold_if_due(&inbox.turnstile, self.now);
+        self.host.flush(&mut self.output);
+        self.hand_to_log();
+        self.node.disk.log.end_turn();
+        self.hand_on();
+        inbox.note_turn(None);
+        deliveries
+    }
+
+    fn release(&mut self, synced: BatchId) {
+        self.host.synced(synced);
+        self.host.release(&mut self.output);
     }
 
     fn take_event(&mut self, event: Event) {
@@ -257,13 +271,21 @@ impl Worker {
     }
 
     fn hand_on(&mut self) {
-        let mut output = std::mem::take(&mut self.output);
-        let Node { disk, transport, .. } = &*self.node;
-        for (to, lane, frame) in output.frames.drain(..) {
-            transport.send(to, lane, frames::CORE, frame);
-        }
-        disk.jobs.run(self.index, output.jobs.drain(..));
+        self.queue_frames(&mut Writes::default());
+        self.take_output();
+        self.keep_deadlines();
+        self.send_replies();
+    }
 
+    fn queue_frames(&mut self, writes: &mut Writes) {
+        for (to, lane, frame) in self.output.frames.drain(..) {
+            self.node.transport.queue(to, lane, frames::CORE, frame, writes);
+        }
+    }
+
+    fn take_output(&mut self) {
+        let mut output = std::mem::take(&mut self.output);
+        self.node.disk.jobs.run(self.index, output.jobs.drain(..));
         self.now = uptime();
         for (_, key) in output.changed.drain(..) {
             let woken = self.waiting.changed(&key, self.now);
@@ -274,8 +296,6 @@ impl Worker {
         }
         self.output = output;
         self.send_parcels();
-        self.keep_deadlines();
-        self.send_replies();
     }
 
     fn keep_deadlines(&mut self) {

@@ -57,8 +57,10 @@ impl Crowd {
     /// For a thread that is about to wait for its sockets: nothing that it read before the next beat
     /// would be looked at, so it may as well read it all at once.
     pub fn nap(&self) {
-        let beat = Duration::from_micros(self.until_micros.load(Relaxed));
-        std::thread::sleep(beat.saturating_sub(LEAD).saturating_sub(uptime()));
+        let (beat, now) = (Duration::from_micros(self.until_micros.load(Relaxed)), uptime());
+        // A turn that is still under way has not yet named the beat after it.
+        let beat = if now > beat && beat_after(now) == beat_after(beat) { beat_after(beat) } else { beat };
+        std::thread::sleep(beat.saturating_sub(LEAD).saturating_sub(now));
     }
 }
 

@@ -1,5 +1,6 @@
-//! Answers on their way back. Those to one batch gather in one buffer, which leaves at the end of the turn.
+//! Answers on their way back. Those to one stream, or one batch of a peer, gather in one buffer, which leaves at the end of the turn.
 
+use foldhash::HashMap;
 use slab::Slab;
 use tokio::sync::oneshot;
 use trellis_mesh::NodeId;
@@ -8,6 +9,8 @@ use crate::outlet::{MESSAGE_BYTES, Outlet};
 
 /// A little more than the answer to a typical read.
 const ANSWER_BYTES: usize = 768;
+/// Answers that waited for the disk or for peers come a few at a time.
+const LEAST_EXPECTED: usize = 4;
 
 pub enum Asker {
     Stream(Outlet),
@@ -19,12 +22,20 @@ pub enum Asker {
     },
 }
 
+impl Asker {
+    fn stream(&self) -> Option<usize> {
+        if let Self::Stream(outlet) = self { Some(outlet.identity()) } else { None }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct ReplyId(usize);
 
 struct Reply {
     asker: Option<Asker>,
     owed: usize,
+    /// How many requests have come since the buffer last left.
+    fresh: usize,
     responses: Vec<u8>,
     is_listed: bool,
 }
@@ -32,6 +43,7 @@ struct Reply {
 #[derive(Default)]
 pub struct Replies {
     open: Slab<Reply>,
+    of_streams: HashMap<usize, ReplyId>,
     written: Vec<ReplyId>,
     for_peers: Vec<(NodeId, u16, Vec<u8>)>,
 }
@@ -39,13 +51,23 @@ pub struct Replies {
 impl Replies {
     /// Each of the `owed` requests must get exactly one [`Self::write`].
     pub fn open(&mut self, asker: Asker, owed: usize) -> ReplyId {
-        ReplyId(self.open.insert(Reply { asker: Some(asker), owed, responses: Vec::new(), is_listed: false }))
+        let stream = asker.stream();
+        if let Some(&id) = stream.and_then(|stream| self.of_streams.get(&stream)) {
+            let reply = &mut self.open[id.0];
+            (reply.owed, reply.fresh) = (reply.owed + owed, reply.fresh + owed);
+            return id;
+        }
+        let reply = Reply { asker: Some(asker), owed, fresh: owed, responses: Vec::new(), is_listed: false };
+        let id = ReplyId(self.open.insert(reply));
+        self.of_streams.extend(stream.map(|stream| (stream, id)));
+        id
     }
 
     pub fn write<T>(&mut self, id: ReplyId, render: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         let reply = &mut self.open[id.0];
         if reply.responses.is_empty() {
-            reply.responses.reserve((reply.owed * ANSWER_BYTES).min(MESSAGE_BYTES / 4));
+            let expected = std::mem::take(&mut reply.fresh).max(LEAST_EXPECTED).min(reply.owed);
+            reply.responses.reserve((expected * ANSWER_BYTES).min(MESSAGE_BYTES / 4));
         }
         let result = render(&mut reply.responses);
         reply.owed -= 1;
@@ -66,8 +88,10 @@ impl Replies {
             if !reply.responses.is_empty() {
                 reply.send(&mut self.for_peers);
             }
-            if reply.owed == 0 {
-                self.open.remove(index);
+            if reply.owed == 0
+                && let Some(stream) = self.open.remove(index).asker.and_then(|asker| asker.stream())
+            {
+                self.of_streams.remove(&stream);
             }
         }
         self.for_peers.drain(..)

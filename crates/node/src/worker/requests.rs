@@ -142,7 +142,7 @@ impl Worker {
     }
 }
 
-fn bytes_of(answer: &Answer) -> usize {
+pub(super) fn bytes_of(answer: &Answer) -> usize {
     match answer {
         Answer::Shown { view, .. } => view.bytes.len(),
         Answer::Decided { outcome, view, .. } => {

@@ -140,7 +140,9 @@ impl Outbox {
     pub fn flush(&mut self, now: Duration, out: &mut Output) {
         let mut gated = std::mem::take(&mut self.open);
         if self.live_due().is_some_and(|due| now >= due) {
-            self.next_live = now + LIVE_EVERY;
+            // At the same moments in all hosts, so that their frames can share a write.
+            self.next_live =
+                now + LIVE_EVERY - Duration::from_nanos((now.as_nanos() % LIVE_EVERY.as_nanos()) as u64);
             gated.frames.append(&mut self.live.frames);
             gated.bytes += std::mem::take(&mut self.live.bytes);
         }

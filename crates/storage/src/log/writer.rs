@@ -24,8 +24,8 @@ const ROOM_MUST_LAST: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub enum LogEvent {
-    /// This batch of the host and all its earlier ones are durable, after a write and sync that `took` so long.
-    Synced { host: usize, batch: u64, took: Duration },
+    /// Each of these hosts' batch and all its earlier ones are durable, after a write and sync that `took` so long.
+    Synced { batches: Vec<(usize, u64)>, took: Duration },
     /// The disk has gone into its reserve, or come out of it.
     Full(bool),
     /// Nothing will be synced again. The node must stop.
@@ -239,9 +239,7 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
             stats.sync_time += took;
             stats.last_sync = took;
         }
-        for (host, batch) in synced {
-            (self.notify)(LogEvent::Synced { host, batch, took });
-        }
+        (self.notify)(LogEvent::Synced { batches: synced, took });
         Ok(true)
     }
 
