@@ -50,6 +50,61 @@ fn a_late_edit_goes_to_the_next_round() {
 }
 
 #[test]
+fn an_increase_starts_afresh_where_the_item_has_sunk_to_nothing() {
+    tell(
+        "
+        cut west
+        wait 3000
+        ann@central add milk 1  -> ok
+        ann@north change milk 4 -> ok
+        bob@west change milk -3 -> ok
+        bob@west change milk 7  -> ok
+        bob@west read           -> milk 7
+        heal
+        wait 4000
+        cat@east read           -> milk 12
+    ",
+    );
+}
+
+#[test]
+fn a_session_that_has_seen_the_item_elsewhere_does_not_start_it_afresh() {
+    tell(
+        "
+        cut west
+        wait 3000
+        ann@central add milk 5  -> ok
+        ann@west change milk -3 -> ok
+        ann@west change milk 7  -> ok
+        heal
+        wait 4000
+        cat@east read           -> milk 9
+    ",
+    );
+}
+
+#[test]
+fn two_increases_that_each_found_nothing_are_all_that_is_left() {
+    tell(
+        "
+        mute west
+        mute central
+        ann@west add milk 3      -> ok
+        bob@central add milk 2   -> ok
+        cat@north change milk -3 -> ok
+        wait 200
+        ann@west read            -> empty
+        bob@central read         -> empty
+        ann@west add milk 1      -> ok
+        bob@central add milk 1   -> ok
+        heal
+        wait 4000
+        cat@east read            -> milk 2
+    ",
+    );
+}
+
+#[test]
 fn a_session_whose_edits_are_cut_off_is_told_so_and_others_carry_on() {
     tell(
         "

@@ -87,6 +87,19 @@ fn a_decrease_counts_unless_an_add_may_have_cleared_it() {
 }
 
 #[test]
+fn an_increase_at_a_replica_that_is_behind_may_clear_a_decrease() {
+    judge(
+        &format!("{MILK}\nbob east change milk -3 -> ok\nbob east change milk 7 -> ok"),
+        &[
+            ("final -> milk=9", None),
+            ("final -> milk=12", None),
+            ("final -> milk=7", Some(EditsSurvive)),
+            ("final -> milk=2", Some(EditsSurvive)),
+        ],
+    );
+}
+
+#[test]
 fn a_read_shows_its_token_and_its_own_replica() {
     judge(
         MILK,
