@@ -4,6 +4,7 @@
 //! has stopped, so the rest comes afterwards: claims with the region still away; claims on a second set, churned
 //! after the heal; then stored sizes, restarts, an old disk and an old token.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -17,12 +18,16 @@ use crate::scene::Scene;
 use crate::{faults, nodes};
 
 const CHURNED_CLAIMS: &str = "churned";
-const CHURNERS_PER_LIST: u32 = 32;
+/// Of each list. The farther away the replicas are, the more it takes to keep the schedule.
+const CHURNERS: RangeInclusive<u32> = 32..=1024;
 const CLAIMS_PER_SECOND: f64 = 20.0;
 /// Of a fresh list's size, what counts as collected.
 const COLLECTED: f64 = 2.0;
 const COLLECTION_PATIENCE: Duration = Duration::from_secs(20);
 const OLD_DISK: &str = "before-the-heal";
+/// The list on which the part that measures tells the others that it has finished.
+const MEASURED: &str = "measured";
+const MEASURING_PATIENCE: Duration = Duration::from_secs(1800);
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,6 +54,7 @@ struct Lists<'a> {
     client: Client,
     /// To the regions that are never cut off.
     routes: Vec<Route>,
+    churners: u32,
 }
 
 impl Tombstones {
@@ -75,11 +81,26 @@ impl Tombstones {
         Ok(Findings::default())
     }
 
+    /// The other parts wait: their final reads would count among the bytes, and find a region still cut off.
     pub(super) async fn measure(&self, scene: &Scene<'_>) -> Result<Findings> {
-        let mut findings = Findings::default();
-        if !scene.plan.speaks_for(0) {
-            return Ok(findings);
+        let client = Client::connect(&scene.plan.nodes, scene.plan.options()).await?;
+        let notice = client.session(scene.list(UNRECORDED_PREFIX, MEASURED));
+        if scene.plan.speaks_for(0) {
+            let findings = self.count_and_weigh(scene).await;
+            let told = notice.via(scene.plan.routes(Route::Near).swap_remove(0)).add(MEASURED, 1).await;
+            return findings.and_then(|findings| Ok(told.map(|_| findings)?));
         }
+        eprintln!("waiting for the part that counts the bytes of claims");
+        let deadline = Instant::now() + MEASURING_PATIENCE;
+        while notice.read().await.ok().and_then(|shown| shown.list).is_none_or(|list| list.items.is_empty()) {
+            ensure!(Instant::now() < deadline, "the part that counts the bytes of claims never finished");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        Ok(Findings::default())
+    }
+
+    async fn count_and_weigh(&self, scene: &Scene<'_>) -> Result<Findings> {
+        let mut findings = Findings::default();
         let lists = Lists::new(self, scene).await?;
         let sample = &lists.names("away", Past::Removed)[0];
         let absent = scene
@@ -122,12 +143,25 @@ impl<'a> Lists<'a> {
         ensure!(spec.live_items >= 2 && spec.copies > 0, "tombstones need lists of at least two items");
         let mut routes = scene.plan.routes(Route::Region);
         scene.plan.scenario.first_cut().map(|(_, region)| routes.remove(region.into()));
-        Ok(Self {
-            spec,
-            scene,
-            client: Client::connect(&scene.plan.nodes, scene.plan.options()).await?,
-            routes,
-        })
+        let client = Client::connect(&scene.plan.nodes, scene.plan.options()).await?;
+        let mut lists = Self { spec, scene, client, routes, churners: 0 };
+        // Each pair of edits takes two round trips. Twice as many churners as that needs can also catch up.
+        let pairs_per_s = f64::from(spec.churn) / (scene.timing.end - scene.timing.start).as_secs_f64();
+        let needed = 4.0 * pairs_per_s * lists.farthest_round_trip().await?.as_secs_f64();
+        lists.churners = (needed as u32).clamp(*CHURNERS.start(), *CHURNERS.end());
+        Ok(lists)
+    }
+
+    async fn farthest_round_trip(&self) -> Result<Duration> {
+        let list = self.scene.list(UNRECORDED_PREFIX, MEASURED);
+        let time = async |route| {
+            let session = self.session(&list, route);
+            // The first may have to dial.
+            session.read().await?;
+            let sent = Instant::now();
+            session.read().await.map(|_| sent.elapsed())
+        };
+        Ok(try_join_all((0..self.routes.len()).map(time)).await?.into_iter().max().unwrap_or_default())
     }
 
     fn names(&self, set: &str, past: Past) -> Vec<String> {
@@ -163,7 +197,7 @@ impl<'a> Lists<'a> {
             (Instant::now(), if past == Past::Removed { self.spec.churn } else { self.spec.churn / 2 });
         let churner = async |first: u32| {
             let session = self.session(list, first as usize);
-            for number in (first..pairs).step_by(CHURNERS_PER_LIST as usize) {
+            for number in (first..pairs).step_by(self.churners as usize) {
                 let due = from
                     + until.saturating_duration_since(from).mul_f64(f64::from(number) / f64::from(pairs));
                 tokio::time::sleep_until(due.into()).await;
@@ -178,7 +212,7 @@ impl<'a> Lists<'a> {
             }
             anyhow::Ok(())
         };
-        try_join_all((0..CHURNERS_PER_LIST).map(churner))
+        try_join_all((0..self.churners).map(churner))
             .await
             .map(drop)
             .with_context(|| format!("cannot churn {list}"))
