@@ -21,7 +21,7 @@ use crate::scenario::{Outage, Surge};
 use crate::traffic::RaceResult;
 pub use origin::Origin;
 pub use summary::Summary;
-pub use tally::{Op, Second, Tally};
+pub use tally::{Op, Second, Tally, UNKNOWN_THEN_UNREACHABLE};
 pub use text::{LIVE_HEADING, live_line};
 pub use waits::{ENDLESS_MS, Waits};
 

@@ -11,6 +11,9 @@ use trellis_api::{ErrorCode, Verdict};
 use super::Waits;
 use crate::population::Region;
 
+/// Counts the failed claims that had an attempt in doubt, and whose last was refused with `session_unreachable`.
+pub const UNKNOWN_THEN_UNREACHABLE: &str = "unknown_then_unreachable";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Op {

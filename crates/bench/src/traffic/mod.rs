@@ -18,13 +18,13 @@ use rustix::time::{ClockId, clock_gettime};
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Verdict, shard_of};
-use trellis_client::{CallExt, Finished, Pipeline, Route, Sent, Submission};
+use trellis_client::{CallExt, Error, Finished, Pipeline, Route, Sent, Submission};
 
 use crate::faults::orphaned_seats;
 use crate::ledger::{Intent, Ticket};
 use crate::plan::{CALL_DEADLINE, Part, Plan, sleep_until};
 use crate::population::Purpose;
-use crate::report::{Op, Tally};
+use crate::report::{Op, Tally, UNKNOWN_THEN_UNREACHABLE};
 use crate::scenario::Surge;
 use crate::scene::Scene;
 pub use books::Books;
@@ -229,6 +229,11 @@ impl Traffic<'_> {
                 self.tally.answer(op, region, planned, now.saturating_sub(planned), answer, repeated)
             }
             Err(error) => self.tally.fail(op, Some(region), planned, error.code().name()),
+        }
+        if let (Op::Claim, Err(Error::Unknown { last, .. })) = (op, &result)
+            && last.code() == ErrorCode::SessionUnreachable
+        {
+            self.tally.second(planned).count(UNKNOWN_THEN_UNREACHABLE, 1);
         }
         let is_unreachable =
             result.as_ref().is_err_and(|error| error.code() == ErrorCode::SessionUnreachable);

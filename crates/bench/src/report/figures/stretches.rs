@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::{Found, Run, STRUCK_AHEAD_S, ratio};
 use crate::faults::Fault;
-use crate::report::{Measured, Second};
+use crate::report::{Measured, Second, UNKNOWN_THEN_UNREACHABLE};
 
 /// What the cluster gets to notice a fault and to work around it.
 const SETTLING_S: f64 = 3.0;
@@ -21,6 +21,8 @@ pub struct Stretch {
     /// The same, of shoppers outside the regions that the fault names.
     pub others_p99_ms: f64,
     pub failed: u64,
+    /// Of `failed`: an attempt was in doubt, and the session's edits were then out of reach.
+    pub unknown_then_unreachable: u64,
     pub session_unreachable: u64,
 }
 
@@ -37,6 +39,7 @@ pub fn stretches(measured: &Measured) -> Vec<Stretch> {
             settled_p99_ms: run.p99(settled.clone(), all),
             others_p99_ms: run.p99(settled, |second| second.claims_in(!struck)),
             failed: run.waits(span.clone(), all).failed,
+            unknown_then_unreachable: run.count(span.clone(), UNKNOWN_THEN_UNREACHABLE) as u64,
             session_unreachable: run.seconds(span).flat_map(|second| second.unreachable.values()).sum(),
         }
     };
@@ -53,6 +56,10 @@ pub(super) fn figures(run: &Run) -> Found {
         ("failure_worst_10s_p99_ms", run.worst_10s_p99(0.0..run.end_s(), |second| second.claims_in(u8::MAX))),
         ("down_p99_ms", down().map(|(_, stretch)| stretch.settled_p99_ms).fold(0.0, f64::max)),
         ("failed_claims", all.iter().map(|(_, stretch)| stretch.failed as f64).sum()),
+        (
+            "unknown_then_unreachable_claims",
+            all.iter().map(|(_, stretch)| stretch.unknown_then_unreachable as f64).sum(),
+        ),
         (
             "session_unreachable_claims",
             all.iter().map(|(_, stretch)| stretch.session_unreachable as f64).sum(),
