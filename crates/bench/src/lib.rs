@@ -26,6 +26,7 @@ mod report;
 mod run;
 mod scenario;
 mod scene;
+mod seats;
 mod traffic;
 
 pub use args::Args;

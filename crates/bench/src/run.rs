@@ -18,7 +18,7 @@ use crate::report::{Identity, LIVE_HEADING, Measured, Origin, Summary, Tally, Vi
 use crate::scenario::Scenario;
 use crate::scene::Scene;
 use crate::traffic::{self, Books};
-use crate::{cast, faults, gauges, launch, load, meter, probe};
+use crate::{cast, faults, gauges, launch, load, meter, probe, seats};
 
 /// Sending and checking a call takes up to 20 µs, and a thread that is nearly full sends late.
 const CALLS_PER_THREAD: f64 = 35_000.0;
@@ -222,6 +222,7 @@ fn send_traffic(scene: &Scene, threads: u32, measured: &mut Measured) -> Result<
             None => meter::from_metrics(scene),
         });
         scope.spawn(|| gauges::watch(scene));
+        let seats = scope.spawn(|| block_on(seats::watch(scene)));
         eprintln!("{LIVE_HEADING}");
         let warm_up = plan.scenario.warm_up_s;
         for second in 1..=warm_up + plan.scenario.duration_s {
@@ -233,7 +234,9 @@ fn send_traffic(scene: &Scene, threads: u32, measured: &mut Measured) -> Result<
         let driven = join(senders)?;
         (measured.visible, measured.faults, measured.spent) = (join(probes)?, join(faults)?, join(spent));
         measured.findings = join(cast)?;
-        let keep_books = |driven: traffic::Driven| {
+        join(seats)?;
+        let keep_books = |mut driven: traffic::Driven| {
+            driven.books.close(&scene.handovers);
             measured.races.extend(driven.races);
             measured.threads_busy.push(driven.busy);
             driven.books

@@ -179,6 +179,11 @@ impl Scenario {
         Self { duration_s, ..self }
     }
 
+    pub fn can_move_shards(&self) -> bool {
+        self.cluster.spares_per_region > 0
+            || self.faults.iter().any(|timed| matches!(timed.fault, Fault::Lose(_)))
+    }
+
     pub fn region_names(&self) -> impl Iterator<Item = String> {
         self.regions.iter().map(|region| region.name.clone())
     }

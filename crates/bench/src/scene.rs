@@ -11,6 +11,7 @@ use trellis_security::Http;
 
 use crate::plan::{Plan, Timing};
 use crate::report::{Second, Tally};
+use crate::seats::Handovers;
 
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -21,6 +22,7 @@ pub struct Scene<'a> {
     pub map: &'a Map,
     pub timing: Timing,
     pub http: Http,
+    pub handovers: Handovers,
     /// What has been measured since the last line was printed.
     pub fresh: Mutex<Tally>,
 }
@@ -38,6 +40,7 @@ impl<'a> Scene<'a> {
             map,
             timing,
             http: Http::new(&plan.access, HTTP_TIMEOUT)?,
+            handovers: Handovers::default(),
             fresh: Mutex::default(),
         })
     }

@@ -21,7 +21,7 @@ pub use members::FULLEST;
 pub use random::RandomFaults;
 pub use saboteur::LostDisks;
 use saboteur::Saboteur;
-pub use timed::{Fault, LEADER, TimedFault, orphaned_seats, validate};
+pub use timed::{Fault, LEADER, TimedFault, last_moments, validate};
 
 /// Returns the faults with the times at which they really began.
 pub fn inflict(scene: &Scene, violations: &mut Violations) -> Result<Vec<TimedFault>> {

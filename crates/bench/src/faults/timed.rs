@@ -1,5 +1,6 @@
 //! The faults that a scenario lists, each at its time.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -129,17 +130,25 @@ pub(super) fn stutter(saboteur: &Saboteur, names: &[String], beat: Duration, unt
     Ok(())
 }
 
-/// For each shard, if any node is lost: the regions in which it passes to a node that lacks the last one's edits.
-pub fn orphaned_seats(scene: &Scene) -> Vec<u8> {
-    let losses = scene.plan.scenario.faults.iter().filter(|timed| matches!(timed.fault, Fault::Lose(_)));
-    let lost: Vec<_> = losses.flat_map(|timed| timed.fault.names()).collect();
-    let regions = |shard| {
-        nodes::replicas_of_shard(scene.map, shard)
-            .filter(|member| lost.contains(&&member.name))
-            .filter_map(|member| scene.plan.region_of(Some(member)))
-            .fold(0, |bits, region| bits | 1 << region)
+/// The nodes that will be lost, and when each may take edits that reach no other. The loss can come late, and a dead
+/// node takes none, so that time ends only when the node is due to start again.
+pub fn last_moments<'a>(scene: &'a Scene) -> impl Iterator<Item = (&'a str, Range<Instant>)> {
+    let faults = &scene.plan.scenario.faults;
+    let is_named = |fault: &Fault, member: &Member| {
+        fault.names().is_empty()
+            || fault.names().iter().any(|name| [&member.name, &member.region].contains(&name))
     };
-    (0..if lost.is_empty() { 0 } else { scene.map.shards.len() }).map(regions).collect()
+    let losses = faults.iter().enumerate().filter(|(_, timed)| matches!(timed.fault, Fault::Lose(_)));
+    losses.flat_map(move |(index, loss)| {
+        scene.map.members.iter().filter(move |member| is_named(&loss.fault, member)).map(move |member| {
+            let starts = |later: &&TimedFault| {
+                matches!(later.fault, Fault::Start(_)) && is_named(&later.fault, member)
+            };
+            let back =
+                faults[index..].iter().find(starts).map_or(scene.timing.end, |start| scene.at(start.at_s));
+            (member.name.as_str(), scene.at(loss.at_s) - LAST_MOMENTS..back)
+        })
+    })
 }
 
 /// Finds a misspelt name before the lists are loaded.

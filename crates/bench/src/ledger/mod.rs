@@ -4,17 +4,25 @@
 //! history is a plain sequence, and an answer must show its last value exactly if
 //!
 //! - nothing happened to the item while the answer was on its way, and
-//! - the answer is bound to include the item's edits: its session made them, or it comes from (or, for an ordered
-//!   operation, heard from) the region that took them.
+//! - the answer is bound to include the item's edits: its session made them, or it is a read from the replica that
+//!   took them, or an ordered operation that heard from their regions (`source`), or it has the position of one
+//!   that did.
 //!
-//! No rule rests on how long something takes, so they hold through cuts and crashes, though not when a disk loses
-//! synced writes, after which only the history is judged. Where the ledger cannot know, it demands nothing: an item that a checkout may or may not have
-//! taken is learnt again from the next answer, and one with a call in doubt is never judged again.
+//! The one exception is a change at a replica that lacked some of them, which can leave more (`clearing`).
+//!
+//! No rule here rests on how long something takes, so they hold through cuts and crashes, though not when a disk
+//! loses synced writes, after which only the history is judged. Where the ledger cannot know, it demands nothing: an
+//! item that a checkout may or may not have taken is learnt again from the next answer, and one with a call in doubt
+//! is never judged again.
 
+mod clearing;
 mod ordered;
+mod source;
 #[cfg(test)]
 mod tests;
 mod view;
+
+use std::num::NonZeroU32;
 
 use compact_str::CompactString;
 use rand::Rng;
@@ -22,7 +30,9 @@ use rand::Rng;
 use crate::faults::LostDisks;
 use crate::names::{self, Owner};
 use crate::population::{Population, Region, Side};
-pub use view::{Checks, Heard};
+use clearing::Clearing;
+pub use source::{Heard, Node, Source};
+pub use view::Checks;
 
 /// Each run on the same lists numbers its items from a range of its own.
 pub const SERIAL_BITS_PER_RUN: u32 = 22;
@@ -44,8 +54,12 @@ pub struct Ledger {
     clock: u32,
     /// When an item was last dropped from `items`.
     dropped: u32,
-    /// Some edit was taken by another region than the side's.
+    /// Some edit may have been taken by another region than the side's.
     strayed: bool,
+    /// Of the edits of the items that are gone.
+    removals: Source,
+    /// A read that is put down to a replica may turn out to have come from another.
+    shards_can_move: bool,
     /// Earlier runs used the list, and no answer has shown yet what they left. Their items have lower numbers.
     unlearnt_below: Option<u32>,
     checkouts_under_way: u32,
@@ -62,9 +76,11 @@ pub struct Item {
     busy: bool,
     /// When its last call was answered.
     settled: u32,
-    /// The region that took all the edits that matter, if one did.
-    region: Option<Region>,
-    /// The session that made all the edits that matter, if one did.
+    source: Source,
+    clearing: Clearing,
+    /// The first position that is known to include all its edits.
+    agreed: Option<NonZeroU32>,
+    /// The session that made the last edit, if it had seen all that matter.
     writer: u32,
     holder: u32,
     /// The round and position of its last claim or release.
@@ -115,7 +131,7 @@ pub struct Ticket {
 }
 
 impl Item {
-    fn new(serial: u32, quantity: i32, region: Option<Region>) -> Self {
+    fn new(serial: u32, quantity: i32, source: Source) -> Self {
         let (certainty, busy, writer, holder) = (Certainty::Known, false, NOBODY, NOBODY);
         Self {
             serial,
@@ -123,7 +139,9 @@ impl Item {
             certainty,
             busy,
             settled: 0,
-            region,
+            source,
+            clearing: Clearing::default(),
+            agreed: None,
             writer,
             holder,
             held_round: 0,
@@ -133,6 +151,14 @@ impl Item {
 
     fn holder_in(&self, round: u64) -> u32 {
         if u64::from(self.held_round) == round { self.holder } else { NOBODY }
+    }
+
+    fn is_agreed_by(&self, position: u64) -> bool {
+        self.agreed.is_some_and(|agreed| position >= agreed.get().into())
+    }
+
+    fn may_show_as(&self, quantity: i64) -> bool {
+        (0..=self.clearing.surplus.into()).contains(&quantity.saturating_sub(self.quantity.into()))
     }
 
     fn is_usable(&self) -> bool {
@@ -150,8 +176,8 @@ impl Ledger {
     pub fn new(population: &Population, side: Side, earlier_runs: u32) -> Self {
         let first_serial = (earlier_runs + 1) << SERIAL_BITS_PER_RUN;
         let fresh = earlier_runs == 0;
-        let loaded =
-            population.loaded(side).map(|(serial, quantity)| Item::new(serial, quantity, Some(side.region)));
+        let source = Source::before_the_run(side.region);
+        let loaded = population.loaded(side).map(|(serial, quantity)| Item::new(serial, quantity, source));
         Self {
             side,
             list: population.list_name(side.household),
@@ -162,11 +188,17 @@ impl Ledger {
             clock: 0,
             dropped: 0,
             strayed: false,
+            removals: source,
+            shards_can_move: false,
             unlearnt_below: (!fresh).then_some(first_serial),
             checkouts_under_way: 0,
             excused: false,
             order: ordered::Order::new(fresh && population.away(side.household).is_none()),
         }
+    }
+
+    pub fn while_shards_can_move(self, shards_can_move: bool) -> Self {
+        Self { shards_can_move, ..self }
     }
 
     /// To be called before each answer is entered, with the region that gave it.
@@ -190,7 +222,7 @@ impl Ledger {
     }
 
     pub fn new_serial(&mut self) -> u32 {
-        self.items.push(Item::new(self.next_serial, 0, None));
+        self.items.push(Item::new(self.next_serial, 0, Source::NONE));
         self.next_serial += 1;
         self.next_serial - 1
     }
@@ -247,25 +279,56 @@ impl Ledger {
         Ticket { intent, session, sent: self.tick(), seen_position, decided_position: self.order.position }
     }
 
-    /// `region` took the edit. If it is `repeated`, an earlier attempt may have landed somewhere else.
-    pub fn edited(&mut self, ticket: &Ticket, region: Option<Region>, repeated: bool) {
+    /// If it is `repeated`, an earlier attempt may have landed somewhere else than at `source`. Returns whether the
+    /// edit replaces what only its replica was bound to have seen.
+    pub fn edited(&mut self, ticket: &Ticket, source: Source, repeated: bool) -> bool {
         let (Intent::Edit { quantity, replaces, .. }, Some(at)) =
             (ticket.intent, self.item_of(ticket.intent))
         else {
-            return;
+            return false;
         };
-        self.strayed |= region != Some(self.side.region);
+        self.strayed |= !source.is_within(self.side.region);
         let item = &mut self.items[at];
-        let is_new = item.quantity == 0;
-        let same_region = is_new || (region.is_some() && item.region == region);
-        let same_writer = is_new || item.writer == ticket.session;
-        if repeated || (replaces && !same_region && !same_writer) {
+        let replica_saw_all = item.source.is_heard(Heard::Replica(source));
+        let session_saw_all =
+            item.quantity == 0 || item.writer == ticket.session || item.is_agreed_by(ticket.seen_position);
+        if repeated || (replaces && !replica_saw_all && !session_saw_all) {
             item.certainty = Certainty::Unknowable;
         }
-        item.quantity = quantity;
-        item.region = region.filter(|_| same_region);
-        item.writer = if same_writer || replaces { ticket.session } else { NOBODY };
+        if replaces {
+            item.clearing = Clearing::default();
+        } else {
+            item.clearing.change(quantity - item.quantity, replica_saw_all, session_saw_all);
+        }
+        (item.quantity, item.agreed) = (quantity, None);
+        item.source = item.source.and(source);
+        item.writer = if session_saw_all || replaces { ticket.session } else { NOBODY };
+        if quantity == 0 {
+            self.removals = self.removals.and(item.source);
+        }
         self.settle(at);
+        replaces && !session_saw_all
+    }
+
+    /// The node that answered an edit of this item may have passed it on after all.
+    pub fn doubt_source(&mut self, serial: u32, relied_on_replica: bool) {
+        self.strayed = true;
+        let at = match self.items.binary_search_by_key(&serial, |item| item.serial) {
+            Ok(at) => at,
+            Err(at) if relied_on_replica => {
+                self.items.insert(at, Item::new(serial, 0, Source::NONE));
+                at
+            }
+            Err(_) => return self.removals = self.removals.and(Source::UNKNOWN),
+        };
+        let item = &mut self.items[at];
+        (item.source, item.agreed) = (item.source.and(Source::UNKNOWN), None);
+        item.clearing.doubt_replicas(item.writer != NOBODY);
+        if relied_on_replica {
+            item.certainty = Certainty::Unknowable;
+        } else if item.quantity == 0 {
+            self.removals = self.removals.and(item.source);
+        }
     }
 
     /// The call got no answer. Unless it is `in_doubt` it was refused, and must never show.

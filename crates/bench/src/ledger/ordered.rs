@@ -1,5 +1,7 @@
 //! Holding the outcomes of ordered operations against the ledger, and a list's last state against all of them.
 
+use std::num::NonZeroU32;
+
 use compact_str::CompactString;
 use trellis_api::{self as api, Outcome, Verdict};
 
@@ -47,6 +49,12 @@ impl Ledger {
             self.violated(checks, format_args!("{intent:?} by shopper {shopper} cannot end in {outcome:?}"));
         }
         self.shown(ticket, list, heard, checks);
+        let own = self.item_of(ticket.intent);
+        for (at, item) in self.items.iter_mut().enumerate() {
+            if item.is_fixed_for(ticket, heard) || (own == Some(at) && item.is_seen_by(ticket, heard)) {
+                item.agreed = item.agreed.or(NonZeroU32::new(outcome.position as u32));
+            }
+        }
     }
 
     fn place(&mut self, ticket: &Ticket, outcome: &Outcome, checks: &mut Checks) {
@@ -83,8 +91,7 @@ impl Ledger {
         self.hold(at, won.then_some(ticket.session), outcome);
         match outcome.verdict() {
             Verdict::Won => {
-                let right_quantity =
-                    outcome.quantity.is_some_and(|won| won == i64::from(item.quantity) || !is_exact);
+                let right_quantity = outcome.quantity.is_some_and(|won| item.may_show_as(won) || !is_exact);
                 holder == NOBODY && named == Some(ticket.session) && right_quantity
             }
             Verdict::Lost => holder != NOBODY && named == Some(holder),
@@ -141,11 +148,7 @@ impl Ledger {
     /// Checks the list that all replicas show once every call has ended.
     pub fn finally(&mut self, list: &api::List, checks: &mut Checks) {
         let ticket = self.send(Intent::Read, NOBODY, self.order.position);
-        for item in &mut self.items {
-            item.region = Some(self.side.region);
-        }
-        self.strayed = false;
-        self.shown(&ticket, list, Heard::ALL, checks);
+        self.shown(&ticket, list, Heard::Everything, checks);
         if list.round < self.round {
             self.violated(
                 checks,

@@ -7,8 +7,11 @@ use crate::plan::Part;
 
 const ANN: u32 = 1;
 const BOB: u32 = 2;
-const HERE: Option<Region> = Some(0);
-const THERE: Option<Region> = Some(1);
+const CAT: u32 = 3;
+const HERE: Source = Source::replica(0, 0);
+/// Another node of the same region.
+const NEXT_DOOR: Source = Source::replica(1, 0);
+const THERE: Source = Source::replica(2, 1);
 
 struct Story {
     ledger: Ledger,
@@ -24,9 +27,9 @@ impl Story {
         Self { ledger: Ledger::new(&population, side, earlier_runs), checks: Checks::default() }
     }
 
-    fn edit(&mut self, session: u32, serial: u32, quantity: i32, region: Option<Region>) {
+    fn edit(&mut self, session: u32, serial: u32, quantity: i32, source: Source) -> bool {
         let ticket = self.ledger.send(Intent::Edit { serial, quantity, replaces: quantity == 0 }, session, 0);
-        self.ledger.edited(&ticket, region, false);
+        self.ledger.edited(&ticket, source, false)
     }
 
     fn add(&mut self, quantity: i32) -> u32 {
@@ -53,17 +56,22 @@ impl Story {
         self.checks.violations.count == before
     }
 
-    fn reads(&mut self, session: u32, region: Option<Region>, items: &[(u32, i64)], round: u64) -> bool {
+    fn reads(&mut self, session: u32, source: Source, items: &[(u32, i64)], round: u64) -> bool {
         let (ticket, list) =
             (self.ledger.send(Intent::Read, session, 0), self.list(items, &[], round, round));
-        self.accepts(|ledger, checks| ledger.shown(&ticket, &list, Heard::only(region), checks))
+        self.accepts(|ledger, checks| ledger.shown(&ticket, &list, Heard::Replica(source), checks))
+    }
+
+    fn ends_with(&mut self, items: &[(u32, i64)], position: u64) -> bool {
+        let list = self.list(items, &[], 0, position);
+        self.accepts(|ledger, checks| ledger.finally(&list, checks))
     }
 
     fn decides(&mut self, ticket: Ticket, outcome: api::Outcome, list: api::List) -> bool {
         let outcome =
             api::Outcome { position: list.position, stamp: format!("{:04}", list.position), ..outcome };
         let decided = api::Decided { outcome: Some(outcome), list: Some(list), ..Default::default() };
-        self.accepts(|ledger, checks| ledger.decided(&ticket, &decided, Heard::ALL, checks))
+        self.accepts(|ledger, checks| ledger.decided(&ticket, &decided, Heard::Regions(u8::MAX), checks))
     }
 
     fn claims(&mut self, session: u32, serial: u32, verdict: Verdict, holder: u32, position: u64) -> bool {
@@ -81,11 +89,14 @@ impl Story {
 }
 
 #[test]
-fn an_edit_must_show_to_its_session_and_in_its_region_and_may_be_late_elsewhere() {
+fn an_edit_must_show_to_its_session_and_at_its_replica_and_may_be_late_elsewhere() {
     let mut story = Story::new(0);
     let milk = story.add(2);
     assert!(story.reads(BOB, HERE, &[(milk, 2)], 0));
     assert!(story.reads(BOB, THERE, &[], 0));
+    assert!(story.reads(BOB, NEXT_DOOR, &[], 0));
+    assert!(story.reads(BOB, Source::UNKNOWN, &[], 0));
+    assert!(!story.reads(ANN, Source::UNKNOWN, &[], 0));
     assert!(!story.reads(ANN, THERE, &[], 0));
     assert!(!story.reads(BOB, HERE, &[(milk, 4)], 0));
 }
@@ -96,7 +107,7 @@ fn a_read_that_overlaps_a_removal_may_show_the_item_and_a_later_one_may_not() {
     let milk = story.add(2);
     let (early, list) = (story.ledger.send(Intent::Read, BOB, 0), story.list(&[(milk, 2)], &[], 0, 0));
     story.edit(ANN, milk, 0, HERE);
-    assert!(story.accepts(|ledger, checks| ledger.shown(&early, &list, Heard::only(HERE), checks)));
+    assert!(story.accepts(|ledger, checks| ledger.shown(&early, &list, Heard::Replica(HERE), checks)));
     assert!(!story.reads(BOB, HERE, &[(milk, 2)], 0));
 }
 
@@ -127,6 +138,21 @@ fn a_claim_must_see_an_edit_from_a_region_that_it_heard() {
     let mut story = Story::new(0);
     let milk = story.add(2);
     assert!(!story.claims(BOB, milk, Verdict::Absent, BOB, 1));
+}
+
+#[test]
+fn what_a_claim_saw_must_show_wherever_its_position_does() {
+    for (position, quantity, is_right) in [(0, 5, true), (1, 2, true), (1, 5, false)] {
+        let mut story = Story::new(0);
+        let milk = story.add(5);
+        story.edit(BOB, milk, 2, THERE);
+        assert!(story.claims(CAT, milk, Verdict::Won, CAT, 1));
+        let claims = &[(milk, CAT)][..position as usize];
+        let (ticket, list) =
+            (story.ledger.send(Intent::Read, ANN, 0), story.list(&[(milk, quantity)], claims, 0, position));
+        let heard = Heard::Replica(Source::UNKNOWN);
+        assert_eq!(story.accepts(|ledger, checks| ledger.shown(&ticket, &list, heard, checks)), is_right);
+    }
 }
 
 #[test]
@@ -170,4 +196,78 @@ fn in_the_end_edits_from_any_region_show_and_no_position_is_unexplained() {
         let list = story.list(&[(milk, quantity)], &[], 0, position);
         assert_eq!(story.accepts(|ledger, checks| ledger.finally(&list, checks)), is_right);
     }
+}
+
+/// The quantities that may be left of Ann's milk 5, after changes that take it to each of these.
+fn endings(changes: &[(u32, i32, Source)]) -> Vec<i64> {
+    let may_end_as = |quantity: &i64| {
+        let mut story = Story::new(0);
+        let milk = story.add(5);
+        changes
+            .iter()
+            .for_each(|&(session, quantity, source)| _ = story.edit(session, milk, quantity, source));
+        story.ends_with(&[(milk, *quantity)], 0)
+    };
+    (1..20).filter(may_end_as).collect()
+}
+
+#[test]
+fn an_increase_at_a_replica_that_is_behind_may_clear_a_decrease() {
+    assert_eq!(endings(&[(BOB, 2, THERE), (BOB, 9, THERE)]), [9, 10, 11, 12]);
+    assert_eq!(endings(&[(BOB, 2, THERE), (CAT, 9, HERE), (CAT, 8, HERE)]), [8, 9, 10, 11]);
+}
+
+#[test]
+fn no_other_decrease_may_go_missing() {
+    // No increase follows it.
+    assert_eq!(endings(&[(BOB, 9, THERE), (BOB, 2, THERE)]), [2]);
+    // Whoever has it has what it was taken from.
+    assert_eq!(endings(&[(BOB, 2, HERE), (CAT, 9, THERE)]), [9]);
+    // The session has seen it all.
+    assert_eq!(endings(&[(ANN, 2, THERE), (ANN, 9, THERE)]), [9]);
+}
+
+#[test]
+fn a_removal_at_another_node_of_the_region_may_miss_the_item_unless_its_session_saw_it() {
+    for (session, source, may_miss) in [(BOB, NEXT_DOOR, true), (ANN, NEXT_DOOR, false), (BOB, HERE, false)] {
+        let mut story = Story::new(0);
+        let milk = story.add(2);
+        story.edit(session, milk, 0, source);
+        assert_eq!(story.ends_with(&[(milk, 2)], 0), may_miss);
+    }
+}
+
+#[test]
+fn an_edit_that_was_passed_on_is_owed_to_a_claim_that_heard_all_but_not_to_a_read() {
+    let mut story = Story::new(0);
+    let (milk, eggs) = (story.add(2), story.add(6));
+    let relied_on_replica = story.edit(BOB, eggs, 0, HERE);
+    story.ledger.doubt_source(milk, false);
+    story.ledger.doubt_source(eggs, relied_on_replica);
+    assert!(story.reads(CAT, HERE, &[(eggs, 6)], 0));
+    assert!(story.ends_with(&[(milk, 2), (eggs, 6)], 0));
+    assert!(!story.ends_with(&[], 0));
+    assert!(!story.claims(CAT, milk, Verdict::Absent, CAT, 1));
+}
+
+#[test]
+fn while_shards_can_move_an_objection_is_held_back_only_if_it_rests_on_the_node() {
+    let mut story = Story::new(0);
+    story.ledger = story.ledger.while_shards_can_move(true);
+    story.add(2);
+    assert!(story.reads(BOB, HERE, &[], 0));
+    assert!(!story.reads(ANN, HERE, &[], 0));
+    assert_eq!(story.checks.unless_passed_on.len(), 1);
+}
+
+#[test]
+fn a_lost_nodes_last_edits_are_owed_to_no_one_elses_claim_but_must_show_in_the_end() {
+    let mut story = Story::new(0);
+    let (milk, eggs) = (story.add(2), story.ledger.new_serial());
+    story.edit(ANN, eggs, 6, HERE.stranded());
+    assert!(!story.reads(BOB, HERE, &[(milk, 2)], 0));
+    assert!(story.ends_with(&[(milk, 2), (eggs, 6)], 0));
+    assert!(!story.ends_with(&[(milk, 2)], 0));
+    assert!(story.claims(BOB, milk, Verdict::Won, BOB, 1));
+    assert!(!story.claims(ANN, milk, Verdict::Lost, BOB, 2));
 }

@@ -2,36 +2,16 @@
 
 use trellis_api as api;
 
-use super::{Certainty, Item, Ledger, NOBODY, Ticket};
+use super::{Certainty, Heard, Item, Ledger, NOBODY, Source, Ticket};
 use crate::names;
-use crate::population::Region;
 use crate::report::Violations;
-
-/// The regions whose earlier edits an answer is bound to include.
-#[derive(Clone, Copy, Debug)]
-pub struct Heard(u8);
-
-impl Heard {
-    pub const NONE: Self = Self(0);
-    pub const ALL: Self = Self(u8::MAX);
-
-    pub fn only(region: Option<Region>) -> Self {
-        Self(region.map_or(0, |region| 1 << region))
-    }
-
-    pub fn without(self, region: Region) -> Self {
-        Self(self.0 & !(1 << region))
-    }
-
-    fn includes(self, region: Option<Region>) -> bool {
-        self.0 & Self::only(region).0 != 0
-    }
-}
 
 /// What a thread's checks have found so far.
 #[derive(Default)]
 pub struct Checks {
     pub violations: Violations,
+    /// Objections to the present read that fall if it turns out to have been passed on.
+    pub unless_passed_on: Vec<String>,
     /// Of the ledgers' items, how many answers had to show, and how many they had to show exactly.
     pub items_due: u64,
     pub items_exact: u64,
@@ -54,7 +34,11 @@ impl Item {
     }
 
     pub(super) fn is_seen_by(&self, ticket: &Ticket, heard: Heard) -> bool {
-        heard.includes(self.region) || (self.writer != NOBODY && self.writer == ticket.session)
+        self.source.is_heard(heard) || self.is_written_by(ticket)
+    }
+
+    fn is_written_by(&self, ticket: &Ticket) -> bool {
+        self.writer != NOBODY && self.writer == ticket.session
     }
 }
 
@@ -92,7 +76,7 @@ impl Ledger {
         {
             self.violated(checks, format_args!("names are repeated or out of order"));
         }
-        if view.round == self.round && heard.includes(Some(self.side.region)) {
+        if view.round == self.round && Source::before_the_run(self.side.region).is_heard(heard) {
             self.learn(view);
         }
         checks.items_due += self.items.len() as u64;
@@ -110,18 +94,26 @@ impl Ledger {
                 let (name, due) = (self.item_name(item.serial), item.holder_in(view.round));
                 self.violated(checks, format_args!("{name} shows as held by shopper {holder}, not {due}"));
             }
-            if !item.is_seen_by(ticket, heard) {
+            let is_agreed = item.is_agreed_by(view.position);
+            if !is_agreed && !item.is_seen_by(ticket, heard) {
                 continue;
             }
+            let is_firm = is_agreed || self.is_firm(heard) || item.is_written_by(ticket);
             if item.certainty == Certainty::ToRelearn {
-                self.items[at] = Item { quantity: quantity as i32, certainty: Certainty::Known, ..item };
-                relearnt = true;
+                if is_firm {
+                    self.relearn(at, quantity as i32);
+                    relearnt = true;
+                }
                 continue;
             }
-            checks.items_exact += u64::from(!self.is_excused());
-            if quantity != i64::from(item.quantity) {
-                let name = self.item_name(item.serial);
-                self.violated(checks, format_args!("{name} shows as {quantity}, not {}", item.quantity));
+            checks.items_exact += u64::from(!self.is_excused() && item.clearing.surplus == 0);
+            if !item.may_show_as(quantity) {
+                let (name, due) = (self.item_name(item.serial), item.quantity);
+                let or_more = match item.clearing.surplus {
+                    0 => String::new(),
+                    surplus => format!(" or up to {surplus} more"),
+                };
+                self.object(is_firm, checks, format_args!("{name} shows as {quantity}, not {due}{or_more}"));
             }
         }
         if relearnt {
@@ -131,13 +123,26 @@ impl Ledger {
         }
     }
 
+    fn relearn(&mut self, at: usize, quantity: i32) {
+        let item = &mut self.items[at];
+        (item.quantity, item.certainty) = (quantity, Certainty::Known);
+        item.clearing.relearn();
+        if quantity == 0 {
+            self.removals = self.removals.and(item.source);
+        }
+    }
+
+    /// Whether no later news of a handover can change what the answer had to include.
+    fn is_firm(&self, heard: Heard) -> bool {
+        !(self.shards_can_move && matches!(heard, Heard::Replica(_)))
+    }
+
     /// Fills `checks.shown`, and objects to whatever the view has and the ledger rules out.
     fn line_up(&self, ticket: &Ticket, view: &View<'_>, heard: Heard, checks: &mut Checks) {
         checks.shown.clear();
         checks.shown.resize(self.items.len(), (0, NOBODY));
         let learnt = self.unlearnt_below.is_none();
-        let sees_removals =
-            learnt && heard.includes(Some(self.side.region)) && !self.strayed && self.dropped < ticket.sent;
+        let sees_removals = learnt && self.removals.is_heard(heard) && self.dropped < ticket.sent;
         for api::Item { name, quantity } in view.items {
             let Some((owner, serial)) =
                 names::parse_item(self.side.household, name).filter(|_| *quantity > 0)
@@ -148,7 +153,8 @@ impl Ledger {
             match self.is_own(owner).then(|| self.find(serial)) {
                 Some(Some(at)) => checks.shown[at].0 = *quantity,
                 Some(None) if sees_removals || serial >= self.next_serial => {
-                    self.violated(
+                    self.object(
+                        self.is_firm(heard) || serial >= self.next_serial,
                         checks,
                         format_args!("{name} shows, but was removed, bought or never added"),
                     );
@@ -185,11 +191,21 @@ impl Ledger {
             };
             let at = self.items.partition_point(|item| item.serial < serial);
             if self.find(serial).is_none() {
-                self.items.insert(at, Item::new(serial, quantity as i32, Some(side.region)));
+                self.items
+                    .insert(at, Item::new(serial, quantity as i32, Source::before_the_run(side.region)));
             }
             let item = &mut self.items[at];
             (item.holder, item.held_round, item.held_position) =
                 (holder.unwrap_or(NOBODY), view.round as u32, view.position as u32);
+        }
+    }
+
+    #[cold]
+    fn object(&self, is_firm: bool, checks: &mut Checks, what: std::fmt::Arguments<'_>) {
+        if is_firm {
+            self.violated(checks, what);
+        } else if !self.is_excused() {
+            checks.unless_passed_on.push(format!("{}: {what}", self.list));
         }
     }
 

@@ -1,33 +1,38 @@
 //! The ledgers of all the sides that one thread has touched, and the way from an answer to its ledger.
 
+use std::time::Instant;
+
 use foldhash::{HashMap, HashMapExt};
+use trellis_api::ErrorCode;
 use trellis_api::response::Answer;
-use trellis_api::{ErrorCode, shard_of};
 use trellis_client::{CallExt, Error, Finished};
 
 use super::UnderWay;
+use super::sources::{Credited, Sources};
 use crate::ledger::{Checks, Heard, Intent, Ledger, Ticket};
 use crate::plan::Plan;
 use crate::population::{Population, Side};
+use crate::seats::Handovers;
 
 pub struct Books {
     pub ledgers: Vec<Ledger>,
     pub by_side: HashMap<Side, u32>,
     pub checks: Checks,
     earlier_runs: u32,
-    orphaned_seats: Vec<u8>,
+    sources: Sources,
 }
 
 impl Books {
     /// Growing a table of millions would hold up the thread's calls, so it starts at its `expected` size.
-    pub fn new(earlier_runs: u32, expected: usize, orphaned_seats: Vec<u8>) -> Self {
+    pub(super) fn new(earlier_runs: u32, expected: usize, sources: Sources) -> Self {
         let (ledgers, by_side) = (Vec::with_capacity(expected), HashMap::with_capacity(expected));
-        Self { ledgers, by_side, checks: Checks::default(), earlier_runs, orphaned_seats }
+        Self { ledgers, by_side, checks: Checks::default(), earlier_runs, sources }
     }
 
     pub fn open(&mut self, population: &Population, side: Side) -> u32 {
         *self.by_side.entry(side).or_insert_with(|| {
-            self.ledgers.push(Ledger::new(population, side, self.earlier_runs));
+            let ledger = Ledger::new(population, side, self.earlier_runs);
+            self.ledgers.push(ledger.while_shards_can_move(self.sources.shards_can_move));
             self.ledgers.len() as u32 - 1
         })
     }
@@ -36,40 +41,62 @@ impl Books {
         &mut self.ledgers[index as usize]
     }
 
-    pub(super) fn enter(&mut self, plan: &Plan, finished: &Finished<UnderWay>) {
-        let Finished { context: UnderWay { ledger, ticket, .. }, call, result, repeated, node } = finished;
+    /// Takes back what rested on nodes that have turned out to be passing calls on.
+    pub(super) fn allow_for(&mut self, handovers: &Handovers) {
+        let news = handovers.after(self.sources.handovers_known);
+        if !news.is_empty() {
+            for edit in self.sources.learn(&news) {
+                self.ledgers[edit.ledger as usize].doubt_source(edit.serial, edit.relied_on_replica);
+            }
+        }
+    }
+
+    /// To be called once all handovers are known.
+    pub fn close(&mut self, handovers: &Handovers) {
+        self.allow_for(handovers);
+        self.sources.objections().for_each(|what| self.checks.violations.note(format_args!("{what}")));
+    }
+
+    pub(super) fn enter(&mut self, plan: &Plan, finished: &Finished<UnderWay>, now: Instant) {
+        let Finished { context: UnderWay { ledger: index, ticket, .. }, call, result, repeated, node } =
+            finished;
         let answer = match result {
             Ok(answer) => answer,
-            Err(error) => return self.failed(*ledger, ticket, error),
+            Err(error) => return self.failed(*index, ticket, error),
         };
-        // A region whose replica is replaced does not answer for all that it took. In the end it must.
-        let orphaned = match self.orphaned_seats.len() as u32 {
-            0 => 0,
-            shards => self.orphaned_seats[shard_of(call.list(), shards) as usize],
-        };
-        let (region, repeated) = (plan.region_of(node.as_deref()), *repeated);
-        let (ledger, checks) = (&mut self.ledgers[*ledger as usize], &mut self.checks);
-        ledger.allow_for(&plan.lost_disks, region);
-        let region = region.filter(|region| orphaned & 1 << region == 0);
+        let node = node.as_deref().expect("an answer comes from a node");
+        let (seat, source) = self.sources.of(plan, call.list(), node, now);
+        let (ledger, checks) = (&mut self.ledgers[*index as usize], &mut self.checks);
+        ledger.allow_for(&plan.lost_disks, plan.region_of(Some(node)));
         let echoes = |id: &str, token: &str| call.id() == Some(id) && !token.is_empty();
         match answer {
             Answer::Shown(shown)
                 if ticket.intent == Intent::Read && !shown.token.is_empty() && shown.list.is_some() =>
             {
-                shown.list.iter().for_each(|list| ledger.shown(ticket, list, Heard::only(region), checks));
+                shown.list.iter().for_each(|list| ledger.shown(ticket, list, Heard::Replica(source), checks));
+                checks.unless_passed_on.drain(..).for_each(|what| self.sources.hold(seat, now, what));
             }
             Answer::Edited(edited) if call.is_edit() && echoes(&edited.id, &edited.token) => {
-                ledger.edited(ticket, region, repeated);
+                let relied_on_replica = ledger.edited(ticket, source, *repeated);
+                if let (Intent::Edit { serial, .. }, true) = (ticket.intent, self.sources.shards_can_move) {
+                    self.sources.credit(Credited {
+                        seat,
+                        at: now,
+                        ledger: *index,
+                        serial,
+                        relied_on_replica,
+                    });
+                }
             }
             Answer::Decided(decided) if echoes(&decided.id, &decided.token) => {
                 // On a repeated request, `unheard` need not be that of the attempt that took effect.
-                let all = if repeated { Heard::NONE } else { Heard::ALL };
+                let all = if *repeated { 0 } else { u8::MAX };
                 let heard = decided
                     .unheard
                     .iter()
                     .filter_map(|name| plan.region_named(name))
-                    .fold(all, Heard::without);
-                ledger.decided(ticket, decided, heard, checks);
+                    .fold(all, |heard, region| heard & !(1 << region));
+                ledger.decided(ticket, decided, Heard::Regions(heard), checks);
             }
             _ => {
                 ledger.violated(checks, format_args!("{call:?} cannot be answered with {answer:?}"));

@@ -7,6 +7,7 @@
 mod books;
 mod races;
 mod shoppers;
+mod sources;
 
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,6 @@ use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Verdict, shard_of};
 use trellis_client::{CallExt, Error, Finished, Pipeline, Route, Sent, Submission};
 
-use crate::faults::orphaned_seats;
 use crate::ledger::{Intent, Ticket};
 use crate::plan::{CALL_DEADLINE, Part, Plan, sleep_until};
 use crate::population::Purpose;
@@ -31,6 +31,7 @@ pub use books::Books;
 use races::Races;
 pub use races::{RaceResult, judge_races};
 use shoppers::Shoppers;
+use sources::Sources;
 
 /// A thread that is behind still reads its answers after this many calls.
 const CALLS_PER_TURN: usize = 256;
@@ -137,7 +138,7 @@ pub async fn drive(scene: &Scene<'_>, thread: Part) -> Result<Driven> {
         overlaps: crate::cast::overlaps(scene),
         session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,
         arrivals,
-        books: Books::new(timing.earlier_runs, shoppers.sessions_within(end), orphaned_seats(scene)),
+        books: Books::new(timing.earlier_runs, shoppers.sessions_within(end), Sources::new(scene)),
         shoppers,
         races: Races::new(plan, thread, timing.earlier_runs, end),
         tally: Tally::default(),
@@ -174,6 +175,7 @@ impl Traffic<'_> {
                 () = &mut alarm => {}
             }
             let now = self.now();
+            self.books.allow_for(&scene.handovers);
             finished.drain(..).for_each(|call| self.settle(call, now));
             if is_over {
                 break;
@@ -219,7 +221,7 @@ impl Traffic<'_> {
     }
 
     fn settle(&mut self, finished: Finished<UnderWay>, now: Duration) {
-        self.books.enter(self.plan, &finished);
+        self.books.enter(self.plan, &finished, self.start + now);
         let Finished {
             context: UnderWay { planned, ledger, ticket, caller }, call, result, repeated, ..
         } = finished;
