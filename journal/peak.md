@@ -51,10 +51,31 @@ calls failed. Retries after `overloaded` now have a budget and go to another rep
 ([shedding overload](shedding-overload.md)). We also replaced the three machines, so the next run does not show how much
 the fixes alone would have done.
 
+## 6. CPU: profiled, and still missed
+
+A sixth of the peak on five machines of 6 cores, with 2.7 million lists, costs 22 µs an operation; the target is 13.
+A third of it is the kernel's, mostly wake-ups. About a quarter is waiting for memory: each edit is applied to a cold
+object at five replicas. No function of ours takes over 5%.
+
+| Tried | The five nodes together, in cores | |
+|---|---|---|
+| As it was, with two workers a node | 4.21 | |
+| The log waits until every worker of a beat has added its batch | 4.16 | Kept. The log's thread fell from 7% of a core to 5%; the total is within the noise |
+| The same, with one worker a node | 3.60 | An operator's choice. Each worker costs a tenth of a core before it does anything |
+
+Huge pages again showed nothing at the peak's mix: 49.5 and 50.3 µs with them, 48.7, 50.7 and 49.3 without (scale 0.04,
+on one machine of 8 cores, alternately). Our first attempt at that measured nothing at all, since the allocator was built to ignore the switch.
+
+At full size on 35 machines it is 34 µs. On the west node that we profiled, the thread that serves clients took 30% of a
+core, and woke 5,000 times a second, for 18 connections that each send every half millisecond.
+
+Two designs might close the gap, and neither was built. Replicas far from a list's shoppers could only log its edits,
+and apply them when a claim or a checkpoint asks. And a longer beat would save up to a sixth, but would add to every claim.
+
 ## What limits it now
 
 - **A claim waits for the slowest of five machines.** Where some are starved for tens of milliseconds at a time, p99 follows.
-- **Fixed costs.** A node that is turning on the beat uses about a third of a core before it does any work, so CPU for each
-  operation is best on few, busy nodes.
-- **A cold start.** Two million sessions that all open their lists in the same second, with nothing in the page cache,
-  took half a minute to be served at the usual wait.
+- **Fixed costs.** CPU for each operation is best on few, busy nodes with few workers.
+- **A list that one node claims on twenty times a second** stays on the plain path once it has fallen onto it, since some
+  claim of that node is then always under way there. Holding new claims back until it drains would fix the median and
+  hurt the slowest 1%, so we left it.
