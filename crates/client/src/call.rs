@@ -23,6 +23,10 @@ pub trait CallExt {
     /// `None` for a read.
     fn id_mut(&mut self) -> Option<&mut String>;
     fn is_edit(&self) -> bool;
+    /// It takes a step. An ordered read does not.
+    fn is_ordered(&self) -> bool {
+        self.id().is_some() && !self.is_edit() && !self.asks_for_outcome()
+    }
     /// Its id is that of an earlier call.
     fn asks_for_outcome(&self) -> bool;
 }

@@ -28,6 +28,7 @@ mod link;
 mod operation;
 mod options;
 mod pipeline;
+mod ramp;
 mod retry;
 mod routing;
 mod session;

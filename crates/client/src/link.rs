@@ -13,6 +13,7 @@ use trellis_api::{Access, Map, Member, Request, Requests, Response};
 
 use crate::dial::{Channel, dial};
 use crate::health::Health;
+use crate::ramp::Ramp;
 
 /// A ping is a request without a call. The node refuses it at the door, which is all the answer we need.
 pub(crate) const PING_TAG: u64 = 0;
@@ -49,6 +50,7 @@ pub(crate) enum State {
 pub(crate) struct Link {
     pub member: Arc<Member>,
     pub health: Health,
+    pub ramp: Ramp,
     pub stream: Option<Stream>,
     /// Tags of attempts that are not yet handed to the stream.
     pub outbox: VecDeque<u64>,
@@ -60,8 +62,17 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn new(member: Member) -> Self {
-        let (health, outbox) = Default::default();
-        Self { member: Arc::new(member), health, stream: None, outbox, in_flight: 0, dial: 0, task: None }
+        let (health, ramp, outbox) = Default::default();
+        Self {
+            member: Arc::new(member),
+            health,
+            ramp,
+            stream: None,
+            outbox,
+            in_flight: 0,
+            dial: 0,
+            task: None,
+        }
     }
 
     pub fn state(&self) -> State {
@@ -79,6 +90,9 @@ impl Link {
     pub fn redial(&mut self, link: usize, access: Access, events: mpsc::Sender<Event>) {
         self.close();
         let pause = if self.dial == 1 { Duration::ZERO } else { DIAL_PAUSE };
+        if self.dial > 1 {
+            self.ramp.restart();
+        }
         let (dial, address) = (self.dial, self.member.grpc.clone());
         let task = tokio::spawn(async move {
             tokio::time::sleep(pause).await;

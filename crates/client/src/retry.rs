@@ -8,7 +8,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const ATTEMPTS_WHEN_OVERLOADED: u32 = 3;
 const ANSWERS_PER_RETRY: u32 = 20;
-const MOST_SAVED_RETRIES: u32 = 1000;
+const MOST_SAVED_RETRIES: u32 = 2000;
 
 /// Retries after `overloaded` must be earned by answers. So a hiccup fails no call, and a lasting overload is
 /// not tripled by the calls that it sheds.
@@ -25,8 +25,12 @@ impl Budget {
         self.0 = (self.0 + 1).min(Self::default().0);
     }
 
-    fn spend(&mut self) -> bool {
-        self.0.checked_sub(ANSWERS_PER_RETRY).map(|left| self.0 = left).is_some()
+    /// Ordered operations are few and matter most, so half of the savings are theirs alone.
+    fn spend(&mut self, is_ordered: bool) -> bool {
+        let reserved = if is_ordered { 0 } else { Self::default().0 / 2 };
+        let is_affordable = self.0 >= reserved + ANSWERS_PER_RETRY;
+        self.0 -= if is_affordable { ANSWERS_PER_RETRY } else { 0 };
+        is_affordable
     }
 }
 
@@ -42,6 +46,7 @@ pub(crate) enum Next {
 /// What the attempts so far amount to.
 pub(crate) struct Standing {
     pub is_edit: bool,
+    pub is_ordered: bool,
     pub attempts: u32,
     /// Some attempt may have taken effect, so only an answer can settle the call.
     pub in_doubt: bool,
@@ -59,7 +64,7 @@ pub(crate) fn after(code: ErrorCode, standing: &Standing, budget: &mut Budget) -
         Unknown if standing.is_edit => Next::Again,
         Unknown | NoMajority | Behind | NoReplica | DiskFull if standing.has_alternative => Next::Elsewhere,
         Unknown => Next::Again,
-        Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED && budget.spend() => {
+        Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED && budget.spend(standing.is_ordered) => {
             // One slow machine is commoner than five, and a refused call is free to go anywhere.
             if standing.has_alternative && !standing.in_doubt { Next::Elsewhere } else { Next::Again }
         }
@@ -79,7 +84,8 @@ pub(crate) fn pause(attempts: u32) -> Duration {
 mod tests {
     use super::*;
 
-    const FIRST: Standing = Standing { is_edit: false, attempts: 1, in_doubt: false, has_alternative: true };
+    const FIRST: Standing =
+        Standing { is_edit: false, is_ordered: false, attempts: 1, in_doubt: false, has_alternative: true };
 
     fn after(code: ErrorCode, standing: &Standing) -> Next {
         super::after(code, standing, &mut Budget::default())
@@ -93,6 +99,8 @@ mod tests {
             super::after(ErrorCode::Overloaded, &FIRST, &mut budget) == Next::Elsewhere
         };
         assert!((5000..6100).contains(&(0..100_000).filter(shed_one_and_answer_one).count()));
+        let claim = Standing { is_ordered: true, ..FIRST };
+        assert_eq!(super::after(ErrorCode::Overloaded, &claim, &mut budget), Next::Elsewhere);
     }
 
     #[test]

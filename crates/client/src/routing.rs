@@ -230,17 +230,19 @@ impl Router {
 
     /// The best live link that is not in `avoid`. `None` means that the call has to wait.
     pub fn choose(&mut self, list: &str, route: &Route, avoid: &[usize]) -> Option<usize> {
+        let mut warming = None;
         for link in self.candidates(list, route).into_iter().filter(|link| !avoid.contains(link)) {
             match self.links[link].state() {
-                State::Live => return Some(link),
+                State::Live if self.links[link].ramp.admits(list) => return Some(link),
+                State::Live => warming = warming.or(Some(link)),
                 State::Down => {}
                 // The first dial ends in moments, and is a smaller price than a trip to another region.
                 State::Unopened | State::Opening => {
                     self.open(link);
-                    return None;
+                    return warming;
                 }
             }
         }
-        None
+        warming
     }
 }

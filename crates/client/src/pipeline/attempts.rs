@@ -165,11 +165,19 @@ impl<T> Pipeline<T> {
         let node_is_down = self.router.links[link].state() == State::Down;
         let pending = &mut self.pending[key];
         let (code, call) = (error.code(), &pending.submission.call);
-        let is_edit = call.is_edit();
+        let (is_edit, is_ordered) = (call.is_edit(), call.is_ordered());
+        if code == ErrorCode::Overloaded {
+            self.router.links[link].ramp.note_shed();
+        }
         pending.in_doubt |= !code.is_refusal() && call.id().is_some() && !call.asks_for_outcome();
         pending.last_error = Some(Box::new(error));
-        let standing =
-            Standing { is_edit, attempts: pending.attempts, in_doubt: pending.in_doubt, has_alternative };
+        let standing = Standing {
+            is_edit,
+            is_ordered,
+            attempts: pending.attempts,
+            in_doubt: pending.in_doubt,
+            has_alternative,
+        };
         match retry::after(code, &standing, &mut self.retries) {
             _ if pending.deadline <= now => self.fail(key),
             Next::GiveUp => self.fail(key),

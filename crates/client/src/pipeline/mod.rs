@@ -18,7 +18,7 @@ use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 
 use crate::dial::Channel;
 use crate::health::{Advice, TICK};
-use crate::link::{Event, News, PING_TAG};
+use crate::link::{Event, News, PING_TAG, State};
 use crate::retry::Budget;
 use crate::routing::Router;
 use crate::{CallExt, Error, Options, Route, fetch_map, new_id};
@@ -218,6 +218,7 @@ impl<T> Pipeline<T> {
         self.ticks += 1;
         for index in 0..self.router.links.len() {
             let link = &mut self.router.links[index];
+            link.ramp.tick(link.state() == State::Down);
             if link.stream.is_none() {
                 continue;
             }

@@ -1,0 +1,83 @@
+//! Going back to a node by degrees.
+//!
+//! A node that has just come back has nothing in memory and much to catch up on. If all its clients returned at once
+//! it would shed them, and hold up every claim that it witnesses. So its lists return to it a few at a time.
+
+use std::time::Duration;
+
+use crate::health::TICK;
+
+const RISES_IN: Duration = Duration::from_secs(20);
+/// A node that was silent for a moment has missed little, and keeps most of its lists.
+const FALLS_IN: Duration = Duration::from_secs(5);
+/// What is left after a tick in which the node shed a call.
+const AFTER_SHEDDING: f64 = 0.95;
+
+/// The share of a node's lists that are sent to it while another replica could take them.
+pub(crate) struct Ramp {
+    share: f64,
+    shed: bool,
+}
+
+impl Default for Ramp {
+    fn default() -> Self {
+        Self { share: 1.0, shed: false }
+    }
+}
+
+impl Ramp {
+    pub fn restart(&mut self) {
+        self.share = 0.0;
+    }
+
+    pub fn note_shed(&mut self) {
+        self.shed = true;
+    }
+
+    pub fn tick(&mut self, is_down: bool) {
+        // A node in full service that sheds is overloaded, and its neighbours probably are too.
+        let is_strained = std::mem::take(&mut self.shed) && self.share < 1.0;
+        self.share = match () {
+            _ if is_down => self.share - TICK.div_duration_f64(FALLS_IN),
+            _ if is_strained => self.share * AFTER_SHEDDING,
+            _ => self.share + TICK.div_duration_f64(RISES_IN),
+        }
+        .clamp(0.0, 1.0);
+    }
+
+    /// Every client brings the same lists back first, so the node warms each of them once.
+    pub fn admits(&self, list: &str) -> bool {
+        /// A prime, so that it says nothing about the list's shard.
+        const STEPS: u32 = 1009;
+        self.share >= 1.0 || f64::from(trellis_api::shard_of(list, STEPS)) < self.share * f64::from(STEPS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admitted_after(ramp: &mut Ramp, seconds: u32, is_down: bool) -> Vec<u32> {
+        (0..seconds * 1000 / TICK.as_millis() as u32).for_each(|_| ramp.tick(is_down));
+        (0..1000).filter(|number| ramp.admits(&format!("list-{number}"))).collect()
+    }
+
+    #[test]
+    fn lists_return_by_degrees_and_stay() {
+        let mut ramp = Ramp::default();
+        ramp.restart();
+        let early = admitted_after(&mut ramp, 5, false);
+        let later = admitted_after(&mut ramp, 5, false);
+        assert!((200..300).contains(&early.len()) && (450..550).contains(&later.len()));
+        assert!(early.iter().all(|list| later.contains(list)));
+        assert_eq!(admitted_after(&mut ramp, 11, false).len(), 1000);
+    }
+
+    #[test]
+    fn a_blink_costs_a_node_few_lists_and_an_overload_none() {
+        let mut ramp = Ramp::default();
+        ramp.note_shed();
+        assert_eq!(admitted_after(&mut ramp, 1, false).len(), 1000);
+        assert!(admitted_after(&mut ramp, 1, true).len() > 750);
+    }
+}
