@@ -156,6 +156,8 @@ impl Worker {
         self.take_frames();
         deliveries += self.take_requests(inbox);
         self.admission.review.hold_if_due(&inbox.turnstile, self.now);
+        // A request may have been sent since this turn began, and its stamp must not be older than that.
+        self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
         self.hand_to_log();
         self.node.disk.log.end_turn();
