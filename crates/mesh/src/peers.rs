@@ -18,6 +18,10 @@ pub enum Lane {
     Bulk,
 }
 
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Order, Self::Live, Self::Bulk];
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     /// No route, in one direction or both.

@@ -1,7 +1,10 @@
 //! Everything that one replica says to another. Any message may be lost or overtaken.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Origin};
+use trellis_mesh::Lane;
 
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
@@ -62,6 +65,10 @@ pub enum Message<'a> {
     Inquiry(Origin),
     /// They will not: it holds nothing of the shard.
     Disowned(Origin),
+
+    /// Sent on this lane at this uptime, to be sent back on it.
+    Probe(Lane, Duration),
+    Probed(Lane, Duration),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -154,6 +154,17 @@ impl Replica {
         self.is_rejoined() && self.voters(cx, Health::Ailing).len() >= self.majority()
     }
 
+    /// The longest queue in this lane to any of these seats.
+    pub fn queueing(&self, cx: &Context, seats: Seats, lane: Lane) -> std::time::Duration {
+        seats.iter().map(|seat| cx.queueing(self.tenancy.node(seat), lane)).max().unwrap_or_default()
+    }
+
+    /// The seats whose word would come too late, since this lane to them has been jammed for a while.
+    pub fn stuck_in(&self, cx: &Context, lane: Lane) -> Seats {
+        let is_stuck = |node| cx.outbox.queues.stays_jammed(node, lane, cx.now());
+        self.tenancy.others().iter().filter(|seat| is_stuck(self.tenancy.node(*seat))).collect()
+    }
+
     /// The longest round trip to any of these seats. One that crawls is left out if a majority is well.
     pub fn round_trip(&self, cx: &Context, seats: Seats) -> std::time::Duration {
         let links = seats.iter().map(|seat| cx.peers.link(self.tenancy.node(seat)));

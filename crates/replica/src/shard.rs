@@ -113,6 +113,8 @@ impl<O: Object> Shard<O> {
                 Message::Fetch(_)
                 | Message::Fetched { .. }
                 | Message::Inquiry(_)
+                | Message::Probe(..)
+                | Message::Probed(..)
                 | Message::Offer(_)
                 | Message::Report(..)
                 | Message::Stale(..),

@@ -24,7 +24,7 @@ use crate::tls::Binding;
 
 const MAGIC: [u8; 4] = *b"TRLS";
 /// Of the handshake, the frames and the heartbeats. A later version must keep the greeting's length.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const GREETING: usize = 42;
 const PROOF: usize = 32;
 const DIALLER: &[u8] = b"trellis peer dialler ";

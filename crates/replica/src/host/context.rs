@@ -6,9 +6,10 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use trellis_mesh::{Clock, Health, NodeId, Peers};
+use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 
 use super::outbox::Outbox;
+use super::queues::JAMMED;
 use crate::spread::window::Window;
 use crate::{Counters, Map, Settings};
 
@@ -79,6 +80,16 @@ impl Context {
 
     pub fn reaches(&self, node: NodeId) -> bool {
         self.health(node) != Health::Down
+    }
+
+    /// How long a question and its answer would queue in this lane.
+    pub fn queueing(&self, node: NodeId, lane: Lane) -> Duration {
+        self.outbox.queues.wait(node, lane, self.now(), &self.peers)
+    }
+
+    /// Whether anything more to or from this node would only lengthen a queue.
+    pub fn is_jammed(&self, node: NodeId) -> bool {
+        Lane::ALL.into_iter().any(|lane| self.queueing(node, lane) > JAMMED)
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -8,6 +8,7 @@ mod backup;
 pub mod context;
 pub mod outbox;
 pub mod prefetch;
+pub mod queues;
 pub mod settings;
 pub mod status;
 
@@ -175,6 +176,13 @@ impl<O: Object> Host<O> {
         for (from, id, message) in messages.drain(..) {
             let stirred = if message.key().is_some() { Stirred::Objects } else { Stirred::Wholly };
             match message {
+                Message::Probe(lane, sent) => {
+                    self.cx.outbox.send([from].into_iter(), lane, id, &Message::Probed(lane, sent));
+                }
+                Message::Probed(lane, sent) => {
+                    let now = self.cx.now();
+                    self.cx.outbox.queues.came_back(from, lane, sent, now);
+                }
                 Message::Inquiry(origin) if self.holds_nothing_of(id) => {
                     self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Disowned(origin));
                 }
@@ -345,6 +353,7 @@ impl<O: Object> Host<O> {
         self.cx.window.begin_tick();
         let news = std::mem::take(&mut self.has_news);
         let over_budget = self.cx.cached_bytes > self.cx.settings.cache_bytes;
+        self.probe_lanes();
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
         let mut due = Vec::new();
         for (at, shard) in self.shards.iter().enumerate() {
@@ -373,6 +382,16 @@ impl<O: Object> Host<O> {
         {
             self.pulling.push_back(at);
             self.cx.window.admitted(cached);
+        }
+    }
+
+    fn probe_lanes(&mut self) {
+        let Context { outbox, peers, settings, clock, counters, .. } = &mut self.cx;
+        // Any shard of this host will do, since it is only the address for the answer.
+        let (shard, now) = (ShardId(settings.index as u32), clock.uptime);
+        for (node, lane) in outbox.queues.due(now, peers, settings.limits.bytes_between_probes) {
+            counters.probes_of_jams += u64::from(outbox.queues.stays_jammed(node, lane, now));
+            outbox.send([node].into_iter(), lane, shard, &Message::Probe(lane, now));
         }
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use trellis_lattice::Key;
 use trellis_mesh::{Lane, NodeId};
 
+use super::queues::Queues;
 use crate::disk::record::Record;
 use crate::message::Message;
 use crate::{Answer, Job, JobKind, ShardId, Ticket, wire};
@@ -47,6 +48,7 @@ struct Gated {
 
 #[derive(Default)]
 pub struct Outbox {
+    pub queues: Queues,
     batch: Vec<u8>,
     sealed: BatchId,
     synced: BatchId,
@@ -163,6 +165,10 @@ impl Outbox {
         while self.waiting.front().is_some_and(|(after, _)| *after <= self.synced) {
             let (_, gated) = self.waiting.pop_front().expect("just seen");
             self.waiting_bytes -= gated.bytes;
+            gated
+                .frames
+                .iter()
+                .for_each(|(node, lane, frame)| self.queues.note_frame(*node, *lane, frame.len()));
             out.frames.extend(gated.frames);
             out.answers.extend(gated.answers.into_iter().map(|(ticket, answer, _)| (ticket, answer)));
             out.jobs.extend(gated.jobs);

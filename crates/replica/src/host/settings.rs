@@ -49,6 +49,8 @@ pub struct Limits {
     pub fetched_outcomes: usize,
     /// The least and the most objects that a catch-up has in flight.
     pub bulk_window: (usize, usize),
+    /// A lane that carries less than this is not probed.
+    pub bytes_between_probes: usize,
     /// How long an edit's id is remembered.
     pub edit_id_life: Duration,
 }
@@ -69,6 +71,7 @@ impl Default for Limits {
             listed_objects: 4096,
             fetched_outcomes: 20_000,
             bulk_window: (256, 4096),
+            bytes_between_probes: 4096,
             edit_id_life: Duration::from_secs(65),
         }
     }
@@ -88,6 +91,7 @@ impl Limits {
             listed_objects: 2,
             fetched_outcomes: 24,
             bulk_window: (1, 2),
+            bytes_between_probes: 100,
             ..Self::default()
         }
     }

@@ -44,6 +44,8 @@ counters! {
     history_pages,
     /// Gaps in a stream that its origin was asked to fill.
     resends,
+    /// Probes of a lane in which frames have been queueing for over a second. A jammed lane gets ten a second.
+    probes_of_jams,
     /// Catch-ups begun.
     catch_ups,
     /// Catch-ups given up, to be resumed later.

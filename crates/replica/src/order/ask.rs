@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use trellis_lattice::{Object, Point};
-use trellis_mesh::Health;
+use trellis_mesh::{Health, Lane};
 
 use super::entry::Operation;
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
@@ -81,7 +81,10 @@ impl<O: Object> Visit<'_, O> {
         }
         let mut asks = std::mem::take(&mut self.slot.busy().asks);
         let mut contended = asks.iter().any(|ask| ask.offered.as_ref().is_some_and(|it| it.turn.is_none()));
-        let patience = OFFER_AGAIN + 3 * self.replica.round_trip(self.cx, self.replica.tenancy.seats());
+        let leader = self.replica.group.leader().into_iter().collect();
+        let patience = OFFER_AGAIN
+            + 3 * self.replica.round_trip(self.cx, self.replica.tenancy.seats())
+            + 3 * self.replica.queueing(self.cx, leader, Lane::Order);
         let (term, now) = (self.replica.group.term(), self.cx.now());
         let mut offers = Vec::new();
         asks.retain_mut(|ask| {
@@ -140,11 +143,12 @@ impl<O: Object> Visit<'_, O> {
         let wait_until =
             |patience| if waited < patience { Some(Next::Wait) } else { refuse(Refusal::NoMajority) };
         if !self.replica.has_majority(self.cx) {
-            let in_reach =
-                self.replica.seats_at_least(self.cx, Health::Ailing).len() >= self.replica.majority();
+            let reached = self.replica.seats_at_least(self.cx, Health::Ailing).len();
+            let (in_reach, can_rejoin) =
+                (reached >= self.replica.majority(), reached > self.replica.majority());
             return wait_until(match () {
-                _ if self.cx.is_greeting() || ask.offers > 0 && in_reach => ELECTION_PATIENCE,
-                _ if in_reach => REJOIN_PATIENCE,
+                _ if self.cx.is_greeting() && can_rejoin || ask.offers > 0 && in_reach => ELECTION_PATIENCE,
+                _ if self.cx.is_greeting() || in_reach => REJOIN_PATIENCE,
                 _ => Duration::ZERO,
             });
         }
@@ -208,7 +212,8 @@ impl<O: Object> Visit<'_, O> {
         let me = replica.tenancy.seat.expect("checked with the obstacles");
         let leader = replica.group.leader().expect("checked with the obstacles");
         let (needed, gather) = (Seats::NONE.with(me).with(leader), ask.sync == SyncLevel::Reachable);
-        let well = replica.voters(self.cx, Health::Well).or(needed);
+        let well =
+            replica.voters(self.cx, Health::Well).minus(replica.stuck_in(self.cx, Lane::Order)).or(needed);
         let bid = self.bid(ask, well, contended);
         let witnesses = match &bid {
             _ if gather => well,

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use trellis_lattice::Key;
+use trellis_mesh::Lane;
 
 use super::offer::{Attempt, Offer};
 use crate::host::context::Context;
+use crate::host::queues::JAMMED;
 use crate::message::Message;
 use crate::object::slot::Head;
 use crate::object::task::Task;
@@ -124,6 +126,9 @@ pub fn possibly_decided(answers: &[(crate::Seat, &[Offer])]) -> Vec<Offer> {
 impl Replica {
     pub fn tick_holds(&mut self, cx: &mut Context) {
         let Some(leader) = self.group.leader().filter(|_| self.holds.len() > 0) else { return };
+        if cx.queueing(self.tenancy.node(leader), Lane::Order) > JAMMED {
+            return;
+        }
         let mut stale = Vec::new();
         for (key, holds) in &mut self.holds.0 {
             let lowest = holds.iter_mut().min_by_key(|hold| hold.offer.turn());

@@ -20,6 +20,7 @@ use crate::Frontier;
 use crate::disk::job::{Job, Work};
 use crate::disk::record::Record;
 use crate::host::context::Context;
+use crate::host::queues::JAMMED;
 use crate::message::Message;
 use crate::object::slot::Head;
 use crate::object::task::Task;
@@ -32,6 +33,8 @@ const GRACE: Duration = Duration::from_millis(300);
 const STALLED: Duration = Duration::from_secs(2);
 /// A scan of the store may queue behind others.
 const LISTING_STALLED: Duration = Duration::from_secs(5);
+/// A queue makes for more patience, but beyond this another peer is worth a try.
+const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 
 /// The objects that a catch-up is after, and what it will have achieved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,6 +142,7 @@ impl Replica {
         let is_outdone = self.pull.as_ref().is_some_and(|pull| self.has_better_source(cx, pull.from));
         if let Some(pull) = &mut self.pull {
             let patience = if pull.in_flight.is_empty() { LISTING_STALLED } else { STALLED };
+            let patience = patience + cx.queueing(pull.from, Lane::Bulk).min(LONGEST_QUEUE);
             if pull.in_flight.is_empty() && !pull.awaits_listing() {
                 pull.moved = cx.now(); // It only waits for its share of the window.
             }
@@ -329,7 +333,7 @@ impl<O: Object> Visit<'_, O> {
             pull.in_flight.remove(&summary.key);
             self.replica.finish_pull(self.cx);
         } else {
-            let (from, fetch) = (pull.from, self.fetch(true));
+            let (from, fetch) = (pull.from, self.fetch(true, Lane::Bulk));
             self.replica.send(self.cx, from, Lane::Bulk, &fetch);
         }
     }
@@ -345,7 +349,10 @@ impl<O: Object> Visit<'_, O> {
         if pull.in_flight.remove(&self.slot.key) {
             pull.moved = self.cx.now();
             self.cx.counters.objects_pulled += 1;
-            self.cx.window.answered(self.cx.since(sent), self.cx.peers.link(from).round_trip);
+            // A link may share its room out evenly among the lanes, and then the busiest suffers first.
+            let others = self.cx.queueing(from, Lane::Order).max(self.cx.queueing(from, Lane::Live));
+            let own = self.cx.since(sent).saturating_sub(self.cx.peers.link(from).round_trip);
+            self.cx.window.answered(if others > JAMMED { own.max(others) } else { own });
             self.replica.finish_pull(self.cx);
         }
     }

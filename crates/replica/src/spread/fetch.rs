@@ -43,6 +43,8 @@ pub struct Fetch {
     pub frontier: Frontier,
     /// The asker has the outcomes up to here.
     pub position: u64,
+    /// For the answer, unless it is large.
+    pub lane: Lane,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,12 +83,18 @@ pub struct Fetching {
     /// The life that gave the last answer, if it spoke for its whole disk.
     pub whole_lives: [Option<Origin>; Seat::MOST],
     wanted: Seats,
+    /// An ordered operation or a session waits for one of those.
+    is_urgent: bool,
     last_sent: Option<Duration>,
     /// Outcomes up to this position were stored ahead of the object, at this time.
     staged: Option<(u64, Duration)>,
 }
 
 impl Fetching {
+    pub fn is_about_to_ask(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
     pub fn is_idle(&self, now: Duration) -> bool {
         self.wanted.is_empty() && self.staged.is_none_or(|(_, at)| now > at + PAGING)
     }
@@ -96,14 +104,25 @@ impl<O: Object> Visit<'_, O> {
     /// Sees to it that these seats are asked for the object at `since` or later, and says which seats
     /// have answered such a question. All that they had at `since` is then merged here.
     pub fn hear_from(&mut self, seats: Seats, since: Duration) -> Seats {
-        let (now, again) = (self.cx.now(), ASK_AGAIN + 2 * self.replica.round_trip(self.cx, seats));
-        let all = self.replica.tenancy.others();
+        self.hear_by(Lane::Order, seats, since)
+    }
+
+    /// The same, for what could wait for a catch-up. It keeps out of the claims' lane, and off a full link.
+    pub fn hear_at_leisure(&mut self, seats: Seats, since: Duration) -> Seats {
+        let clear = seats.iter().filter(|seat| !self.cx.is_jammed(self.replica.tenancy.node(*seat)));
+        self.hear_by(Lane::Bulk, clear.collect(), since)
+    }
+
+    fn hear_by(&mut self, lane: Lane, seats: Seats, since: Duration) -> Seats {
+        let takes = self.replica.round_trip(self.cx, seats) + self.replica.queueing(self.cx, seats, lane);
+        let (now, again, all) = (self.cx.now(), ASK_AGAIN + 2 * takes, self.replica.tenancy.others());
         let fetching = &mut self.slot.busy().fetching;
         let heard: Seats = all.iter().filter(|seat| fetching.answered[seat.index()] >= Some(since)).collect();
         let pending =
             |seat: &Seat| fetching.asked[seat.index()].is_some_and(|at| at >= since && now < at + again);
-        fetching.wanted =
-            fetching.wanted.or(seats.minus(heard).iter().filter(|seat| !pending(seat)).collect());
+        let unasked: Seats = seats.minus(heard).iter().filter(|seat| !pending(seat)).collect();
+        fetching.wanted = fetching.wanted.or(unasked);
+        fetching.is_urgent |= lane == Lane::Order && !unasked.is_empty();
         heard
     }
 
@@ -114,6 +133,7 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         let seats = std::mem::take(&mut fetching.wanted);
+        let lane = if std::mem::take(&mut fetching.is_urgent) { Lane::Order } else { Lane::Bulk };
         fetching.last_sent = Some(now);
         for seat in seats.iter() {
             fetching.asked[seat.index()] = Some(now);
@@ -121,11 +141,11 @@ impl<O: Object> Visit<'_, O> {
         self.cx.counters.fetches += 1;
         let tenancy = &self.replica.tenancy;
         let nodes = seats.iter().map(|seat| tenancy.node(seat)).chain(tenancy.predecessors());
-        let fetch = self.fetch(false);
-        self.replica.send_all(self.cx, nodes, Lane::Order, &fetch);
+        let fetch = self.fetch(false, lane);
+        self.replica.send_all(self.cx, nodes, lane, &fetch);
     }
 
-    pub fn fetch(&self, bulk: bool) -> Message<'static> {
+    pub fn fetch(&self, bulk: bool, lane: Lane) -> Message<'static> {
         let staged =
             self.slot.busy.as_ref().and_then(|busy| busy.fetching.staged).map_or(0, |(through, _)| through);
         Message::Fetch(Fetch {
@@ -133,6 +153,7 @@ impl<O: Object> Visit<'_, O> {
             echo: Echo { asker: self.replica.origin, sent: self.cx.now(), bulk },
             frontier: self.slot.frontier(Point::Merged),
             position: self.slot.head.position.max(staged),
+            lane,
         })
     }
 
@@ -187,7 +208,7 @@ impl<O: Object> Visit<'_, O> {
             ids: slot.ids.newest(self.cx, if fetch.echo.bulk { usize::MAX } else { IDS_IN_HASTE }, u32::MAX),
             body,
         };
-        let lane = if fetch.echo.bulk || large { Lane::Bulk } else { Lane::Order };
+        let lane = if large { Lane::Bulk } else { fetch.lane };
         let salvaging = self.awaits_salvage();
         self.replica.send(self.cx, to, lane, &Message::Fetched { fetched: Box::new(fetched), salvaging });
     }
@@ -233,7 +254,7 @@ impl<O: Object> Visit<'_, O> {
             if let Some(pull) = self.replica.pull.as_mut().filter(|_| bulk) {
                 pull.note_progress(now);
             }
-            let fetch = self.fetch(bulk);
+            let fetch = self.fetch(bulk, if bulk { Lane::Bulk } else { Lane::Order });
             self.replica.send(self.cx, from, Lane::Order, &fetch);
         }
     }

@@ -3,14 +3,19 @@
 use std::time::Duration;
 
 use trellis_lattice::{Object, Point};
+use trellis_mesh::Lane;
 
 use crate::object::history::Recorded;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::{Answer, Refusal, RequestId, Seats};
+use crate::{Answer, Refusal, RequestId, Seat, Seats};
 
 /// How long a request waits for a peer that seems to be in reach, beyond the round trip.
 const PATIENCE: Duration = Duration::from_millis(2000);
+/// For peers that have yet to be found after a start. A refusal is promised within a second.
+const GREETING_PATIENCE: Duration = Duration::from_millis(700);
+/// Beyond the round trip.
+const HEAD_START: Duration = Duration::from_millis(50);
 
 pub struct Reader {
     caller: Caller,
@@ -58,10 +63,8 @@ impl<O: Object> Visit<'_, O> {
         if !self.covers(&caller.session) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
-        // On a full link the answers would come too late, and the questions would keep it full.
-        let is_futile = self.cx.window.is_choked() && self.replica.standing.founded;
-        if !self.replica.standing.verified && !self.slot.verified && !is_futile {
-            self.slot.verified = !self.hear_all_in_reach(caller)?.is_empty();
+        if !self.replica.standing.verified && !self.slot.verified {
+            self.slot.verified = self.verify(caller)?;
         }
         let unverified = !self.replica.standing.verified && !self.slot.verified;
         if unverified && self.replica.is_empty_heir() {
@@ -69,6 +72,32 @@ impl<O: Object> Visit<'_, O> {
         }
         let token = self.slot.frontier(Point::Merged);
         Some(Answer::Shown { token, view: self.view(Point::Merged), unverified, unheard: Seats::NONE })
+    }
+
+    /// Fetches the object from the peers in reach. When that is over, says whether the disk has been checked.
+    fn verify(&mut self, caller: &Caller) -> Option<bool> {
+        let in_reach = self.replica.peers_in_reach(self.cx);
+        // Over a full link the answer would come too late, and the question would keep it full.
+        let stuck = Lane::ALL.into_iter().flat_map(|lane| self.replica.stuck_in(self.cx, lane).iter());
+        let peers = in_reach.minus(stuck.collect());
+        let (awaited, heard) = if self.replica.standing.founded {
+            (peers, self.hear_nearest_first(peers, caller.arrived))
+        } else {
+            // An empty disk has nothing to fall back on.
+            (in_reach, self.hear_from(in_reach, caller.arrived))
+        };
+        let is_over =
+            heard.covers(awaited) && !self.may_yet_meet_peers() || self.has_waited_for_peers(caller);
+        is_over.then_some(!heard.is_empty())
+    }
+
+    /// Each peer that is ahead sends the whole object. After the nearest has, the others have little to add.
+    fn hear_nearest_first(&mut self, peers: Seats, since: Duration) -> Seats {
+        let distance = |seat: &Seat| self.replica.round_trip(self.cx, Seats::NONE.with(*seat));
+        let nearest = peers.iter().min_by_key(distance).into_iter().collect();
+        let heard = self.hear_at_leisure(nearest, since);
+        let is_late = self.cx.since(since) > self.replica.round_trip(self.cx, nearest) + HEAD_START;
+        if heard.covers(nearest) || is_late { self.hear_at_leisure(peers, since) } else { heard }
     }
 
     fn try_outcome(&mut self, caller: &Caller, id: RequestId) -> Option<Answer> {
@@ -94,9 +123,16 @@ impl<O: Object> Visit<'_, O> {
     pub fn hear_all_in_reach(&mut self, caller: &Caller) -> Option<Seats> {
         let in_reach = self.replica.peers_in_reach(self.cx);
         let heard = self.hear_from(in_reach, caller.arrived);
-        let patience = PATIENCE + self.replica.round_trip(self.cx, in_reach);
-        let waited = self.cx.now() >= caller.deadline().min(caller.arrived + patience);
-        let may_yet_come = self.cx.is_greeting() && in_reach != self.replica.tenancy.others();
-        (waited || heard.covers(in_reach) && !may_yet_come).then_some(heard)
+        let may_yet_come = self.may_yet_meet_peers() && self.cx.since(caller.arrived) < GREETING_PATIENCE;
+        (heard.covers(in_reach) && !may_yet_come || self.has_waited_for_peers(caller)).then_some(heard)
+    }
+
+    fn may_yet_meet_peers(&self) -> bool {
+        self.cx.is_greeting() && self.replica.peers_in_reach(self.cx) != self.replica.tenancy.others()
+    }
+
+    fn has_waited_for_peers(&self, caller: &Caller) -> bool {
+        let patience = PATIENCE + self.replica.round_trip(self.cx, self.replica.peers_in_reach(self.cx));
+        self.cx.now() >= caller.deadline().min(caller.arrived + patience)
     }
 }

@@ -65,6 +65,9 @@ impl Replica {
         }
         let mut asks = Vec::new();
         for source in self.sources.known.iter_mut().filter(|source| cx.reaches(source.node)) {
+            if cx.is_jammed(source.node) {
+                continue;
+            }
             let Some(oldest) = source.progress.resends_from else { continue };
             let next = self.streams.next_of(oldest.origin);
             let made = source.progress.have.get(oldest.origin).max(self.streams.last_early(oldest.origin));

@@ -214,7 +214,16 @@ impl<O: Object> Shard<O> {
 impl<O: Object> Visit<'_, O> {
     fn fetch_ahead(&mut self, dot: Dot) {
         if let Some(author) = self.replica.tenancy.seat_of(node_of(dot.origin)).filter(|_| !self.has(dot)) {
-            self.hear_from(Seats::NONE.with(author), self.cx.now());
+            self.fetch_for_change(Seats::NONE.with(author), self.cx.now());
+        }
+    }
+
+    fn fetch_for_change(&mut self, seats: Seats, since: Duration) {
+        if self.cx.window.has_room_for_extra() && !self.slot.busy().fetching.is_about_to_ask() {
+            self.hear_at_leisure(seats, since);
+            if self.slot.busy().fetching.is_about_to_ask() {
+                self.cx.window.take_extra();
+            }
         }
     }
 
@@ -284,7 +293,7 @@ impl<O: Object> Visit<'_, O> {
             let author = node_of(Change::from_bytes(&oldest.encoded).dot.origin);
             let in_reach = self.replica.peers_in_reach(self.cx);
             let author = self.replica.tenancy.seat_of(author).filter(|seat| in_reach.has(*seat));
-            self.hear_from(author.map_or(in_reach, |seat| Seats::NONE.with(seat)), oldest.since);
+            self.fetch_for_change(author.map_or(in_reach, |seat| Seats::NONE.with(seat)), oldest.since);
         }
         self.slot.busy().delayed = delayed;
     }

@@ -6,17 +6,17 @@
 use std::time::Duration;
 
 use super::catch_up::Pull;
+use crate::host::queues::JAMMED;
 
 /// Queueing beyond this would be felt by live requests.
 const TOLERATED: Duration = Duration::from_millis(20);
-/// A busy machine delays everything a little, and a catch-up must still end. Only a full link delays it this much,
-/// and then the window may shrink below its usual least.
-const CHOKED: Duration = Duration::from_millis(150);
-const LEAST_WHEN_CHOKED: usize = 8;
+/// A catch-up must end on a busy machine too, so only a jam takes the window below its usual least.
+const LEAST_WHEN_JAMMED: usize = 8;
 const MOST_SHARDS: usize = 256;
 const OBJECTS_FOR_A_LISTING: usize = 8;
 /// A window that opened all at once would make one turn of the loop long.
 const MOST_IN_A_TURN: usize = 128;
+const TICKS_IN_A_ROUND_TRIP: usize = 8;
 /// Shards list well ahead of the window, so that what is needed soon on any of them goes first.
 const WINDOWS_AHEAD: usize = 16;
 /// A peer looks through all its cached objects of a shard to list it. This many take it a few milliseconds.
@@ -31,6 +31,7 @@ pub struct Window {
     listings: usize,
     taken_in_turn: usize,
     listed_in_tick: usize,
+    extras_in_tick: usize,
 }
 
 impl Window {
@@ -43,11 +44,12 @@ impl Window {
             listings: 0,
             taken_in_turn: 0,
             listed_in_tick: 0,
+            extras_in_tick: 0,
         }
     }
 
     pub fn begin_tick(&mut self) {
-        self.listed_in_tick = 0;
+        (self.listed_in_tick, self.extras_in_tick) = (0, 0);
     }
 
     pub fn begin_turn<'a>(&mut self, pulls: impl Iterator<Item = &'a Pull>) {
@@ -59,12 +61,18 @@ impl Window {
         }
     }
 
-    pub fn is_choked(&self) -> bool {
-        self.in_flight > 0 && self.size < self.bounds.0 as f64 / 2.0
-    }
-
     pub fn has_room(&self) -> bool {
         self.in_flight < self.size as usize && self.taken_in_turn < MOST_IN_A_TURN
+    }
+
+    /// Whether one more object may be fetched for a change, outside any catch-up. After a restart thousands of
+    /// changes lack their past at once, and a jam shows only when it is too late.
+    pub fn has_room_for_extra(&self) -> bool {
+        self.extras_in_tick * TICKS_IN_A_ROUND_TRIP < self.size as usize
+    }
+
+    pub fn take_extra(&mut self) {
+        self.extras_in_tick += 1;
     }
 
     pub fn take(&mut self) {
@@ -86,11 +94,11 @@ impl Window {
         self.listed_in_tick += cached_objects;
     }
 
-    pub fn answered(&mut self, took: Duration, round_trip: Duration) {
+    pub fn answered(&mut self, queued: Duration) {
         let (least, most) = self.bounds;
-        let tolerated = if self.size > least as f64 { TOLERATED } else { CHOKED };
+        let tolerated = if self.size > least as f64 { TOLERATED } else { JAMMED };
         // By a quarter up or a third down in each round trip.
-        let step = if took > round_trip + tolerated { -0.33 } else { 0.25 };
-        self.size = (self.size + step).clamp(LEAST_WHEN_CHOKED.min(least) as f64, most as f64);
+        let step = if queued > tolerated { -0.33 } else { 0.25 };
+        self.size = (self.size + step).clamp(LEAST_WHEN_JAMMED.min(least) as f64, most as f64);
     }
 }

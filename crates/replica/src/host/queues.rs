@@ -1,0 +1,154 @@
+//! How long things wait in the lanes to each peer.
+//!
+//! Heartbeats have a connection of their own, so a peer looks near and well while seconds of frames queue for it.
+//! Whoever then takes silence for loss, and asks again, keeps the queue full for ever. So a busy lane carries a
+//! probe now and then, which comes back by the same lane. What it takes beyond the round trip is the queue.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use trellis_mesh::{Health, Lane, NodeId, Peers};
+
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// A busy machine delays everything a little. Only a full link or a swamped peer delays it this much.
+pub const JAMMED: Duration = Duration::from_millis(150);
+/// A hiccup at either end makes one probe late, or a few.
+const LASTING: Duration = Duration::from_secs(1);
+/// A lane that has gone quiet is not probed again, and its queue is soon gone.
+const TRUSTED_FOR: Duration = Duration::from_millis(300);
+/// A frame this small may hold nothing else, and probes must not keep each other going.
+const ONLY_PROBES: usize = 48;
+
+#[derive(Default)]
+pub struct Queues(BTreeMap<(NodeId, Lane), Gauge>);
+
+#[derive(Default)]
+struct Gauge {
+    bytes_since_probe: usize,
+    last_probe: Duration,
+    /// When the probes behind traffic were sent, from the oldest that may still come back to the newest.
+    awaited: Option<RangeInclusive<Duration>>,
+    /// How long the last one took that came back, and when that was.
+    last_trip: (Duration, Duration),
+    jammed_since: Option<Duration>,
+}
+
+impl Gauge {
+    fn wait(&self, now: Duration, round_trip: Duration) -> Duration {
+        let (took, at) = self.last_trip;
+        let known = if now < at + TRUSTED_FOR { took } else { Duration::ZERO };
+        let so_far = self.awaited.as_ref().map_or(Duration::ZERO, |sent| now - *sent.start());
+        known.max(so_far).saturating_sub(round_trip)
+    }
+}
+
+impl Queues {
+    pub fn note_frame(&mut self, node: NodeId, lane: Lane, bytes: usize) {
+        self.0.entry((node, lane)).or_default().bytes_since_probe += bytes.saturating_sub(ONLY_PROBES);
+    }
+
+    /// The lanes to probe now: those that have carried `enough` bytes, or whose probe may be lost.
+    pub fn due(&mut self, now: Duration, peers: &Peers, enough: usize) -> Vec<(NodeId, Lane)> {
+        let mut due = Vec::new();
+        self.0.retain(|&(node, lane), gauge| {
+            let link = peers.link(node);
+            if link.health == Health::Down {
+                return false;
+            }
+            let is_jammed = gauge.wait(now, link.round_trip) > JAMMED;
+            gauge.jammed_since = is_jammed.then(|| gauge.jammed_since.unwrap_or(now));
+            let is_busy = gauge.bytes_since_probe >= enough;
+            if (is_busy || is_jammed && gauge.awaited.is_some()) && now >= gauge.last_probe + PROBE_EVERY {
+                if is_busy {
+                    let oldest = gauge.awaited.take().map_or(now, |sent| *sent.start());
+                    (gauge.bytes_since_probe, gauge.awaited) = (0, Some(oldest..=now));
+                }
+                gauge.last_probe = now;
+                due.push((node, lane));
+            }
+            true
+        });
+        due
+    }
+
+    pub fn came_back(&mut self, node: NodeId, lane: Lane, sent: Duration, now: Duration) {
+        let Some(gauge) = self.0.get_mut(&(node, lane)) else { return };
+        // Otherwise it was overtaken, or is from before a restart.
+        let Some(awaited) = gauge.awaited.take_if(|it| (*it.start()..=gauge.last_probe).contains(&sent))
+        else {
+            return;
+        };
+        let newest = *awaited.end();
+        gauge.last_trip = (now - sent, now);
+        // The next one left no sooner than this.
+        gauge.awaited = (sent < newest).then(|| newest.min(sent + PROBE_EVERY)..=newest);
+    }
+
+    /// Whether some lane has yet to be seen clear, so that the host must not doze.
+    pub fn is_watching(&self) -> bool {
+        self.0.values().any(|gauge| gauge.awaited.is_some() || gauge.jammed_since.is_some())
+    }
+
+    /// There and back, beyond the round trip.
+    pub fn wait(&self, node: NodeId, lane: Lane, now: Duration, peers: &Peers) -> Duration {
+        let gauge = self.0.get(&(node, lane));
+        gauge.map_or(Duration::ZERO, |gauge| gauge.wait(now, peers.link(node).round_trip))
+    }
+
+    pub fn stays_jammed(&self, node: NodeId, lane: Lane, now: Duration) -> bool {
+        self.0.get(&(node, lane)).and_then(|gauge| gauge.jammed_since).is_some_and(|at| now > at + LASTING)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_mesh::Link;
+
+    use super::*;
+
+    const PEER: NodeId = NodeId(1);
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+    /// Ten seconds in which the lane is busy for the first five. Returns, for each second, whether it stayed
+    /// jammed and how many probes were sent. `trip` says how long one takes, by the second in which it leaves.
+    fn watch(trip: impl Fn(u64) -> Option<Duration>) -> Vec<(bool, usize)> {
+        let (mut queues, mut peers, mut on_their_way) = (Queues::default(), Peers::default(), Vec::new());
+        peers.set(PEER, Link { health: Health::Well, round_trip: ROUND_TRIP });
+        let second = |second: u64| {
+            let (mut now, mut probes) = (Duration::from_secs(second), 0);
+            for _ in 0..40 {
+                now += Duration::from_millis(25);
+                queues.note_frame(PEER, Lane::Order, if second < 5 { 1000 } else { ONLY_PROBES });
+                for (sent, _) in on_their_way.extract_if(.., |(_, back)| *back <= now) {
+                    queues.came_back(PEER, Lane::Order, sent, now);
+                }
+                for _ in queues.due(now, &peers, 500) {
+                    on_their_way.extend(trip(second).map(|trip| (now, now + trip)));
+                    probes += 1;
+                }
+            }
+            (queues.stays_jammed(PEER, Lane::Order, now), probes)
+        };
+        (0..10).map(second).collect()
+    }
+
+    #[test]
+    fn a_clear_lane_is_never_jammed_and_is_left_alone_when_quiet() {
+        let seconds = watch(|_| Some(ROUND_TRIP));
+        assert!(seconds.iter().all(|(jammed, _)| !jammed));
+        assert_eq!((seconds[2].1, seconds[6].1), (10, 0));
+    }
+
+    #[test]
+    fn a_slow_lane_is_jammed_only_while_it_has_traffic() {
+        let seconds = watch(|_| Some(Duration::from_millis(900)));
+        assert_eq!((seconds[3].0, seconds[8]), (true, (false, 0)));
+    }
+
+    #[test]
+    fn lost_probes_are_sent_again_until_one_comes_back() {
+        let seconds = watch(|second| (second >= 7).then_some(ROUND_TRIP));
+        assert_eq!((seconds[6], seconds[8]), ((true, 10), (false, 0)));
+    }
+}
