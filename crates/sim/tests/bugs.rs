@@ -421,6 +421,7 @@ fn a_read_without_a_token_is_not_behind_because_slow_peers_keep_it_waiting() {
         crash west
         lag 1400 west
         drop order west
+        drop bulk west
         mend west
         wait 10000
         bob@west read        -> milk 1, unverified
