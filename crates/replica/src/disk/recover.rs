@@ -125,6 +125,7 @@ impl<O: Object> Visit<'_, O> {
     fn on_replayed_change(&mut self, change: &Change) {
         if self.covers(&change.author) {
             self.merge_change(change);
+            self.note_strays();
         } else {
             self.on_change(change);
         }

@@ -28,6 +28,8 @@ counters! {
     repeated_edits,
     /// Changes merged from the peers' live streams.
     changes_merged,
+    /// Changes merged during a catch-up, though earlier ones of their stream were missing.
+    changes_merged_ahead,
     /// Changes that had to wait for something that their author had seen.
     changes_delayed,
     /// Empty edits made to pass on what no stream would carry.

@@ -280,7 +280,7 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         if !before.seen.covers(self.slot.seen()) {
-            self.replica.strays.note(self.cx.now(), &self.slot.key, self.slot.seen(), &self.replica.streams);
+            self.note_strays();
             self.consider_tidying();
         }
         self.slot.changed |=

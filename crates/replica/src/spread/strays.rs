@@ -1,4 +1,4 @@
-//! Edits that a fetch brought ahead of their stream.
+//! Edits that were merged ahead of their stream.
 //!
 //! Usually the stream, or a catch-up, soon follows. But if their origin dies first, this replica may be
 //! the only one with them, and no comparison of progress would show it. So it then touches the object:
@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trellis_lattice::{Dot, Key, Seen};
+use trellis_lattice::{Dot, Key, Object, Seen};
 
-use super::stream::Streams;
 use crate::host::context::Context;
 use crate::object::task::Task;
+use crate::object::visit::Visit;
 use crate::replica::Replica;
 
 const TOUCH_AFTER: Duration = Duration::from_secs(3);
@@ -26,13 +26,6 @@ struct Stray {
 }
 
 impl Strays {
-    pub fn note(&mut self, now: Duration, key: &Key, seen: &Seen, streams: &Streams) {
-        let edits = || seen.iter().filter(Dot::is_edit);
-        if edits().any(|dot| dot.number > streams.have_of(dot.origin)) {
-            self.insert(now, key.clone(), edits().collect());
-        }
-    }
-
     pub fn insert(&mut self, now: Duration, key: Key, seen: Seen) {
         self.0.insert(key, Stray { seen, since: now, touching: false });
     }
@@ -47,6 +40,15 @@ impl Strays {
 
     pub fn to_vec(&self) -> Vec<(Key, Seen)> {
         self.0.iter().map(|(key, stray)| (key.clone(), stray.seen.clone())).collect()
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn note_strays(&mut self) {
+        let edits = || self.slot.seen().iter().filter(Dot::is_edit);
+        if edits().any(|dot| dot.number > self.replica.streams.have_of(dot.origin)) {
+            self.replica.strays.insert(self.cx.now(), self.slot.key.clone(), edits().collect());
+        }
     }
 }
 

@@ -67,7 +67,7 @@ pub struct Streams {
     received: Seen,
     /// Received, but still waiting for their objects.
     unmerged: BTreeSet<Dot>,
-    /// Came after a gap. Without bytes, it is known from the log to be merged already.
+    /// Came after a gap. Without bytes, it is merged already.
     early: BTreeMap<Dot, (Duration, Option<Bytes>)>,
     /// Until when each stream counts as flowing.
     flowing: SmallVec<[(Origin, Duration); 4]>,
@@ -187,14 +187,7 @@ impl<O: Object> Shard<O> {
             return;
         }
         if dot.number > expected {
-            if streams.early.len() < cx.settings.limits.early_changes {
-                streams.early.insert(dot, (cx.now(), Some(change.to_bytes())));
-            }
-            if self.replica.is_catching_up() && self.is_in_use(cx, &change.key) {
-                // Closing the gap may take minutes, and each claim made here would trip over this edit.
-                self.visit(cx, &change.key, |visit| visit.fetch_ahead(dot));
-            }
-            return;
+            return self.on_early_change(cx, change);
         }
         if !cx.can_load() && self.cache.get(&change.key).is_none() {
             return;
@@ -209,13 +202,38 @@ impl<O: Object> Shard<O> {
             self.replica.take_early(dot.origin);
         }
     }
+
+    /// A catch-up may take minutes to close the gap, and each claim made here meanwhile would trip over this edit.
+    fn on_early_change(&mut self, cx: &mut Context, change: &Change) {
+        let mut is_merged = false;
+        if self.replica.is_catching_up() {
+            let is_in_use = self.is_in_use(cx, &change.key);
+            self.visit(cx, &change.key, |visit| is_merged = visit.merge_ahead(change, is_in_use));
+        }
+        let early = &mut self.replica.streams.early;
+        if early.len() < cx.settings.limits.early_changes {
+            early.insert(change.dot, (cx.now(), (!is_merged).then(|| change.to_bytes())));
+        }
+    }
 }
 
 impl<O: Object> Visit<'_, O> {
-    fn fetch_ahead(&mut self, dot: Dot) {
-        if let Some(author) = self.replica.tenancy.seat_of(node_of(dot.origin)).filter(|_| !self.has(dot)) {
+    /// A gap in the stream need be none in this object. If it is, one fetch will do for all its later changes.
+    fn merge_ahead(&mut self, change: &Change, is_in_use: bool) -> bool {
+        if self.has(change.dot) {
+            return false;
+        }
+        if self.covers(&change.author) {
+            self.cx.counters.changes_merged_ahead += 1;
+            self.replica.write(self.cx, &Record::Change(change.clone()));
+            self.merge_change(change);
+            self.note_strays();
+            return true;
+        }
+        if let Some(author) = self.replica.tenancy.seat_of(node_of(change.dot.origin)).filter(|_| is_in_use) {
             self.fetch_for_change(Seats::NONE.with(author), self.cx.now());
         }
+        false
     }
 
     fn fetch_for_change(&mut self, seats: Seats, since: Duration) {
