@@ -363,7 +363,7 @@ impl<O: Object> Host<O> {
                 due.push(at);
             }
         }
-        restless |= !due.is_empty();
+        restless |= !due.is_empty() || self.cx.outbox.queues.is_watching();
         for due in due.chunks(PREFETCHED / 4) {
             let shards = due.iter().filter_map(|at| self.shards[*at].as_deref());
             prefetch_inputs(shards.map(|shard| Needs { shard, key: None, orders: true }));

@@ -11,6 +11,7 @@ use trellis_lattice::{Object, Point};
 use trellis_mesh::{Health, Lane};
 
 use super::entry::Operation;
+use super::lead::LEAST_PATIENCE;
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
@@ -212,8 +213,7 @@ impl<O: Object> Visit<'_, O> {
         let me = replica.tenancy.seat.expect("checked with the obstacles");
         let leader = replica.group.leader().expect("checked with the obstacles");
         let (needed, gather) = (Seats::NONE.with(me).with(leader), ask.sync == SyncLevel::Reachable);
-        let well =
-            replica.voters(self.cx, Health::Well).minus(replica.stuck_in(self.cx, Lane::Order)).or(needed);
+        let well = replica.voters(self.cx, Health::Well).minus(self.stragglers()).or(needed);
         let bid = self.bid(ask, well, contended);
         let witnesses = match &bid {
             _ if gather => well,
@@ -254,6 +254,20 @@ impl<O: Object> Visit<'_, O> {
         });
         self.replica.tell(self.cx, witnesses, &Message::Offer(offer.clone()));
         offer
+    }
+
+    /// The seats whose reports would queue until long after a majority's. Where all are slow, none is left out.
+    fn stragglers(&self) -> Seats {
+        let stuck = self.replica.stuck_in(self.cx, Lane::Order);
+        if stuck.is_empty() {
+            return stuck;
+        }
+        let queueing = |seat| self.replica.queueing(self.cx, Seats::NONE.with(seat), Lane::Order);
+        let mut queues: Vec<_> =
+            self.replica.seats_at_least(self.cx, Health::Ailing).iter().map(queueing).collect();
+        queues.sort_unstable();
+        let usual = queues.get(self.replica.majority() - 1).copied().unwrap_or_default();
+        stuck.iter().filter(|seat| queueing(*seat) > usual + LEAST_PATIENCE).collect()
     }
 
     /// A bid for the next free turn, if one can win, with the witnesses of the offers that it builds on.

@@ -19,7 +19,7 @@ use crate::object::visit::Visit;
 use crate::{RequestId, Seat, Seats};
 
 /// A witness is late after a round trip and a half, but never sooner than this.
-const LEAST_PATIENCE: Duration = Duration::from_millis(250);
+pub const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 /// Edits that a report names come by their stream at about the same time.
 const FETCH_AFTER: Duration = Duration::from_millis(30);
 /// By then the asker has offered again, or given up.
