@@ -11,8 +11,9 @@ Start with the first two.
 | [lattice](lattice.md) | How a list is held, so that an edit costs the same on a long list and a removal leaves nothing |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
-| [one-round-trip](one-round-trip.md) | Deciding a claim while gathering for it, so that it waits only for the farthest region |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
+| [backlog](backlog.md) | Merging ten minutes of a region's edits, the lists in use first |
+| [jammed-lanes](jammed-lanes.md) | Measuring the queue in each lane, since asking again kept a full link full |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
@@ -21,6 +22,7 @@ Start with the first two.
 | [thousand-nodes](thousand-nodes.md) | What a thousand nodes cost, and two ways of making them cheaper that were not kept |
 | [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |
 | **Around it** | |
+| [returning-clients](returning-clients.md) | Going back to a restarted node by degrees |
 | [security](security.md) | Signed credentials, checked at the door, and one switch for all of it |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [backups](backups.md) | Copying one replica, and knowing that it is whole |
@@ -32,5 +34,4 @@ Start with the first two.
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |
-| [thousand-nodes](thousand-nodes.md) | What it took to run a thousand nodes, tried on a tenth first |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |

@@ -1,0 +1,43 @@
+# Merging a backlog without starving claims
+
+**The problem.** A region that was cut off for ten minutes comes back with 36 million edits, and has missed 144 million.
+The catch-up already moved lists and not edits, each list once, in a window that shrinks when fetches queue. Yet the first run
+of `scenarios/backlog.toml` slowed the other regions' claims 1.8 times and everyone's edits 6.4 times. The targets are 1.25 and 2.
+
+The runs in the first table are single ones: a sixth of the peak, on five machines, with a cut of 120 s.
+
+| | Claims, worst ten seconds | Edits | All alike after |
+|---|---|---|---|
+| As it was | 1.83× | 6.43× | 17 s |
+| Lists that the *peer* has edited go first | 2.70× | 3.33× | 19 s |
+
+**What was wrong.**
+
+- *A claim trips over an edit that its asker lacks*, and then takes a second round trip. That can happen only on a list that is
+  used on both sides of the cut, about 3% of them. That is few lists, but it is all of the slowest 1%. So lists that are edited
+  *here* are now fetched first. Our first try asked whether the peer's copy was in use, which is true of nearly all.
+- *The healed region took its fifth of the leaders back at once*, and each handover delays the claims that meet it. That is now
+  spread over 150 s.
+- *Listing and fetching made long turns.* A peer now lists 16,000 lists a tick at most, and a turn starts 128 fetches.
+- *Raft sent the absent seat all its entries*, on the claims' lane, for lists that would be fetched anyway. None are kept now
+  for a seat that has been gone for 15 s.
+
+With these, a scaled run (0.02, a cut of 222 s, one machine) met the targets: claims 1.11×, edits 1.28×, alike after 10 s
+([report](../docs/reports/backlog-scaled.json)). At full size it did not:
+
+| Full size, 35 machines | Claims | Edits | First claim in the healed region | All alike after |
+|---|---|---|---|---|
+| [`f801d11`](../docs/reports/backlog-full-size-first.json) | 1.76× | 3.2× | 1.0 s | 110 s |
+| [`851c38e`](../docs/reports/backlog-full-size.json) | 2.31× | failed for 30 s | 1.0 s | 65 s |
+
+The second of the heal is the worst, at 550 ms; then come 20 s at 200 to 350, while the shared lists merge.
+
+Both runs have a flaw. In the first, we left five generators of an earlier attempt running on the lists of half of the others,
+and the ledger rightly objected 30 million times; the other half objected to nothing. In the second, which had no violation,
+the healed region's disks filled up a minute into the merge, and it refused edits until the log could be trimmed. They had 8 GiB
+and were 70% full before. **A merge writes what it fetches twice, to the log and to the store, so keep disks under half full.**
+
+**Not built: leaving the healed region out of claims until it has merged.** That would meet the ratio, and `unheard` would
+say so. But the region answers in time, and a claim that could see its edits should. We chose the second round trip.
+
+Narrow links were another matter: see [jammed-lanes](jammed-lanes.md).

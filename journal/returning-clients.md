@@ -1,0 +1,31 @@
+# Going back to a restarted node by degrees
+
+**The problem.** At full size, a region that lost power for 30 s was taking edits again two seconds after it started, and so
+all its clients came back at once. Each node then had an empty cache, a log to replay, a catch-up to do, and a fetch from its peers
+before the first read of every list. For six seconds it shed most calls. Clients' retries are rationed
+([why](shedding-overload.md)), reads used up the ration, and 10,000 claims failed that any other region would have taken.
+A scaled run had shown nothing, since its nodes had time to spare.
+
+**The options.**
+
+| Option | |
+|---|---|
+| Report ready only when caught up | A node must take edits at once, and a region behind a cut never catches up. |
+| Give clients more retries | It triples the load in a real overload, and the swamped node still holds up every claim that it witnesses. |
+| **The client returns a few lists at a time, over 20 s** | It needs nothing of the node, and a list moves back only once. |
+
+**The choice** is the last (`client/src/ramp.rs`), and half of the ration is now kept for ordered operations.
+
+| `scenarios/peak-failure.toml` at full size, one run each | Calls that failed as `overloaded` | Failed claims | Worst ten seconds, p99 |
+|---|---|---|---|
+| [Before](../docs/reports/peak-failure-full-size-first.json) | 918,658 | 10,416 | failed |
+| [After](../docs/reports/peak-failure-full-size.json) | 29 | 171 | 852 ms |
+
+The first run cut real power; the second paused the processes, killed them and dropped the kernel's caches.
+
+None of the 171 failed at a restart. They ended as `unknown` when the region went down. We believe that these were under way at that
+moment, in sessions whose last edits never left, so that every retry got `session_unreachable`. The report has since learnt to count
+that kind apart, and in six small runs there was no other.
+
+**What it costs.** For 20 s after a restart, some reads and edits go to the next region that could have stayed at home. The Python
+and TypeScript clients do not do this, and a load balancer in front of HTTP needs a slow start of its own.
