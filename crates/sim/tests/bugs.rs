@@ -430,6 +430,21 @@ fn a_read_without_a_token_is_not_behind_because_slow_peers_keep_it_waiting() {
 }
 
 #[test]
+fn a_read_without_a_token_is_not_behind_because_the_order_lane_is_silent() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        crash west
+        lag 1400 west
+        drop order west
+        mend west
+        wait 10000
+        bob@west read        -> milk 1
+    ",
+    );
+}
+
+#[test]
 fn a_catch_up_that_was_abandoned_does_not_tick_off_a_list_for_the_next() {
     tell(
         "
