@@ -97,6 +97,16 @@ impl Recorder {
         self.sink.send(Fault::Cut { sides, since_us, until_us });
     }
 
+    /// The node has just gone.
+    pub fn stopped(&self, node: &str, asked: Instant) {
+        let (since_us, until_us) = (self.sink.micros(asked), self.sink.micros(Instant::now()));
+        self.sink.send(Fault::Stopping { node: node.into(), since_us, until_us });
+    }
+
+    pub fn nodes_may_stop_unnoted(&self) {
+        self.sink.send(Setup { no_replica_excused: true, ..Setup::default() });
+    }
+
     pub fn shards_begin_to_move(&self) {
         self.sink.shards_move.store(true, SeqCst);
     }

@@ -148,6 +148,9 @@ fn record(args: &Args, plan: &mut Plan, scratch: &Path) -> Result<Option<PathBuf
     if !args.nodes.is_empty() && plan.scenario.cluster.spares_per_region > 0 {
         recorder.shards_begin_to_move();
     }
+    if !args.nodes.is_empty() && !args.own_notes {
+        recorder.nodes_may_stop_unnoted();
+    }
     plan.recorder = Some(recorder);
     let has_every_attempt = plan.is_whole() && !args.load_only && (!args.skip_load || sample == 0.0);
     Ok((has_every_attempt && !args.own_notes).then_some(path))

@@ -8,10 +8,13 @@ const EDIT_MEMORY_US: u64 = 60_000_000;
 pub struct Circumstances {
     uncertainty_us: u64,
     pub node_clocks_skewed: bool,
+    no_replica_excused: bool,
     pub outcome_memory_us: u64,
     pub edit_memory_us: u64,
     disks: Vec<DiskFault>,
     sides: Vec<Side>,
+    /// Each node that was asked to stop, since when, and until when.
+    stops: Vec<(Text, u64, u64)>,
 }
 
 /// One side of a cut.
@@ -50,23 +53,27 @@ impl Circumstances {
                 let for_good = matches!(fault, Fault::DiskLost { .. });
                 Some(DiskFault { node: node.clone(), since_us: *since_us, at_us: *at_us, for_good })
             }
-            Fault::Cut { .. } | Fault::Other { .. } => None,
+            Fault::Cut { .. } | Fault::Stopping { .. } | Fault::Other { .. } => None,
         });
-        let mut sides = Vec::new();
+        let (mut sides, mut stops) = (Vec::new(), Vec::new());
         for fault in faults {
             if let Fault::Cut { sides: [a, b], since_us, until_us } = fault {
                 for (regions, others) in [(a.clone(), b.clone()), (b.clone(), a.clone())] {
                     sides.push(Side { regions, others, since_us: *since_us, until_us: *until_us });
                 }
+            } else if let Fault::Stopping { node, since_us, until_us } = fault {
+                stops.push((node.clone(), *since_us, *until_us));
             }
         }
         Self {
             uncertainty_us: setup.clock_uncertainty_us,
             node_clocks_skewed: setup.node_clocks_skewed,
+            no_replica_excused: setup.no_replica_excused,
             outcome_memory_us: setup.outcome_memory_us.unwrap_or(OUTCOME_MEMORY_US),
             edit_memory_us: setup.edit_memory_us.unwrap_or(EDIT_MEMORY_US),
             disks: disks.collect(),
             sides,
+            stops,
         }
     }
 
@@ -100,6 +107,15 @@ impl Circumstances {
 
     pub fn any_disk_failed_by(&self, us: u64) -> bool {
         self.disks.iter().any(|disk| !self.precedes(us, disk.at_us))
+    }
+
+    pub fn may_lack_replica(&self, attempt: &Attempt) -> bool {
+        let was_stopping = |(node, since_us, until_us): &(Text, u64, u64)| {
+            *node == attempt.route.node
+                && !self.precedes(attempt.answered_us, *since_us)
+                && !self.precedes(*until_us, attempt.sent_us)
+        };
+        self.no_replica_excused || attempt.route.passed_on || self.stops.iter().any(was_stopping)
     }
 
     /// The sides of cuts that the attempt was sent into.

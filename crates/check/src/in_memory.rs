@@ -48,6 +48,7 @@ pub fn count_faults(faults: &[Fault], report: &mut Report) {
             Fault::DiskLost { .. } => "disk_lost",
             Fault::DiskAway { .. } => "disk_away",
             Fault::Cut { .. } => "cut",
+            Fault::Stopping { .. } => "stopping",
             Fault::Other { kind, .. } => kind,
         };
         *report.faults.entry(kind.into()).or_default() += 1;

@@ -28,7 +28,7 @@
 //! | `RemovalsHold` | A set or remove takes what its session knew and what its replica had acknowledged. What a session or an ordered operation found gone does not come back. |
 //! | `NothingInvented` | Every quantity is a sum of edits that had been sent. |
 //! | `ReplicasConverge` | The final reads of a list are equal. |
-//! | `ErrorsJustified` | No edit fails for want of a majority or a token. `behind` and `session_unreachable` need a token, `disk_full` more than a read, `session_lost` a lost disk, `invalid` a flaw, `id_reused` another request, `id_expired` an old id, `too_large` 50,000 items, and `not_found` a token that does not cover the outcome. |
+//! | `ErrorsJustified` | No edit fails for want of a majority or a token. `behind` and `session_unreachable` need a token, `no_replica` a node that holds none or is [stopping](history::Fault::Stopping), `disk_full` more than a read, `session_lost` a lost disk, `invalid` a flaw, `id_reused` another request, `id_expired` an old id, `too_large` 50,000 items, and `not_found` a token that does not cover the outcome. |
 //! | `WellFormed` | Answers fit their requests, names are in order, quantities positive and tokens URL-safe. Invalid requests fail. |
 //!
 //! To "include" an edit is to count it, unless a receipt may have it or a set or remove may have
@@ -50,7 +50,7 @@
 //!
 //! - What a replica had received. A remove is allowed to take any edit that was sent before the
 //!   remove was answered, unless a [noted cut](history::Fault::Cut) lay between them.
-//! - Whether `no_majority`, `behind` or `unheard` was needed. Nor `no_replica`, which a stopping replica also says.
+//! - Whether `no_majority`, `behind` or `unheard` was needed.
 //! - Whose fault a late answer was. [`Waits`] counts them.
 //! - That a negative remainder *must* be cleared by the next add, or that a forged token is refused.
 //!

@@ -94,7 +94,9 @@ impl<'a> Machines<'a> {
             }
             MachineKind::Stop => {
                 saboteur.announce("stop", one);
+                let asked = Instant::now();
                 saboteur.each(one, LocalCluster::stop)?;
+                saboteur.scene.plan.recorder.iter().for_each(|recorder| recorder.stopped(&one[0], asked));
             }
             MachineKind::Pause => {
                 saboteur.announce("pause", one);

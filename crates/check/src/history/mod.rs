@@ -76,6 +76,8 @@ pub struct Setup {
     /// The nodes' clocks may at some time have differed by more than half the shortest round trip,
     /// so stamps need not follow real time across lists.
     pub node_clocks_skewed: bool,
+    /// Nodes may have been asked to stop, or for lists that they do not hold, with nothing in the history to say so.
+    pub no_replica_excused: bool,
     /// How long the cluster remembers an outcome, if not the default hour.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcome_memory_us: Option<u64>,
@@ -90,6 +92,7 @@ impl Setup {
         let shorter = |ours: Option<u64>, theirs: Option<u64>| ours.into_iter().chain(theirs).min();
         self.clock_uncertainty_us = self.clock_uncertainty_us.max(other.clock_uncertainty_us);
         self.node_clocks_skewed |= other.node_clocks_skewed;
+        self.no_replica_excused |= other.no_replica_excused;
         self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);
         self.edit_memory_us = shorter(self.edit_memory_us, other.edit_memory_us);
     }
@@ -147,6 +150,8 @@ pub enum Fault {
     /// Nothing passed either way between the two sides, which name all the regions, from `since_us`
     /// to `until_us`. Noting it is optional and makes the check stricter, so err towards a short time.
     Cut { sides: [Vec<Text>; 2], since_us: u64, until_us: u64 },
+    /// The node was asked to stop at `since_us` and was gone by `until_us`. In between it may say `no_replica`.
+    Stopping { node: Text, since_us: u64, until_us: u64 },
     /// A crash, a pause, a partial cut or the like. It excuses nothing, and is only counted by its `kind`.
     Other { kind: Text, detail: String, at_us: u64 },
 }

@@ -176,6 +176,9 @@ impl<'a> Causes<'a> {
             ErrorCode::SessionUnreachable | ErrorCode::Behind => {
                 (attempt.token.is_empty(), "no token was sent")
             }
+            ErrorCode::NoReplica => {
+                (!self.run.may_lack_replica(attempt), "the node holds a replica, and was not stopping")
+            }
             ErrorCode::DiskFull => (*call == Call::Read, "a full disk still serves reads"),
             _ => return None,
         };

@@ -4,8 +4,8 @@
 //!
 //! A session sends its latest token. A line that starts with `&` overlaps the one before it.
 //! Lists are written `milk=5 milk:ann round=1`. An outcome takes the next position and a read
-//! shows the last one, unless `@` says otherwise. `wipe REGION`, `away REGION`, `cut REGION` (for a
-//! second) and `wait SECONDS` stand on lines of their own, and `final -> LIST` is a final read.
+//! shows the last one, unless `@` says otherwise. `wipe REGION`, `away REGION`, `cut REGION` and
+//! `stop REGION` (for a second) and `wait SECONDS` stand on lines of their own, and `final -> LIST` is a final read.
 
 use std::collections::HashMap;
 
@@ -54,6 +54,10 @@ impl Script {
             }
             ["away", node] => {
                 return self.history.push(Fault::DiskAway { node: node.into(), since_us: 0, at_us });
+            }
+            ["stop", node] => {
+                let (node, until_us) = (node.into(), at_us + 1_000_000);
+                return self.history.push(Fault::Stopping { node, since_us: at_us, until_us });
             }
             ["cut", region] => {
                 let others = ["west", "north", "south", "east"].into_iter().filter(|other| *other != region);
