@@ -20,10 +20,12 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    /// The replicas' counters that stayed at zero.
+    /// The replicas' and the store's counters that stayed at zero.
     pub fn paths_missed(&self) -> Vec<&str> {
         let zeros = self.counts.iter().filter(|(_, count)| *count == 0);
-        zeros.filter_map(|(name, _)| name.strip_prefix("replica: ")).collect()
+        zeros
+            .filter_map(|(name, _)| name.strip_prefix("replica: ").or(name.strip_prefix("store: ")))
+            .collect()
     }
 }
 

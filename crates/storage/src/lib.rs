@@ -16,4 +16,4 @@ mod store;
 pub use disk::{Disk, FileDisk, SimulatedDisk, Space};
 pub use folder::{DataFolder, FolderError, Identity};
 pub use log::{Log, LogError, LogEvent, LogOptions, LogStats, LogWriter, Reading, Recovery};
-pub use store::{ObjectStore, StoreError, StoreOptions, StoreStats};
+pub use store::{ObjectStore, StoreError, StoreOptions, StoreStats, patch};

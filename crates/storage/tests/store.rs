@@ -15,6 +15,8 @@ use trellis_storage::{DataFolder, Identity, LogOptions, ObjectStore, StoreError,
 const TABLES: [Table; 3] = [Table::Objects, Table::Outcomes, Table::Bases];
 const EVERYTHING: Range<&[u8]> = &[]..&[0xff; 64];
 const OPTIONS: StoreOptions = StoreOptions { memory_bytes: 1 << 20 };
+/// Well above the size from which objects are patched.
+const LARGE: usize = 30_000;
 
 type Model = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
@@ -106,8 +108,30 @@ impl Fixture {
                 value,
             }
         };
-        let rows = (0..count).map(row).collect();
+        let mut rows: Vec<Row> = (0..count).map(row).collect();
+        for number in [10, 11, 500] {
+            if self.random.random_ratio(2, 3) {
+                let changes = [0, 1, 3, 30, 30, 1000][self.random.random_range(0..6)];
+                rows.push(self.large_row_changed(key(shard, number), changes));
+            }
+        }
         self.write(rows);
+    }
+
+    /// A small or absent object first becomes large.
+    fn large_row_changed(&mut self, key: Vec<u8>, changes: usize) -> Row {
+        let mut value = self.model.get(&(Table::Objects, key.clone())).cloned().unwrap_or_default();
+        value.extend((value.len()..LARGE).map(|_| self.random.random::<u8>()));
+        for _ in 0..changes {
+            let at = self.random.random_range(0..value.len() - 20);
+            let (dropped, added) = (self.random.random_range(0..20), self.random.random_range(0..20));
+            value.splice(at..at + dropped, (0..added).map(|_| self.random.random()));
+        }
+        Row { table: Table::Objects, key, value: Some(value) }
+    }
+
+    fn bytes_written(&self) -> u64 {
+        self.store.stats().appended_bytes + self.store.stats().rewritten_bytes
     }
 
     fn fill(&mut self, table: Table, shard: u32, numbers: Range<u32>, value: Option<&[u8]>) {
@@ -239,6 +263,48 @@ fn many_small_writes_to_a_large_shard_keep_their_deletions() {
     }
     assert_eq!(it.store.stats().rewritten_bytes, 0);
     assert!(contents(&it.store).unwrap() == it.model);
+}
+
+#[test]
+fn a_large_object_costs_what_changed_in_it() {
+    let mut it = Fixture::new(0);
+    it.fill(Table::Objects, 0, 0..1, Some(&(0..250_000).flat_map(u32::to_le_bytes).collect::<Vec<u8>>()));
+    let before = it.bytes_written();
+    for _ in 0..200 {
+        let row = it.large_row_changed(key(0, 0), 10);
+        it.write(vec![row.clone()]);
+        assert!(it.store.get(Table::Objects, &row.key).unwrap().map(Vec::from) == row.value);
+    }
+    let written = it.bytes_written() - before;
+    assert!(written < 3_000_000, "200 small changes to a megabyte wrote {written} bytes");
+    it.reopen(0);
+    assert!(contents(&it.store).unwrap() == it.model);
+}
+
+#[test]
+fn patches_give_their_room_back() {
+    let mut it = Fixture::new(0);
+    for _ in 0..300 {
+        let row = it.large_row_changed(key(0, 0), 30);
+        it.write(vec![row]);
+        assert!(it.bytes_on_disk() < it.model.values().map(Vec::len).sum::<usize>() + 40_000);
+    }
+}
+
+#[test]
+fn an_object_that_was_deleted_or_replaced_does_not_come_back_through_its_patches() {
+    let mut it = Fixture::new(0);
+    it.fill(Table::Objects, 0, 1..5000, Some(&[7; 5000]));
+    for round in 0..60 {
+        let row = it.large_row_changed(key(0, 0), 3);
+        it.write(vec![row]);
+        if round % 7 == 6 {
+            it.fill(Table::Objects, 0, 0..1, (round % 2 == 0).then_some(b"small"));
+        }
+        let found = scan(&it.store, Table::Objects, &key(0, 0)..&key(0, 1), round % 3 == 0, 9).unwrap();
+        assert!(found.first().map(|(_, value)| value) == it.model.get(&(Table::Objects, key(0, 0))));
+    }
+    assert_eq!(it.store.stats().rewritten_bytes, 0, "only merges within the file were meant to be tried");
 }
 
 #[test]

@@ -133,6 +133,52 @@ fn founders_that_were_not_restored_and_disks_that_are_lost_later_are_filled_by_t
     }
 }
 
+/// Each backup makes the region that it is taken from write a checkpoint.
+#[test]
+fn a_long_list_that_is_stored_with_patches_is_recovered_copied_compared_and_restored() {
+    const LIST_BYTES: usize = 100_000;
+    let cluster = Cluster::of(Cluster::config());
+    let (list, name) = (List::new(&cluster, "long".into()), |item: usize| format!("{item:-<250}"));
+    let mut items: Value = (0..LIST_BYTES / 250).map(|item| (name(item), 1)).collect();
+    concurrently(0..8, |first| {
+        (first..LIST_BYTES / 250).step_by(8).for_each(|n| drop(list.add(WEST, &name(n), 1)))
+    });
+    let checkpoint = |region: &str| {
+        let folder = TempDir::new().unwrap();
+        back_up(&cluster, folder.path(), &format!(" --region {region}")).prints(0, "objects");
+        folder
+    };
+    let stored_by_west = || {
+        let metrics = get(&cluster.url(WEST, "/metrics")).text;
+        let bytes = metrics.lines().find_map(|line| line.strip_prefix("trellis_store_written_bytes_total "));
+        bytes.unwrap().parse::<f64>().unwrap() as usize
+    };
+    let (mut saved, before) = (checkpoint("west"), stored_by_west());
+    for round in 0..5 {
+        list.remove(WEST, &name(round));
+        items.as_object_mut().unwrap().remove(&name(round));
+        list.add(NORTH, &name(100 + round), 1);
+        items[name(100 + round)] = json!(2);
+        list.claim(NORTH, &name(100 + round), "ann");
+        checkpoint("south");
+        saved = checkpoint("west");
+    }
+    assert!(stored_by_west() - before < 2 * LIST_BYTES, "five checkpoints wrote the list again and again");
+
+    EVERY_REGION.iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.wipe_disk(EAST).unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().unwrap();
+    let verify = format!("status --verify --nodes {}", cluster.grpc(WEST));
+    eventually("all replicas are alike", || when(trellis(cluster.dir(), &verify), |it| it.code == Some(0)));
+    let whole = list.settles_on(items);
+    assert_eq!(whole["claims"].as_object().unwrap().len(), 5);
+
+    let config = ClusterConfig { regions: vec!["alone".into()], ..successor() };
+    let cluster = restored(saved.path(), &secret_of(cluster), config, |_| true);
+    assert_eq!(List::new(&cluster, "long".into()).read("alone-1"), whole);
+}
+
 #[test]
 fn a_backup_names_the_regions_that_it_could_not_hear() {
     let (cluster, folder) = (Cluster::launch(Cluster::config()), TempDir::new().unwrap());

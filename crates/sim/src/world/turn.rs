@@ -175,6 +175,8 @@ impl World {
     fn run_job(&mut self, node: NodeId, host: usize, job: Job) {
         let wait = if job.kind() == JobKind::Write { Duration::ZERO } else { self.job_time(node) };
         let Ok(done) = job.run(&self.machine(node).store);
+        let patched = self.machine(node).store.take_patched();
+        self.trace.counts.add("store: rows_patched", patched);
         self.plan(node, wait, Step::Input(Input::Finished { host, done }));
     }
 

@@ -17,7 +17,8 @@ use super::piece::{Extent, FileId};
 use crate::small_file;
 
 pub(super) const NAME: &str = "catalog";
-const FORMAT: u64 = 1;
+/// 2 added patches. A store of format 1 is simply one that has none yet.
+const FORMAT: u64 = 2;
 const SLOT_BYTES: usize = 64;
 const FIRST_SLOTS: usize = 64;
 

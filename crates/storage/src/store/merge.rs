@@ -1,4 +1,4 @@
-//! Walking several runs as if they were one, where the newest row of each key hides the older ones.
+//! Walking several runs as if they were one, where the newest row of each key hides the older ones, or patches them.
 //! Scans and rewrites both go through here. Each run is read a section at a time.
 
 use std::cmp::Ordering;
@@ -9,6 +9,7 @@ use super::StoreError;
 use super::cache::Cache;
 use super::piece::{CHECKSUM_BYTES, Extent, Fields, ShardFile};
 use super::run::{Directory, Entry, Index, Run, Section, next_entry};
+use super::value::Value;
 
 /// The keys to walk, from `start` up to but not including `end`, and in which direction.
 #[derive(Clone, Copy, Default)]
@@ -16,6 +17,8 @@ pub(super) struct Walk<'a> {
     pub(super) start: &'a [u8],
     pub(super) end: Option<&'a [u8]>,
     pub(super) backwards: bool,
+    /// The table has runs before those that are walked. Only then may a patch come out as a patch.
+    pub(super) has_older_runs: bool,
 }
 
 /// Shows `visit` the newest entry of each key, deletions included. `runs` are oldest first.
@@ -36,7 +39,19 @@ pub(super) fn merge<B>(
         advance(&mut cursors, &mut queue, number)?;
     }
     while let Some(newest) = queue.pop() {
-        if let ControlFlow::Break(reason) = visit(cursors[newest].entry()) {
+        let (key, value) = cursors[newest].entry();
+        let flow = match value {
+            Value::Patch(patch) => {
+                let mut older =
+                    queue.iter().rev().map(|next| cursors[*next].entry()).take_while(|it| it.0 == key);
+                let value =
+                    older.try_fold(Value::Patch(patch.to_vec()), |value, (_, older)| value.over(older));
+                let value = value.filter(|value| walk.has_older_runs || matches!(value, Value::Whole(_)));
+                visit((key, value.ok_or_else(|| file.misfit())?.borrowed()))
+            }
+            _ => visit((key, value)),
+        };
+        if let ControlFlow::Break(reason) = flow {
             return Ok(ControlFlow::Break(reason));
         }
         while let Some(hidden) = queue.pop_if(|next| cursors[*next].key() == cursors[newest].key()) {
@@ -62,10 +77,9 @@ fn advance(cursors: &mut [Cursor], queue: &mut Vec<usize>, number: usize) -> Res
 }
 
 /// Where an entry lies in a cursor's buffer.
-#[derive(Default)]
 struct Place {
     key: Range<usize>,
-    value_end: Option<usize>,
+    value_end: Value<usize>,
 }
 
 struct Cursor<'a> {
@@ -91,7 +105,7 @@ impl<'a> Cursor<'a> {
             unread_sections: first..end,
             buffer: Vec::new(),
             coming: Vec::new(),
-            current: Place::default(),
+            current: Place { key: 0..0, value_end: Value::Deleted },
         }
     }
 
@@ -135,7 +149,7 @@ impl<'a> Cursor<'a> {
                 let (key, value) = next_entry(&mut rows).ok_or_else(malformed)?;
                 if (walk.start.is_empty() || walk.start <= key) && walk.end.is_none_or(|end| key < end) {
                     let end = within(block).end - CHECKSUM_BYTES - rows.0.len();
-                    let key_end = end - value.map_or(0, <[u8]>::len);
+                    let key_end = end - value.bytes().map_or(0, <[u8]>::len);
                     coming.push(Place { key: key_end - key.len()..key_end, value_end: value.map(|_| end) });
                 }
             }

@@ -5,17 +5,22 @@
 //! node's log already covers what has not been written. So a write is appended to its shard's file as it is,
 //! and a merge concerns one shard: a few dozen megabytes, done by the writer that finds it due.
 //!
+//! A large object that has changed little is written as a [`patch`] on what the store has. Reads and merges put
+//! the two together, so no caller can tell.
+//!
 //! There is no journal, no memory table and no thread. Opening reads one small piece for each shard.
 //!
-//! [`catalog`] commits; [`shard`] decides what to write and when to merge; [`run`] and [`piece`] are the
-//! format; [`merge`] walks runs; [`cache`] bounds the memory.
+//! [`catalog`] commits; [`shard`] decides what to write and when to merge; [`run`], [`value`] and [`piece`] are
+//! the format; [`merge`] walks runs; [`cache`] bounds the memory.
 
 mod cache;
 mod catalog;
 mod merge;
+pub mod patch;
 mod piece;
 mod run;
 mod shard;
+mod value;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::{ControlFlow, Range};
@@ -44,7 +49,7 @@ const TIDY_FOR: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug)]
 pub struct StoreOptions {
     /// For indexes; about ten bytes for each row hold them all. With less, a read may cost several.
-    /// Each scan or write in progress takes up to 3 MiB besides, plus the size of any very large row.
+    /// Each scan or write in progress takes up to 3 MiB besides, plus a few times the size of any very large row.
     pub memory_bytes: usize,
 }
 
@@ -265,10 +270,10 @@ impl Store for ObjectStore {
         if backwards {
             numbers.reverse();
         }
-        let walk = Walk { start: range.start, end: Some(range.end), backwards };
+        let walk = Walk { start: range.start, end: Some(range.end), backwards, has_older_runs: false };
         for shard in numbers.into_iter().filter_map(|number| self.shard(number)) {
             let flow = merge(&shard.file, &self.cache, shard.runs(table), walk, |(key, value)| {
-                value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
+                value.bytes().map_or(ControlFlow::Continue(()), |value| visit(key, value))
             })?;
             if flow.is_break() {
                 break;

@@ -115,6 +115,10 @@ impl ShardFile {
         StoreError::Damaged(format!("{} is unreadable at byte {offset}", self.id.name()))
     }
 
+    pub(super) fn misfit(&self) -> StoreError {
+        StoreError::Damaged(format!("{} has a patch that fits no row", self.id.name()))
+    }
+
     fn checksum(&self, payload: &[u8], offset: u64) -> [u8; CHECKSUM_BYTES] {
         (xxh3_64(payload) ^ self.id.scramble(offset)).to_le_bytes()
     }

@@ -4,6 +4,7 @@
 //! run        section* index
 //! section    block* directory                  up to 256 rows or 128 KiB
 //! block      (key length, value length + 1 or 0 for a deletion, key, value)*        about 2 KiB
+//!            a patch is such a row with a 0 before it, since no key is empty
 //! directory  row count, a 16-bit fingerprint of each key, (rows, bytes) of each block
 //! index      (first key, place of the blocks, length of the directory) of each section
 //! ```
@@ -17,13 +18,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::StoreError;
 use super::piece::{Appender, Extent, Fields, put_number};
+use super::value::Value;
 
 const BLOCK_BYTES: usize = 2 << 10;
 const SECTION_BYTES: u64 = 128 << 10;
 const SECTION_ROWS: usize = 256;
 
-/// A key and its value; no value means that the key is deleted.
-pub(super) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
+const PATCH: u8 = 0;
+
+pub(super) type Entry<'a> = (&'a [u8], Value<&'a [u8]>);
 
 pub(super) type Fingerprint = [u8; 2];
 
@@ -80,6 +83,10 @@ impl<'a, 'file> RunWriter<'a, 'file> {
             self.index.extend_from_slice(key);
         }
         let block = self.out.piece();
+        if let Value::Patch(_) = value {
+            block.push(PATCH);
+        }
+        let value = value.bytes();
         put_number(block, key.len() as u64);
         put_number(block, value.map_or(0, |value| value.len() as u64 + 1));
         block.extend_from_slice(key);
@@ -214,11 +221,13 @@ impl<'a> Directory<'a> {
 
 /// Takes the next row off the front of a block.
 pub(super) fn next_entry<'a>(block: &mut Fields<'a>) -> Option<Entry<'a>> {
+    let is_patch = block.0.strip_prefix(&[PATCH]).map(|rest| block.0 = rest).is_some();
     let (key_bytes, value_bytes) = (block.number()?, block.number()?);
     let key = block.bytes(key_bytes)?;
     match value_bytes.checked_sub(1) {
-        Some(value_bytes) => Some((key, Some(block.bytes(value_bytes)?))),
-        None => Some((key, None)),
+        Some(value_bytes) if is_patch => Some((key, Value::Patch(block.bytes(value_bytes)?))),
+        Some(value_bytes) => Some((key, Value::Whole(block.bytes(value_bytes)?))),
+        None => Some((key, Value::Deleted)),
     }
 }
 

@@ -14,8 +14,10 @@ use trellis_replica::store::{Row, Table};
 use super::StoreError;
 use super::cache::Cache;
 use super::merge::{Walk, merge};
+use super::patch;
 use super::piece::{Appender, Extent, Fields, FileId, ShardFile, put_number};
-use super::run::{Directory, Entry, Run, RunWriter, fingerprint, next_entry, recorded_at};
+use super::run::{Directory, Entry, Fingerprint, Run, RunWriter, fingerprint, next_entry, recorded_at};
+use super::value::Value;
 
 const TABLES: [Table; 3] = [Table::Objects, Table::Outcomes, Table::Bases];
 
@@ -27,9 +29,12 @@ const MOST_RUNS: usize = 12;
 const GROWTH_PERCENT: std::ops::Range<u64> = 10..38;
 const LEAST_GROWTH_BYTES: u64 = 32 << 10;
 
+/// From this size on, writing an object whole costs more than reading it to see what has changed.
+const PATCHED_FROM_BYTES: usize = 16 << 10;
+
 #[derive(Clone, Default)]
 struct Manifest {
-    /// The length of the file when it was new and held no garbage.
+    /// The length of the file when it was new and held no garbage, and what patches have added to its rows.
     first_bytes: u64,
     /// For each table, oldest first.
     runs: [Vec<Run>; TABLES.len()],
@@ -104,26 +109,50 @@ impl Shard {
     }
 
     pub(super) fn get(&self, cache: &Cache, table: Table, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        let wanted = fingerprint(key);
+        let (wanted, mut patch) = (fingerprint(key), None);
         for run in self.runs(table).iter().rev() {
-            let index = cache.index(&self.file, run)?;
-            let Some(section) = index.section_of(key).map(|number| &index.sections[number]) else { continue };
-            let malformed = || self.file.damaged(section.blocks.offset);
-            let directory = cache.directory(&self.file, section.directory)?;
-            let mut directory = Directory::decode(&directory, section).ok_or_else(malformed)?;
-            while directory.may_hold(wanted) {
-                let block = loop {
-                    let (block, fingerprints) = directory.next_block().ok_or_else(malformed)?;
-                    if fingerprints.contains(&wanted) {
-                        break self.file.read(block)?;
-                    }
-                };
-                let mut rows = Fields(&block);
-                while !rows.0.is_empty() {
-                    let (found, value) = next_entry(&mut rows).ok_or_else(malformed)?;
-                    if found == key {
-                        return Ok(value.map(Bytes::copy_from_slice));
-                    }
+            let Some(found) = self.find(cache, run, key, wanted)? else { continue };
+            let value = match patch.take() {
+                Some(newer) => {
+                    Value::Patch(newer).over(found.borrowed()).ok_or_else(|| self.file.misfit())?
+                }
+                None => found,
+            };
+            match value {
+                Value::Patch(so_far) => patch = Some(so_far),
+                complete => return Ok(complete.bytes().map(Bytes::from)),
+            }
+        }
+        patch.map_or(Ok(None), |_| Err(self.file.misfit()))
+    }
+
+    #[inline]
+    fn find(
+        &self,
+        cache: &Cache,
+        run: &Run,
+        key: &[u8],
+        wanted: Fingerprint,
+    ) -> Result<Option<Value<Vec<u8>>>, StoreError> {
+        let index = cache.index(&self.file, run)?;
+        let Some(section) = index.section_of(key).map(|number| &index.sections[number]) else {
+            return Ok(None);
+        };
+        let malformed = || self.file.damaged(section.blocks.offset);
+        let directory = cache.directory(&self.file, section.directory)?;
+        let mut directory = Directory::decode(&directory, section).ok_or_else(malformed)?;
+        while directory.may_hold(wanted) {
+            let block = loop {
+                let (block, fingerprints) = directory.next_block().ok_or_else(malformed)?;
+                if fingerprints.contains(&wanted) {
+                    break self.file.read(block)?;
+                }
+            };
+            let mut rows = Fields(&block);
+            while !rows.0.is_empty() {
+                let (found, value) = next_entry(&mut rows).ok_or_else(malformed)?;
+                if found == key {
+                    return Ok(Some(value.map(<[u8]>::to_vec)));
                 }
             }
         }
@@ -138,16 +167,36 @@ impl Shard {
             let runs = &mut manifest.runs[rows[0].table as usize];
             if runs.len() >= MOST_RUNS {
                 let young = runs.split_off(first_young(runs));
-                let hides_older = !runs.is_empty();
-                runs.extend(
-                    self.merge_into(&mut out, cache, &young, |(_, value)| hides_older || value.is_some())?,
-                );
+                let has_older_runs = !runs.is_empty();
+                let walk = Walk { has_older_runs, ..Walk::default() };
+                let keep = |(_, value): Entry| has_older_runs || value.bytes().is_some();
+                runs.extend(self.merge_into(&mut out, cache, &young, walk, keep)?);
             }
             let mut run = RunWriter::new(&mut out);
-            rows.iter().try_for_each(|row| run.push((&row.key, row.value.as_deref())))?;
+            for row in rows {
+                match self.patch_for(cache, row)? {
+                    Some((patch, growth)) => {
+                        manifest.first_bytes = manifest.first_bytes.saturating_add_signed(growth);
+                        run.push((&row.key, Value::Patch(&patch)))?;
+                    }
+                    None => {
+                        run.push((&row.key, row.value.as_deref().map_or(Value::Deleted, Value::Whole)))?
+                    }
+                }
+            }
             runs.extend(run.finish()?);
         }
         self.finish(out, manifest)
+    }
+
+    /// A patch that is worth writing instead of the row, and how much of it is no garbage because the row has grown.
+    fn patch_for(&self, cache: &Cache, row: &Row) -> Result<Option<(Vec<u8>, i64)>, StoreError> {
+        let is_large = |value: &&[u8]| row.table == Table::Objects && value.len() >= PATCHED_FROM_BYTES;
+        let Some(new) = row.value.as_deref().filter(is_large) else { return Ok(None) };
+        let Some(old) = self.get(cache, row.table, &row.key)? else { return Ok(None) };
+        let patch = patch::between(&old, new);
+        let growth = (new.len() as i64 - old.len() as i64).min(patch.len() as i64);
+        Ok((patch.len() < new.len() / 2).then_some((patch, growth)))
     }
 
     /// Fills the empty shard `next` with this one's live rows, synced.
@@ -160,9 +209,16 @@ impl Shard {
         let mut out = Appender::new(&next.file, 0);
         let mut manifest = Manifest::default();
         for table in TABLES {
-            let keep =
-                |(_, value): Entry| value.is_some_and(|value| !is_expired(table, value, expired_before));
-            manifest.runs[table as usize].extend(self.merge_into(&mut out, cache, self.runs(table), keep)?);
+            let keep = |(_, value): Entry| {
+                value.bytes().is_some_and(|value| !is_expired(table, value, expired_before))
+            };
+            manifest.runs[table as usize].extend(self.merge_into(
+                &mut out,
+                cache,
+                self.runs(table),
+                Walk::default(),
+                keep,
+            )?);
         }
         next.finish(out, manifest)
     }
@@ -190,6 +246,7 @@ impl Shard {
         out: &mut Appender,
         cache: &Cache,
         runs: &[Run],
+        walk: Walk,
         keep: impl Fn(Entry) -> bool,
     ) -> Result<Option<Run>, StoreError> {
         let mut run = RunWriter::new(out);
@@ -197,7 +254,7 @@ impl Shard {
             Some(Err(error)) => ControlFlow::Break(error),
             _ => ControlFlow::Continue(()),
         };
-        match merge(&self.file, cache, runs, Walk::default(), copy)? {
+        match merge(&self.file, cache, runs, walk, copy)? {
             ControlFlow::Break(error) => Err(error),
             ControlFlow::Continue(()) => run.finish(),
         }
