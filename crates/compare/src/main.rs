@@ -42,7 +42,11 @@ enum Command {
     /// Edits against Redis, claims and failover against etcd
     Peers,
     /// A list of 25,000 items against one of 12
-    LongList,
+    LongList {
+        /// How many periods of checkpoints to measure for. The store's rewrites take about ten to show in full
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+        periods: u32,
+    },
     /// One node on 1, 2, 4 and 8 cores
     Cores,
     /// The disk that a list takes once nobody touches it
@@ -58,7 +62,7 @@ fn main() -> Result<()> {
     let setup = machine::Setup::new(binary, args.rounds, args.scale)?;
     let ratios = match args.command {
         Command::Peers => peers::compare(&setup)?,
-        Command::LongList => sizes::long_list(&setup)?,
+        Command::LongList { periods } => sizes::long_list(&setup, periods)?,
         Command::Cores => sizes::cores(&setup)?,
         Command::AtRest => sizes::at_rest(&setup)?,
     };

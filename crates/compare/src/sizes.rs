@@ -18,8 +18,8 @@ const CHECKPOINTED: Duration = Duration::from_secs(31);
 /// For edits' ids to be forgotten, and for a checkpoint after that.
 const REST: Duration = Duration::from_secs(130);
 
-/// A hundred lists, each with 100 edits and then 20 ordered operations a second, for a period of checkpoints.
-pub fn long_list(setup: &Setup) -> Result<Vec<Ratio>> {
+/// A hundred lists, each with 100 edits and then 20 ordered operations a second, for some periods of checkpoints.
+pub fn long_list(setup: &Setup, periods: u32) -> Result<Vec<Ratio>> {
     let costs = |items| {
         let (trellis, lists) = (Trellis::start(setup)?, Lists { set: 0, connection: 0, count: 20, items });
         trellis.fill(&EVERY_REGION, lists)?;
@@ -28,10 +28,10 @@ pub fn long_list(setup: &Setup) -> Result<Vec<Ratio>> {
             trellis.metered(|| trellis.send(&EVERY_REGION, kind, lists, pace))?.without_failures()
         };
         // Until what was filled in has been agreed and written.
-        run(Kind::ClaimAndRelease, 2000.0, 8.0)?;
-        let edits =
-            run(Kind::Add, 10_000.0, CHECKPOINTED.as_secs_f64())?.told(&format!("edits, {items} items"));
-        let claims = run(Kind::ClaimAndRelease, 2000.0, CHECKPOINTED.as_secs_f64())?;
+        run(Kind::ClaimAndRelease, 2000.0, 4.0 + CHECKPOINTED.as_secs_f64())?;
+        let seconds = (CHECKPOINTED * periods).as_secs_f64();
+        let edits = run(Kind::Add, 10_000.0, seconds)?.told(&format!("edits, {items} items"));
+        let claims = run(Kind::ClaimAndRelease, 2000.0, seconds)?;
         anyhow::Ok([edits, claims.told(&format!("claims, {items} items"))])
     };
     let rounds = (0..setup.rounds).map(|_| Ok((costs(SHORT)?, costs(LONG)?))).collect::<Result<Vec<_>>>()?;
