@@ -16,6 +16,8 @@ use crate::{Answer, Refusal, Request, Seats, ShardId, ShardStatus};
 
 /// How often a shard with nothing waiting looks after its peers, its log and its checkpoint.
 const CHORES_EVERY: Duration = Duration::from_millis(100);
+/// The same when all is well with it. Each look finds the shard cold, and a host has hundreds.
+const EASY_CHORES_EVERY: Duration = Duration::from_millis(250);
 /// A shard that has had no input for this long, and wants nothing, looks only now and then.
 const DOZE_AFTER: Duration = Duration::from_secs(2);
 const DOZING_CHORES_EVERY: Duration = Duration::from_secs(5);
@@ -35,6 +37,8 @@ pub struct Shard<O> {
     pub stirred: Stirred,
     last_input: Duration,
     next_chores: Duration,
+    /// When to look again at what waits on its objects, unless this term ends first.
+    next_look: (Duration, u64),
     awaits_leader: bool,
     /// Who was in reach, and who was well, at the last chores.
     health: (Seats, Seats),
@@ -48,6 +52,7 @@ impl<O: Object> Shard<O> {
             stirred: Stirred::No,
             last_input: cx.now(),
             next_chores: Duration::ZERO,
+            next_look: (Duration::MAX, 0),
             awaits_leader: false,
             health: Default::default(),
         }
@@ -185,10 +190,14 @@ impl<O: Object> Shard<O> {
                 slot.stirred = false;
                 let mut visit = Visit { replica: &mut self.replica, cx, slot };
                 visit.advance();
+                self.next_look.0 = self.next_look.0.min(visit.next_look());
                 visit.finish(&mut self.cache.lists);
             }
         }
         self.cache.start_loads(cx, self.replica.id);
+        if self.next_look.1 != self.replica.group.term() {
+            self.next_look = (Duration::ZERO, self.replica.group.term());
+        }
         self.awaits_leader |= self.replica.tenancy.seat.is_some() && self.replica.group.leader().is_none();
     }
 
@@ -196,7 +205,7 @@ impl<O: Object> Shard<O> {
     /// `news` of the peers or the map.
     pub fn is_due(&self, cx: &Context, news: bool) -> bool {
         !self.replica.tenancy.is_gone()
-            && (self.cache.pending() > 0
+            && (cx.now() >= self.next_look.0
                 || self.replica.checkpoints.is_drafting()
                 || self.awaits_leader
                 || cx.now() >= self.next_chores
@@ -205,7 +214,7 @@ impl<O: Object> Shard<O> {
     }
 
     pub fn is_dozing(&self, cx: &Context) -> bool {
-        self.next_chores > cx.now() + CHORES_EVERY || self.replica.tenancy.is_gone()
+        self.next_chores > cx.now() + EASY_CHORES_EVERY || self.replica.tenancy.is_gone()
     }
 
     fn current_health(&self, cx: &Context) -> (Seats, Seats) {
@@ -215,6 +224,7 @@ impl<O: Object> Shard<O> {
     /// Runs the timers, and says whether the shard is catching up.
     pub fn tick(&mut self, cx: &mut Context, may_pull: bool) -> bool {
         self.cache.stir_busy();
+        self.next_look.0 = Duration::MAX;
         if !self.replica.is_open() {
             return false;
         }
@@ -232,13 +242,21 @@ impl<O: Object> Shard<O> {
             self.replica.tick_election(cx, arrived);
         }
         if changed || overdue {
-            self.next_chores = cx.now() + if awake || changed { CHORES_EVERY } else { DOZING_CHORES_EVERY };
             self.cache.expire_parked(cx);
             self.replica.tick_progress(cx, arrived);
             self.replica.tick_catch_up(cx, may_pull);
             self.replica.tick_holds(cx);
             self.tick_checkpoint(cx);
             self.tick_departure(cx);
+            self.replica.group.propose_deferred();
+            self.next_chores = cx.now()
+                + match () {
+                    _ if !awake && !changed => DOZING_CHORES_EVERY,
+                    _ if health.1 == self.replica.tenancy.seats() && self.replica.is_at_ease(cx) => {
+                        EASY_CHORES_EVERY
+                    }
+                    _ => CHORES_EVERY,
+                };
         }
         self.replica.pull.is_some()
     }
@@ -267,6 +285,12 @@ impl<O: Object> Shard<O> {
 }
 
 impl Replica {
+    fn is_at_ease(&self, cx: &Context) -> bool {
+        let is_changing = self.is_moving() || self.election.is_handing_over() || self.is_taking_office();
+        let is_behind = self.is_catching_up() || self.streams.has_gap();
+        self.is_settled() && self.can_order(cx) && !is_changing && !is_behind && !cx.disk_full
+    }
+
     /// Whether it has something to see through, whatever arrives.
     fn is_restless(&self, cx: &Context) -> bool {
         let unsettled = self.tenancy.seat.is_some() && !(self.can_order(cx) && self.is_settled());

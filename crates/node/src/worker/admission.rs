@@ -111,6 +111,11 @@ impl Admission {
         self.watching -= 1;
     }
 
+    /// After a burst, each request would look in another cold corner of the table.
+    pub fn shrink(&mut self) {
+        self.under_way_by_list.shrink_to(roomy(self.under_way_by_list.len()));
+    }
+
     pub fn under_way(&self) -> usize {
         self.under_way
     }
@@ -138,6 +143,11 @@ impl Admission {
         self.review.count(true, is_too_late);
         if is_too_late { Err(errors::busy()) } else { Ok(()) }
     }
+}
+
+/// The most room that a table of requests keeps, with this many in it.
+pub fn roomy(used: usize) -> usize {
+    256 + 4 * used
 }
 
 fn flooded() -> Error {

@@ -10,7 +10,7 @@ use slab::Slab;
 use trellis_mesh::NodeId;
 use trellis_replica::{ShardId, Ticket};
 
-use super::admission::{MOST_UNDER_WAY, MOST_WATCHING};
+use super::admission::{MOST_UNDER_WAY, MOST_WATCHING, roomy};
 use super::replies::ReplyId;
 use crate::call::Call;
 
@@ -70,6 +70,13 @@ impl Tickets {
         let place = (ticket.0 % (1 << PLACE_BITS)) as usize;
         let (issued, pending) = self.table.get(place)?;
         (*issued == ticket && pending.with == holder).then(|| self.table.remove(place).1)
+    }
+
+    /// After a burst, the few tickets in use would lie scattered over a table that every sweep walks whole.
+    pub fn shrink(&mut self) {
+        if self.table.capacity() > roomy(self.table.len()) {
+            self.table.shrink_to_fit();
+        }
     }
 
     pub fn take_all(&mut self, wanted: impl Fn(&Pending) -> bool) -> Vec<Pending> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use foldhash::fast::FixedState;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -17,6 +17,7 @@ use crate::{Counters, Map, Settings};
 pub const REQUEST_LIFE: Duration = Duration::from_millis(4500);
 /// How long after a start it takes the mesh to find the peers that are in reach.
 const GREETING: Duration = Duration::from_millis(1500);
+const PASSING_BYTES: usize = 32 << 10;
 
 pub struct Context {
     pub settings: Settings,
@@ -33,6 +34,7 @@ pub struct Context {
     pub cached_bytes: usize,
     pub parked_tasks: usize,
     pub scratch: Vec<u8>,
+    passing: BytesMut,
     started: Duration,
 }
 
@@ -51,6 +53,7 @@ impl Context {
             cached_bytes: 0,
             parked_tasks: 0,
             scratch: Vec::new(),
+            passing: BytesMut::new(),
             started: clock.uptime,
             settings,
         }
@@ -117,5 +120,19 @@ impl Context {
         self.scratch.clear();
         write(&mut self.scratch);
         Bytes::copy_from_slice(&self.scratch)
+    }
+
+    /// The same for bytes that will soon be dropped. They share a buffer, which stays in the processor's cache.
+    pub fn passing_bytes(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+        self.scratch.clear();
+        write(&mut self.scratch);
+        if self.scratch.len() > PASSING_BYTES / 4 {
+            return Bytes::copy_from_slice(&self.scratch);
+        }
+        if !self.passing.try_reclaim(PASSING_BYTES) && self.passing.capacity() < self.scratch.len() {
+            self.passing = BytesMut::with_capacity(PASSING_BYTES);
+        }
+        self.passing.extend_from_slice(&self.scratch);
+        self.passing.split().freeze()
     }
 }

@@ -19,7 +19,7 @@ use trellis_lattice::{Key, Malformed, Object};
 use trellis_mesh::{Clock, Lane, NodeId, Peers};
 
 use self::context::Context;
-use self::prefetch::{Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
+use self::prefetch::{Batch, Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
 use crate::disk::checkpoint::Base;
 use crate::disk::record::Record;
 use crate::message::Message;
@@ -149,12 +149,11 @@ impl<O: Object> Host<O> {
 
     /// The same for many frames, which is cheaper than one by one. Returns the senders of malformed ones.
     pub fn receive_all<'a>(&mut self, frames: impl Iterator<Item = (NodeId, &'a [u8])>) -> Vec<NodeId> {
-        let (mut messages, mut malformed) = (Vec::new(), Vec::new());
+        let (mut messages, mut malformed) = (Batch::new(), Vec::new());
         for (from, frame) in frames {
             let read = wire::split(frame).try_for_each(|piece| {
                 let (id, piece) = piece?;
                 if self.index_of(id).is_some() {
-                    messages.reserve_exact(PREFETCHED - messages.len());
                     messages.push((from, id, wire::decode(wire::body(piece))?));
                 }
                 if messages.len() == PREFETCHED {
@@ -168,7 +167,7 @@ impl<O: Object> Host<O> {
         malformed
     }
 
-    fn take_messages(&mut self, messages: &mut Vec<(NodeId, ShardId, Message)>) {
+    fn take_messages(&mut self, messages: &mut Batch<(NodeId, ShardId, Message)>) {
         prefetch_inputs(messages.iter().filter_map(|(_, id, message)| {
             let orders = !matches!(message, Message::Change(_));
             Some(Needs { shard: self.shard(*id)?, key: message.key(), orders })
@@ -366,7 +365,9 @@ impl<O: Object> Host<O> {
         restless |= !due.is_empty() || self.cx.outbox.queues.is_watching();
         for due in due.chunks(PREFETCHED / 4) {
             let shards = due.iter().filter_map(|at| self.shards[*at].as_deref());
-            prefetch_inputs(shards.map(|shard| Needs { shard, key: None, orders: true }));
+            prefetch_inputs(shards.clone().map(|shard| Needs { shard, key: None, orders: true }));
+            let caches = shards.map(|shard| &shard.cache);
+            prefetch_objects(caches.flat_map(|cache| cache.lists.busy.iter().map(|key| (&cache.slots, key))));
             due.iter().for_each(|at| self.tick_shard(*at));
         }
         self.release_log(out);

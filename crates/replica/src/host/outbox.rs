@@ -106,7 +106,7 @@ impl Outbox {
 
     /// Answers once `batch` is on disk, or with `Unknown` if that takes beyond `deadline`.
     pub fn answer_after(&mut self, batch: BatchId, deadline: Duration, ticket: Ticket, answer: Answer) {
-        if batch <= self.synced {
+        if self.is_synced(batch) {
             return self.answer(ticket, answer);
         }
         let gate = self.waiting.iter_mut().find(|(after, _)| *after >= batch);
@@ -124,6 +124,10 @@ impl Outbox {
 
     pub fn synced(&mut self, batch: BatchId) {
         self.synced = self.synced.max(batch);
+    }
+
+    pub fn is_synced(&self, batch: BatchId) -> bool {
+        batch <= self.synced
     }
 
     pub fn unsynced_bytes(&self) -> usize {

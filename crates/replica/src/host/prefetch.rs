@@ -13,7 +13,7 @@ use crate::shard::Shard;
 /// How many inputs are worth prefetching together.
 pub const PREFETCHED: usize = 32;
 
-type Batch<T> = SmallVec<[T; PREFETCHED]>;
+pub type Batch<T> = SmallVec<[T; PREFETCHED]>;
 
 /// What an input is going to look at.
 pub struct Needs<'a, O> {

@@ -1,5 +1,7 @@
 //! One task on one object, with its shard and host at hand.
 
+use std::time::Duration;
+
 use trellis_lattice::{Object, Point, Seen};
 
 use super::cache::Lists;
@@ -80,6 +82,22 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// Before this time, only an input or news of the peers can end a wait on the object. A claim that goes well is
+    /// over by then, and so costs no looks in between.
+    pub fn next_look(&self) -> Duration {
+        let Some(busy) = &self.slot.busy else { return Duration::MAX };
+        let only_orders = busy.delayed.is_empty()
+            && busy.salvaging_since.is_none()
+            && busy.readers.is_empty()
+            && busy.fetching.is_idle(self.cx.now());
+        if !only_orders {
+            return Duration::ZERO;
+        }
+        let asks = busy.asks.iter().map(|ask| ask.next_look(self.replica.group.term()));
+        let desk = busy.desk.as_ref().map(|desk| desk.next_look(self.replica.can_propose()));
+        asks.chain(desk).min().unwrap_or(Duration::MAX)
+    }
+
     /// Keeps the cache's books after a visit.
     pub fn finish(self, lists: &mut Lists) {
         let Self { replica, cx, slot } = self;
@@ -104,7 +122,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn view(&mut self, point: Point) -> View {
-        let bytes = self.cx.bytes(|out| self.slot.object.view(point, out));
+        let write = |out: &mut Vec<u8>| self.slot.object.view(point, out);
+        let leaves_now = self.cx.outbox.is_synced(self.slot.written_in);
+        let bytes = if leaves_now { self.cx.passing_bytes(write) } else { self.cx.bytes(write) };
         View { position: self.slot.head.position, bytes }
     }
 

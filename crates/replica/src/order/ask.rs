@@ -61,6 +61,13 @@ struct Offered {
     heard_after: u64,
 }
 
+impl Ask {
+    pub fn next_look(&self, term: u64) -> Duration {
+        let underway = self.offered.as_ref().filter(|offered| offered.term == term);
+        underway.map_or(Duration::ZERO, |offered| self.caller.deadline().min(offered.at + OFFER_AGAIN))
+    }
+}
+
 enum Next {
     Wait,
     Answer(Answer),

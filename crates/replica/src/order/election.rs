@@ -273,6 +273,7 @@ impl Replica {
         {
             *asked = Some(now);
             cx.counters.handovers += 1;
+            self.group.propose_deferred();
             self.group.node_mut().transfer_leader(raft_id(best));
         } else if self
             .election

@@ -36,6 +36,8 @@ const KINDS: [MessageType; 10] = [
     MessageType::MsgTimeoutNow,
 ];
 
+const MOST_DEFERRED: usize = 16;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RaftMessage {
     kind: u8,
@@ -57,8 +59,21 @@ fn seat_of(raft_id: u64) -> Option<Seat> {
     Some(Seat(raft_id.checked_sub(1)? as u8))
 }
 
+/// How soon Raft is to record a command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// Every replica holds it and will hear that it is decided. Raft only ends the holds, so it can go with others.
+    Deferred,
+    /// It is decided, but some replica was no witness.
+    Prompt,
+    /// Some client will learn of it only from Raft.
+    Awaited,
+}
+
 pub struct Group {
     node: RawNode<RaftLog>,
+    /// Commands that come next in this term's log. If the term ends, they are lost like entries that never left.
+    deferred: (u64, Vec<eraftpb::Entry>),
     /// Committed entries up to here have been handed to their objects.
     pub dispatched: u64,
     /// Of those, the ones whose objects are still being read in.
@@ -75,6 +90,7 @@ impl Group {
         log.seats = seats as u64;
         Self {
             node: start(log, Seat(0), 0),
+            deferred: (0, Vec::new()),
             dispatched: 0,
             unapplied: BTreeSet::new(),
             awaited: VecDeque::new(),
@@ -108,6 +124,15 @@ impl Group {
 
     pub fn log_mut(&mut self) -> &mut RaftLog {
         self.node.mut_store()
+    }
+
+    pub fn propose_deferred(&mut self) {
+        let (term, entries) = std::mem::take(&mut self.deferred);
+        if !entries.is_empty() && self.leading_term() == Some(term) {
+            let (msg_type, from) = (MessageType::MsgPropose, self.raft().id);
+            let message = eraftpb::Message { msg_type, from, entries: entries.into(), ..Default::default() };
+            self.raft_mut().step(message).expect("only a leader in office proposes");
+        }
     }
 
     pub fn prefetch(&self) {
@@ -168,10 +193,17 @@ fn start(log: RaftLog, seat: Seat, applied: u64) -> RawNode<RaftLog> {
 }
 
 impl Replica {
-    pub fn propose(&mut self, cx: &mut Context, command: &Command, awaited: bool) {
-        self.group.node.propose(Vec::new(), wire::encode(command)).expect("only a leader in office proposes");
+    pub fn propose(&mut self, cx: &mut Context, command: &Command, urgency: Urgency) {
+        let (term, data) = (self.group.term(), wire::encode(command).into());
+        if self.group.deferred.0 != term {
+            self.group.deferred = (term, Vec::new());
+        }
+        self.group.deferred.1.push(eraftpb::Entry { data, ..Default::default() });
         self.election.note_proposal(cx.now());
-        if awaited {
+        if urgency != Urgency::Deferred || self.group.deferred.1.len() >= MOST_DEFERRED {
+            self.group.propose_deferred();
+        }
+        if urgency == Urgency::Awaited {
             self.group.awaited.push_back(self.group.raft().raft_log.last_index());
         }
     }

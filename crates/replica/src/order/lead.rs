@@ -11,6 +11,7 @@ use trellis_lattice::{Object, Seen};
 use trellis_mesh::Health;
 
 use super::entry::{Entry, Operation};
+use super::group::Urgency;
 use super::offer::{Attempt, Offer, Report};
 use super::tidy::Folding;
 use crate::message::Message;
@@ -62,6 +63,16 @@ struct Patience {
     now: Duration,
     limit: Duration,
     well: Seats,
+}
+
+impl Desk {
+    pub fn next_look(&self, can_propose: bool) -> Duration {
+        let offers = self.tallies.values().filter(|tally| tally.offer.is_some()).count();
+        if !can_propose || offers > self.held.len() || self.wants_entry || self.folding.is_some() {
+            return Duration::ZERO;
+        }
+        self.tallies.values().map(|tally| tally.since + LEAST_PATIENCE).min().unwrap_or(Duration::MAX)
+    }
 }
 
 impl Tally {
@@ -161,7 +172,11 @@ impl<O: Object> Visit<'_, O> {
                 self.cx.counters.settles += u64::from(operations.is_empty() && fold.is_none());
                 let (delta, ids) = self.unagreed();
                 let (key, turn) = (self.slot.key.clone(), desk.tail.0.max(turn) + 1);
-                self.propose(&mut desk, Entry { key, turn, tip: None, delta, ids, fold, operations }, true);
+                self.propose(
+                    &mut desk,
+                    Entry { key, turn, tip: None, delta, ids, fold, operations },
+                    Urgency::Awaited,
+                );
             }
         }
         let idle =
@@ -184,9 +199,14 @@ impl<O: Object> Visit<'_, O> {
             self.cx.counters.gathers_cut_short += u64::from(!decided);
             let entry = offer
                 .entry(self.replica.tenancy.seats(), if decided { offer.witnesses } else { tally.reported });
+            let urgency = match () {
+                _ if !decided => Urgency::Awaited,
+                _ if offer.witnesses == self.replica.tenancy.seats() => Urgency::Deferred,
+                _ => Urgency::Prompt,
+            };
             desk.held.pop_front();
             desk.tallies.remove(&attempt);
-            self.propose(desk, entry, !decided);
+            self.propose(desk, entry, urgency);
         }
     }
 
@@ -251,15 +271,14 @@ impl<O: Object> Visit<'_, O> {
         complete.then_some(heard)
     }
 
-    /// `awaited` says that someone will learn of it only from Raft.
-    pub fn propose(&mut self, desk: &mut Desk, entry: Entry, awaited: bool) {
+    pub fn propose(&mut self, desk: &mut Desk, entry: Entry, urgency: Urgency) {
         desk.in_flight.extend(entry.operations.iter().map(|operation| (entry.turn, operation.id)));
         if entry.fold.as_ref().is_some_and(|fold| fold.retirements() > self.slot.seen().retirements()) {
             desk.retiring = entry.turn;
         }
         desk.tail = desk.tail.max((entry.turn, entry.tip));
         (desk.last_proposed, desk.wants_entry) = (self.cx.now(), false);
-        self.replica.propose(self.cx, &super::entry::Command::Take(Box::new(entry)), awaited);
+        self.replica.propose(self.cx, &super::entry::Command::Take(Box::new(entry)), urgency);
     }
 
     /// A replica still holds an offer for `turn`. Frees it, using the turn up if no one else has.

@@ -11,6 +11,7 @@ use trellis_lattice::{Key, Object};
 use trellis_mesh::{Health, Lane, NodeId};
 
 use super::entry::Command;
+use super::group::Urgency;
 use super::holds::possibly_decided;
 use super::offer::Offer;
 use crate::host::context::Context;
@@ -110,7 +111,7 @@ impl Replica {
             }
             Stage::Recovering(0) => {
                 cx.counters.terms_led += 1;
-                self.propose(cx, &Command::Open, true);
+                self.propose(cx, &Command::Open, Urgency::Awaited);
                 self.office.stage = Stage::Open;
             }
             _ => {}
@@ -173,7 +174,11 @@ impl<O: Object> Visit<'_, O> {
             if taken || offer.turn() == tail + 1 && offer.parent().is_none_or(|parent| tip == Some(parent)) {
                 self.cx.counters.offers_recovered += 1;
                 let mut desk = std::mem::take(self.desk().expect("it leads"));
-                self.propose(&mut desk, offer.entry(self.replica.tenancy.seats(), Seats::NONE), true);
+                self.propose(
+                    &mut desk,
+                    offer.entry(self.replica.tenancy.seats(), Seats::NONE),
+                    Urgency::Awaited,
+                );
                 self.slot.busy().desk = Some(desk);
             }
         }

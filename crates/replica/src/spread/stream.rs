@@ -126,6 +126,10 @@ impl Streams {
         Dot { origin, number: self.received.get(origin) + 1 }
     }
 
+    pub fn has_gap(&self) -> bool {
+        !self.early.is_empty()
+    }
+
     pub fn last_early(&self, origin: Origin) -> u64 {
         self.early.range(all_of(origin)).next_back().map_or(0, |(dot, _)| dot.number)
     }
