@@ -13,6 +13,7 @@ mod config;
 mod digests;
 mod disk;
 mod door;
+mod door_threads;
 mod errors;
 mod frames;
 mod grpc;

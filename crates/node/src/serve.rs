@@ -15,6 +15,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
+use crate::door_threads::DoorThreads;
 use crate::node::{Node, Phase};
 use crate::worker::uptime;
 use crate::{Config, ServeArgs, grpc, http, observe};
@@ -41,16 +42,7 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     let node = Node::start(&config, peer)?;
     tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
 
-    // Sockets cost up to half of what shards do, and a lone thread has nobody to wake in vain.
-    let mut runtime = match config.threads.div_ceil(2) {
-        1 => tokio::runtime::Builder::new_current_thread(),
-        threads => {
-            let mut runtime = tokio::runtime::Builder::new_multi_thread();
-            runtime.worker_threads(threads);
-            runtime
-        }
-    };
-    let runtime = runtime.thread_name("door").enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(face_clients(node, http, grpc));
     runtime.shutdown_background();
     served
@@ -73,8 +65,9 @@ fn listen(config: &Config, what: &str, address: &str) -> Result<TcpListener> {
 
 async fn face_clients(node: Arc<Node>, http: TcpListener, grpc: TcpListener) -> Result<()> {
     crate::membership::await_news(&node).await;
-    let http = tokio::spawn(http::serve(node.clone(), http.try_into()?));
-    let grpc = tokio::spawn(grpc::serve(node.clone(), grpc.try_into()?));
+    let threads = DoorThreads::start(&node)?;
+    let http = tokio::spawn(http::serve(node.clone(), threads.clone(), http.try_into()?));
+    let grpc = tokio::spawn(grpc::serve(node.clone(), threads, grpc.try_into()?));
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::select! {
         ended = http => return ended?.context("the HTTP server failed"),

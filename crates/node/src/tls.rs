@@ -13,10 +13,12 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{RootCertStore, ServerConfig};
 use serde::Deserialize;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+
+use crate::door_threads::Dealt;
 
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// Beyond this, new connections wait in the kernel's backlog.
@@ -77,7 +79,7 @@ impl Tls {
         Ok(Self { for_peers: pem, expires_unix_seconds, for_clients: Arc::new(server).into() })
     }
 
-    pub fn listen(&self, socket: TcpListener) -> TlsListener {
+    pub fn listen(&self, socket: Dealt) -> TlsListener {
         TlsListener { socket, acceptor: self.for_clients.clone(), handshakes: JoinSet::new() }
     }
 }
@@ -88,7 +90,7 @@ fn read(path: &Path) -> Result<Vec<u8>> {
 
 /// Handshakes run side by side, so a client that stalls in one holds up nobody.
 pub struct TlsListener {
-    socket: TcpListener,
+    socket: Dealt,
     acceptor: TlsAcceptor,
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, SocketAddr)>>,
 }
@@ -123,7 +125,6 @@ async fn handshake(
     stream: TcpStream,
     from: SocketAddr,
 ) -> Option<(TlsStream<TcpStream>, SocketAddr)> {
-    stream.set_nodelay(true).ok()?;
     let ended = tokio::time::timeout(HANDSHAKE_PATIENCE, acceptor.accept(stream)).await.ok()?;
     let stream = ended.inspect_err(|error| tracing::debug!(%from, %error, "a client's TLS handshake failed"));
     Some((stream.ok()?, from))

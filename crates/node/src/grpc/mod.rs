@@ -22,13 +22,13 @@ use tokio::net::TcpListener;
 use tonic::server::Grpc;
 use tonic::service::Routes;
 use tonic::transport::Server;
-use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 use tower::service_fn;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 
 use self::codec::{Parts, Raw};
+use crate::door_threads::{Dealt, DoorThreads};
 use crate::guard::{self, Caller};
 use crate::node::Node;
 use crate::outlet::Outlet;
@@ -38,7 +38,7 @@ const MOST_BATCH_BYTES: usize = 4 << 20;
 const WINDOW_BYTES: u32 = 2 << 20;
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
-pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
+pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener) -> anyhow::Result<()> {
     let router = Router::new()
         .route("/trellis.v1.Lists/Add", single(Call::Add))
         .route("/trellis.v1.Lists/Change", single(Call::Change))
@@ -63,18 +63,25 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()>
         })
         .with_state(node.clone());
     let router = guard::protect(router, node.clone(), |error| Status::from(error).into_http());
+    threads.serve(listener, |dealt| serve_dealt(node.clone(), router.clone(), dealt)).await
+}
+
+async fn serve_dealt(node: Arc<Node>, router: Router, dealt: Dealt) -> anyhow::Result<()> {
     let server = Server::builder()
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .http2_keepalive_interval(Some(KEEPALIVE))
         .add_routes(Routes::from(router));
-    if let Some(tls) = &node.tls {
-        let connections = futures_util::stream::unfold(tls.listen(listener), async |mut listener| {
-            Some((std::io::Result::Ok(listener.accept().await.0), listener))
-        });
-        return Ok(server.serve_with_incoming(connections).await?);
+    match &node.tls {
+        Some(tls) => Ok(server.serve_with_incoming(incoming(tls.listen(dealt))).await?),
+        None => Ok(server.serve_with_incoming(incoming(dealt)).await?),
     }
-    Ok(server.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))).await?)
+}
+
+fn incoming<L: Listener>(listener: L) -> impl Stream<Item = std::io::Result<L::Io>> {
+    futures_util::stream::unfold(listener, async |mut listener| {
+        Some((Ok(listener.accept().await.0), listener))
+    })
 }
 
 fn grpc() -> Grpc<Raw> {

@@ -10,17 +10,18 @@ mod requests;
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
 use trellis_api::{Error, ErrorCode};
 
+use crate::door_threads::{Dealt, DoorThreads};
 use crate::errors::invalid;
 use crate::guard;
 use crate::node::Node;
 
-pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()> {
+pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener) -> anyhow::Result<()> {
     let router = lists::routes()
         .merge(console::routes())
         .merge(operator::routes())
@@ -31,14 +32,14 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener) -> anyhow::Result<()>
         .with_state(node.clone());
     let router = guard::protect(router, node.clone(), |error| Failure(error).into_response());
     let router = router.layer(console::for_members_pages(node.clone()));
-    if let Some(tls) = &node.tls {
-        return Ok(axum::serve(tls.listen(listener), router).await?);
+    threads.serve(listener, |dealt| serve_dealt(node.clone(), router.clone(), dealt)).await
+}
+
+async fn serve_dealt(node: Arc<Node>, router: Router, dealt: Dealt) -> anyhow::Result<()> {
+    match &node.tls {
+        Some(tls) => Ok(axum::serve(tls.listen(dealt), router).await?),
+        None => Ok(axum::serve(dealt, router).await?),
     }
-    let listener = listener.tap_io(|stream| {
-        // This fails only on a connection that is already gone.
-        let _ = stream.set_nodelay(true);
-    });
-    Ok(axum::serve(listener, router).await?)
 }
 
 async fn no_such_path(uri: axum::http::Uri) -> Failure {

@@ -4,6 +4,7 @@
 //! have bounds of their own; every other event answers something that the worker itself has asked for.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
 use super::admission::Shares;
-use super::pace::Crowd;
+use super::pace::{Crowd, smooth};
 use super::replies::Asker;
 use super::report::Report;
 use super::turnstile::Turnstile;
@@ -87,6 +88,15 @@ struct Queue {
     is_asleep: bool,
     /// Only the end of a sync wakes it.
     is_resting: bool,
+    /// The beats on which another thread takes its turns.
+    relief: Range<Duration>,
+    usual_turn: Duration,
+}
+
+impl Queue {
+    fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.batches.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -148,22 +158,25 @@ impl Inbox {
         refused
     }
 
-    /// Waits at most `patience` for anything to arrive, and swaps the events into the empty `events`.
-    pub(super) fn take_events(&self, events: &mut Vec<Event>, patience: Duration) {
+    pub(super) fn is_empty(&self) -> bool {
+        self.lock().is_empty()
+    }
+
+    /// Waits at most `patience` for anything to arrive.
+    pub(super) fn wait(&self, patience: Duration) {
         let mut queue = self.lock();
-        if queue.events.is_empty() && queue.batches.is_empty() && !patience.is_zero() {
+        if queue.is_empty() && !patience.is_zero() {
             queue.is_asleep = true;
             queue = self.alarm.wait_timeout(queue, patience).expect("a panic ends the process").0;
             queue.is_asleep = false;
         }
-        queue.frame_bytes = 0;
-        std::mem::swap(&mut queue.events, events);
     }
 
-    /// Waits for a sync to end, until that uptime.
-    pub(super) fn take_synced(&self, until: Duration) -> Option<BatchId> {
+    /// Waits for a sync to end, until the beat, or for as long after it as the worker is relieved.
+    pub(super) fn take_synced(&self, beat: Duration) -> Option<BatchId> {
         let mut queue = self.lock();
         loop {
+            let until = if queue.relief.contains(&beat) { queue.relief.end } else { beat };
             let patience = until.checked_sub(uptime())?;
             let synced = queue.events.extract_if(.., |event| matches!(event, Event::Synced(_))).last();
             if let Some(Event::Synced(batch)) = synced {
@@ -175,6 +188,26 @@ impl Inbox {
         }
     }
 
+    /// Starts or extends the relief.
+    pub(super) fn relieve(&self, from: Duration, until: Duration) {
+        let relief = &mut self.lock().relief;
+        *relief = if relief.end > from { relief.start } else { from }..until;
+    }
+
+    pub(super) fn is_relieved(&self, beat: Duration) -> bool {
+        self.lock().relief.contains(&beat)
+    }
+
+    /// The worker takes this beat's turn itself.
+    pub(super) fn end_relief(&self, beat: Duration) {
+        let mut queue = self.lock();
+        if queue.relief.end > beat {
+            queue.relief.end = beat;
+            queue.is_asleep |= queue.is_resting;
+            self.wake(queue);
+        }
+    }
+
     pub(super) fn take_batch(&self) -> Option<Batch> {
         let mut queue = self.lock();
         let batch = queue.batches.pop_front()?;
@@ -182,8 +215,21 @@ impl Inbox {
         Some(batch)
     }
 
-    pub(super) fn note_turn(&self, began: Option<Duration>) {
-        self.turn_began.store(began.map_or(0, |began| began.as_micros() as u64), Relaxed);
+    /// Swaps the events into the empty `events`.
+    pub(super) fn begin_turn(&self, began: Duration, events: &mut Vec<Event>) {
+        self.turn_began.store(began.as_micros() as u64, Relaxed);
+        let mut queue = self.lock();
+        queue.frame_bytes = 0;
+        std::mem::swap(&mut queue.events, events);
+    }
+
+    pub(super) fn end_turn(&self, took: Duration) {
+        self.turn_began.store(0, Relaxed);
+        smooth(&mut self.lock().usual_turn, took);
+    }
+
+    pub(super) fn usual_turn(&self) -> Duration {
+        self.lock().usual_turn
     }
 
     /// How long the worker has been at its present turn.
@@ -227,7 +273,7 @@ impl Inboxes {
 
     pub fn offer_one(&self, call: Call, client: oneshot::Sender<Vec<u8>>) -> Result<(), Error> {
         let (worker, call) = self.route(0, call);
-        let refused = self.inboxes[worker].offer(Asker::Single(client), vec![call]);
+        let refused = self.inboxes[worker].offer(Asker::Single(client, std::thread::current()), vec![call]);
         if refused.is_empty() { Ok(()) } else { Err(errors::busy()) }
     }
 

@@ -3,9 +3,10 @@
 //! Its loop takes in events and requests, flushes the host, and hands on what came out: a batch for the log, a
 //! frame for each peer, a buffer of answers for each client. It shares no state with other workers and never
 //! waits for a disk or a socket, so it can always keep its deadlines. While it sleeps, the log's thread may run an
-//! [`errand`] for it.
+//! [`errand`] for it, and under light load a door thread may [`stand_in`] for it.
 
 mod admission;
+mod doze;
 mod errand;
 mod inbox;
 mod pace;
@@ -13,6 +14,7 @@ mod pass_on;
 mod replies;
 mod report;
 mod requests;
+mod stand_in;
 mod strangers;
 mod tickets;
 mod turnstile;
@@ -30,9 +32,10 @@ use trellis_replica::{BatchId, Output, PREFETCHED};
 use trellis_transport::Writes;
 
 use self::admission::Admission;
+pub use self::doze::Doze;
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::inbox::{Inbox, Tagged};
-use self::pace::Pace;
+use self::pace::{Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::replies::Asker;
 use self::replies::{Replies, ReplyId};
@@ -71,6 +74,8 @@ pub struct Worker {
     peers: Arc<Peers>,
     strangers: Strangers,
 
+    pace: Pace,
+    events: Vec<Event>,
     /// Peers' frames that have come in this turn.
     frames: Vec<(NodeId, Bytes)>,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
@@ -103,6 +108,8 @@ impl Worker {
             neighbours: BTreeSet::new(),
             peers: Arc::default(),
             strangers: Strangers::default(),
+            pace: Pace::default(),
+            events: Vec::new(),
             frames: Vec::new(),
             intake: VecDeque::new(),
             admission: Admission::default(),
@@ -122,21 +129,23 @@ impl Worker {
     fn run(mut self) {
         let node = self.node.clone();
         let inbox = &node.inboxes.all()[self.index];
-        let (mut pace, mut events, mut patience) = (Pace::default(), Vec::new(), Duration::ZERO);
+        let mut patience = Duration::ZERO;
         self.host.set_clock(node.clock());
         self.look();
         let worker = inbox.worker.get_or_init(|| Mutex::new(self));
         let lock = || worker.lock().expect("a panic ends the process");
         loop {
-            inbox.take_events(&mut events, patience);
+            inbox.wait(patience);
             let mut worker = lock();
             let began = uptime();
-            let deliveries = worker.turn(inbox, began, &mut events);
-            let beat =
-                worker.intake.is_empty().then(|| pace.rest_until(deliveries, began, &node.inboxes.crowd));
+            node.disk.log.begin_turn();
+            let rest = worker.turn(inbox, began, beat_after(began));
+            node.disk.log.end_turn();
+            worker.hand_on();
+            inbox.end_turn(uptime() - began);
             drop(worker);
             // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
-            while let Some(batch) = beat.flatten().and_then(|beat| inbox.take_synced(beat)) {
+            while let Some(batch) = rest.and_then(|beat| inbox.take_synced(beat)) {
                 let mut worker = lock();
                 worker.release(batch);
                 worker.hand_on();
@@ -145,14 +154,15 @@ impl Worker {
         }
     }
 
-    /// Returns how many deliveries it took in.
-    fn turn(&mut self, inbox: &Inbox, began: Duration, events: &mut Vec<Event>) -> usize {
-        inbox.note_turn(Some(began));
-        self.node.disk.log.begin_turn();
+    /// Takes in what has arrived, and gives the log its batch. Returns `next_beat` if the worker may rest until then.
+    fn turn(&mut self, inbox: &Inbox, began: Duration, next_beat: Duration) -> Option<Duration> {
+        let mut events = std::mem::take(&mut self.events);
+        inbox.begin_turn(began, &mut events);
         self.now = began;
         self.host.set_clock(self.node.clock());
         let mut deliveries = events.len();
         events.drain(..).for_each(|event| self.take_event(event));
+        self.events = events;
         self.take_frames();
         deliveries += self.take_requests(inbox);
         self.admission.review.hold_if_due(&inbox.turnstile, self.now);
@@ -160,10 +170,9 @@ impl Worker {
         self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
         self.hand_to_log();
-        self.node.disk.log.end_turn();
-        self.hand_on();
-        inbox.note_turn(None);
-        deliveries
+        let rests =
+            self.intake.is_empty() && self.pace.rests(deliveries, next_beat, &self.node.inboxes.crowd);
+        rests.then_some(next_beat)
     }
 
     fn release(&mut self, synced: BatchId) {
@@ -303,6 +312,8 @@ impl Worker {
     fn keep_deadlines(&mut self) {
         if self.now >= self.next_expiry && !self.tickets.is_empty() {
             self.next_expiry = self.now + EXPIRE_EVERY;
+            self.tickets.shrink();
+            self.admission.shrink();
             self.expire_requests();
             self.recall_from_the_lost();
             self.send_parcels();

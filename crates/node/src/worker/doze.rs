@@ -1,0 +1,50 @@
+//! On the beat, a thread that serves clients reads its sockets just before each turn, and dozes in between.
+//!
+//! Nothing that it read sooner would be looked at sooner. Answers rouse it, so they wait for nothing.
+
+use std::time::Duration;
+
+use super::pace::{BEAT, beat_after, smooth};
+use super::uptime;
+use crate::node::Node;
+
+const LEAST_LEAD: Duration = Duration::from_micros(50);
+const LONGEST_READING: Duration = Duration::from_micros(800);
+
+pub struct Doze {
+    /// Whether this thread may [stand in](super::stand_in) for workers.
+    stands_in: bool,
+    /// The latest beat that it has read for.
+    beat: Duration,
+    reading_since: Option<Duration>,
+    usual_reading: Duration,
+}
+
+impl Doze {
+    pub fn new(stands_in: bool) -> Self {
+        Self { stands_in, beat: Duration::ZERO, reading_since: None, usual_reading: Duration::ZERO }
+    }
+
+    /// For when the thread has run out of tasks. Says whether it must not wait for its sockets now.
+    pub fn before_waiting(&mut self, node: &Node) -> bool {
+        if let Some(since) = self.reading_since.take() {
+            smooth(&mut self.usual_reading, (uptime() - since).min(LONGEST_READING));
+            if self.stands_in {
+                // Any answers that this makes will cut the doze short.
+                node.stand_in(self.beat, self.usual_reading);
+            }
+        }
+        let now = uptime();
+        let beat = (self.beat + BEAT).max(beat_after(now) - BEAT);
+        if !node.inboxes.crowd.keeps(beat) {
+            return false;
+        }
+        let alarm = beat.saturating_sub(LEAST_LEAD + self.usual_reading * 3 / 2);
+        std::thread::park_timeout(alarm.saturating_sub(now));
+        let now = uptime();
+        if now >= alarm {
+            (self.beat, self.reading_since) = (beat, Some(now));
+        }
+        self.stands_in
+    }
+}

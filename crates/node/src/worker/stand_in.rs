@@ -1,0 +1,68 @@
+//! Workers with little to do sleep on, and the thread that has just read their requests takes their turns.
+//!
+//! A short turn costs a worker more in waking, warming its core and waking the door than in work. So on each beat one
+//! door thread stands in for as many workers as it has time for. It renews their relief every time, so if it is held
+//! up, they soon go on by themselves.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use trellis_transport::Writes;
+
+use super::pace::{BEAT, LEAD};
+use super::uptime;
+use crate::node::Node;
+
+/// What a stand-in may spend on a beat. Turns that would have run side by side take this much longer at worst.
+const BUDGET: Duration = Duration::from_micros(700);
+const RELIEF: Duration = Duration::from_millis(10);
+
+impl Node {
+    /// `reading` is how long this thread needs for its own sockets.
+    pub(super) fn stand_in(&self, beat: Duration, reading: Duration) {
+        self.take_turns(beat);
+        let (next, mut left) = (beat + BEAT, BUDGET.saturating_sub(reading));
+        for inbox in self.inboxes.all() {
+            match left.checked_sub(inbox.usual_turn()).filter(|_| self.inboxes.crowd.keeps(next)) {
+                Some(rest) => {
+                    left = rest;
+                    inbox.relieve(next, beat + RELIEF);
+                }
+                None => inbox.end_relief(next),
+            }
+        }
+    }
+
+    fn take_turns(&self, beat: Duration) {
+        let mut relieved = SmallVec::<[_; 8]>::new();
+        for inbox in self.inboxes.all().iter().filter(|inbox| inbox.is_relieved(beat)) {
+            match inbox.worker.get().and_then(|worker| worker.try_lock().ok()) {
+                Some(worker) => relieved.push((inbox, worker, Duration::ZERO)),
+                None => inbox.end_relief(beat),
+            }
+        }
+        if relieved.is_empty() {
+            return;
+        }
+        // Until then, peers' frames are still being read.
+        std::thread::sleep(beat.saturating_sub(LEAD).saturating_sub(uptime()));
+        relieved.retain(|(inbox, worker, _)| !inbox.is_empty() || worker.patience().is_zero());
+        self.disk.log.begin_turn();
+        for (inbox, worker, took) in &mut relieved {
+            let began = uptime();
+            if worker.turn(inbox, began, beat + BEAT).is_none() {
+                inbox.end_relief(beat);
+            }
+            *took = uptime() - began;
+        }
+        self.disk.log.end_turn();
+        let mut writes = Writes::default();
+        relieved.iter_mut().for_each(|(_, worker, _)| worker.queue_frames(&mut writes));
+        drop(writes);
+        for (inbox, mut worker, took) in relieved {
+            let began = uptime();
+            worker.hand_on();
+            inbox.end_turn(took + (uptime() - began));
+        }
+    }
+}
