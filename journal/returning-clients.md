@@ -27,5 +27,9 @@ None of the 171 failed at a restart. They ended as `unknown` when the region wen
 moment, in sessions whose last edits never left, so that every retry got `session_unreachable`. The report has since learnt to count
 that kind apart, and in six small runs there was no other.
 
-**What it costs.** For 20 s after a restart, some reads and edits go to the next region that could have stayed at home. The Python
-and TypeScript clients do not do this, and a load balancer in front of HTTP needs a slow start of its own.
+**What it costs.** For 20 s after a restart, some reads and edits go to the next region that could have stayed at home. A load
+balancer in front of HTTP needs a slow start of its own.
+
+**Python and TypeScript** do the same more simply. They already avoided a failed node for 5 s; now each list stays away for up to
+20 s more, by the hash of its name. They have no standing connection, so they cannot tell a restart from a hiccup, and they do not
+slow the return if the node sheds. A test checks how their lists return; they have not been run under load.

@@ -14,6 +14,8 @@ export interface Answer {
 
 /** A node that has failed is the last choice for this long. */
 const SHUN_MS = 5000;
+/** Its lists then return over this long, since a node that has just restarted cannot take them all at once. */
+const RETURN_MS = 20_000;
 /** A node sends something on a watch every 15 seconds. */
 const WATCH_SILENCE_MS = 20_000;
 /** How Node.js names failures to connect. A browser names none, so there every failure leaves a doubt. */
@@ -33,7 +35,7 @@ export class Node {
   readonly #url: string;
   readonly #fetch: Fetch;
   readonly #headers: Record<string, string>;
-  #shunnedUntil = 0;
+  #shunnedUntil = -Infinity;
 
   constructor(url: string, fetch: Fetch, credential: string | undefined) {
     if (!/^https?:\/\//.test(url)) throw new TypeError(`${url} must begin with http:// or https://`);
@@ -44,6 +46,11 @@ export class Node {
 
   get isShunned(): boolean {
     return performance.now() < this.#shunnedUntil;
+  }
+
+  /** How unwilling a call about `name` is to go here. Every client brings the same names back first. */
+  reluctance(name: string): number {
+    return Number(this.isShunned) + Number(performance.now() < this.#shunnedUntil + fraction(name) * RETURN_MS);
   }
 
   async ask<A extends Answer>(path: string, body: object | undefined, timeoutMs: number): Promise<A> {
@@ -99,6 +106,13 @@ export class Node {
       ? new Failed("no_replica", `cannot connect to ${this.#url} (${code})`)
       : new Failed("unknown", `${this.#url} did not answer (${code ?? cause})`);
   }
+}
+
+/** Spreads names evenly from 0 to 1, however alike they are. */
+function fraction(name: string): number {
+  let hash = 0;
+  for (const letter of name) hash = Math.imul((hash >>> 15) ^ hash ^ letter.codePointAt(0)!, 0x9e3779b1);
+  return (hash >>> 0) / 2 ** 32;
 }
 
 function parse<A extends Answer>(text: string): A {

@@ -25,7 +25,6 @@ const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 1000;
 
 const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
-const best = (nodes: readonly Node[]) => nodes.find((node) => !node.isShunned) ?? nodes[0]!;
 
 /** The attempts of one call so far. */
 class Attempts {
@@ -37,10 +36,11 @@ class Attempts {
 
   constructor(
     readonly cluster: Cluster,
+    readonly name: string,
     readonly effect: Effect = "none",
     readonly id = "",
   ) {
-    this.node = best(cluster.nodes);
+    this.node = this.#best(cluster.nodes);
     this.#until = performance.now() + cluster.deadlineMs;
   }
 
@@ -60,7 +60,7 @@ class Attempts {
     const stays = this.effect === "edit" && code === "unknown" && !this.node.isShunned;
     const untried = this.cluster.nodes.filter((node) => !this.#tried.has(node));
     if (LOCAL.has(code) && untried.length > 0 && !stays) {
-      this.node = best(untried);
+      this.node = this.#best(untried);
       return;
     }
     const mayPass = code === "unknown" || (code === "overloaded" && this.#count < ATTEMPTS_WHEN_OVERLOADED);
@@ -69,8 +69,12 @@ class Attempts {
     await sleep(pause);
     if (LOCAL.has(code) && !stays) {
       this.#tried.clear();
-      this.node = best(this.cluster.nodes);
+      this.node = this.#best(this.cluster.nodes);
     }
+  }
+
+  #best(nodes: readonly Node[]): Node {
+    return nodes.reduce((best, node) => (node.reluctance(this.name) < best.reluctance(this.name) ? node : best));
   }
 
   #error({ code, message }: Failed): Error {
@@ -86,8 +90,8 @@ export class Cluster {
     readonly deadlineMs: number,
   ) {}
 
-  async call<A extends Answer>(path: string, body?: { id: string }, effect?: Effect): Promise<A> {
-    const attempts = new Attempts(this, effect, body?.id);
+  async call<A extends Answer>(name: string, path: string, body?: { id: string }, effect?: Effect): Promise<A> {
+    const attempts = new Attempts(this, name, effect, body?.id);
     for (;;) {
       try {
         return await attempts.node.ask<A>(path, body, attempts.timeoutMs);
@@ -98,8 +102,8 @@ export class Cluster {
   }
 
   /** The events of one stream after another, each opened at what `path` then gives. */
-  async *follow<A extends Answer>(path: () => Promise<string>, stop?: AbortSignal): AsyncGenerator<A> {
-    let attempts = new Attempts(this);
+  async *follow<A extends Answer>(name: string, path: () => Promise<string>, stop?: AbortSignal): AsyncGenerator<A> {
+    let attempts = new Attempts(this, name);
     while (!stop?.aborted) {
       const opening = await path();
       if (stop?.aborted) return;
@@ -112,7 +116,7 @@ export class Cluster {
       } catch (failure) {
         if (wasServed) {
           await sleep(FIRST_PAUSE_MS);
-          attempts = new Attempts(this);
+          attempts = new Attempts(this, name);
         } else {
           await attempts.failed(failure);
         }

@@ -64,7 +64,7 @@ export abstract class Subject {
   protected async post<A>(verb: string, effect: Effect, fields: EditOptions & Record<string, unknown>): Promise<A> {
     const sent = [...this.#tokens];
     const body = { ...fields, id: fields.id || newId(), token: sent.join(",") };
-    return this.#note(sent, await this.#cluster.call<A & Answer>(`${this.#path}/${verb}`, body, effect));
+    return this.#note(sent, await this.#cluster.call<A & Answer>(this.name, `${this.#path}/${verb}`, body, effect));
   }
 
   protected async get<A>(rest: string, ordered = false): Promise<A> {
@@ -74,7 +74,7 @@ export abstract class Subject {
   protected async *follow<A>(stop?: AbortSignal): AsyncGenerator<A & Answer> {
     let covered: string[] = [];
     const path = async () => this.#url("/watch", (covered = await this.#fewTokens()));
-    for await (const event of this.#cluster.follow<A & Answer>(path, stop)) {
+    for await (const event of this.#cluster.follow<A & Answer>(this.name, path, stop)) {
       covered = [this.#note(covered, event).token];
       yield event;
     }
@@ -90,7 +90,8 @@ export abstract class Subject {
   }
 
   async #get<A extends Answer>(rest: string, sent: string[], ordered = false): Promise<A> {
-    return this.#note(sent, await this.#cluster.call<A>(this.#url(rest, sent) + (ordered ? "&ordered=true" : "")));
+    const url = this.#url(rest, sent) + (ordered ? "&ordered=true" : "");
+    return this.#note(sent, await this.#cluster.call<A>(this.name, url));
   }
 
   #url(rest: string, tokens: string[]): string {

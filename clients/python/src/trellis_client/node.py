@@ -2,10 +2,12 @@
 
 import http.client
 import json
+import math
 import selectors
 import ssl
 import threading
 import time
+import zlib
 from collections.abc import Generator
 from typing import Any
 from urllib.parse import urlsplit
@@ -15,6 +17,8 @@ Json = dict[str, Any]
 CONNECT_SECONDS = 2.0
 # A node that has failed is the last choice for this long.
 SHUN_SECONDS = 5.0
+# Its lists then return over this long, since a node that has just restarted cannot take them all at once.
+RETURN_SECONDS = 20.0
 # A node sends something on a watch every 15 seconds.
 WATCH_SILENCE_SECONDS = 20.0
 MOST_IDLE_CONNECTIONS = 32
@@ -44,10 +48,15 @@ class Node:
             self._headers["Authorization"] = f"Bearer {credential}"
         self._idle: list[http.client.HTTPConnection] = []
         self._lock = threading.Lock()
-        self._shunned_until = 0.0
+        self._shunned_until = -math.inf
 
     def is_shunned(self) -> bool:
         return time.monotonic() < self._shunned_until
+
+    def reluctance(self, name: str) -> int:
+        """How unwilling a call about `name` is to go here. Every client brings the same names back first."""
+        turn = zlib.crc32(name.encode()) / 2**32 * RETURN_SECONDS
+        return self.is_shunned() + (time.monotonic() < self._shunned_until + turn)
 
     def ask(self, path: str, body: Json | None, timeout: float) -> Json:
         connection = self._connection(timeout)

@@ -27,13 +27,13 @@ LONGEST_PAUSE_SECONDS = 1.0
 class Attempts:
     """The attempts of one call so far."""
 
-    def __init__(self, nodes: Sequence[Node], deadline: float, effect: Effect, id: str = "") -> None:
-        self._nodes, self._effect, self._id = nodes, effect, id
-        self._until = time.monotonic() + deadline
+    def __init__(self, cluster: "Cluster", name: str, effect: Effect = "none", id: str = "") -> None:
+        self._nodes, self._name, self._effect, self._id = cluster.nodes, name, effect, id
+        self._until = time.monotonic() + cluster.deadline
         self._count = 0
         self._in_doubt = False
         self._tried: set[Node] = set()
-        self.node = min(nodes, key=Node.is_shunned)
+        self.node = self._best(self._nodes)
 
     def timeout(self) -> float:
         return max(0.001, min(ATTEMPT_SECONDS, self._until - time.monotonic()))
@@ -50,7 +50,7 @@ class Attempts:
         stays = self._effect == "edit" and code == "unknown" and not self.node.is_shunned()
         untried = [node for node in self._nodes if node not in self._tried]
         if code in LOCAL and untried and not stays:
-            self.node = min(untried, key=Node.is_shunned)
+            self.node = self._best(untried)
             return
         may_pass = code == "unknown" or (code == "overloaded" and self._count < ATTEMPTS_WHEN_OVERLOADED)
         pause = min(FIRST_PAUSE_SECONDS * 2 ** min(self._count, 16), LONGEST_PAUSE_SECONDS)
@@ -60,7 +60,10 @@ class Attempts:
         time.sleep(pause)
         if code in LOCAL and not stays:
             self._tried.clear()
-            self.node = min(self._nodes, key=Node.is_shunned)
+            self.node = self._best(self._nodes)
+
+    def _best(self, nodes: Sequence[Node]) -> Node:
+        return min(nodes, key=lambda node: node.reluctance(self._name))
 
     def _error(self, last: Failed) -> TrellisError:
         # A refusal of a later attempt does not undo an earlier one.
@@ -71,19 +74,19 @@ class Attempts:
 
 class Cluster:
     def __init__(self, nodes: Sequence[Node], deadline: float) -> None:
-        self.nodes, self._deadline = nodes, deadline
+        self.nodes, self.deadline = nodes, deadline
 
-    def call(self, path: str, body: Json | None = None, effect: Effect = "none") -> Json:
-        attempts = Attempts(self.nodes, self._deadline, effect, body["id"] if body else "")
+    def call(self, name: str, path: str, body: Json | None = None, effect: Effect = "none") -> Json:
+        attempts = Attempts(self, name, effect, body["id"] if body else "")
         while True:
             try:
                 return attempts.node.ask(path, body, attempts.timeout())
             except Failed as failure:
                 attempts.failed(failure)
 
-    def follow(self, path: Callable[[], str]) -> Generator[Json, None, None]:
+    def follow(self, name: str, path: Callable[[], str]) -> Generator[Json, None, None]:
         """The events of one stream after another, each opened at what `path` then gives."""
-        attempts = Attempts(self.nodes, self._deadline, "none")
+        attempts = Attempts(self, name)
         while True:
             was_served = False
             try:
@@ -94,6 +97,6 @@ class Cluster:
             except Failed as failure:
                 if was_served:
                     time.sleep(FIRST_PAUSE_SECONDS)
-                    attempts = Attempts(self.nodes, self._deadline, "none")
+                    attempts = Attempts(self, name)
                 else:
                     attempts.failed(failure)

@@ -46,7 +46,7 @@ class Subject:
     def _post(self, verb: str, effect: Effect, id: str | None, fields: Json) -> Json:
         sent = self._tokens.held()
         body = {**fields, "id": id or new_id(), "token": ",".join(sent)}
-        answer = self._cluster.call(f"{self._path}/{verb}", body, effect)
+        answer = self._cluster.call(self.name, f"{self._path}/{verb}", body, effect)
         self._tokens.answered(sent, answer["token"])
         return answer
 
@@ -64,7 +64,7 @@ class Subject:
             covered[:] = self._few_tokens()
             return self._url("/watch", covered)
 
-        with closing(self._cluster.follow(path)) as events:
+        with closing(self._cluster.follow(self.name, path)) as events:
             for event in events:
                 self._tokens.answered(covered, event["token"])
                 covered[:] = [event["token"]]
@@ -78,7 +78,7 @@ class Subject:
         return tokens
 
     def _get(self, rest: str, sent: list[str], **options: str) -> Json:
-        answer = self._cluster.call(self._url(rest, sent, **options))
+        answer = self._cluster.call(self.name, self._url(rest, sent, **options))
         self._tokens.answered(sent, answer["token"])
         return answer
 
