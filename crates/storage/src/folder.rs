@@ -12,6 +12,7 @@
 //! The log continues the store, so neither can be trusted without the other. If one of them is lost, the
 //! whole log is marked for salvage *before* the replacement is created, and no crash can hide the loss.
 
+use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,7 @@ use crate::store::{ObjectStore, StoreError, StoreOptions};
 
 const FORMAT: u32 = 1;
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
+const LOCK: &str = "lock";
 const LOG: &str = "log";
 const STORE: &str = "store";
 const DAMAGED_STORE: &str = "store.damaged";
@@ -44,6 +46,8 @@ pub enum FolderError {
     OtherNode { path: PathBuf, found: String, wanted: String },
     #[error("the data folder {path} has format {found}, newer than this build's {FORMAT}; upgrade trellis")]
     NewerFormat { path: PathBuf, found: u32 },
+    #[error("{path} holds {file:?} and is no data folder of Trellis; choose an empty or a new folder")]
+    Unrelated { path: PathBuf, file: OsString },
     #[error("cannot tell whose data is in {0}; empty the folder, and the node will refill it from its peers")]
     Unidentified(PathBuf),
     #[error("the file {0} is damaged")]
@@ -69,7 +73,10 @@ impl DataFolder {
     pub fn open(path: &Path, identity: &Identity) -> Result<Self, FolderError> {
         let failed = |cause| FolderError::Io { path: path.to_owned(), cause };
         small_file::create_folder(path).map_err(failed)?;
-        let lock = File::options().append(true).create(true).open(path.join("lock")).map_err(failed)?;
+        if let Some(file) = sign_of_other_use(path).map_err(failed)? {
+            return Err(FolderError::Unrelated { path: path.to_owned(), file });
+        }
+        let lock = File::options().append(true).create(true).open(path.join(LOCK)).map_err(failed)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => FolderError::InUse(path.to_owned()),
             TryLockError::Error(cause) => failed(cause),
@@ -219,4 +226,22 @@ impl DataFolder {
     fn failed(&self, cause: io::Error) -> FolderError {
         FolderError::Io { path: self.path.clone(), cause }
     }
+}
+
+/// A file that shows a folder to be somebody else's. Once a node has taken a folder, anything may be kept there.
+fn sign_of_other_use(path: &Path) -> io::Result<Option<OsString>> {
+    let names: Vec<_> = fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+    if names.iter().any(|name| IDENTITY_FILES.iter().any(|identity| name == identity)) {
+        return Ok(None);
+    }
+    let is_foreign = |name: &OsString| {
+        let name = name.to_string_lossy();
+        let name = name.trim_end_matches(small_file::DRAFT);
+        let is_ours = [LOCK, LOG, STORE, DAMAGED_STORE].contains(&name)
+            || IDENTITY_FILES.contains(&name)
+            || name.ends_with(".state");
+        // File systems put these on a new volume.
+        !is_ours && name != "lost+found" && !name.starts_with('.')
+    };
+    Ok(names.into_iter().filter(is_foreign).min())
 }

@@ -9,6 +9,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The checksum is a last line of text, so a file of text stays readable.
 const TRAILER_BYTES: usize = 18;
+/// Ends the name of a replacement until it is whole.
+pub(crate) const DRAFT: &str = ".new";
 
 fn trailer(contents: &[u8]) -> String {
     format!("\n{:016x}\n", xxh3_64(contents))
@@ -58,7 +60,7 @@ pub(crate) fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
 /// For a file that carries checksums of its own.
 pub(crate) fn replace_exactly(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut draft = path.as_os_str().to_owned();
-    draft.push(".new");
+    draft.push(DRAFT);
     let mut file = File::create(&draft)?;
     file.write_all(bytes)?;
     file.sync_all()?;

@@ -58,6 +58,29 @@ fn a_folder_serves_one_process_of_one_node_of_one_cluster() {
 }
 
 #[test]
+fn a_folder_of_other_things_is_refused_and_left_as_it_was() {
+    let temporary = tempfile::tempdir().unwrap();
+    let path = temporary.path();
+    for name in ["log", "photos"] {
+        fs::create_dir(path.join(name)).unwrap();
+    }
+    assert!(complaint(path, "demo", "west-1").contains("holds \"photos\""));
+    assert_eq!(fs::read_dir(path).unwrap().count(), 2);
+}
+
+#[test]
+fn a_new_volume_a_first_start_that_crashed_and_an_operators_notes_are_no_obstacle() {
+    let temporary = tempfile::tempdir().unwrap();
+    let path = temporary.path();
+    for name in ["lost+found", ".snapshot", "lock", "identity.new"] {
+        fs::write(path.join(name), "").unwrap();
+    }
+    drop(used_folder(path));
+    fs::write(path.join("notes.txt"), "").unwrap();
+    assert!(start(&open(path, "demo", "west-1").unwrap()).0);
+}
+
+#[test]
 fn a_newer_format_is_refused() {
     let temporary = tempfile::tempdir().unwrap();
     let path = temporary.path();
