@@ -8,29 +8,38 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const ATTEMPTS_WHEN_OVERLOADED: u32 = 3;
 const ANSWERS_PER_RETRY: u32 = 20;
-const MOST_SAVED_RETRIES: u32 = 2000;
+const MOST_SAVED_RETRIES: u32 = 1000;
+const MOST_SAVED: u32 = MOST_SAVED_RETRIES * ANSWERS_PER_RETRY;
 
 /// Retries after `overloaded` must be earned by answers. So a hiccup fails no call, and a lasting overload is
 /// not tripled by the calls that it sheds.
-pub(crate) struct Budget(u32);
+///
+/// Ordered operations save and spend apart from the rest. Reads cannot use up their retries in a hiccup, and in
+/// an overload they cannot use the reads': each costs many reads, and more in a region that is not its own.
+pub(crate) struct Budget {
+    ordered: u32,
+    others: u32,
+}
 
 impl Default for Budget {
     fn default() -> Self {
-        Self(MOST_SAVED_RETRIES * ANSWERS_PER_RETRY)
+        Self { ordered: MOST_SAVED, others: MOST_SAVED }
     }
 }
 
 impl Budget {
-    pub fn earn(&mut self) {
-        self.0 = (self.0 + 1).min(Self::default().0);
+    pub fn earn(&mut self, is_ordered: bool) {
+        let saved = self.saved(is_ordered);
+        *saved = (*saved + 1).min(MOST_SAVED);
     }
 
-    /// Ordered operations are few and matter most, so half of the savings are theirs alone.
     fn spend(&mut self, is_ordered: bool) -> bool {
-        let reserved = if is_ordered { 0 } else { Self::default().0 / 2 };
-        let is_affordable = self.0 >= reserved + ANSWERS_PER_RETRY;
-        self.0 -= if is_affordable { ANSWERS_PER_RETRY } else { 0 };
-        is_affordable
+        let saved = self.saved(is_ordered);
+        saved.checked_sub(ANSWERS_PER_RETRY).map(|left| *saved = left).is_some()
+    }
+
+    fn saved(&mut self, is_ordered: bool) -> &mut u32 {
+        if is_ordered { &mut self.ordered } else { &mut self.others }
     }
 }
 
@@ -95,12 +104,22 @@ mod tests {
     fn in_a_lasting_overload_retries_are_a_small_share_of_the_answers() {
         let mut budget = Budget::default();
         let shed_one_and_answer_one = |_: &u32| {
-            budget.earn();
+            budget.earn(false);
             super::after(ErrorCode::Overloaded, &FIRST, &mut budget) == Next::Elsewhere
         };
         assert!((5000..6100).contains(&(0..100_000).filter(shed_one_and_answer_one).count()));
         let claim = Standing { is_ordered: true, ..FIRST };
         assert_eq!(super::after(ErrorCode::Overloaded, &claim, &mut budget), Next::Elsewhere);
+    }
+
+    #[test]
+    fn answers_to_reads_buy_no_retries_of_claims() {
+        let (mut budget, claim) = (Budget::default(), Standing { is_ordered: true, ..FIRST });
+        let shed_a_claim_and_answer_a_read = |_: &u32| {
+            budget.earn(false);
+            super::after(ErrorCode::Overloaded, &claim, &mut budget) == Next::Elsewhere
+        };
+        assert_eq!((0..100_000).filter(shed_a_claim_and_answer_a_read).count(), MOST_SAVED_RETRIES as usize);
     }
 
     #[test]

@@ -147,8 +147,8 @@ impl<T> Pipeline<T> {
         match answer {
             Answer::Error(error) => self.retry(key, link, error, now),
             answer => {
-                self.retries.earn();
                 let Pending { context, submission, in_doubt, .. } = self.pending.remove(key);
+                self.retries.earn(submission.call.is_ordered());
                 self.finished.push(Finished {
                     context,
                     call: submission.call,
