@@ -54,6 +54,14 @@ impl Peers {
         self.0.get(usize::from(node.0)).copied().unwrap_or_default()
     }
 
+    /// The nodes that are in reach now, and were not `before`.
+    pub fn returned_since<'a>(&'a self, before: &'a Self) -> impl Iterator<Item = NodeId> + 'a {
+        let nodes = (0..self.0.len()).map(|at| NodeId(at as u16));
+        nodes.filter(|node| {
+            self.link(*node).health != Health::Down && before.link(*node).health == Health::Down
+        })
+    }
+
     pub fn set(&mut self, node: NodeId, link: Link) {
         let at = usize::from(node.0);
         if self.0.len() <= at {

@@ -115,6 +115,9 @@ impl<O: Object> Host<O> {
     }
 
     pub fn set_peers(&mut self, peers: Peers) {
+        for node in peers.returned_since(&self.cx.peers).filter(|node| *node != self.cx.settings.node) {
+            self.cx.outbox.queues.note_return(node, Lane::Order);
+        }
         (self.cx.peers, self.has_news) = (peers, true);
         self.next_tick = self.cx.now();
     }

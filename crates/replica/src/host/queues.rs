@@ -32,6 +32,8 @@ struct Gauge {
     /// How long the last one took that came back, and when that was.
     last_trip: (Duration, Duration),
     jammed_since: Option<Duration>,
+    /// The peer has just come back, and nothing has gone there and back by this lane yet.
+    is_untried: bool,
 }
 
 impl Gauge {
@@ -48,6 +50,11 @@ impl Queues {
         self.0.entry((node, lane)).or_default().bytes_since_probe += bytes.saturating_sub(ONLY_PROBES);
     }
 
+    /// Its heartbeats are heard some round trips before the lane has a connection again.
+    pub fn note_return(&mut self, node: NodeId, lane: Lane) {
+        self.0.insert((node, lane), Gauge { is_untried: true, ..Gauge::default() });
+    }
+
     /// The lanes to probe now: those that have carried `enough` bytes, or whose probe may be lost.
     pub fn due(&mut self, now: Duration, peers: &Peers, enough: usize) -> Vec<(NodeId, Lane)> {
         let mut due = Vec::new();
@@ -58,7 +65,7 @@ impl Queues {
             }
             let is_jammed = gauge.wait(now, link.round_trip) > JAMMED;
             gauge.jammed_since = is_jammed.then(|| gauge.jammed_since.unwrap_or(now));
-            let is_busy = gauge.bytes_since_probe >= enough;
+            let is_busy = gauge.bytes_since_probe >= enough || gauge.is_untried && gauge.awaited.is_none();
             if (is_busy || is_jammed && gauge.awaited.is_some()) && now >= gauge.last_probe + PROBE_EVERY {
                 if is_busy {
                     let oldest = gauge.awaited.take().map_or(now, |sent| *sent.start());
@@ -80,20 +87,26 @@ impl Queues {
             return;
         };
         let newest = *awaited.end();
-        gauge.last_trip = (now - sent, now);
+        (gauge.last_trip, gauge.is_untried) = ((now - sent, now), false);
         // The next one left no sooner than this.
         gauge.awaited = (sent < newest).then(|| newest.min(sent + PROBE_EVERY)..=newest);
     }
 
     /// Whether some lane has yet to be seen clear, so that the host must not doze.
     pub fn is_watching(&self) -> bool {
-        self.0.values().any(|gauge| gauge.awaited.is_some() || gauge.jammed_since.is_some())
+        self.0
+            .values()
+            .any(|gauge| gauge.awaited.is_some() || gauge.jammed_since.is_some() || gauge.is_untried)
     }
 
     /// There and back, beyond the round trip.
     pub fn wait(&self, node: NodeId, lane: Lane, now: Duration, peers: &Peers) -> Duration {
         let gauge = self.0.get(&(node, lane));
         gauge.map_or(Duration::ZERO, |gauge| gauge.wait(now, peers.link(node).round_trip))
+    }
+
+    pub fn is_untried(&self, node: NodeId, lane: Lane) -> bool {
+        self.0.get(&(node, lane)).is_some_and(|gauge| gauge.is_untried)
     }
 
     pub fn stays_jammed(&self, node: NodeId, lane: Lane, now: Duration) -> bool {

@@ -11,7 +11,6 @@ use trellis_lattice::{Object, Point};
 use trellis_mesh::{Health, Lane};
 
 use super::entry::Operation;
-use super::lead::LEAST_PATIENCE;
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
@@ -220,7 +219,7 @@ impl<O: Object> Visit<'_, O> {
         let me = replica.tenancy.seat.expect("checked with the obstacles");
         let leader = replica.group.leader().expect("checked with the obstacles");
         let (needed, gather) = (Seats::NONE.with(me).with(leader), ask.sync == SyncLevel::Reachable);
-        let well = replica.voters(self.cx, Health::Well).minus(self.stragglers()).or(needed);
+        let well = self.prompt_witnesses().or(needed);
         let bid = self.bid(ask, well, contended);
         let witnesses = match &bid {
             _ if gather => well,
@@ -263,20 +262,6 @@ impl<O: Object> Visit<'_, O> {
         offer
     }
 
-    /// The seats whose reports would queue until long after a majority's. Where all are slow, none is left out.
-    fn stragglers(&self) -> Seats {
-        let stuck = self.replica.stuck_in(self.cx, Lane::Order);
-        if stuck.is_empty() {
-            return stuck;
-        }
-        let queueing = |seat| self.replica.queueing(self.cx, Seats::NONE.with(seat), Lane::Order);
-        let mut queues: Vec<_> =
-            self.replica.seats_at_least(self.cx, Health::Ailing).iter().map(queueing).collect();
-        queues.sort_unstable();
-        let usual = queues.get(self.replica.majority() - 1).copied().unwrap_or_default();
-        stuck.iter().filter(|seat| queueing(*seat) > usual + LEAST_PATIENCE).collect()
-    }
-
     /// A bid for the next free turn, if one can win, with the witnesses of the offers that it builds on.
     fn bid(&mut self, ask: &Ask, well: Seats, contended: bool) -> Option<(Bid, Seats)> {
         let counters = &mut self.cx.counters;
@@ -308,14 +293,6 @@ impl<O: Object> Visit<'_, O> {
         }
         self.cx.counters.ordered_chained += u64::from(parent.is_some());
         Some((Bid { turn, parent, depth, delta, ids }, inherited))
-    }
-
-    /// `needed`, filled up to a fast quorum from the nearest of `well`.
-    fn nearest(&self, well: Seats, needed: Seats) -> Seats {
-        let mut spare: Vec<Seat> = well.minus(needed).iter().collect();
-        spare.sort_by_key(|seat| self.replica.round_trip(self.cx, Seats::NONE.with(*seat)));
-        let missing = fast_quorum(self.cx.settings.regions).saturating_sub(needed.len());
-        needed.or(spare.into_iter().take(missing).collect())
     }
 
     pub fn tally_at_asker(&mut self, witness: Seat, report: &Report) {

@@ -19,6 +19,7 @@ pub mod group;
 pub mod holds;
 pub mod lead;
 pub mod offer;
+pub mod panel;
 pub mod raft_log;
 pub mod recall;
 pub mod tidy;
