@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 use trellis_lattice::Malformed;
-use trellis_mesh::NodeId;
+use trellis_mesh::{Lane, NodeId};
 use trellis_transport::{Channel, Frame};
 
 use crate::call::Call;
@@ -30,9 +30,9 @@ pub fn of_worker(mut payload: Vec<u8>, worker: u16) -> Vec<u8> {
 
 /// Returns answers to send back, if some calls found no room.
 pub fn deliver(inboxes: &Inboxes, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed> {
-    let Frame { from, channel, ref payload, .. } = *frame;
+    let Frame { from, lane, channel, ref payload } = *frame;
     if channel == CORE {
-        return deliver_to_hosts(inboxes, from, payload).map(|()| None);
+        return deliver_to_hosts(inboxes, from, lane, payload).map(|()| None);
     }
     let (body, &worker) = payload.split_last_chunk().ok_or(Malformed)?;
     let worker = u16::from_le_bytes(worker);
@@ -49,13 +49,13 @@ pub fn deliver(inboxes: &Inboxes, frame: &Frame) -> Result<Option<Vec<u8>>, Malf
 }
 
 /// Nodes may have different numbers of workers, so one frame may concern several here. Each skips the others' parts.
-fn deliver_to_hosts(inboxes: &Inboxes, from: NodeId, frame: &Bytes) -> Result<(), Malformed> {
+fn deliver_to_hosts(inboxes: &Inboxes, from: NodeId, lane: Lane, frame: &Bytes) -> Result<(), Malformed> {
     let mut concerned = SmallVec::<[bool; 32]>::from_elem(false, inboxes.all().len());
     for piece in trellis_replica::split(frame) {
         concerned[piece?.0.host(inboxes.all().len())] = true;
     }
     for (inbox, _) in inboxes.all().iter().zip(concerned).filter(|(_, concerned)| *concerned) {
-        inbox.post(Event::Frame { from, frame: frame.clone() });
+        inbox.post(Event::Frame { from, lane, frame: frame.clone() });
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use trellis_api::Error;
 use trellis_lattice::Key;
-use trellis_mesh::NodeId;
+use trellis_mesh::{Lane, NodeId};
 use trellis_replica::{BatchId, Done, ObjectStatus, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,6 +42,7 @@ pub fn uptime() -> Duration {
 pub enum Event {
     Frame {
         from: NodeId,
+        lane: Lane,
         frame: Bytes,
     },
     /// A peer's answers to requests that were passed on to it.

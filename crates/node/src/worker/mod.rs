@@ -6,6 +6,7 @@
 //! [`errand`] for it, and under light load a door thread may [`stand_in`] for it.
 
 mod admission;
+mod bulk;
 mod doze;
 mod errand;
 mod inbox;
@@ -27,11 +28,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::watch;
 use trellis_lattice::{AnyObject, prefetch};
-use trellis_mesh::{NodeId, Peers};
+use trellis_mesh::{Lane, NodeId, Peers};
 use trellis_replica::{BatchId, Output, PREFETCHED};
 use trellis_transport::Writes;
 
 use self::admission::Admission;
+use self::bulk::Bulk;
 pub use self::doze::Doze;
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::inbox::{Inbox, Tagged};
@@ -78,6 +80,7 @@ pub struct Worker {
     events: Vec<Event>,
     /// Peers' frames that have come in this turn.
     frames: Vec<(NodeId, Bytes)>,
+    bulk: Bulk,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
     admission: Admission,
@@ -111,6 +114,7 @@ impl Worker {
             pace: Pace::default(),
             events: Vec::new(),
             frames: Vec::new(),
+            bulk: Bulk::default(),
             intake: VecDeque::new(),
             admission: Admission::default(),
             tickets: Tickets::new(),
@@ -165,6 +169,7 @@ impl Worker {
         self.events = events;
         self.take_frames();
         deliveries += self.take_requests(inbox);
+        self.take_bulk(began);
         self.admission.review.hold_if_due(&inbox.turnstile, self.now);
         // A request may have been sent since this turn began, and its stamp must not be older than that.
         self.host.set_clock(self.node.clock());
@@ -182,7 +187,8 @@ impl Worker {
 
     fn take_event(&mut self, event: Event) {
         match event {
-            Event::Frame { from, frame } => {
+            Event::Frame { from, lane: Lane::Bulk, frame } => self.bulk.push(from, frame),
+            Event::Frame { from, frame, .. } => {
                 prefetch(&frame[..frame.len().min(FRAME_START)]);
                 self.frames.push((from, frame));
             }
@@ -326,7 +332,7 @@ impl Worker {
 
     /// How long the worker may sleep if nothing arrives.
     fn patience(&self) -> Duration {
-        if !self.intake.is_empty() {
+        if !self.intake.is_empty() || !self.bulk.is_empty() {
             return Duration::ZERO;
         }
         let own = [(!self.tickets.is_empty(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];
