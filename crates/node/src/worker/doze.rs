@@ -1,6 +1,9 @@
 //! On the beat, a thread that serves clients reads its sockets just before each turn, and dozes in between.
 //!
 //! Nothing that it read sooner would be looked at sooner. Answers rouse it, so they wait for nothing.
+//!
+//! In an overload it sleeps through several beats, answers or not. The workers have a queue anyway, and a refusal
+//! costs next to nothing only if it shares its read and its write with hundreds of others.
 
 use std::time::Duration;
 
@@ -10,6 +13,8 @@ use crate::node::Node;
 
 const LEAST_LEAD: Duration = Duration::from_micros(50);
 const LONGEST_READING: Duration = Duration::from_micros(800);
+/// Too short for what gathers meanwhile to make a worker's queue late by itself.
+const SLEEP_WHEN_SHEDDING: Duration = Duration::from_millis(10);
 
 pub struct Doze {
     /// Whether this thread may [stand in](super::stand_in) for workers.
@@ -27,6 +32,12 @@ impl Doze {
 
     /// For when the thread has run out of tasks. Says whether it must not wait for its sockets now.
     pub fn before_waiting(&mut self, node: &Node) -> bool {
+        if node.inboxes.share_to_read() < 1.0 {
+            // Any relief that it has given lapses meanwhile.
+            self.reading_since = None;
+            std::thread::sleep(SLEEP_WHEN_SHEDDING);
+            return false;
+        }
         if let Some(since) = self.reading_since.take() {
             smooth(&mut self.usual_reading, (uptime() - since).min(LONGEST_READING));
             if self.stands_in {
