@@ -22,7 +22,7 @@ fixed. The first four are kept as planted mistakes, which the model catches.
 | A seat holds a link for turn 2, Raft breaks that chain, and the seat holds a new offer for turn 2, which is decided. Its old disk brings the link back. A peer that restarts on a *good* disk adopts the link in place of the decided hold. | If only one witness lacks a replica's own hold, the rival must not come from an earlier chain (`Bid::depth`). | `AdoptOverLaterChain` |
 | The same, with a disk that goes back and then forward again. From three answers the two rivals look exactly alike. | If they were offered under different lives, wait for the fourth answer. | `AdoptOverOtherLives` |
 | With fewer than three founded peers, adoption went by too few answers to tell rivals apart. | It goes by the same answers as the bar. | not modelled |
-| A replica that was away while a peer restarted hears "I have rejoined" before it knows that life, and on an idle shard never hears it again. Claims name a healthy region in `unheard`. | Progress is exchanged until the peer counts. | a story in `sim/tests/bugs.rs` |
+| A replica that was away while a peer restarted hears "I have rejoined" before it knows that life, and on an idle shard never hears it again. Claims name a healthy region in `unheard`. | Progress is exchanged until the peer counts. | a story in `sim/tests/bugs` |
 
 ## What was searched
 

@@ -11,7 +11,7 @@ without the help of a claim, and falls silent with nothing pending; a calm one f
     cargo run --release -p trellis-sim -- --seeds 10000          # 30 to 80 ms of one core for each
     cargo run --release -p trellis-sim -- --seed 7 --messages
 
-A seed means something only on the commit that ran it, so each bug is kept as a story (`tests/bugs.rs`), not as a seed.
+A seed means something only on the commit that ran it, so each bug is kept as a story (`tests/bugs`), not as a seed.
 Not simulated: threads, sockets, the real object store, passing requests on, and `crates/map` (the simulator's operator moves seats by `Tenant`'s rules).
 
 ## The long runs

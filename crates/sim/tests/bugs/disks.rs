@@ -1,0 +1,94 @@
+//! Bugs around disks that come back damaged or without their store.
+
+use trellis_sim::tell;
+
+#[test]
+fn an_edit_from_behind_damage_does_not_escape_the_removal_that_saw_it() {
+    let edits = "ann@west add milk 1 -> ok\n".repeat(200);
+    tell(&format!(
+        "
+        cut west
+        {edits}
+        ann@west add eggs 6   -> ok
+        ann@east remove eggs  -> ok
+        crash west
+        flip west
+        heal
+        settle
+        bob@north claim eggs all  -> absent
+    "
+    ));
+}
+
+#[test]
+fn an_edit_from_behind_damage_waits_for_a_turn_that_the_peers_only_hold() {
+    let edits = "ann@east add milk 1 -> ok\n".repeat(200);
+    tell(&format!(
+        "
+        {edits}
+        wait 3000
+        ann@east claim milk
+        wait 20
+        drop order east                          # nobody hears that it was decided
+        drop order central north south from west
+        wait 300
+        cut east
+        bob@east add eggs 6   -> ok
+        crash east
+        flip east
+        heal
+        drop order central north south east from west
+        wait 4000
+        heal
+        settle
+        cat@north claim eggs all  -> won 6
+    "
+    ));
+}
+
+#[test]
+fn a_replica_that_has_dropped_its_store_does_not_pass_for_heard_without_the_edits_in_its_log() {
+    for (request, answer) in [
+        ("bob@east claim eggs", "absent, unheard west"),
+        ("bob@east claim eggs all", "not_all_heard"),
+        ("eve@west read", "eggs 6, milk 1"),
+    ] {
+        tell(&format!(
+            "
+            bob@east add milk 1   -> ok
+            wait 500
+            drop live west
+            drop bulk west
+            drop bulk east central north south from west  # so that its catch-up never ends
+            ann@west add eggs 6   -> ok
+            crash west
+            unstore west
+            mend west
+            wait 5000
+            {request}  -> {answer}
+        "
+        ));
+    }
+}
+
+#[test]
+fn a_retry_is_not_acknowledged_for_a_first_copy_that_salvage_may_lose() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        cut west
+        bob@west add eggs 6  -> ok               # it builds on the milk
+        crash west
+        unstore west
+        mend west
+        cat@west add tea 1   -> ok
+        cat@west read        -> tea 1, unverified   # her token names nothing that may be lost
+        bob@west again       -> unknown
+        heal
+        settle
+        bob@west again       -> ok
+        bob@east read        -> eggs 6, milk 1, tea 1
+    ",
+    );
+}

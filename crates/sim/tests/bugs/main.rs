@@ -1,0 +1,6 @@
+//! One story for each bug that the seeds have found. `journal/simulation.md` tells what was wrong.
+
+mod disks;
+mod moving;
+mod ordering;
+mod spreading;

@@ -1,0 +1,145 @@
+//! Bugs in electing a leader and in taking turns.
+
+use trellis_sim::tell;
+
+#[test]
+fn a_leader_with_a_full_disk_does_not_break_up_every_election() {
+    tell(
+        "
+        with 6 sessions
+        wait 3000
+        fill west
+        crash south
+        wait 3000
+        bob@central claim eggs session  -> absent
+    ",
+    );
+}
+
+#[test]
+fn a_leader_behind_crawling_links_is_not_waited_for() {
+    tell(
+        "
+        lag 2300 west
+        wait 12000
+        bob@east claim milk  -> absent, unheard west
+    ",
+    );
+}
+
+#[test]
+fn a_fetch_does_not_carry_an_asker_past_its_own_step() {
+    tell(
+        "
+        with 20 sessions
+        wait 3000
+        flawless
+        wait 4000
+    ",
+    );
+}
+
+#[test]
+fn a_leader_whose_store_stalls_before_it_has_anything_to_sync_is_replaced() {
+    tell(
+        "
+        wait 3000
+        stall west
+        ann@east claim milk
+        wait 3000
+        bob@east claim milk  -> absent, unheard west
+    ",
+    );
+}
+
+#[test]
+fn a_leader_that_misses_half_of_what_it_is_told_is_replaced() {
+    tell(
+        "
+        with 4 sessions
+        wait 3000
+        flap 70 west
+        wait 5000
+        bob@east claim milk session  -> absent
+        bob@east claim eggs session  -> absent
+    ",
+    );
+}
+
+#[test]
+fn a_claim_that_is_taken_by_way_of_the_next_one_names_no_region_unheard() {
+    tell(
+        "
+        wait 3000
+        lag 60 east from north
+        wait 3000
+        flawless
+        ann@east claim milk
+        wait 120
+        bob@south claim milk  -> absent
+        ann@south again       -> absent
+        ann@north again       -> absent
+    ",
+    );
+}
+
+#[test]
+fn a_minority_does_not_believe_a_relay_whose_word_is_seconds_old() {
+    tell(
+        "
+        lag 2900 west from central
+        cut west from north south east
+        wait 20000
+        cut central from north south east
+        wait 3000
+        ann@west claim milk  -> no_majority
+    ",
+    );
+}
+
+#[test]
+fn a_new_leader_does_not_give_away_a_turn_that_waits_for_its_list_to_be_read() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 100
+        ann@west add milk 1  -> ok
+        wait 3000
+        drop order central north south east from west
+        ann@west claim milk                      # it is in every log, and nobody knows that
+        wait 400
+        cut west
+        election                                 # south wins
+        crawl 330 south
+        wait 40
+        bob@east claim milk                      # for the same turn, just before south commits ann's
+        drop order south from east
+        wait 200
+        heal
+        cut west
+        wait 2000
+    ",
+    );
+}
+
+#[test]
+fn a_candidate_that_needs_a_crawling_vote_does_not_keep_a_better_log_from_standing() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        lag 500 north
+        wait 8000
+        drop order west from south north east
+        ann@west claim eggs                      # only central gets the entry
+        wait 500
+        cut west
+        drop order central                       # so south stands first
+        wait 3000
+        heal
+        cut west
+        lag 500 north
+        wait 6000
+        bob@south claim milk session  -> won 1
+    ",
+    );
+}

@@ -1,0 +1,123 @@
+//! Bugs in reading, catching up and forgetting.
+
+use trellis_sim::tell;
+
+#[test]
+fn a_pile_that_is_removed_no_longer_waits_to_be_folded() {
+    let pile = "ann@north add milk 1 -> ok\n".repeat(100);
+    tell(&format!(
+        "
+        crash west east
+        {pile}
+        ann@north remove milk -> ok
+        wait 1000
+        mend west
+        wait 9000
+    "
+    ));
+}
+
+#[test]
+fn a_request_that_waits_for_a_stalled_store_is_answered_in_time_on_a_quiet_shard() {
+    tell(
+        "
+        with 1 regions
+        stall west
+        ann@west add milk 1  -> overloaded
+    ",
+    );
+}
+
+#[test]
+fn a_replica_that_was_away_learns_that_its_peers_have_rejoined_though_the_shard_is_idle() {
+    tell(
+        "
+        ann@east add milk 2  -> ok
+        wait 3000
+        cut east
+        crash central north south
+        wait 1000
+        mend central north south
+        wait 8000
+        heal
+        wait 8000
+        ann@east claim milk  -> won 2
+    ",
+    );
+}
+
+#[test]
+fn origins_are_retired_on_an_idle_shard_though_a_follower_was_once_out_of_reach() {
+    tell(
+        "
+        with tiny limits
+        ann@south add milk 1  -> ok
+        wait 1000
+        cut east
+        wait 3000
+        crash south
+        wait 1000
+        mend south
+        wait 3000
+        ann@west add eggs 1   -> ok
+        heal
+        rest
+    ",
+    );
+}
+
+#[test]
+fn a_read_without_a_token_is_not_behind_because_slow_peers_keep_it_waiting() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        crash west
+        lag 1400 west
+        drop order west
+        drop bulk west
+        mend west
+        wait 10000
+        bob@west read        -> milk 1, unverified
+    ",
+    );
+}
+
+#[test]
+fn a_read_without_a_token_is_not_behind_because_the_order_lane_is_silent() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        crash west
+        lag 1400 west
+        drop order west
+        mend west
+        wait 10000
+        bob@west read        -> milk 1
+    ",
+    );
+}
+
+#[test]
+fn a_catch_up_that_was_abandoned_does_not_tick_off_a_list_for_the_next() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 100
+        drop live west from east
+        drop bulk west central north south from east
+        ann@west add milk 1  -> ok
+        ann@east read        -> milk 1           # so the first catch-up will list nothing that is lacking
+        wait 70000
+        heal
+        drop live west from east
+        drop bulk west from east
+        crawl 40000 east
+        wait 11000
+        ann@west add milk 1  -> ok
+        wait 40000
+        heal
+        wait 10000
+        bob@east read        -> milk 2
+    ",
+    );
+}
