@@ -10,6 +10,7 @@
 mod disk;
 mod folder;
 mod log;
+mod reclaim;
 mod small_file;
 mod store;
 

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::{Disk, Space};
+use crate::reclaim;
 
 /// The log works on three files at a time: its head, a segment and a spare.
 const MOST_OPEN_FILES: usize = 8;
@@ -67,7 +68,15 @@ impl Disk for FileDisk {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.open.remove(name);
-        fs::remove_file(self.path.join(name))
+        let path = self.path.join(name);
+        let file = File::options().write(true).open(&path);
+        fs::remove_file(path)?;
+        if let Some(file) = file.ok().filter(reclaim::is_worthwhile) {
+            // Or a loss of power could bring back half of it.
+            self.sync_names()?;
+            reclaim::gradually(file);
+        }
+        Ok(())
     }
 
     fn sync_names(&mut self) -> io::Result<()> {

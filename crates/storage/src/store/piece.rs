@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::StoreError;
+use crate::reclaim;
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
 const WRITTEN_AT_ONCE: usize = 512 << 10;
@@ -53,6 +54,17 @@ impl FileId {
 pub(super) struct ShardFile {
     pub(super) id: FileId,
     file: File,
+}
+
+/// A file is removed once the catalog has given it up, and this is the last reader letting go.
+impl Drop for ShardFile {
+    fn drop(&mut self) {
+        if reclaim::is_worthwhile(&self.file)
+            && let Ok(file) = self.file.try_clone()
+        {
+            reclaim::gradually(file);
+        }
+    }
 }
 
 impl ShardFile {
