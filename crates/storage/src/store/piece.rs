@@ -13,9 +13,8 @@ use super::StoreError;
 use crate::reclaim;
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
-const WRITTEN_AT_ONCE: usize = 512 << 10;
-/// One large sync would hold up the log's small ones on the same disk.
-const SYNCED_AT_ONCE: u64 = 4 << 20;
+/// A sync of the log waits for whatever the disk was given before it, so the disk is never given much.
+const SYNCED_AT_ONCE: usize = 256 << 10;
 
 /// Where a piece is, its checksum included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,12 +142,11 @@ pub(super) struct Appender<'a> {
     buffer_offset: u64,
     /// Where in the buffer the unfinished piece starts.
     piece_start: usize,
-    synced: u64,
 }
 
 impl<'a> Appender<'a> {
     pub(super) fn new(file: &'a ShardFile, offset: u64) -> Self {
-        Self { file, buffer: Vec::new(), buffer_offset: offset, piece_start: 0, synced: offset }
+        Self { file, buffer: Vec::new(), buffer_offset: offset, piece_start: 0 }
     }
 
     /// What is added to this becomes part of the unfinished piece.
@@ -170,28 +168,19 @@ impl<'a> Appender<'a> {
         self.buffer.extend_from_slice(&checksum);
         let length = self.piece_bytes() as u64;
         self.piece_start = self.buffer.len();
-        if self.buffer.len() >= WRITTEN_AT_ONCE {
-            self.write()?;
-            if self.buffer_offset - self.synced >= SYNCED_AT_ONCE {
-                self.sync()?;
-            }
+        if self.buffer.len() >= SYNCED_AT_ONCE {
+            self.sync()?;
         }
         Ok(Extent { offset, length })
     }
 
     pub(super) fn sync(&mut self) -> Result<(), StoreError> {
-        self.write()?;
-        self.synced = self.buffer_offset;
-        // Never "full", whatever the cause: a failed sync must not be tried again.
-        self.file.file.sync_data().map_err(StoreError::Disk)
-    }
-
-    fn write(&mut self) -> Result<(), StoreError> {
         self.file.file.write_all_at(&self.buffer, self.buffer_offset)?;
         self.buffer_offset += self.buffer.len() as u64;
         self.buffer.clear();
         self.piece_start = 0;
-        Ok(())
+        // Never "full", whatever the cause: a failed sync must not be tried again.
+        self.file.file.sync_data().map_err(StoreError::Disk)
     }
 }
 
