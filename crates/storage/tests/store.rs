@@ -327,6 +327,24 @@ fn overwritten_and_deleted_rows_give_their_room_back() {
 }
 
 #[test]
+fn deferred_rewrites_copy_less_stay_within_bounds_and_are_made_up_for() {
+    let churn = |it: &mut Fixture| {
+        for round in 0..60 {
+            it.fill(Table::Objects, 0, round % 10 * 100..round % 10 * 100 + 100, Some(&[7; 1000]));
+            assert!(it.bytes_on_disk() < 3_300_000);
+        }
+        it.store.stats().rewritten_bytes
+    };
+    let mut it = Fixture::new(0);
+    let prompt = churn(&mut it);
+    it.store.defer_rewrites();
+    assert!(churn(&mut it) - prompt < prompt / 2);
+    while it.store.tidy().unwrap().is_some() {}
+    assert!(it.bytes_on_disk() < 1_500_000);
+    assert!(contents(&it.store).unwrap() == it.model);
+}
+
+#[test]
 fn expired_outcomes_go_even_from_a_shard_that_is_never_written_again() {
     let mut it = Fixture::new(0);
     for table in TABLES {

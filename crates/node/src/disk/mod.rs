@@ -16,7 +16,9 @@ use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, StoreError, 
 use self::jobs::JobThreads;
 use crate::worker::{Event, Host, Inboxes};
 
-const TIDY_EVERY: Duration = Duration::from_secs(5);
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+/// One rewrite that met a stalled disk must not put off the others for hours.
+const LONGEST_REST: Duration = Duration::from_secs(30);
 
 pub struct Disk {
     pub log: LogWriter,
@@ -46,11 +48,12 @@ impl Disk {
         let news = Arc::new(LogNews::default());
         let writer_news = news.clone();
         let log = LogWriter::start(log, move |event| writer_news.take_in(event, &inboxes))?;
+        store.defer_rewrites();
         let untidy = store.clone();
         std::thread::Builder::new().name("store-tidy".into()).spawn(move || {
             loop {
-                std::thread::sleep(TIDY_EVERY);
-                untidy.tidy().unwrap_or_else(|error| store_failed(&folder, &error));
+                let rest = untidy.tidy().unwrap_or_else(|error| store_failed(&folder, &error));
+                std::thread::sleep(rest.map_or(TIDY_EVERY, |rest| rest.min(LONGEST_REST)));
             }
         })?;
         Ok(Self { log, store, jobs, news })

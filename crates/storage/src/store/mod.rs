@@ -3,7 +3,8 @@
 //! A general key-value store spends most of its effort turning scattered writes into sorted runs, and then
 //! merging runs that each span all keys. Here every write already is one shard's sorted checkpoint, and the
 //! node's log already covers what has not been written. So a write is appended to its shard's file as it is,
-//! and a merge concerns one shard: a few dozen megabytes, done by the writer that finds it due.
+//! and a merge concerns one shard: a few dozen megabytes. Merges are most of what the store writes, and the later
+//! one comes, the more it frees for the same work. So a node does them at a pace that the disk sets.
 //!
 //! A large object that has changed little is written as a [`patch`] on what the store has. Reads and merges put
 //! the two together, so no caller can tell.
@@ -44,7 +45,10 @@ use shard::Shard;
 /// An empty file with this name means that the store was found damaged.
 const CONDEMNED: &str = "condemned";
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(250);
-const TIDY_FOR: Duration = Duration::from_millis(100);
+/// How many times its usual garbage a shard may hold while it waits for [`ObjectStore::tidy`] on a roomy disk.
+const MOST_LEEWAY: f64 = 5.0;
+/// For each unit of leeway, how many times as long as a rewrite took the disk is then left alone.
+const REST_FOR_LEEWAY: f64 = 3.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StoreOptions {
@@ -95,6 +99,7 @@ pub struct ObjectStore {
     turns_to_write: Mutex<HashMap<u32, Arc<Mutex<()>>>>,
     expired_before: AtomicU64,
     waits_for_room: AtomicBool,
+    defers_rewrites: AtomicBool,
     appended_bytes: AtomicU64,
     rewritten_bytes: AtomicU64,
 }
@@ -135,26 +140,37 @@ impl ObjectStore {
             turns_to_write: Mutex::default(),
             expired_before: AtomicU64::new(0),
             waits_for_room: AtomicBool::new(true),
+            defers_rewrites: AtomicBool::new(false),
             appended_bytes: AtomicU64::new(0),
             rewritten_bytes: AtomicU64::new(0),
         })
     }
 
-    /// Frees the room that expired outcomes and garbage take in shards that nobody writes to. Call it every
-    /// few seconds; it returns at once if there is nothing to do, and starts nothing new after 100 ms.
-    pub fn tidy(&self) -> Result<(), StoreError> {
-        let began = Instant::now();
+    /// A write rewrites its shard as soon as that is due. From now on it leaves that to [`Self::tidy`], within limits.
+    pub fn defer_rewrites(&self) {
+        self.defers_rewrites.store(true, Relaxed);
+    }
+
+    /// Frees the room that garbage and expired outcomes take in one shard. Returns how long to rest before the
+    /// next, which is longer on a slow or roomy disk, or `None` if there was nothing that it could do.
+    pub fn tidy(&self) -> Result<Option<Duration>, StoreError> {
+        let leeway = self.leeway();
         let due = |shard: &Shard| {
-            shard.has_expired_run(self.expired_before.load(Relaxed)) || shard.has_much_garbage()
+            shard.has_expired_run(self.expired_before.load(Relaxed)) || shard.looseness() > 1.0
         };
-        let mut numbers: Vec<u32> =
-            self.shards().iter().filter(|(_, shard)| due(shard)).map(|(n, _)| *n).collect();
         // On a disk that is nearly full, small shards make the room for large ones.
-        numbers.sort_by_cached_key(|number| self.shard(*number).map(|shard| shard.bytes()));
-        for number in numbers.into_iter().take_while(|_| began.elapsed() < TIDY_FOR) {
-            self.in_turn(number, || self.rewrite_if(number, due))?;
-        }
-        Ok(())
+        let rank = |shard: &Shard| if leeway > 1.0 { shard.looseness() } else { -(shard.bytes() as f64) };
+        let ranked: Vec<_> = self
+            .shards()
+            .iter()
+            .filter(|(_, shard)| due(shard))
+            .map(|(n, shard)| (*n, rank(shard)))
+            .collect();
+        let Some(&(number, _)) = ranked.iter().max_by(|a, b| a.1.total_cmp(&b.1)) else { return Ok(None) };
+        self.in_turn(number, || {
+            let began = Instant::now();
+            Ok(self.rewrite_if(number, due)?.then(|| began.elapsed().mul_f64(REST_FOR_LEEWAY * leeway)))
+        })
     }
 
     /// A write waits for as long as the disk is full. From now on it fails with [`StoreError::Full`] instead.
@@ -199,7 +215,8 @@ impl ObjectStore {
         match old.with_rows(&self.cache, rows).and_then(|new| self.commit(&old, new)) {
             Ok(bytes) => {
                 self.appended_bytes.fetch_add(bytes - old.bytes(), Relaxed);
-                self.rewrite_if(number, Shard::has_much_garbage)
+                self.rewrite_if(number, |shard| shard.looseness() > 1.0 && shard.looseness() > self.leeway())
+                    .map(drop)
             }
             Err(StoreError::Full) => {
                 old.file.discard_from(old.bytes());
@@ -209,9 +226,17 @@ impl ObjectStore {
         }
     }
 
-    /// Leaves the shard as it is if there is no room for a second copy.
-    fn rewrite_if(&self, number: u32, due: impl Fn(&Shard) -> bool) -> Result<(), StoreError> {
-        let Some(old) = self.shard(number).filter(|shard| due(shard)) else { return Ok(()) };
+    /// The looseness at which a write cannot leave its shard to [`Self::tidy`]. It shrinks as the disk fills, and
+    /// is gone while there is still room for the store twice over.
+    fn leeway(&self) -> f64 {
+        let disk = rustix::fs::statvfs(&self.folder).ok().filter(|_| self.defers_rewrites.load(Relaxed));
+        let free = disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        (free as f64 / self.stats().disk_bytes.max(1) as f64 - 1.0).clamp(1.0, MOST_LEEWAY)
+    }
+
+    /// Returns whether it did. Leaves the shard as it is if there is no room for a second copy.
+    fn rewrite_if(&self, number: u32, due: impl Fn(&Shard) -> bool) -> Result<bool, StoreError> {
+        let Some(old) = self.shard(number).filter(|shard| due(shard)) else { return Ok(false) };
         let id = FileId { shard: number, generation: old.file.id.generation.wrapping_add(1) };
         let rewritten = Shard::create(&self.folder, id)
             .and_then(|next| old.rewritten(&next, &self.cache, self.expired_before.load(Relaxed)))
@@ -226,7 +251,7 @@ impl ObjectStore {
         };
         match fs::remove_file(unused.path(&self.folder)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(StoreError::Disk(error)),
-            _ => Ok(()),
+            _ => Ok(unused != id),
         }
     }
 

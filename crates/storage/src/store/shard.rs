@@ -1,7 +1,8 @@
 //! One shard as of one write: a file, and the runs in it that count.
 //!
 //! A write appends a run for each table that it touches, then a *manifest* that lists all runs. Once the
-//! file has grown by about a quarter, the shard is rewritten into a new one with a single run for each table.
+//! file has grown by about a quarter, the shard is due to be rewritten into a new one with a single run
+//! for each table.
 //! Nothing here commits; that is the catalog's part.
 
 use std::ops::ControlFlow;
@@ -223,7 +224,8 @@ impl Shard {
         next.finish(out, manifest)
     }
 
-    pub(super) fn has_much_garbage(&self) -> bool {
+    /// Its garbage, as a multiple of what makes a rewrite due.
+    pub(super) fn looseness(&self) -> f64 {
         // A deletion is small, but kills a row of the usual size.
         let deleted = self.manifest.runs.iter().map(|runs| {
             let total = |field: fn(&Run) -> u64| runs.iter().map(field).sum::<u64>();
@@ -232,7 +234,7 @@ impl Shard {
         let garbage = deleted.fold(self.bytes() - self.manifest.first_bytes, u64::saturating_add);
         let percent =
             GROWTH_PERCENT.start + self.file.id.scramble(0) % (GROWTH_PERCENT.end - GROWTH_PERCENT.start);
-        garbage > LEAST_GROWTH_BYTES.max(self.manifest.first_bytes / 100 * percent)
+        garbage as f64 / LEAST_GROWTH_BYTES.max(self.manifest.first_bytes / 100 * percent) as f64
     }
 
     /// Becomes true at most about once in the life of an outcome, since a rewrite leaves one run that
