@@ -20,7 +20,6 @@ use crate::Frontier;
 use crate::disk::job::{Job, Work};
 use crate::disk::record::Record;
 use crate::host::context::Context;
-use crate::host::queues::JAMMED;
 use crate::message::Message;
 use crate::object::slot::Head;
 use crate::object::task::Task;
@@ -352,7 +351,7 @@ impl<O: Object> Visit<'_, O> {
             // A link may share its room out evenly among the lanes, and then the busiest suffers first.
             let others = self.cx.queueing(from, Lane::Order).max(self.cx.queueing(from, Lane::Live));
             let own = self.cx.since(sent).saturating_sub(self.cx.peers.link(from).round_trip);
-            self.cx.window.answered(if others > JAMMED { own.max(others) } else { own });
+            self.cx.window.answered(own, others);
             self.replica.finish_pull(self.cx);
         }
     }

@@ -16,6 +16,8 @@ use crate::{ShardId, wire};
 
 pub const KEEP_FOR: Duration = Duration::from_secs(15);
 const CHUNK_CHANGES: u64 = 64;
+/// Or a quiet shard would keep minutes of changes, and send them after a cut to a peer that must fetch their objects anyway.
+const CHUNK_SPAN: Duration = Duration::from_secs(4);
 /// Beyond the round trip, for the changes to be sent and to start arriving.
 const PATIENCE: Duration = Duration::from_millis(300);
 
@@ -25,28 +27,29 @@ pub struct Sent(VecDeque<Chunk>);
 
 struct Chunk {
     first: u64,
-    last_added: Duration,
+    began: Duration,
     pieces: Vec<u8>,
 }
 
 impl Sent {
     /// Keeps the next change, and returns it as a piece of a frame.
     pub fn push(&mut self, cx: &Context, shard: ShardId, number: u64, change: &Message) -> &[u8] {
-        if self.0.back().is_none_or(|chunk| number >= chunk.first + CHUNK_CHANGES) {
+        let is_closed =
+            |chunk: &Chunk| number >= chunk.first + CHUNK_CHANGES || cx.since(chunk.began) > CHUNK_SPAN;
+        if self.0.back().is_none_or(is_closed) {
             if self.0.len() as u64 * CHUNK_CHANGES > cx.settings.limits.resent_changes + CHUNK_CHANGES {
                 self.0.pop_front();
             }
             let room = self.0.back().map_or(0, |chunk| chunk.pieces.len() * 9 / 8);
-            self.0.push_back(Chunk { first: number, last_added: cx.now(), pieces: Vec::with_capacity(room) });
+            self.0.push_back(Chunk { first: number, began: cx.now(), pieces: Vec::with_capacity(room) });
         }
         let chunk = self.0.back_mut().expect("just made sure");
-        chunk.last_added = cx.now();
         let start = wire::append_piece(&mut chunk.pieces, shard, change);
         &chunk.pieces[start..]
     }
 
     pub fn forget_old(&mut self, now: Duration) {
-        while self.0.front().is_some_and(|chunk| now > chunk.last_added + KEEP_FOR) {
+        while self.0.front().is_some_and(|chunk| now > chunk.began + CHUNK_SPAN + KEEP_FOR) {
             self.0.pop_front();
         }
     }
@@ -89,8 +92,8 @@ impl Replica {
     pub fn on_resend(&mut self, cx: &mut Context, to: NodeId, from: Dot) {
         const CHUNKS: usize = 8;
         if from.origin == self.origin && !cx.is_backlogged() {
-            let wanted = self.sent.0.iter().skip_while(|chunk| chunk.first + CHUNK_CHANGES <= from.number);
-            for chunk in wanted.take(CHUNKS) {
+            let start = self.sent.0.partition_point(|chunk| chunk.first <= from.number).saturating_sub(1);
+            for chunk in self.sent.0.range(start..).take(CHUNKS) {
                 cx.outbox.send_pieces(to, Lane::Bulk, &chunk.pieces);
             }
         }

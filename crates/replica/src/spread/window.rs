@@ -10,8 +10,8 @@ use crate::host::queues::JAMMED;
 
 /// Queueing beyond this would be felt by live requests.
 const TOLERATED: Duration = Duration::from_millis(20);
-/// A catch-up must end on a busy machine too, so only a jam takes the window below its usual least.
-const LEAST_WHEN_JAMMED: usize = 8;
+/// A catch-up must end on a busy machine too, so only a jam, or a queue ahead of claims, takes the window below its usual least.
+const NARROWEST: usize = 8;
 const MOST_SHARDS: usize = 256;
 const OBJECTS_FOR_A_LISTING: usize = 8;
 /// A window that opened all at once would make one turn of the loop long.
@@ -94,11 +94,17 @@ impl Window {
         self.listed_in_tick += cached_objects;
     }
 
-    pub fn answered(&mut self, queued: Duration) {
+    /// A fetch has come back after queueing for `own`, while claims and edits for that peer queue for `others`.
+    pub fn answered(&mut self, own: Duration, others: Duration) {
         let (least, most) = self.bounds;
-        let tolerated = if self.size > least as f64 { TOLERATED } else { JAMMED };
+        let is_too_wide = if self.size > least as f64 {
+            own.max(others) > TOLERATED
+        } else {
+            // The narrower it is already, the likelier that something else is to blame.
+            own > JAMMED || others > TOLERATED + JAMMED.mul_f64(NARROWEST as f64 / self.size)
+        };
         // By a quarter up or a third down in each round trip.
-        let step = if queued > tolerated { -0.33 } else { 0.25 };
-        self.size = (self.size + step).clamp(LEAST_WHEN_JAMMED.min(least) as f64, most as f64);
+        let step = if is_too_wide { -0.33 } else { 0.25 };
+        self.size = (self.size + step).clamp(NARROWEST.min(least) as f64, most as f64);
     }
 }
