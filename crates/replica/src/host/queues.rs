@@ -164,4 +164,15 @@ mod tests {
         let seconds = watch(|second| (second >= 7).then_some(ROUND_TRIP));
         assert_eq!((seconds[6], seconds[8]), ((true, 10), (false, 0)));
     }
+
+    #[test]
+    fn the_lane_to_a_peer_that_returns_is_probed_at_once_and_untried_until_that_comes_back() {
+        let (mut queues, mut peers, now) = (Queues::default(), Peers::default(), Duration::from_secs(9));
+        peers.set(PEER, Link { health: Health::Well, round_trip: ROUND_TRIP });
+        queues.note_return(PEER, Lane::Order);
+        assert_eq!(queues.due(now, &peers, 500), [(PEER, Lane::Order)]);
+        assert!(queues.is_untried(PEER, Lane::Order));
+        queues.came_back(PEER, Lane::Order, now, now + 3 * ROUND_TRIP);
+        assert!(!queues.is_untried(PEER, Lane::Order));
+    }
 }
