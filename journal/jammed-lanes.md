@@ -38,5 +38,21 @@ Guessing at the queue from the catch-up's own window was the wrong turn: it show
   against one in fifteen before. That also made `overload_succeeded_vs_best` look like 0.98. Judged against the majority, it is
   one in ten, and 0.72 to 0.74.
 
-**What it leaves.** The other regions' worst ten seconds are still 5 times their usual p99, in the seconds of the crash and the
-restart. And when a shard has caught up, Raft replays what it missed meanwhile on the claims' lane, which shows as 300 to 500 ms.
+## Holding the claims' ratio on such a link
+
+Without the crash, the other regions' worst ten seconds should stay within 1.25 times their usual p99. Live traffic takes
+half of the link ([report](../docs/reports/narrow-links.json)).
+
+| Each with those above it, unless dropped | Claims | All alike after |
+|---|---|---|
+| As above | 2.21× | 37 s |
+| [A returning witness is probed first](backlog.md#the-wrong-guess-and-the-two-real-causes) | 1.65× | 40 s |
+| Raft's old entries go by the bulk lane. We blamed them for a bump late in the merge, wrongly. Dropped | 1.83× to 2.17× | 37 to 39 s |
+| Bulk frames get a slice of each turn | 1.67× to 1.69× | 37 to 38 s |
+| The window yields to a queue in the claims' lane, and old changes are not sent again (**kept**) | 1.49× to 1.56× | 34 to 37 s |
+
+The bump was the catch-up filling the link: it put up with 150 ms of queue, and the link shares its room evenly among the lanes.
+And a quiet shard kept its sent changes for a minute and not 15 s, so a heal began with five seconds of useless resending.
+
+**What it leaves.** The target is missed. For the first seconds, the listings fill the link, and about one claim in a hundred meets
+an edit that has not crossed yet. A crash in mid-merge adds the half second in which claims wait for the dead node.
