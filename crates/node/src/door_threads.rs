@@ -65,7 +65,7 @@ impl DoorThreads {
 
 fn spawn(node: Arc<Node>, stands_in: bool) -> io::Result<Handle> {
     let (doze, nudge) = (Mutex::new(Doze::new(stands_in)), Arc::new(Notify::new()));
-    let nudged = nudge.clone();
+    let (inboxes, nudged) = (node.inboxes.clone(), nudge.clone());
     let before_waiting = move || {
         if doze.lock().expect("a panic ends the process").before_waiting(&node) {
             // With a task to run, the runtime looks at its sockets without waiting for them.
@@ -80,7 +80,8 @@ fn spawn(node: Arc<Node>, stands_in: bool) -> io::Result<Handle> {
         }
     });
     let run = move || runtime.block_on(std::future::pending::<()>());
-    std::thread::Builder::new().name("door".into()).spawn(run)?;
+    let thread = std::thread::Builder::new().name("door".into()).spawn(run)?;
+    inboxes.dozers.enlist(thread.thread().clone());
     Ok(handle)
 }
 

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::thread::{self, Thread};
 
 use tokio::sync::{Notify, mpsc};
 
@@ -33,8 +32,6 @@ struct Account {
     unread: AtomicUsize,
     budget: Arc<Budget>,
     room: Notify,
-    /// Serves the stream, and may be dozing.
-    thread: Thread,
 }
 
 impl Account {
@@ -64,12 +61,7 @@ pub struct Outflow {
 
 impl Outlet {
     pub fn new(budget: Arc<Budget>) -> (Self, Outflow) {
-        let account = Arc::new(Account {
-            unread: AtomicUsize::new(0),
-            budget,
-            room: Notify::new(),
-            thread: thread::current(),
-        });
+        let account = Arc::new(Account { unread: AtomicUsize::new(0), budget, room: Notify::new() });
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self { answers: sender, account: account.clone() }, Outflow { answers: receiver, account })
     }
@@ -79,7 +71,6 @@ impl Outlet {
         self.account.budget.used.fetch_add(responses.capacity(), Relaxed);
         // If the client has gone, so has the need for its answers.
         let _ = self.answers.send(responses);
-        self.account.thread.unpark();
     }
 
     /// The same for all its clones, and no other's while any of them lives.

@@ -1,10 +1,14 @@
 //! On the beat, a thread that serves clients reads its sockets just before each turn, and dozes in between.
 //!
-//! Nothing that it read sooner would be looked at sooner. Answers rouse it, so they wait for nothing.
+//! Nothing that it read sooner would be looked at sooner. Answers rouse it: once when the workers have ended
+//! their turns, and once after the sync. So each client gets two writes a beat, however many workers there are.
 //!
 //! In an overload it sleeps through several beats, answers or not. The workers have a queue anyway, and a refusal
 //! costs next to nothing only if it shares its read and its write with hundreds of others.
 
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::thread::Thread;
 use std::time::Duration;
 
 use super::pace::{BEAT, beat_after, smooth};
@@ -15,6 +19,42 @@ const LEAST_LEAD: Duration = Duration::from_micros(50);
 const LONGEST_READING: Duration = Duration::from_micros(800);
 /// Too short for what gathers meanwhile to make a worker's queue late by itself.
 const SLEEP_WHEN_SHEDDING: Duration = Duration::from_millis(10);
+
+/// The threads that may be dozing.
+#[derive(Default)]
+pub struct Dozers {
+    threads: Mutex<Vec<Thread>>,
+    has_answers: AtomicBool,
+    /// How many workers are in the middle of a turn.
+    turning: AtomicUsize,
+}
+
+impl Dozers {
+    pub fn enlist(&self, thread: Thread) {
+        self.threads.lock().expect("a panic ends the process").push(thread);
+    }
+
+    pub(super) fn note_answers(&self) {
+        self.has_answers.store(true, SeqCst);
+    }
+
+    pub(super) fn begin_turn(&self) {
+        self.turning.fetch_add(1, SeqCst);
+    }
+
+    /// However long another worker takes, the answers leave when the doze ends.
+    pub(super) fn end_turn(&self) {
+        if self.turning.fetch_sub(1, SeqCst) == 1 {
+            self.rouse();
+        }
+    }
+
+    pub(super) fn rouse(&self) {
+        if self.has_answers.swap(false, SeqCst) {
+            self.threads.lock().expect("a panic ends the process").iter().for_each(Thread::unpark);
+        }
+    }
+}
 
 pub struct Doze {
     /// Whether this thread may [stand in](super::stand_in) for workers.
@@ -41,7 +81,6 @@ impl Doze {
         if let Some(since) = self.reading_since.take() {
             smooth(&mut self.usual_reading, (uptime() - since).min(LONGEST_READING));
             if self.stands_in {
-                // Any answers that this makes will cut the doze short.
                 node.stand_in(self.beat, self.usual_reading);
             }
         }

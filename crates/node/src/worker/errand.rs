@@ -36,8 +36,8 @@ impl Inboxes {
             worker.queue_frames(&mut writes);
             worker.take_output();
         }
-        // Close together, so that the thread that serves clients finds them all when it wakes.
         helped.into_iter().for_each(|mut worker| worker.send_replies());
+        self.dozers.rouse();
         drop(writes);
     }
 }

@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
 use super::admission::Shares;
+use super::doze::Dozers;
 use super::pace::{Crowd, smooth};
 use super::replies::Asker;
 use super::report::Report;
@@ -251,11 +252,17 @@ pub struct Inboxes {
     inboxes: Vec<Inbox>,
     shards: u32,
     pub crowd: Crowd,
+    pub dozers: Dozers,
 }
 
 impl Inboxes {
     pub fn new(workers: usize, shards: u32) -> Self {
-        Self { inboxes: (0..workers).map(|_| Inbox::default()).collect(), shards, crowd: Crowd::default() }
+        Self {
+            inboxes: (0..workers).map(|_| Inbox::default()).collect(),
+            shards,
+            crowd: Crowd::default(),
+            dozers: Dozers::default(),
+        }
     }
 
     pub fn all(&self) -> &[Inbox] {
@@ -274,7 +281,7 @@ impl Inboxes {
 
     pub fn offer_one(&self, call: Call, client: oneshot::Sender<Vec<u8>>) -> Result<(), Error> {
         let (worker, call) = self.route(0, call);
-        let refused = self.inboxes[worker].offer(Asker::Single(client, std::thread::current()), vec![call]);
+        let refused = self.inboxes[worker].offer(Asker::Single(client), vec![call]);
         if refused.is_empty() { Ok(()) } else { Err(errors::busy()) }
     }
 

@@ -142,10 +142,12 @@ impl Worker {
             inbox.wait(patience);
             let mut worker = lock();
             let began = uptime();
+            node.inboxes.dozers.begin_turn();
             node.disk.log.begin_turn();
             let rest = worker.turn(inbox, began, beat_after(began));
             node.disk.log.end_turn();
             worker.hand_on();
+            node.inboxes.dozers.end_turn();
             inbox.end_turn(uptime() - began);
             drop(worker);
             // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
@@ -153,6 +155,7 @@ impl Worker {
                 let mut worker = lock();
                 worker.release(batch);
                 worker.hand_on();
+                node.inboxes.dozers.rouse();
             }
             patience = lock().patience();
         }

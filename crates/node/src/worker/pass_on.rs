@@ -113,10 +113,15 @@ impl Worker {
         }
     }
 
+    /// The caller must then see to it that the door is roused.
     pub(super) fn send_replies(&mut self) {
+        if !self.replies.has_written() {
+            return;
+        }
         for (node, worker, responses) in self.replies.send() {
             self.node.transport.send(node, LANE, frames::ANSWERS, frames::of_worker(responses, worker));
         }
+        self.node.inboxes.dozers.note_answers();
     }
 
     fn number(&self) -> u16 {

@@ -1,7 +1,5 @@
 //! Answers on their way back. Those to one stream, or one batch of a peer, gather in one buffer, which leaves at the end of the turn.
 
-use std::thread::Thread;
-
 use foldhash::HashMap;
 use slab::Slab;
 use tokio::sync::oneshot;
@@ -16,8 +14,7 @@ const LEAST_EXPECTED: usize = 4;
 
 pub enum Asker {
     Stream(Outlet),
-    /// With the thread that awaits the answer, which may be dozing.
-    Single(oneshot::Sender<Vec<u8>>, Thread),
+    Single(oneshot::Sender<Vec<u8>>),
     /// A worker of a node that passed the requests on.
     Peer {
         node: NodeId,
@@ -100,6 +97,10 @@ impl Replies {
         self.for_peers.drain(..)
     }
 
+    pub fn has_written(&self) -> bool {
+        !self.written.is_empty()
+    }
+
     pub fn is_clogged(&self, id: ReplyId) -> bool {
         matches!(&self.open[id.0].asker, Some(Asker::Stream(outlet)) if outlet.is_clogged())
     }
@@ -109,7 +110,7 @@ impl Replies {
     }
 
     pub fn is_abandoned(&self, id: ReplyId) -> bool {
-        matches!(&self.open[id.0].asker, Some(Asker::Single(client, _)) if client.is_closed())
+        matches!(&self.open[id.0].asker, Some(Asker::Single(client)) if client.is_closed())
     }
 }
 
@@ -119,11 +120,10 @@ impl Reply {
         match &self.asker {
             Some(Asker::Stream(outlet)) => outlet.send(responses),
             Some(Asker::Peer { node, worker }) => for_peers.push((*node, *worker, responses)),
-            Some(Asker::Single(..)) | None => {
-                if let Some(Asker::Single(client, thread)) = self.asker.take() {
+            Some(Asker::Single(_)) | None => {
+                if let Some(Asker::Single(client)) = self.asker.take() {
                     // The client may have gone.
                     let _ = client.send(responses);
-                    thread.unpark();
                 }
             }
         }

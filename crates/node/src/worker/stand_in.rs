@@ -9,6 +9,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use trellis_transport::Writes;
 
+use super::inbox::Inbox;
 use super::pace::{BEAT, LEAD};
 use super::uptime;
 use crate::node::Node;
@@ -21,16 +22,18 @@ impl Node {
     /// `reading` is how long this thread needs for its own sockets.
     pub(super) fn stand_in(&self, beat: Duration, reading: Duration) {
         self.take_turns(beat);
-        let (next, mut left) = (beat + BEAT, BUDGET.saturating_sub(reading));
-        for inbox in self.inboxes.all() {
-            match left.checked_sub(inbox.usual_turn()).filter(|_| self.inboxes.crowd.keeps(next)) {
-                Some(rest) => {
-                    left = rest;
-                    inbox.relieve(next, beat + RELIEF);
-                }
-                None => inbox.end_relief(next),
-            }
-        }
+        let (inboxes, next) = (self.inboxes.all(), beat + BEAT);
+        let mut needed = reading;
+        let fits = |inbox: &&Inbox| {
+            needed += inbox.usual_turn();
+            needed <= BUDGET
+        };
+        let count = inboxes.iter().take_while(fits).count();
+        // To take over one worker of several was measured to save nothing.
+        let is_worthwhile = count >= inboxes.len().min(2) && self.inboxes.crowd.keeps(next);
+        let (relieved, others) = inboxes.split_at(if is_worthwhile { count } else { 0 });
+        relieved.iter().for_each(|inbox| inbox.relieve(next, beat + RELIEF));
+        others.iter().for_each(|inbox| inbox.end_relief(next));
     }
 
     fn take_turns(&self, beat: Duration) {
@@ -47,6 +50,7 @@ impl Node {
         // Until then, peers' frames are still being read.
         std::thread::sleep(beat.saturating_sub(LEAD).saturating_sub(uptime()));
         relieved.retain(|(inbox, worker, _)| !inbox.is_empty() || worker.patience().is_zero());
+        self.inboxes.dozers.begin_turn();
         self.disk.log.begin_turn();
         for (inbox, worker, took) in &mut relieved {
             let began = uptime();
@@ -64,5 +68,6 @@ impl Node {
             worker.hand_on();
             inbox.end_turn(took + (uptime() - began));
         }
+        self.inboxes.dozers.end_turn();
     }
 }
