@@ -3,6 +3,8 @@
 //! A batch stays a batch, with one message for each worker concerned. Whatever is refused here has cost no
 //! worker anything.
 
+use std::collections::VecDeque;
+
 use prost::Message;
 use tokio::sync::oneshot;
 use trellis_api::response::Answer;
@@ -79,52 +81,62 @@ impl<'a> Door<'a> {
         }
     }
 
-    /// Takes a slice of requests off the bytes of a `Requests` message. Fails if it is no such thing.
-    pub fn submit_slice(&self, requests: &mut &[u8], outlet: &Outlet) -> Result<(), Error> {
-        let mut sorter = Sorter::new(&self.node.inboxes, requests.len());
-        let mut at_once = Vec::new();
-        let (share, mut busy) = (self.node.inboxes.share_to_read(), None);
-        let mut turn_away = |at_once: &mut Vec<u8>, tag| {
-            self.node.errors.count(ErrorCode::Overloaded);
-            render::error(at_once, tag, busy.get_or_insert_with(errors::busy));
-        };
-        for _ in 0..SLICE {
-            if requests.is_empty() {
-                break;
-            }
-            let bytes = render::take_message(requests).ok_or_else(|| self.refuse(malformed()))?;
+    /// Takes a slice of requests off the bytes of some `Requests` messages. Fails at one that is no such thing.
+    pub fn submit_slice(&self, batches: &mut VecDeque<&[u8]>, outlet: &Outlet) -> Result<(), Error> {
+        let share = self.node.inboxes.share_to_read();
+        let bytes: usize = batches.iter().map(|batch| batch.len()).sum();
+        let mut sorter = Sorter::new(&self.node.inboxes, (bytes as f64 * share) as usize);
+        let (mut at_once, mut unread) = (Vec::new(), Vec::new());
+        let taken = std::iter::from_fn(|| take_request(batches)).take(SLICE).try_for_each(|bytes| {
+            let bytes = bytes.ok_or_else(|| self.refuse(malformed()))?;
             if share < 1.0
                 && !rand::random_bool(share)
                 && let Some(tag) = render::leading_tag(bytes)
             {
-                turn_away(&mut at_once, tag);
-                continue;
+                unread.push(tag);
+                return Ok(());
             }
-            match decode::<Request>(bytes) {
-                // A request for nothing is a ping.
-                Ok(Request { tag: 0, call: None }) => render::encoded(&mut at_once, 0, &[]),
-                Ok(Request { tag, call: None }) => {
-                    let error = errors::invalid("the request has no call that this node knows; set one");
-                    render::error(&mut at_once, tag, &self.refuse(error));
-                }
-                Ok(Request { tag, call: Some(request) }) => match self.check(&request) {
-                    Ok(call) => sorter.push(tag, call),
-                    Err(error) => render::error(&mut at_once, tag, &error),
-                },
-                Err(error) => {
-                    let Tag { tag } = Tag::decode(bytes).map_err(|_| self.refuse(malformed()))?;
-                    render::error(&mut at_once, tag, &self.refuse(error));
-                }
-            }
-        }
-        for tag in sorter.offer(|| Asker::Stream(outlet.clone())) {
-            turn_away(&mut at_once, tag);
+            self.read(bytes, &mut sorter, &mut at_once)
+        });
+        unread.extend(sorter.offer(|| Asker::Stream(outlet.clone())));
+        if !unread.is_empty() {
+            self.node.errors.count_many(ErrorCode::Overloaded, unread.len());
+            render::same_error(&mut at_once, &unread, &errors::busy());
         }
         if !at_once.is_empty() {
             outlet.send(at_once);
         }
+        taken
+    }
+
+    /// Sorts one request of a stream, or answers it at once.
+    fn read(&self, bytes: &[u8], sorter: &mut Sorter, at_once: &mut Vec<u8>) -> Result<(), Error> {
+        match decode::<Request>(bytes) {
+            // A request for nothing is a ping.
+            Ok(Request { tag: 0, call: None }) => render::encoded(at_once, 0, &[]),
+            Ok(Request { tag, call: None }) => {
+                let error = errors::invalid("the request has no call that this node knows; set one");
+                render::error(at_once, tag, &self.refuse(error));
+            }
+            Ok(Request { tag, call: Some(request) }) => match self.check(&request) {
+                Ok(call) => sorter.push(tag, call),
+                Err(error) => render::error(at_once, tag, &error),
+            },
+            Err(error) => {
+                let Tag { tag } = Tag::decode(bytes).map_err(|_| self.refuse(malformed()))?;
+                render::error(at_once, tag, &self.refuse(error));
+            }
+        }
         Ok(())
     }
+}
+
+/// The next request, if the batches have bytes left. It is `None` if those bytes are no request.
+fn take_request<'a>(batches: &mut VecDeque<&'a [u8]>) -> Option<Option<&'a [u8]>> {
+    while batches.front()?.is_empty() {
+        batches.pop_front();
+    }
+    batches.front_mut().map(render::take_message)
 }
 
 pub fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M, Error> {

@@ -17,8 +17,9 @@ pub fn overloaded(cause: &str) -> Error {
     Error::new(ErrorCode::Overloaded, format!("{cause}; wait a moment and try again"))
 }
 
+/// Short, since an overloaded node sends more of these than answers.
 pub fn busy() -> Error {
-    overloaded("this node has more requests than it can serve")
+    overloaded("too busy")
 }
 
 pub fn unread() -> Error {

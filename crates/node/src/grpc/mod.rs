@@ -6,6 +6,7 @@
 mod codec;
 mod standard;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -35,6 +36,8 @@ use crate::outlet::Outlet;
 use crate::{door, watch};
 
 const MOST_BATCH_BYTES: usize = 4 << 20;
+/// Batches that have come while the thread slept go to the workers as one. The stream's window bounds their bytes.
+const MOST_BATCHES_TOGETHER: usize = 64;
 const WINDOW_BYTES: u32 = 2 << 20;
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
@@ -156,9 +159,10 @@ fn answer_stream(caller: Caller, requests: Streaming<Bytes>) -> impl Stream<Item
     })
 }
 
-async fn take_requests(caller: Caller, mut requests: Streaming<Bytes>, outlet: Outlet) -> Result<(), Status> {
-    while let Some(batch) = requests.message().await? {
-        let mut rest = &*batch;
+async fn take_requests(caller: Caller, requests: Streaming<Bytes>, outlet: Outlet) -> Result<(), Status> {
+    let mut arrivals = requests.ready_chunks(MOST_BATCHES_TOGETHER);
+    while let Some(batches) = arrivals.next().await {
+        let mut rest: VecDeque<_> = batches.iter().map_while(|batch| batch.as_deref().ok()).collect();
         while !rest.is_empty() {
             if !outlet.has_room().await {
                 return Ok(());
@@ -166,6 +170,7 @@ async fn take_requests(caller: Caller, mut requests: Streaming<Bytes>, outlet: O
             caller.door().submit_slice(&mut rest, &outlet)?;
             tokio::task::coop::consume_budget().await;
         }
+        batches.into_iter().try_for_each(|batch| batch.map(drop))?;
     }
     Ok(())
 }

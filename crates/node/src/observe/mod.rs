@@ -36,7 +36,11 @@ pub struct ErrorCounts([AtomicU64; ErrorCode::DiskFull as usize + 1]);
 
 impl ErrorCounts {
     pub fn count(&self, code: ErrorCode) {
-        self.0[code as usize].fetch_add(1, Relaxed);
+        self.count_many(code, 1);
+    }
+
+    pub fn count_many(&self, code: ErrorCode, errors: usize) {
+        self.0[code as usize].fetch_add(errors as u64, Relaxed);
     }
 
     fn all(&self) -> impl Iterator<Item = (ErrorCode, u64)> {

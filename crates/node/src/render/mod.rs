@@ -26,6 +26,16 @@ pub fn error(out: &mut Vec<u8>, tag: u64, error: &Error) {
     Fields(out).response(tag, |response| prost::encoding::message::encode(2, error, response.0));
 }
 
+/// One error for many requests, encoded once.
+pub fn same_error(out: &mut Vec<u8>, tags: &[u64], error: &Error) {
+    /// A response's header, and its tag.
+    const MOST_BYTES_AROUND: usize = 14;
+    let mut answer = Vec::new();
+    prost::encoding::message::encode(2, error, &mut answer);
+    out.reserve(tags.len() * (MOST_BYTES_AROUND + answer.len()));
+    tags.iter().for_each(|tag| encoded(out, *tag, &answer));
+}
+
 /// A response whose answer is already encoded, or is empty.
 pub fn encoded(out: &mut Vec<u8>, tag: u64, answer: &[u8]) {
     Fields(out).response(tag, |response| response.0.extend_from_slice(answer));

@@ -17,8 +17,8 @@ use crate::node::Node;
 
 const LEAST_LEAD: Duration = Duration::from_micros(50);
 const LONGEST_READING: Duration = Duration::from_micros(800);
-/// Too short for what gathers meanwhile to make a worker's queue late by itself.
-const SLEEP_WHEN_SHEDDING: Duration = Duration::from_millis(10);
+/// A tenth of the wait at which a queue is held in an overload.
+const SLEEP_WHEN_SHEDDING: Duration = Duration::from_millis(20);
 
 /// The threads that may be dozing.
 #[derive(Default)]
