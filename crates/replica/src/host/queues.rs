@@ -38,6 +38,10 @@ struct Gauge {
 
 impl Gauge {
     fn wait(&self, now: Duration, round_trip: Duration) -> Duration {
+        if self.is_untried {
+            // It waits for a connection, which says nothing about the room on the link.
+            return Duration::ZERO;
+        }
         let (took, at) = self.last_trip;
         let known = if now < at + TRUSTED_FOR { took } else { Duration::ZERO };
         let so_far = self.awaited.as_ref().map_or(Duration::ZERO, |sent| now - *sent.start());
@@ -65,7 +69,7 @@ impl Queues {
             }
             let is_jammed = gauge.wait(now, link.round_trip) > JAMMED;
             gauge.jammed_since = is_jammed.then(|| gauge.jammed_since.unwrap_or(now));
-            let is_busy = gauge.bytes_since_probe >= enough || gauge.is_untried && gauge.awaited.is_none();
+            let is_busy = gauge.bytes_since_probe >= enough || gauge.is_untried;
             if (is_busy || is_jammed && gauge.awaited.is_some()) && now >= gauge.last_probe + PROBE_EVERY {
                 if is_busy {
                     let oldest = gauge.awaited.take().map_or(now, |sent| *sent.start());
@@ -87,7 +91,10 @@ impl Queues {
             return;
         };
         let newest = *awaited.end();
-        (gauge.last_trip, gauge.is_untried) = ((now - sent, now), false);
+        if std::mem::take(&mut gauge.is_untried) {
+            return;
+        }
+        gauge.last_trip = (now - sent, now);
         // The next one left no sooner than this.
         gauge.awaited = (sent < newest).then(|| newest.min(sent + PROBE_EVERY)..=newest);
     }
