@@ -45,6 +45,7 @@ Long against short, on 8 quiet cores, old and new in turn ([report](../docs/repo
 | Before (`d20684c`) | 5.8, 5.7, 5.9 | 7.0, 7.7, 9.4 | 1.5, 1.1, 1.6 | 1.4, 0.8, 1.2 |
 | With patches (`cae468e`) | 1.3, 1.3, 1.3 | **2.2**, 1.97, **2.01** | 1.1, 1.2, 1.6 | 1.0, 0.9, 1.3 |
 | The same, `--periods 10`, on a busy machine | 1.8 | 1.1 | | |
+| **`--periods 10`, with paced rewrites too (`dafb6ef`)** | 1.8, 1.8, 1.8 | 1.2, 1.3, 1.1 | 1.3, 1.3, 1.1 | 1.1, 1.3, 0.9 |
 | Before, `--scale 0.01 --periods 2`, on a busy machine | 347 | 337 | | |
 | With patches, at that scale | 1.06 | 0.85 | 1.0 | 1.0 |
 
