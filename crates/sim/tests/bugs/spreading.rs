@@ -116,7 +116,7 @@ fn a_catch_up_that_was_abandoned_does_not_tick_off_a_list_for_the_next() {
         ann@west add milk 1  -> ok
         wait 40000
         heal
-        wait 10000
+        wait 50000                               # a job that began just before may crawl for 40 s more
         bob@east read        -> milk 2
     ",
     );
