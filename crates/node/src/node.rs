@@ -56,8 +56,10 @@ pub struct Node {
     pub malformed_frames: MalformedFrames,
 }
 
-/// How the memory budget is spent. The rest is for queues, buffers and the allocator's slack.
+/// How the memory budget is spent. The rest is for queues and buffers, and above all for the allocator: after
+/// much eviction, its pages hold little more than half of what they could.
 struct Memory {
+    /// With their edit ids, and the changes that may have to be sent again. A burst can take a quarter more.
     objects: usize,
     store: usize,
     unread: usize,
@@ -66,7 +68,7 @@ struct Memory {
 impl Memory {
     fn of(config: &Config) -> Self {
         let bytes = config.memory_mib.saturating_mul(1 << 20);
-        Self { objects: bytes / 2, store: bytes / 4, unread: bytes / 8 }
+        Self { objects: bytes / 3, store: bytes / 8, unread: bytes / 8 }
     }
 }
 

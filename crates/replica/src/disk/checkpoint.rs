@@ -128,8 +128,8 @@ impl Checkpoints {
 
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
+        self.cache.expire_loose_ids(cx);
         if cx.now() >= self.replica.checkpoints.next || cx.disk_full {
-            self.cache.expire_loose_ids(cx);
             self.checkpoint(cx);
         }
     }

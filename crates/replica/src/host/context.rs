@@ -32,6 +32,10 @@ pub struct Context {
     pub rng: StdRng,
     pub window: Window,
     pub cached_bytes: usize,
+    /// Sent changes, and the edit ids of evicted objects. They grow with the rate of edits, and only time frees them.
+    pub pinned_bytes: usize,
+    /// Kept behind gaps, by all shards together. Between counts it only rises.
+    pub early_changes: usize,
     pub parked_tasks: usize,
     pub scratch: Vec<u8>,
     passing: BytesMut,
@@ -51,6 +55,8 @@ impl Context {
             rng: StdRng::seed_from_u64(settings.seed ^ (settings.index as u64).rotate_right(8)),
             window: Window::new(settings.limits.bulk_window),
             cached_bytes: 0,
+            pinned_bytes: 0,
+            early_changes: 0,
             parked_tasks: 0,
             scratch: Vec::new(),
             passing: BytesMut::new(),
@@ -104,11 +110,22 @@ impl Context {
         !self.disk_full && !self.is_backlogged()
     }
 
+    /// With less than a quarter of the cache, objects would be written and read back all the time.
+    pub fn room_for_objects(&self) -> usize {
+        self.settings.cache_bytes.saturating_sub(self.pinned_bytes).max(self.settings.cache_bytes / 4)
+    }
+
+    /// They have a share of their own. If they could crowd out objects, no catch-up could close their gaps.
+    pub fn has_room_for_early_change(&self) -> bool {
+        const USUAL_BYTES: usize = 256;
+        self.early_changes * USUAL_BYTES < self.settings.cache_bytes / 8
+    }
+
     /// Whether there is memory to bring another object in.
     pub fn can_load(&self) -> bool {
-        const SLACK: usize = 32 << 20;
-        self.parked_tasks < self.settings.limits.parked_tasks
-            && self.cached_bytes < self.settings.cache_bytes * 5 / 4 + SLACK
+        const LEAST_SLACK: usize = 32 << 20;
+        let most = self.settings.cache_bytes + (self.settings.cache_bytes / 4).max(LEAST_SLACK);
+        self.parked_tasks < self.settings.limits.parked_tasks && self.cached_bytes + self.pinned_bytes < most
     }
 
     pub fn map<K, V>(&mut self) -> Map<K, V> {

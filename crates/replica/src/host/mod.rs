@@ -46,6 +46,7 @@ pub struct Host<O> {
     /// The peers or the map have changed since the last tick.
     has_news: bool,
     next_to_shrink: usize,
+    next_pinned_count: Duration,
     /// The newest batch at moments in the past. The log keeps edits for as long as their ids count.
     batch_times: VecDeque<(Duration, BatchId)>,
     released: Option<BatchId>,
@@ -54,6 +55,7 @@ pub struct Host<O> {
 impl<O: Object> Host<O> {
     pub fn new(settings: Settings, clock: Clock) -> Self {
         Self {
+            next_pinned_count: clock.uptime,
             cx: Context::new(settings, clock),
             shards: Vec::new(),
             stirred: Vec::new(),
@@ -354,8 +356,9 @@ impl<O: Object> Host<O> {
         self.cx.outbox.expire(now);
         self.cx.window.begin_tick();
         let news = std::mem::take(&mut self.has_news);
-        let over_budget = self.cx.cached_bytes > self.cx.settings.cache_bytes;
         self.probe_lanes();
+        self.count_pinned();
+        let over_budget = self.cx.cached_bytes > self.cx.room_for_objects();
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
         let mut due = Vec::new();
         for (at, shard) in self.shards.iter().enumerate() {
@@ -414,9 +417,19 @@ impl<O: Object> Host<O> {
         }
     }
 
+    fn count_pinned(&mut self) {
+        if self.cx.now() >= self.next_pinned_count {
+            self.next_pinned_count = self.cx.now() + IDLE_TICK;
+            let shards = self.shards.iter().flatten();
+            self.cx.early_changes = shards.clone().map(|it| it.replica.streams.early_changes()).sum();
+            self.cx.pinned_bytes =
+                shards.map(|it| it.cache.loose_id_bytes() + it.replica.sent.heap_bytes()).sum();
+        }
+    }
+
     /// A little in every turn, and more the further the cache is over its budget.
     fn shrink_cache(&mut self) {
-        let budget = self.cx.settings.cache_bytes;
+        let budget = self.cx.room_for_objects();
         let excess = self.cx.cached_bytes.saturating_sub(budget);
         for _ in 0..(excess * 512).div_ceil(budget.max(1)).min(32) {
             let mut later = (self.next_to_shrink + 1..self.shards.len()).chain(0..=self.next_to_shrink);

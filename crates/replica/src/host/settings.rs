@@ -29,7 +29,7 @@ pub struct Limits {
     pub parked_tasks: usize,
     /// Requests or changes waiting on one object.
     pub waiters: usize,
-    /// Changes kept from one origin while an earlier one is missing.
+    /// Changes that a shard keeps while an earlier one is missing.
     pub early_changes: usize,
     /// Changes of its own that a shard keeps to send again.
     pub resent_changes: u64,

@@ -122,6 +122,10 @@ impl EditIds {
         self.noted.back().is_some_and(|(_, noted)| !has_expired(cx, *noted))
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.noted.shrink_to_fit();
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.noted.capacity() * size_of::<(EditId, u32)>()
             + self.index.as_ref().map_or(0, |it| it.capacity() * 20)

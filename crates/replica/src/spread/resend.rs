@@ -48,6 +48,10 @@ impl Sent {
         &chunk.pieces[start..]
     }
 
+    pub fn heap_bytes(&self) -> usize {
+        self.0.iter().map(|chunk| chunk.pieces.capacity()).sum()
+    }
+
     pub fn forget_old(&mut self, now: Duration) {
         while self.0.front().is_some_and(|chunk| now > chunk.began + CHUNK_SPAN + KEEP_FOR) {
             self.0.pop_front();

@@ -29,6 +29,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 const FLOWING: Duration = Duration::from_millis(400);
 /// Changes behind a gap are kept this long while no catch-up is there to close it.
 const KEEP_EARLY: Duration = Duration::from_secs(2);
+/// However many the other shards keep.
+const EARLY_FOR_ANY_SHARD: usize = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change<'a> {
@@ -130,6 +132,10 @@ impl Streams {
         !self.early.is_empty()
     }
 
+    pub fn early_changes(&self) -> usize {
+        self.early.len()
+    }
+
     pub fn last_early(&self, origin: Origin) -> u64 {
         self.early.range(all_of(origin)).next_back().map_or(0, |(dot, _)| dot.number)
     }
@@ -215,7 +221,9 @@ impl<O: Object> Shard<O> {
             self.visit(cx, &change.key, |visit| is_merged = visit.merge_ahead(change, is_in_use));
         }
         let early = &mut self.replica.streams.early;
-        if early.len() < cx.settings.limits.early_changes {
+        let has_room = early.len() < EARLY_FOR_ANY_SHARD || cx.has_room_for_early_change();
+        if has_room && early.len() < cx.settings.limits.early_changes {
+            cx.early_changes += 1;
             early.insert(change.dot, (cx.now(), (!is_merged).then(|| change.to_bytes())));
         }
     }
