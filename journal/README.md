@@ -17,6 +17,7 @@ Start with the first two.
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
 | [long-lists](long-lists.md) | Writing a large object as a patch, inside the store |
+| [disk-stalls](disk-stalls.md) | What the log waited for: small steps, paced rewrites, and a memory budget that counts edit ids |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |

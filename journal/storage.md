@@ -43,6 +43,8 @@ runs: no journal, no memory table, no thread. A write commits by overwriting a 6
 its data is synced, so there is no torn tail to judge, and any failed checksum is damage. On a file system
 that really filled up, writes waited, and went on by themselves when room was made.
 
+Merges have since [moved to a thread that paces them](disk-stalls.md).
+
 **What it gives up.**
 - A write holds rows of one shard only, and each shard keeps a file open.
 - A merge is as large as its shard. That is 35 MB here; a cluster with few shards and much data would hold up
