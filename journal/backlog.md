@@ -28,7 +28,7 @@ With these, a scaled run (0.02, a cut of 222 s, one machine) met the targets: cl
 | Full size, 35 machines | Claims | Edits | First claim in the healed region | All alike after |
 |---|---|---|---|---|
 | [`f801d11`](../docs/reports/backlog-full-size-first.json) | 1.76× | 3.2× | 1.0 s | 110 s |
-| [`851c38e`](../docs/reports/backlog-full-size.json) | 2.31× | failed for 30 s | 1.0 s | 65 s |
+| [`851c38e`](../docs/reports/backlog-full-size-second.json) | 2.31× | failed for 30 s | 1.0 s | 65 s |
 
 The second of the heal is the worst, at 550 ms; then come 20 s at 200 to 350.
 
@@ -55,6 +55,11 @@ claims left the fast path. In west it was 5 claims of 720 in the worst second, a
 | As it was (a cut of 200 s; the others 150) | 1.85× | 12.5× | 218 ms | 13 s |
 | A returning witness is probed first | 1.27× | 6.6× | 322 ms | 12 s |
 | And a slice of each turn (**kept**) | 1.04× | 1.47× | 164 ms | 13 s |
+
+At full size, on 40 machines, claims then held 1.16× and edits 1.20×, and all were alike after 27 s
+([`f5fb7d8`](../docs/reports/backlog-full-size.json)). The heal's own second is still slow, at 530 ms. We believe that is the fifth
+of the shards whose leader changed in the cut, where the returning witness cannot hold an offer until it learns the new term.
+Two more seconds, just after the merge, were as slow, and we did not find out why.
 
 **Not built: leaving the healed region out of claims until it has merged.** It would have hidden both causes, and `unheard` would
 have said so. But the region answers in time, and a claim that could see its edits should.
