@@ -36,4 +36,5 @@ Start with the first two.
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |
+| [cpu](cpu.md) | Fewer wake-ups and fewer looks at cold memory, and what saved nothing |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |

@@ -11,7 +11,7 @@ requests in four, costs besides.
 
 | Thread | How many | Does |
 |---|---|---|
-| door | one for every two workers | gRPC and HTTP on tokio. Decodes, checks, opens tokens, and splits a batch by worker. |
+| door | one for every two workers | gRPC and HTTP, each on a runtime of its own that [keeps the beat](cpu.md). Decodes, checks, opens tokens, and splits a batch by worker. |
 | worker | `threads` | Owns a `Host` and its shards. Admits, asks the host or passes on, renders answers. Never waits for I/O. |
 | log | 1 | One group commit for all workers. |
 | store | a few, by kind of job | Cold reads, scans and checkpoints, so that none queues behind another kind. |
@@ -71,6 +71,7 @@ excess waits in the clients' sockets for seconds.
 
 ## What failed
 
-- **A beat for the door.** It saved nothing measurable, and added 0.4 ms to every request.
+- **A beat for the door.** It saved nothing measurable, and added 0.4 ms to every request. A [later one](cpu.md)
+  is roused by answers.
 - **Shedding a flood only after the queue had been late for 100 ms.** Shedding made the queue punctual, which ended
   the shedding, and in the next 100 ms the flood filled the queue for everybody.
