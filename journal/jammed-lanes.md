@@ -36,7 +36,7 @@ Guessing at the queue from the catch-up's own window was the wrong turn: it show
   simulator found that in 54 of 3,000 seeds. Now only traffic starts a probe.
 - At first every jammed witness was left out. In an overload all are jammed, and three claims in four named a region as unheard,
   against one in fifteen before. That also made `overload_succeeded_vs_best` look like 0.98. Judged against the majority, it is
-  one in ten, and 0.72 to 0.74.
+  one in ten, and 0.72 to 0.74. That had [other causes](shedding-overload.md#the-second-look).
 
 ## Holding the claims' ratio on such a link
 

@@ -14,7 +14,8 @@ A scaled run had shown nothing, since its nodes had time to spare.
 | Give clients more retries | It triples the load in a real overload, and the swamped node still holds up every claim that it witnesses. |
 | **The client returns a few lists at a time, over 20 s** | It needs nothing of the node, and a list moves back only once. |
 
-**The choice** is the last (`client/src/ramp.rs`), and half of the ration is now kept for ordered operations.
+**The choice** is the last (`client/src/ramp.rs`), and ordered operations now have a ration of their own.
+At first they shared the reads' earnings, which [cost a real overload dearly](shedding-overload.md#the-second-look).
 
 | `scenarios/peak-failure.toml` at full size, one run each | Calls that failed as `overloaded` | Failed claims | Worst ten seconds, p99 |
 |---|---|---|---|
