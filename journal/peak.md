@@ -66,7 +66,7 @@ object at five replicas. No function of ours takes over 5%.
 Huge pages again showed nothing at the peak's mix: 49.5 and 50.3 µs with them, 48.7, 50.7 and 49.3 without (scale 0.04,
 on one machine of 8 cores, alternately). Our first attempt at that measured nothing at all, since the allocator was built to ignore the switch.
 
-At full size on 35 machines it is 34 µs. On the west node that we profiled, the thread that serves clients took 30% of a
+At full size on 35 machines it was then 34 µs; [later work](cpu.md) brought that to 21 and 24. On the west node that we profiled, the thread that serves clients took 30% of a
 core, and woke 5,000 times a second, for 18 connections that each send every half millisecond.
 
 Two designs might close the gap, and neither was built. Replicas far from a list's shoppers could only log its edits,
