@@ -43,6 +43,17 @@ The fourth row rests on one stall of two seconds. Small steps and background rew
 
 The price is disk: where there is room, a busy shard's file may reach 2.9 times its contents.
 
+**Old against new**, in turn, three times each ([report](../docs/reports/peak-one-machine.json)). It did not repeat the last row.
+
+| | Claim p99, ms | Edit p99 | Read p99 | Generator late, p99 | CPU, µs |
+|---|---|---|---|---|---|
+| `b3f6b69` | 438, failed, 7,078 | 142, failed, 3,146 | 15, failed, 2,523 | 2, 74, 105 | 45, 48, 43 |
+| `1cca66e` | 322, 289, 184 | 119, 108, 25 | 95, 102, 21 | 64, 87, 7 | 37, 37, 38 |
+
+The machine's cores often waited for their host. In the new runs, reads and the generator were nearly as late as edits, which points
+at that and not at the log; but these runs were not traced. The third shed 1,868 calls, none of them a measured edit, read or claim.
+The two commits differ in much besides the disk.
+
 ## The memory budget
 
 A node with 1,024 MiB reached 1,386 after a load at full speed. The second row above, meant to cure that, made it worse.
