@@ -118,6 +118,10 @@ impl<O: Object> Visit<'_, O> {
     pub fn open_tally(&mut self, me: Seat, offer: Offer, report: &Report) {
         let (now, most) = (self.cx.now(), self.cx.settings.limits.waiters * self.cx.settings.regions);
         let Some(desk) = self.desk().filter(|desk| desk.term == offer.term) else { return };
+        // No asker uses an attempt twice, and a second offer must not take the place of one that is held.
+        if desk.tallies.get(&offer.attempt()).is_some_and(|tally| tally.offer.is_some()) {
+            return;
+        }
         if report.held {
             desk.held.push_back(offer.attempt());
         } else if desk.tallies.len() >= most {

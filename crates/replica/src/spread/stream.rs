@@ -95,7 +95,7 @@ impl Streams {
 
     fn merged_through(&self, last: Dot) -> u64 {
         let waiting = self.unmerged.range(all_of(last.origin)).next();
-        waiting.map_or(last.number, |waiting| last.number.min(waiting.number - 1))
+        waiting.map_or(last.number, |waiting| last.number.min(waiting.number.saturating_sub(1)))
     }
 
     pub fn next_own(&mut self, origin: Origin) -> u64 {
@@ -151,7 +151,7 @@ impl Streams {
     /// Treats a received change as missed after all.
     fn abandon(&mut self, dot: Dot) {
         if self.unmerged.remove(&dot) {
-            let before = |last: Dot| Dot { number: last.number.min(dot.number - 1), ..last };
+            let before = |last: Dot| Dot { number: last.number.min(dot.number.saturating_sub(1)), ..last };
             self.received = self
                 .received
                 .iter()
