@@ -10,7 +10,7 @@ use crate::{Error, ErrorCode};
 /// The gRPC trailer that names the error code of a failed single call.
 pub const ERROR_TRAILER: &str = "trellis-error";
 
-const SPELLINGS: [(ErrorCode, &str, u16, Code); 16] = [
+const SPELLINGS: [(ErrorCode, &str, u16, Code); 17] = [
     (ErrorCode::Unknown, "unknown", 504, Code::DeadlineExceeded),
     (ErrorCode::Invalid, "invalid", 400, Code::InvalidArgument),
     (ErrorCode::Unauthenticated, "unauthenticated", 401, Code::Unauthenticated),
@@ -27,6 +27,7 @@ const SPELLINGS: [(ErrorCode, &str, u16, Code); 16] = [
     (ErrorCode::NoReplica, "no_replica", 503, Code::Unavailable),
     (ErrorCode::SessionLost, "session_lost", 410, Code::DataLoss),
     (ErrorCode::DiskFull, "disk_full", 507, Code::ResourceExhausted),
+    (ErrorCode::TokenTooOld, "token_too_old", 409, Code::FailedPrecondition),
 ];
 
 impl ErrorCode {

@@ -211,27 +211,34 @@ impl Session {
             self.known.items.insert(at, api::Item { name: item.clone(), quantity });
         }
         let (list, id, token) = self.heading(unix_ms);
-        self.write(Call::Add(api::AddRequest { list, id, token, item, quantity: Some(quantity) }))
+        self.write(Call::Add(api::AddRequest {
+            list,
+            id,
+            token,
+            item,
+            quantity: Some(quantity),
+            ..Default::default()
+        }))
     }
 
     fn change(&mut self, unix_ms: u64) -> Call {
         let range = if self.random.random_bool(0.4) { DECREASES } else { INCREASES };
         let (item, by) = (self.known_item(unix_ms), self.random.random_range(range));
         let (list, id, token) = self.heading(unix_ms);
-        self.write(Call::Change(api::ChangeRequest { list, id, token, item, by }))
+        self.write(Call::Change(api::ChangeRequest { list, id, token, item, by, ..Default::default() }))
     }
 
     fn set(&mut self, unix_ms: u64) -> Call {
         let (item, quantity) = (self.known_item(unix_ms), self.random.random_range(INCREASES));
         let (list, id, token) = self.heading(unix_ms);
-        self.write(Call::Set(api::SetRequest { list, id, token, item, quantity }))
+        self.write(Call::Set(api::SetRequest { list, id, token, item, quantity, ..Default::default() }))
     }
 
     fn remove(&mut self, unix_ms: u64) -> Call {
         let item = self.known_item(unix_ms);
         self.known.items.retain(|known| known.name != item);
         let (list, id, token) = self.heading(unix_ms);
-        self.write(Call::Remove(api::RemoveRequest { list, id, token, item }))
+        self.write(Call::Remove(api::RemoveRequest { list, id, token, item, ..Default::default() }))
     }
 
     fn claim(&mut self, unix_ms: u64) -> Call {

@@ -66,9 +66,8 @@ pub(crate) struct Standing {
 pub(crate) fn after(code: ErrorCode, standing: &Standing, budget: &mut Budget) -> Next {
     use ErrorCode::*;
     match code {
-        Invalid | Unauthenticated | Forbidden | NotFound | IdReused | IdExpired | TooLarge | SessionLost => {
-            Next::GiveUp
-        }
+        Invalid | Unauthenticated | Forbidden | NotFound | IdReused | IdExpired | TokenTooOld | TooLarge
+        | SessionLost => Next::GiveUp,
         // Only the node that has the first copy of a `remove` or a `set` is sure to recognise the second.
         Unknown if standing.is_edit => Next::Again,
         Unknown | NoMajority | Behind | NoReplica | DiskFull if standing.has_alternative => Next::Elsewhere,

@@ -8,6 +8,7 @@ mod bag;
 pub mod counter;
 mod key;
 pub mod list;
+mod name;
 mod object;
 mod points;
 mod prefetch;
@@ -18,6 +19,7 @@ mod wire;
 
 pub use any::AnyObject;
 pub use key::Key;
+pub use name::Numbered;
 pub use object::{Malformed, Object, Point, Rejected};
 pub use prefetch::prefetch;
 pub use version::{Dot, Origin, Seen};

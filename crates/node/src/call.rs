@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_api::{Error, Sync, request};
 use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{Key, MAX_AMOUNT, counter};
+use trellis_lattice::{Key, MAX_AMOUNT, Numbered, counter};
 use trellis_mesh::NodeId;
-use trellis_replica::{Action, Frontier, RequestId, SyncLevel};
+use trellis_replica::{Action, EditBytes, Frontier, RequestId, SyncLevel};
 use uuid::{Uuid, Variant, Version};
 
 use crate::errors::invalid;
@@ -15,6 +15,10 @@ use crate::token::Seal;
 
 /// An id from further ahead would have to be remembered for that much longer.
 const FURTHEST_AHEAD_MILLIS: u64 = 24 * 60 * 60 * 1000;
+
+const MAX_WRITER: usize = 64;
+/// The largest whole number that every JSON parser keeps exactly.
+const MAX_NUMBER: u64 = (1 << 53) - 1;
 
 /// A request that has passed every check. It goes on to other nodes in this form, with its id settled.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +40,8 @@ impl Call {
 
     pub fn id(&self) -> Option<RequestId> {
         match self.action {
-            Action::Edit { id, .. } | Action::Order { id, .. } | Action::Outcome { id } => Some(id),
+            Action::Edit { id, .. } => id,
+            Action::Order { id, .. } | Action::Outcome { id } => Some(id),
             Action::Read | Action::OrderedRead => None,
         }
     }
@@ -54,21 +59,37 @@ impl Rules<'_> {
             Add(add) => {
                 let quantity = amount("quantity", add.quantity.unwrap_or(1), 1)?;
                 let edit = Edit::Add { item: name("item", &add.item)?, quantity };
-                (&add.list, &add.token, self.edit(&add.id, edit)?)
+                (
+                    &add.list,
+                    &add.token,
+                    self.edit(&add.id, &add.writer, add.number, add.only_seen, edit.encode())?,
+                )
             }
             Change(change) => {
                 let by = amount("by", change.by, -MAX_AMOUNT)?;
                 let edit = Edit::Change { item: name("item", &change.item)?, by };
-                (&change.list, &change.token, self.edit(&change.id, edit)?)
+                (
+                    &change.list,
+                    &change.token,
+                    self.edit(&change.id, &change.writer, change.number, change.only_seen, edit.encode())?,
+                )
             }
             Set(set) => {
                 let quantity = amount("quantity", set.quantity, 1)?;
                 let edit = Edit::Set { item: name("item", &set.item)?, quantity };
-                (&set.list, &set.token, self.edit(&set.id, edit)?)
+                (
+                    &set.list,
+                    &set.token,
+                    self.edit(&set.id, &set.writer, set.number, set.only_seen, edit.encode())?,
+                )
             }
             Remove(remove) => {
                 let edit = Edit::Remove { item: name("item", &remove.item)? };
-                (&remove.list, &remove.token, self.edit(&remove.id, edit)?)
+                (
+                    &remove.list,
+                    &remove.token,
+                    self.edit(&remove.id, &remove.writer, remove.number, remove.only_seen, edit.encode())?,
+                )
             }
             Claim(claim) => {
                 let (item, shopper) = (name("item", &claim.item)?, name("shopper", &claim.shopper)?);
@@ -99,7 +120,7 @@ impl Rules<'_> {
             }
             CounterAdd(add) => {
                 let edit = counter::Edit::Add(amount("amount", add.amount.unwrap_or(1), -MAX_AMOUNT)?);
-                let action = Action::Edit { id: self.id(&add.id)?, edit: edit.encode() };
+                let action = self.edit(&add.id, &add.writer, add.number, false, edit.encode())?;
                 return self.on_counter(&add.counter, &add.token, action);
             }
             CounterTake(take) => {
@@ -133,8 +154,17 @@ impl Rules<'_> {
         Ok(Call { key, session, action, awaits_change: false, tried: SmallVec::new() })
     }
 
-    fn edit(&self, id: &str, edit: Edit) -> Result<Action, Error> {
-        Ok(Action::Edit { id: self.id(id)?, edit: edit.encode() })
+    fn edit(
+        &self,
+        id: &str,
+        writer: &str,
+        number: u64,
+        only_seen: bool,
+        edit: EditBytes,
+    ) -> Result<Action, Error> {
+        let number = numbered(writer, number)?;
+        let id = if id.is_empty() && number.is_some() { None } else { Some(self.id(id)?) };
+        Ok(Action::Edit { id, number, only_seen, edit })
     }
 
     fn order(&self, id: &str, operation: Vec<u8>, sync: i32, brief: bool) -> Result<Action, Error> {
@@ -159,6 +189,16 @@ impl Rules<'_> {
             ));
         }
         Ok(id)
+    }
+}
+
+fn numbered(writer: &str, number: u64) -> Result<Option<Numbered>, Error> {
+    match (writer.len(), number) {
+        (0, 0) => Ok(None),
+        (1..=MAX_WRITER, 1..=MAX_NUMBER) => Ok(Some(Numbered::new(writer, number))),
+        _ => Err(invalid(format!(
+            "give a `writer` of 1 to {MAX_WRITER} bytes and a `number` from 1 to {MAX_NUMBER}, or neither"
+        ))),
     }
 }
 
@@ -233,6 +273,17 @@ mod tests {
             add(|add| add.token = "made-up".into()),
             check(request::Call::Change(change(i64::MIN))),
         ] {
+            assert_eq!(refused.err(), Some(ErrorCode::Invalid));
+        }
+    }
+
+    #[test]
+    fn a_writer_comes_with_a_number_and_then_no_id_is_made() {
+        let by = |writer: &str, number| add(|add| (add.writer, add.number) = (writer.into(), number));
+        assert_eq!(by(&"w".repeat(MAX_WRITER), MAX_NUMBER).unwrap().id(), None);
+        for refused in
+            [by("", 1), by("phone", 0), by(&"w".repeat(MAX_WRITER + 1), 1), by("phone", MAX_NUMBER + 1)]
+        {
             assert_eq!(refused.err(), Some(ErrorCode::Invalid));
         }
     }

@@ -50,6 +50,11 @@ pub fn refused(refusal: Refusal) -> Error {
             ErrorCode::IdExpired,
             "this id is too old to judge, and will never run again; read the list, and use a new id if need be",
         ),
+        Refusal::TokenTooOld => (
+            ErrorCode::TokenTooOld,
+            "the item's older edits have been summed, and the token covers only some of them; \
+             read the list, and decide again",
+        ),
         Refusal::TooLarge => {
             (ErrorCode::TooLarge, "the list already shows 50,000 items; remove some, or check it out")
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_lattice::{Key, Seen};
+use trellis_lattice::{Key, Numbered, Seen};
 
 use crate::{Seats, ShardId};
 
@@ -54,8 +54,12 @@ pub type EditBytes = SmallVec<[u8; 40]>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
+    /// It has an `id`, a `number` or both. If it has an `id`, that alone names it.
     Edit {
-        id: RequestId,
+        id: Option<RequestId>,
+        number: Option<Numbered>,
+        /// It takes only from what the session has seen, and from its writer's lower numbers.
+        only_seen: bool,
         edit: EditBytes,
     },
     Read,
@@ -70,6 +74,13 @@ pub enum Action {
     Outcome {
         id: RequestId,
     },
+}
+
+impl Action {
+    /// An edit with nothing but an id.
+    pub fn edit(id: RequestId, edit: EditBytes) -> Self {
+        Self::Edit { id: Some(id), number: None, only_seen: false, edit }
+    }
 }
 
 /// Whose edits an ordered operation sees, beyond its session's and those of earlier ones.
@@ -146,4 +157,5 @@ pub enum Refusal {
     SessionLost,
     Behind,
     DiskFull,
+    TokenTooOld,
 }

@@ -131,14 +131,31 @@ impl Teller {
         let item = words.get(1).copied().unwrap_or_default().to_owned();
         let (shopper, sync, brief) = (name.to_owned(), sync.into(), false);
         Ok(match words {
-            ["add", _, amount] => {
-                Call::Add(api::AddRequest { list, id, token, item, quantity: Some(number(amount)?) })
-            }
-            ["change", _, by] => Call::Change(api::ChangeRequest { list, id, token, item, by: number(by)? }),
-            ["set", _, amount] => {
-                Call::Set(api::SetRequest { list, id, token, item, quantity: number(amount)? })
-            }
-            ["remove", _] => Call::Remove(api::RemoveRequest { list, id, token, item }),
+            ["add", _, amount] => Call::Add(api::AddRequest {
+                list,
+                id,
+                token,
+                item,
+                quantity: Some(number(amount)?),
+                ..Default::default()
+            }),
+            ["change", _, by] => Call::Change(api::ChangeRequest {
+                list,
+                id,
+                token,
+                item,
+                by: number(by)?,
+                ..Default::default()
+            }),
+            ["set", _, amount] => Call::Set(api::SetRequest {
+                list,
+                id,
+                token,
+                item,
+                quantity: number(amount)?,
+                ..Default::default()
+            }),
+            ["remove", _] => Call::Remove(api::RemoveRequest { list, id, token, item, ..Default::default() }),
             ["claim", _] => Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief }),
             ["release", _] => {
                 Call::Release(api::ReleaseRequest { list, id, token, item, shopper, sync, brief })

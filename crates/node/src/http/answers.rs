@@ -27,6 +27,9 @@ impl Serialize for Json<'_, Answer> {
         match self.0 {
             Answer::Error(error) => Json(error).serialize(serializer),
             Answer::Shown(shown) => Json(shown).serialize(serializer),
+            Answer::Edited(edited) if edited.id.is_empty() => {
+                serializer.collect_map([("token", &edited.token)])
+            }
             Answer::Edited(edited) => serializer.collect_map([("id", &edited.id), ("token", &edited.token)]),
             Answer::Decided(decided) => {
                 let mut map = serializer.serialize_map(None)?;

@@ -36,24 +36,34 @@ macro_rules! read_body {
     };
 }
 
+/// The same for an edit of a list, with the fields that all of those have.
+macro_rules! read_edit {
+    ($body:expr => $id:ident, $token:ident, $writer:ident, $number:ident, $only_seen:ident, $($field:ident: $type:ty),*) => {
+        read_body!(
+            $body => $id, $token, $writer: Option<String>, $number: Option<u64>, $only_seen: Option<bool>, $($field: $type),*
+        );
+        let (($writer, $number), $only_seen) = (numbered($writer, $number)?, $only_seen.unwrap_or(false));
+    };
+}
+
 /// The request of `POST /v1/lists/{list}/{verb}`.
 pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
     Ok(match verb {
         "add" => {
-            read_body!(body => id, token, item: String, quantity: Option<i64>);
-            Call::Add(AddRequest { list, id, token, item, quantity })
+            read_edit!(body => id, token, writer, number, only_seen, item: String, quantity: Option<i64>);
+            Call::Add(AddRequest { list, id, token, item, quantity, writer, number, only_seen })
         }
         "change" => {
-            read_body!(body => id, token, item: String, by: i64);
-            Call::Change(ChangeRequest { list, id, token, item, by })
+            read_edit!(body => id, token, writer, number, only_seen, item: String, by: i64);
+            Call::Change(ChangeRequest { list, id, token, item, by, writer, number, only_seen })
         }
         "set" => {
-            read_body!(body => id, token, item: String, quantity: i64);
-            Call::Set(SetRequest { list, id, token, item, quantity })
+            read_edit!(body => id, token, writer, number, only_seen, item: String, quantity: i64);
+            Call::Set(SetRequest { list, id, token, item, quantity, writer, number, only_seen })
         }
         "remove" => {
-            read_body!(body => id, token, item: String);
-            Call::Remove(RemoveRequest { list, id, token, item })
+            read_edit!(body => id, token, writer, number, only_seen, item: String);
+            Call::Remove(RemoveRequest { list, id, token, item, writer, number, only_seen })
         }
         "claim" => {
             read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);
@@ -82,8 +92,9 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
 pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
     Ok(match verb {
         "add" => {
-            read_body!(body => id, token, amount: Option<i64>);
-            Call::CounterAdd(CounterAddRequest { counter, id, token, amount })
+            read_body!(body => id, token, amount: Option<i64>, writer: Option<String>, number: Option<u64>);
+            let (writer, number) = numbered(writer, number)?;
+            Call::CounterAdd(CounterAddRequest { counter, id, token, amount, writer, number })
         }
         "take" => {
             read_body!(body => id, token, amount: i64, sync: Option<Sync>);
@@ -95,6 +106,14 @@ pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call,
         }
         _ => return Err(invalid("a counter takes add, take and reset; use one")),
     })
+}
+
+/// gRPC cannot tell an empty writer or the number 0 from none, but JSON can.
+fn numbered(writer: Option<String>, number: Option<u64>) -> Result<(String, u64), Error> {
+    if writer.as_deref() == Some("") || number == Some(0) {
+        return Err(invalid("give a `writer` that is not empty and a `number` from 1, or neither"));
+    }
+    Ok((writer.unwrap_or_default(), number.unwrap_or(0)))
 }
 
 fn manner(sync: Option<Sync>, brief: Option<bool>) -> (i32, bool) {

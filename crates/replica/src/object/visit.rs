@@ -57,7 +57,10 @@ impl<O: Object> Visit<'_, O> {
         }
         self.shorten(&mut caller.session);
         match action {
-            Action::Edit { id, edit } => self.edit(&caller, id, &edit),
+            Action::Edit { id, number, edit, .. } => {
+                let numbered = number.map_or(0, |it| u128::from(it.writer) << 64 | u128::from(it.number));
+                self.edit(&caller, id.unwrap_or(crate::RequestId(numbered.to_be_bytes())), &edit)
+            }
             Action::Read => self.read(caller, Wants::View),
             Action::Outcome { id } => self.read(caller, Wants::Outcome(id)),
             Action::Order { id, operation, sync, brief } => {

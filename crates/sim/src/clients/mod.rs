@@ -169,7 +169,7 @@ impl World {
         let (list, token) = (last.list.to_string(), last.answer.token()?.to_string());
         let call = match &last.call {
             history::Call::Add { item, .. } => {
-                Call::Remove(RemoveRequest { list, id, token, item: item.to_string() })
+                Call::Remove(RemoveRequest { list, id, token, item: item.to_string(), ..Default::default() })
             }
             _ => Call::Read(ReadRequest { list, token, ordered: self.dice.chance(0.3) }),
         };

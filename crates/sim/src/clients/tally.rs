@@ -37,7 +37,7 @@ impl CounterSession {
             0 => counter::Operation::Reset,
             1..=4 => counter::Operation::Take(amount as u64),
             5..=12 => return (Action::Read, 0),
-            _ => return (Action::Edit { id, edit: counter::Edit::Add(amount).encode() }, amount),
+            _ => return (Action::edit(id, counter::Edit::Add(amount).encode()), amount),
         };
         let sync = dice.one_of(&[SyncLevel::Reachable, SyncLevel::Session]);
         let action = Action::Order { id, operation: operation.encode().into(), sync, brief: true };

@@ -8,14 +8,19 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer as ApiAnswer;
 use trellis_api::{self as api, ErrorCode};
 use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{Dot, Key, Malformed, Origin};
+use trellis_lattice::{Dot, Key, Malformed, Numbered, Origin};
 use trellis_replica::{Action, Answer, Frontier, Outcome, Refusal, RequestId, Seats, SyncLevel, View};
 
 use crate::shape::REGIONS;
 
 /// The list, the session and the action of a call.
 pub fn request_of(call: &Call) -> (Key, Frontier, Action) {
-    let edit = |id: &str, edit: Edit| Action::Edit { id: id_from(id), edit: edit.encode() };
+    let edit = |id: &str, writer: &str, number, only_seen, edit: Edit| Action::Edit {
+        id: (!id.is_empty()).then(|| id_from(id)),
+        number: (number > 0).then(|| Numbered::new(writer, number)),
+        only_seen,
+        edit: edit.encode(),
+    };
     let order = |id: &str, operation: Operation, sync, brief| {
         let sync = match sync {
             api::Sync::Reachable => SyncLevel::Reachable,
@@ -28,13 +33,35 @@ pub fn request_of(call: &Call) -> (Key, Frontier, Action) {
         Call::Add(it) => (
             &it.list,
             &it.token,
-            edit(&it.id, Edit::Add { item: &it.item, quantity: it.quantity.unwrap_or(1) }),
+            edit(
+                &it.id,
+                &it.writer,
+                it.number,
+                it.only_seen,
+                Edit::Add { item: &it.item, quantity: it.quantity.unwrap_or(1) },
+            ),
         ),
-        Call::Change(it) => (&it.list, &it.token, edit(&it.id, Edit::Change { item: &it.item, by: it.by })),
-        Call::Set(it) => {
-            (&it.list, &it.token, edit(&it.id, Edit::Set { item: &it.item, quantity: it.quantity }))
-        }
-        Call::Remove(it) => (&it.list, &it.token, edit(&it.id, Edit::Remove { item: &it.item })),
+        Call::Change(it) => (
+            &it.list,
+            &it.token,
+            edit(&it.id, &it.writer, it.number, it.only_seen, Edit::Change { item: &it.item, by: it.by }),
+        ),
+        Call::Set(it) => (
+            &it.list,
+            &it.token,
+            edit(
+                &it.id,
+                &it.writer,
+                it.number,
+                it.only_seen,
+                Edit::Set { item: &it.item, quantity: it.quantity },
+            ),
+        ),
+        Call::Remove(it) => (
+            &it.list,
+            &it.token,
+            edit(&it.id, &it.writer, it.number, it.only_seen, Edit::Remove { item: &it.item }),
+        ),
         Call::Claim(it) => {
             let claim = Operation::Claim { item: &it.item, shopper: &it.shopper };
             (&it.list, &it.token, order(&it.id, claim, it.sync(), it.brief))
@@ -87,6 +114,7 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::Invalid => ErrorCode::Invalid,
         Refusal::NotFound => ErrorCode::NotFound,
         Refusal::IdReused => ErrorCode::IdReused,
+        Refusal::TokenTooOld => ErrorCode::TokenTooOld,
         Refusal::IdExpired => ErrorCode::IdExpired,
         Refusal::TooLarge => ErrorCode::TooLarge,
         Refusal::Overloaded => ErrorCode::Overloaded,
