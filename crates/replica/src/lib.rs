@@ -40,7 +40,7 @@ pub use placement::{Seat, Seats, ShardId, Tenant};
 pub use request::{
     Action, Answer, EditBytes, Frontier, Outcome, Refusal, Request, RequestId, SyncLevel, Ticket, View,
 };
-pub use wire::{describe_batch, describe_frame, split};
+pub use wire::{describe_batch, describe_frame, is_message_name, message_name, split};
 
 /// Seeded by the host, so that a simulated run repeats exactly and a client cannot aim at a bucket.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

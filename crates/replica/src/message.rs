@@ -15,7 +15,7 @@ use crate::spread::fetch::{Fetch, Fetched};
 use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr, strum::VariantNames)]
 pub enum Message<'a> {
     Change(#[serde(borrow)] Change<'a>),
     /// Asks an origin for its changes from this one on.

@@ -4,11 +4,13 @@
 use std::fmt::Debug;
 
 use serde::{Deserialize, Serialize};
+use strum::VariantNames;
 use trellis_lattice::Malformed;
 
 use crate::ShardId;
 use crate::disk::record::Record;
 use crate::message::Message;
+use crate::order::group::RaftMessage;
 
 const HEADER: usize = 6;
 
@@ -60,6 +62,20 @@ pub fn split(mut bytes: &[u8]) -> impl Iterator<Item = Result<(ShardId, &[u8]), 
         });
         Some(piece.ok_or(Malformed))
     })
+}
+
+/// The kind of message in a piece, such as `Offer` or `Raft.Append`. Empty if it is malformed.
+pub fn message_name(piece: &[u8]) -> String {
+    match piece.get(HEADER..).map(decode::<Message>) {
+        Some(Ok(Message::Raft(_, message))) => message.name(),
+        Some(Ok(message)) => <&str>::from(message).into(),
+        _ => String::new(),
+    }
+}
+
+/// Whether some message has this name. `Raft` counts too.
+pub fn is_message_name(name: &str) -> bool {
+    Message::VARIANTS.contains(&name) || RaftMessage::names().any(|known| known == name)
 }
 
 /// A frame in words, for traces.

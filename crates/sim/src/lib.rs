@@ -13,6 +13,7 @@ mod clients;
 mod demands;
 mod dice;
 mod failure;
+mod intercept;
 mod run;
 mod shape;
 mod storm;

@@ -13,12 +13,15 @@
 //! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
 //! | a request without `->` | is sent, and the story goes on without its answer |
+//! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
+//! | `hold\|drop\|pass\|deliver\|await MESSAGES`, `expect …` | steers a race by its messages: see [`steering`] |
 //! | `cut NODE…`, `cut NODE… from NODE…`, `mute NODE…` | from everyone else; from those; only what they send |
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
 //! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
 //! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
 //! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
+//! | `reconnect` | ends the troubles of the network, and no others |
 //! | `copy NODE`, `wipe\|flip\|unstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
@@ -28,16 +31,19 @@
 //! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
-//! all of `demands`.
+//! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too.
+
+mod steering;
 
 use std::collections::BTreeMap;
+use std::panic::catch_unwind;
 use std::time::Duration;
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{self as api};
 use trellis_mesh::{Lane, NodeId};
-use trellis_replica::ShardId;
+use trellis_replica::{ShardId, Ticket};
 
 use crate::clients::api_answer;
 use crate::dice::{Dice, ms};
@@ -52,9 +58,11 @@ const TELLINGS: u64 = 8;
 /// Panics unless the story comes true, after printing the trace of the telling that did not.
 pub fn tell(story: &str) {
     for seed in 0..TELLINGS {
-        if let Err(failure) = tell_once(story, seed, Detail::Silent) {
-            let _ = tell_once(story, seed, Detail::Events);
-            panic!("{failure}");
+        let told = catch_unwind(|| tell_once(story, seed, Detail::Silent));
+        if !matches!(told, Ok(Ok(()))) {
+            let in_full = std::env::var("TRACE").is_ok_and(|it| it == "messages");
+            let retold = tell_once(story, seed, if in_full { Detail::Messages } else { Detail::Events });
+            panic!("{}", retold.expect_err("a seed gives one telling"));
         }
     }
 }
@@ -75,7 +83,11 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
             _ => return Err(nonsense(line)),
         }
     }
-    let mut teller = Teller { world: World::new(shape, Dice::new(seed), detail), sessions: BTreeMap::new() };
+    let mut teller = Teller {
+        world: World::new(shape, Dice::new(seed), detail),
+        sessions: BTreeMap::new(),
+        unanswered: BTreeMap::new(),
+    };
     teller.world.boot()?;
     teller.world.demand_settling()?;
     teller.await_leader(|node| node == NodeId(0), ms(30_000))?;
@@ -85,7 +97,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
         teller.world.trace.event(teller.world.now(), || format!("STORY {line}"));
         teller.act(line)?;
     }
-    teller.world.heal()?;
+    teller.act("heal")?;
     teller.world.stop_sessions();
     teller.world.demand_a_good_end()
 }
@@ -94,6 +106,8 @@ struct Teller {
     world: World,
     /// Each session's token and last request.
     sessions: BTreeMap<String, (String, Option<Call>)>,
+    /// The last request of each session, if it was sent without `->`.
+    unanswered: BTreeMap<String, Ticket>,
 }
 
 impl Teller {
@@ -101,15 +115,29 @@ impl Teller {
         let (deed, expected) =
             line.split_once("->").map_or((line, None), |(deed, it)| (deed, Some(it.trim())));
         let words: Vec<_> = deed.split_whitespace().collect();
+        if let (&[name], Some(expected), false) = (&words[..], expected, deed.contains('@')) {
+            let ticket = *self.unanswered.get(name).ok_or_else(|| nonsense(line))?;
+            return self.hear(line, name, ticket, expected);
+        }
         let Some((name, node)) = words[0].split_once('@') else { return self.befall(&words) };
         let (node, call) = (self.node(node)?, self.compose(name, &words[1..])?);
         let ticket = self.world.call(node, &call);
         self.sessions.entry(name.into()).or_default().1 = Some(call);
-        let Some(expected) = expected else { return self.world.run_for(ms(0)) };
+        let Some(expected) = expected else {
+            self.unanswered.insert(name.into(), ticket);
+            return self.world.run_for(ms(0));
+        };
+        self.hear(line, name, ticket, expected)
+    }
+
+    fn hear(&mut self, line: &str, name: &str, ticket: Ticket, expected: &str) -> Checked {
+        if expected == "waiting" && !self.world.clients.has_answer(ticket) {
+            return Ok(());
+        }
         let answer = self.world.await_answer(ticket)?;
         let answer = api_answer(&self.world.clients.keys[0], "", &answer).map_err(|_| nonsense(line))?;
         let (mut said, token) = retell(answer);
-        if words[1..] == ["again"] {
+        if line.split_whitespace().nth(1) == Some("again") {
             // Who was heard is no part of an outcome: a repeated answer may vouch for fewer regions.
             said.truncate(said.find(", unheard").unwrap_or(said.len()));
         }
@@ -178,6 +206,9 @@ impl Teller {
     }
 
     fn befall(&mut self, words: &[&str]) -> Checked {
+        if let Some(steered) = self.steer(words) {
+            return steered;
+        }
         match words {
             ["wait", millis] => return self.world.run_for(ms(number(millis)?)),
             ["settle"] => return self.world.demand_settling(),
@@ -186,7 +217,12 @@ impl Teller {
                 return self.await_leader(|node| Some(node) != old, ms(10_000));
             }
             ["rest"] => return self.world.demand_rest(),
-            ["heal"] => return self.world.heal(),
+            ["heal"] => return self.world.heal().and_then(|()| self.pass_everything()),
+            ["reconnect"] => {
+                let mut troubles = self.world.troubles.all();
+                troubles.retain(|(_, trouble)| matches!(trouble, Trouble::Network(..)));
+                return troubles.into_iter().try_for_each(|(id, _)| self.world.end(id));
+            }
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
         }

@@ -51,6 +51,17 @@ pub struct RaftMessage {
     entries: Vec<Logged>,
 }
 
+impl RaftMessage {
+    /// The names of its kinds, such as `Raft.Append`.
+    pub fn names() -> impl Iterator<Item = String> {
+        KINDS.iter().map(|kind| format!("{kind:?}").replacen("Msg", "Raft.", 1))
+    }
+
+    pub fn name(&self) -> String {
+        Self::names().nth(self.kind.into()).unwrap_or_default()
+    }
+}
+
 pub fn raft_id(seat: Seat) -> u64 {
     u64::from(seat.0) + 1
 }

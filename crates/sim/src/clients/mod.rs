@@ -103,6 +103,10 @@ impl Clients {
         }
     }
 
+    pub fn has_answer(&self, ticket: Ticket) -> bool {
+        self.answers.contains_key(&ticket.0)
+    }
+
     pub fn describe_open_requests(&self) -> Option<String> {
         let describe =
             |open: &OpenRequest| format!("n{} since {:?}: {:?}\n", open.node.0, open.sent, open.request);

@@ -91,7 +91,7 @@ impl World {
     }
 
     /// What a running node says of a shard, if it has acted on the latest map's word on that shard.
-    fn shard_status(&self, node: NodeId, shard: ShardId) -> Option<ShardStatus> {
+    pub fn shard_status(&self, node: NodeId, shard: ShardId) -> Option<ShardStatus> {
         let process = self.machine(node).process()?;
         if process.map.tenants(shard) != self.map.tenants(shard) {
             return None;

@@ -31,6 +31,7 @@ use crate::agenda::Agenda;
 use crate::clients::{self, Clients};
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure};
+use crate::intercept::Interceptor;
 use crate::shape::Shape;
 use crate::storm::{self, Storm};
 use crate::trace::{Detail, Trace};
@@ -68,6 +69,7 @@ pub struct World {
     pub clients: Clients,
     pub storm: Storm,
     pub troubles: Troubles,
+    pub interceptor: Interceptor,
     pub map: Rc<Map>,
     /// The longest that a node may take to learn of a new map.
     pub map_delay: Duration,
@@ -102,6 +104,7 @@ impl World {
             history: History { setup, ..History::default() },
             storm: Storm::default(),
             troubles: Troubles::default(),
+            interceptor: Interceptor::default(),
             map_delay: ms(100),
             forgetful: None,
             last_frame_at: Duration::ZERO,

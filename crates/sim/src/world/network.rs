@@ -69,6 +69,7 @@ impl World {
         }
         if packet.hops.is_empty() {
             let Packet { sender, lane, bytes, .. } = packet;
+            let bytes = if lane.is_some() { self.interceptor.sift(sender, to, bytes) } else { bytes };
             self.give(
                 to,
                 if lane.is_some() { Input::Frame(sender, bytes) } else { Input::Heartbeat(sender, bytes) },
