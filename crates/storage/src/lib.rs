@@ -14,7 +14,7 @@ mod reclaim;
 mod small_file;
 mod store;
 
-pub use disk::{Disk, FileDisk, SimulatedDisk, Space};
+pub use disk::{Disk, FileDisk, OpenFile, SharedDisk, SharedSimulatedDisk, SimulatedDisk, Space};
 pub use folder::{DataFolder, FolderError, Identity};
 pub use log::{Log, LogError, LogEvent, LogOptions, LogStats, LogWriter, Reading, Recovery};
-pub use store::{ObjectStore, StoreError, StoreOptions, StoreStats, patch};
+pub use store::{ObjectStore, Sizes, StoreError, StoreOptions, StoreStats, patch};

@@ -54,15 +54,10 @@ pub(crate) fn piece_together(copies: &[PathBuf; 2]) -> Option<Vec<u8>> {
 }
 
 pub(crate) fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
-    replace_exactly(path, &[contents, trailer(contents).as_bytes()].concat())
-}
-
-/// For a file that carries checksums of its own.
-pub(crate) fn replace_exactly(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut draft = path.as_os_str().to_owned();
     draft.push(DRAFT);
     let mut file = File::create(&draft)?;
-    file.write_all(bytes)?;
+    file.write_all(&[contents, trailer(contents).as_bytes()].concat())?;
     file.sync_all()?;
     fs::rename(&draft, path)?;
     sync_parent(path)

@@ -1,4 +1,4 @@
-//! A [`Disk`] that is a folder of real files.
+//! A [`Disk`], or a [`SharedDisk`](super::SharedDisk), that is a folder of real files.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use super::{Disk, Space};
+use super::{Disk, OpenFile, Space};
 use crate::reclaim;
 
 /// The log works on three files at a time: its head, a segment and a spare.
@@ -84,10 +84,77 @@ impl Disk for FileDisk {
     }
 
     fn space(&mut self) -> io::Result<Space> {
+        super::SharedDisk::space(self)
+    }
+}
+
+impl super::SharedDisk for FileDisk {
+    fn names(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(true).truncate(true).open(self.path.join(name))?;
+        Ok(Box::new(RealFile(file)))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
+        Ok(Box::new(RealFile(File::options().read(true).write(true).open(self.path.join(name))?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
         let stats = rustix::fs::fstatvfs(&self.folder)?;
         Ok(Space {
             free: stats.f_bavail.saturating_mul(stats.f_frsize),
             total: stats.f_blocks.saturating_mul(stats.f_frsize),
         })
+    }
+}
+
+struct RealFile(File);
+
+/// If the file has been removed, this is its last reader letting go.
+impl Drop for RealFile {
+    fn drop(&mut self) {
+        if reclaim::is_worthwhile(&self.0)
+            && let Ok(file) = self.0.try_clone()
+        {
+            reclaim::gradually(file);
+        }
+    }
+}
+
+impl OpenFile for RealFile {
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
     }
 }

@@ -1,7 +1,7 @@
-//! The little that the log asks of a disk: one flat folder of files.
+//! The little that the log and the object store ask of a disk: one flat folder of files each.
 //!
-//! The log is written against this trait so that its real recovery also runs on a disk that loses power
-//! on demand.
+//! Both are written against traits, so that their real code also runs on a disk that loses power or rots on
+//! demand. The log has one user, and takes a [`Disk`]. The store has many, and takes a [`SharedDisk`].
 
 mod file;
 mod simulated;
@@ -9,7 +9,7 @@ mod simulated;
 use std::io;
 
 pub use file::FileDisk;
-pub use simulated::SimulatedDisk;
+pub use simulated::{SharedSimulatedDisk, SimulatedDisk};
 
 /// Room on the file system, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +40,39 @@ pub trait Disk {
     fn sync_names(&mut self) -> io::Result<()>;
 
     fn space(&mut self) -> io::Result<Space>;
+}
+
+/// A folder that many threads use at once. A loss of power does to it what it does to a [`Disk`].
+pub trait SharedDisk: Send + Sync {
+    fn names(&self) -> io::Result<Vec<String>>;
+
+    /// Empties the file if it exists.
+    fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>>;
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>>;
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes creations, renames and removals durable.
+    fn sync_names(&self) -> io::Result<()>;
+
+    fn space(&self) -> io::Result<Space>;
+}
+
+/// A file of a [`SharedDisk`].
+pub trait OpenFile: Send + Sync {
+    fn length(&self) -> io::Result<u64>;
+
+    /// Fills `buffer`. A bad sector gives `EIO`.
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn truncate(&self, length: u64) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
 }
 
 pub(crate) fn is_out_of_room(error: &io::Error) -> bool {

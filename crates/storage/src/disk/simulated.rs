@@ -1,12 +1,13 @@
 //! A [`Disk`] in memory that is as unkind as the trait allows. The same seed gives the same faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::{Disk, Space};
+use super::{Disk, OpenFile, Space};
 
 /// Far smaller than a real one, so that small writes tear too.
 const SECTOR: usize = 64;
@@ -32,6 +33,8 @@ struct Contents {
     current: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
+    /// Reading one of these sectors fails until it is written again.
+    bad_sectors: BTreeSet<usize>,
 }
 
 impl SimulatedDisk {
@@ -81,21 +84,30 @@ impl SimulatedDisk {
 
     /// Flips one bit of one file. Returns false if there is none to flip.
     pub fn flip_bit(&mut self) -> bool {
-        let Some(last) = self.used().checked_sub(1) else { return false };
-        let mut at = self.random.random_range(0..=last) as usize;
         let bit = 1 << self.random.random_range(0..8);
-        for file in self.names.values() {
-            let contents = self.contents.entry(*file).or_default();
-            if at < contents.current.len() {
-                contents.current[at] ^= bit;
-                if let Some(byte) = contents.durable.get_mut(at) {
-                    *byte ^= bit;
-                }
-                break;
-            }
-            at -= contents.current.len();
+        let Some((contents, at)) = self.any_byte() else { return false };
+        contents.current[at] ^= bit;
+        if let Some(byte) = contents.durable.get_mut(at) {
+            *byte ^= bit;
         }
         true
+    }
+
+    /// Makes reads of one sector fail until it is written again. Returns false if there is none to spoil.
+    pub fn spoil_sector(&mut self) -> bool {
+        self.any_byte().map(|(contents, at)| contents.bad_sectors.insert(at / SECTOR)).is_some()
+    }
+
+    fn any_byte(&mut self) -> Option<(&mut Contents, usize)> {
+        let last = self.used().checked_sub(1)?;
+        let mut at = self.random.random_range(0..=last) as usize;
+        for file in self.names.values() {
+            match at.checked_sub(self.contents[file].current.len()) {
+                Some(beyond) => at = beyond,
+                None => return Some((self.contents.get_mut(file)?, at)),
+            }
+        }
+        None
     }
 
     /// The bytes in all files.
@@ -113,6 +125,28 @@ impl SimulatedDisk {
     fn named(&mut self, name: &str) -> io::Result<&mut Contents> {
         let file = self.names.get(name).ok_or(io::ErrorKind::NotFound)?;
         Ok(self.contents.entry(*file).or_default())
+    }
+
+    fn create_if_missing(&mut self, name: &str) {
+        if !self.names.contains_key(name) {
+            self.next_file += 1;
+            self.contents.insert(self.next_file, Contents::default());
+            self.names.insert(name.to_owned(), self.next_file);
+            self.unsynced_names.push((self.next_file, Some(name.to_owned())));
+        }
+    }
+
+    fn truncate(&mut self, name: &str, length: usize) -> io::Result<()> {
+        self.operate()?;
+        let contents = self.named(name)?;
+        contents.current.truncate(length);
+        contents.durable.truncate(length);
+        contents.bad_sectors.retain(|sector| sector * SECTOR < length);
+        contents.unsynced.retain_mut(|(offset, bytes)| {
+            bytes.truncate(length.saturating_sub(*offset));
+            !bytes.is_empty()
+        });
+        Ok(())
     }
 
     fn forget_unnamed(&mut self) {
@@ -152,18 +186,17 @@ impl Disk for SimulatedDisk {
 
     fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let range = offset as usize..offset as usize + buffer.len();
-        buffer.copy_from_slice(self.named(name)?.current.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        let contents = self.named(name)?;
+        if contents.bad_sectors.range(range.start / SECTOR..range.end.div_ceil(SECTOR)).next().is_some() {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        buffer.copy_from_slice(contents.current.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.operate()?;
-        if !self.names.contains_key(name) {
-            self.next_file += 1;
-            self.contents.insert(self.next_file, Contents::default());
-            self.names.insert(name.to_owned(), self.next_file);
-            self.unsynced_names.push((self.next_file, Some(name.to_owned())));
-        }
+        self.create_if_missing(name);
         let free = self.space()?.free;
         let contents = self.named(name)?;
         let room = (contents.current.len() as u64).saturating_add(free).saturating_sub(offset);
@@ -171,6 +204,8 @@ impl Disk for SimulatedDisk {
         if !written.is_empty() {
             overwrite(&mut contents.current, offset as usize, written);
             contents.unsynced.push((offset as usize, written.to_vec()));
+            let sectors = offset as usize / SECTOR..(offset as usize + written.len()).div_ceil(SECTOR);
+            contents.bad_sectors.retain(|sector| !sectors.contains(sector));
         }
         if written.len() < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
@@ -209,5 +244,82 @@ impl Disk for SimulatedDisk {
 
     fn space(&mut self) -> io::Result<Space> {
         Ok(Space { free: self.capacity.saturating_sub(self.used()), total: self.capacity })
+    }
+}
+
+/// A [`SimulatedDisk`] as a [`SharedDisk`](super::SharedDisk). A clone is the same disk.
+///
+/// Unlike a real file, an open one here follows its name, and cannot be read once that is removed.
+#[derive(Clone)]
+pub struct SharedSimulatedDisk(Arc<Mutex<SimulatedDisk>>);
+
+impl SharedSimulatedDisk {
+    pub fn new(disk: SimulatedDisk) -> Self {
+        Self(Arc::new(Mutex::new(disk)))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, SimulatedDisk> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl super::SharedDisk for SharedSimulatedDisk {
+    fn names(&self) -> io::Result<Vec<String>> {
+        Ok(self.lock().names.keys().cloned().collect())
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
+        self.lock().operate()?;
+        self.lock().create_if_missing(name);
+        self.lock().truncate(name, 0)?;
+        self.open(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
+        self.lock().named(name)?;
+        Ok(Box::new(SimulatedFile { disk: self.clone(), name: name.to_owned() }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.lock().rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.lock().remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.lock().sync_names()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.lock().space()
+    }
+}
+
+struct SimulatedFile {
+    disk: SharedSimulatedDisk,
+    name: String,
+}
+
+impl OpenFile for SimulatedFile {
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.disk.lock().named(&self.name)?.current.len() as u64)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.lock().read(&self.name, offset, buffer)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.lock().write(&self.name, offset, bytes)
+    }
+
+    fn truncate(&self, length: u64) -> io::Result<()> {
+        self.disk.lock().truncate(&self.name, length as usize)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.disk.lock().sync(&self.name)
     }
 }

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 
 use super::StoreError;
@@ -14,7 +15,8 @@ use super::run::{Index, Run};
 const OVERHEAD_BYTES: usize = 256;
 const USUAL_PAGE_BYTES: usize = 1024;
 
-pub(super) struct Cache(quick_cache::sync::Cache<(FileId, u64), Page, ByBytes>);
+/// No client chooses its keys, so the hash can be fixed, and a simulation then evicts the same pages every time.
+pub(super) struct Cache(quick_cache::sync::Cache<(FileId, u64), Page, ByBytes, FixedState>);
 
 #[derive(Clone)]
 enum Page {
@@ -37,7 +39,14 @@ impl Weighter<(FileId, u64), Page> for ByBytes {
 
 impl Cache {
     pub(super) fn new(bytes: usize) -> Self {
-        Self(quick_cache::sync::Cache::with_weighter(bytes / USUAL_PAGE_BYTES + 1, bytes as u64, ByBytes))
+        let pages = bytes / USUAL_PAGE_BYTES + 1;
+        Self(quick_cache::sync::Cache::with(
+            pages,
+            bytes as u64,
+            ByBytes,
+            FixedState::default(),
+            Default::default(),
+        ))
     }
 
     pub(super) fn bytes(&self) -> u64 {

@@ -5,16 +5,15 @@
 //! which a disk writes whole. Unused slots have checksums too, and each covers the number of slots, so no
 //! shard can vanish unnoticed.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreError;
 use super::piece::{Extent, FileId};
-use crate::small_file;
+use crate::disk::{OpenFile, SharedDisk};
+use crate::small_file::DRAFT;
 
 pub(super) const NAME: &str = "catalog";
 /// 2 added patches. A store of format 1 is simply one that has none yet.
@@ -29,31 +28,35 @@ pub(super) struct Pointer {
 }
 
 pub(super) struct Catalog {
-    path: PathBuf,
+    disk: Arc<dyn SharedDisk>,
     state: Mutex<State>,
 }
 
 struct State {
-    file: Arc<File>,
+    file: Arc<dyn OpenFile>,
     /// The used ones come first.
     slots: Vec<Option<Pointer>>,
 }
 
 impl Catalog {
     /// Creates an empty catalog if the folder has none.
-    pub(super) fn open(folder: &Path) -> Result<(Self, Vec<Pointer>), StoreError> {
-        let path = folder.join(NAME);
-        let state = if path.exists() {
-            let slots = decode(&fs::read(&path)?)?;
-            let file = File::options().write(true).open(&path)?;
-            // A process that was killed may have left a commit unsynced, and it is about to be relied on.
-            file.sync_data().and_then(|()| small_file::sync_parent(&path)).map_err(StoreError::Disk)?;
-            State { file: Arc::new(file), slots }
-        } else {
-            State::write(&path, vec![None; FIRST_SLOTS])?
+    pub(super) fn open(disk: Arc<dyn SharedDisk>) -> Result<(Self, Vec<Pointer>), StoreError> {
+        let state = match disk.open(NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                State::write(&*disk, vec![None; FIRST_SLOTS])?
+            }
+            opened => {
+                let file = opened?;
+                let mut bytes = vec![0; file.length()? as usize];
+                file.read(0, &mut bytes)?;
+                let slots = decode(&bytes)?;
+                // A process that was killed may have left a commit unsynced, and it is about to be relied on.
+                file.sync().and_then(|()| disk.sync_names()).map_err(StoreError::Disk)?;
+                State { file: file.into(), slots }
+            }
         };
         let pointers = state.slots.iter().flatten().copied().collect();
-        Ok((Self { path, state: Mutex::new(state) }, pointers))
+        Ok((Self { disk, state: Mutex::new(state) }, pointers))
     }
 
     /// Durable when it returns. Fails with [`StoreError::Full`] only if nothing changed.
@@ -62,22 +65,27 @@ impl Catalog {
         let fits = |slot: &Option<Pointer>| slot.is_none_or(|used| used.file.shard == pointer.file.shard);
         let number = state.slots.iter().position(fits).unwrap_or(state.slots.len());
         if number == state.slots.len() {
-            *state = State::write(&self.path, [state.slots.clone(), vec![None; number]].concat())?;
+            *state = State::write(&*self.disk, [state.slots.clone(), vec![None; number]].concat())?;
         }
         let slot = encode(Some(pointer), number, state.slots.len());
-        state.file.write_all_at(&slot, (number * SLOT_BYTES) as u64)?;
+        state.file.write((number * SLOT_BYTES) as u64, &slot)?;
         state.slots[number] = Some(pointer);
         let file = state.file.clone();
         drop(state);
-        file.sync_data().map_err(StoreError::Disk)
+        file.sync().map_err(StoreError::Disk)
     }
 }
 
 impl State {
-    fn write(path: &Path, slots: Vec<Option<Pointer>>) -> Result<Self, StoreError> {
+    fn write(disk: &dyn SharedDisk, slots: Vec<Option<Pointer>>) -> Result<Self, StoreError> {
         let bytes = slots.iter().enumerate().flat_map(|(number, slot)| encode(*slot, number, slots.len()));
-        small_file::replace_exactly(path, &bytes.collect::<Vec<u8>>())?;
-        Ok(Self { file: Arc::new(File::options().write(true).open(path)?), slots })
+        let draft_name = format!("{NAME}{DRAFT}");
+        let draft = disk.create(&draft_name)?;
+        draft.write(0, &bytes.collect::<Vec<u8>>())?;
+        draft.sync()?;
+        disk.rename(&draft_name, NAME)?;
+        disk.sync_names()?;
+        Ok(Self { file: disk.open(NAME)?.into(), slots })
     }
 }
 

@@ -25,7 +25,7 @@ mod value;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::{ControlFlow, Range};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
@@ -35,6 +35,7 @@ use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use trellis_replica::store::{Row, Store, Table};
 
+use crate::disk::{FileDisk, SharedDisk};
 use crate::small_file;
 use cache::Cache;
 use catalog::{Catalog, Pointer};
@@ -55,6 +56,37 @@ pub struct StoreOptions {
     /// For indexes; about ten bytes for each row hold them all. With less, a read may cost several.
     /// Each scan or write in progress takes up to 3 MiB besides, plus a few times the size of any very large row.
     pub memory_bytes: usize,
+}
+
+/// When the store starts a new piece, patches and merges. Files written with any sizes can be read with any other.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    block_bytes: usize,
+    section_rows: usize,
+    /// A read may have to ask every run, so beyond this many the youngest are merged within the file.
+    max_runs: usize,
+    /// A file that has grown by less is never due for a rewrite.
+    min_growth_bytes: u64,
+    /// From this size on, writing an object whole costs more than reading it to see what has changed.
+    patched_from_bytes: usize,
+}
+
+impl Sizes {
+    pub const USUAL: Self = Self {
+        block_bytes: 2 << 10,
+        section_rows: 256,
+        max_runs: 12,
+        min_growth_bytes: 32 << 10,
+        patched_from_bytes: 16 << 10,
+    };
+    /// So small that a simulation's few rows fill many sections, and are patched and merged all the time.
+    pub const TINY: Self = Self {
+        block_bytes: 128,
+        section_rows: 4,
+        max_runs: 3,
+        min_growth_bytes: 4 << 10,
+        patched_from_bytes: 64,
+    };
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -91,7 +123,8 @@ pub struct StoreStats {
 
 /// Shared by all threads. Reads never wait for writes, and writes to different shards not for each other.
 pub struct ObjectStore {
-    folder: PathBuf,
+    disk: Arc<dyn SharedDisk>,
+    sizes: Sizes,
     catalog: Catalog,
     cache: Cache,
     /// Each shard as last committed. A reader keeps what it took, even once the file is removed.
@@ -115,25 +148,34 @@ impl ObjectStore {
     }
 
     pub(crate) fn open(folder: &Path, options: StoreOptions) -> Result<Self, StoreError> {
-        if folder.join(CONDEMNED).exists() {
+        allow_a_file_for_each_shard();
+        Self::open_on(Arc::new(FileDisk::open(folder)?), options, Sizes::USUAL)
+    }
+
+    /// Opens the store that `disk` holds, or an empty one. A node goes through [`DataFolder`](crate::DataFolder).
+    pub fn open_on(
+        disk: Arc<dyn SharedDisk>,
+        options: StoreOptions,
+        sizes: Sizes,
+    ) -> Result<Self, StoreError> {
+        if disk.names()?.iter().any(|name| name == CONDEMNED) {
             return Err(StoreError::Damaged("it was found so in an earlier run".into()));
         }
-        allow_a_file_for_each_shard();
-        small_file::create_folder(folder)?;
-        let (catalog, pointers) = Catalog::open(folder)?;
-        let open = |at: &Pointer| Ok((at.file.shard, Arc::new(Shard::open(folder, at.file, at.manifest)?)));
+        let (catalog, pointers) = Catalog::open(disk.clone())?;
+        let open =
+            |at: &Pointer| Ok((at.file.shard, Arc::new(Shard::open(&*disk, at.file, sizes, at.manifest)?)));
         let shards = pointers.iter().map(open).collect::<Result<_, StoreError>>()?;
 
         // A crash during a rewrite leaves either the unfinished file or the replaced one.
-        let current: HashSet<PathBuf> = pointers.iter().map(|pointer| pointer.file.path(folder)).collect();
-        for entry in fs::read_dir(folder)? {
-            let path = entry?.path();
-            if !current.contains(&path) && !path.ends_with(catalog::NAME) {
-                fs::remove_file(path)?;
+        let current: HashSet<String> = pointers.iter().map(|pointer| pointer.file.name()).collect();
+        for name in disk.names()? {
+            if !current.contains(&name) && name != catalog::NAME {
+                disk.remove(&name)?;
             }
         }
         Ok(Self {
-            folder: folder.to_owned(),
+            disk,
+            sizes,
             catalog,
             cache: Cache::new(options.memory_bytes),
             shards: RwLock::new(shards),
@@ -210,7 +252,9 @@ impl ObjectStore {
     fn append(&self, number: u32, rows: &[Row]) -> Result<(), StoreError> {
         let old = match self.shard(number) {
             Some(shard) => shard,
-            None => Arc::new(Shard::create(&self.folder, FileId { shard: number, generation: 0 })?),
+            None => {
+                Arc::new(Shard::create(&*self.disk, FileId { shard: number, generation: 0 }, self.sizes)?)
+            }
         };
         match old.with_rows(&self.cache, rows).and_then(|new| self.commit(&old, new)) {
             Ok(bytes) => {
@@ -229,8 +273,8 @@ impl ObjectStore {
     /// The looseness at which a write cannot leave its shard to [`Self::tidy`]. It shrinks as the disk fills, and
     /// is gone while there is still room for the store twice over.
     fn leeway(&self) -> f64 {
-        let disk = rustix::fs::statvfs(&self.folder).ok().filter(|_| self.defers_rewrites.load(Relaxed));
-        let free = disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let disk = self.disk.space().ok().filter(|_| self.defers_rewrites.load(Relaxed));
+        let free = disk.map_or(0, |disk| disk.free);
         (free as f64 / self.stats().disk_bytes.max(1) as f64 - 1.0).clamp(1.0, MOST_LEEWAY)
     }
 
@@ -238,7 +282,7 @@ impl ObjectStore {
     fn rewrite_if(&self, number: u32, due: impl Fn(&Shard) -> bool) -> Result<bool, StoreError> {
         let Some(old) = self.shard(number).filter(|shard| due(shard)) else { return Ok(false) };
         let id = FileId { shard: number, generation: old.file.id.generation.wrapping_add(1) };
-        let rewritten = Shard::create(&self.folder, id)
+        let rewritten = Shard::create(&*self.disk, id, self.sizes)
             .and_then(|next| old.rewritten(&next, &self.cache, self.expired_before.load(Relaxed)))
             .and_then(|new| self.commit(&old, new));
         let unused = match rewritten {
@@ -249,7 +293,7 @@ impl ObjectStore {
             Err(StoreError::Full) => id,
             Err(error) => return Err(error),
         };
-        match fs::remove_file(unused.path(&self.folder)) {
+        match self.disk.remove(&unused.name()) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(StoreError::Disk(error)),
             _ => Ok(unused != id),
         }

@@ -2,15 +2,12 @@
 //!
 //! The checksum also covers the piece's place, so bytes that the disk put elsewhere are damage too.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::StoreError;
-use crate::reclaim;
+use super::{Sizes, StoreError};
+use crate::disk::{OpenFile, SharedDisk};
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
 /// A sync of the log waits for whatever the disk was given before it, so the disk is never given much.
@@ -37,10 +34,6 @@ pub(super) struct FileId {
 }
 
 impl FileId {
-    pub(super) fn path(self, folder: &Path) -> PathBuf {
-        folder.join(self.name())
-    }
-
     pub(super) fn name(self) -> String {
         format!("shard-{}.{}", self.shard, self.generation)
     }
@@ -52,36 +45,29 @@ impl FileId {
 
 pub(super) struct ShardFile {
     pub(super) id: FileId,
-    file: File,
-}
-
-/// A file is removed once the catalog has given it up, and this is the last reader letting go.
-impl Drop for ShardFile {
-    fn drop(&mut self) {
-        if reclaim::is_worthwhile(&self.file)
-            && let Ok(file) = self.file.try_clone()
-        {
-            reclaim::gradually(file);
-        }
-    }
+    pub(super) sizes: Sizes,
+    file: Box<dyn OpenFile>,
 }
 
 impl ShardFile {
-    pub(super) fn create(folder: &Path, id: FileId) -> Result<Self, StoreError> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(true).open(id.path(folder))?;
-        Ok(Self { id, file })
+    pub(super) fn create(disk: &dyn SharedDisk, id: FileId, sizes: Sizes) -> Result<Self, StoreError> {
+        Ok(Self { id, sizes, file: disk.create(&id.name())? })
     }
 
     /// Opens a file that was committed up to `length`.
-    pub(super) fn open(folder: &Path, id: FileId, length: u64) -> Result<Self, StoreError> {
-        let file = match File::options().read(true).write(true).open(id.path(folder)) {
+    pub(super) fn open(
+        disk: &dyn SharedDisk,
+        id: FileId,
+        sizes: Sizes,
+        length: u64,
+    ) -> Result<Self, StoreError> {
+        let file = match disk.open(&id.name()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Err(StoreError::Damaged(format!("{} is missing", id.name())));
             }
-            other => Self { id, file: other? },
+            other => Self { id, sizes, file: other? },
         };
-        if file.file.metadata()?.len() < length {
+        if file.file.length()? < length {
             return Err(file.damaged(length));
         }
         Ok(file)
@@ -99,7 +85,7 @@ impl ShardFile {
     /// For several pieces in a row, which the caller must [`check`](Self::check) one by one.
     pub(super) fn read_unchecked(&self, extent: Extent, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
         bytes.resize(extent.length as usize, 0);
-        self.file.read_exact_at(bytes, extent.offset).map_err(|error| {
+        self.file.read(extent.offset, bytes).map_err(|error| {
             let bad_sector = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
             if bad_sector || error.kind() == io::ErrorKind::UnexpectedEof {
                 self.damaged(extent.offset)
@@ -119,7 +105,7 @@ impl ShardFile {
 
     /// Gives back the room that an unfinished write took, if it can. Nothing points there either way.
     pub(super) fn discard_from(&self, offset: u64) {
-        let _ = self.file.set_len(offset);
+        let _ = self.file.truncate(offset);
     }
 
     pub(super) fn damaged(&self, offset: u64) -> StoreError {
@@ -149,6 +135,10 @@ impl<'a> Appender<'a> {
         Self { file, buffer: Vec::new(), buffer_offset: offset, piece_start: 0 }
     }
 
+    pub(super) fn sizes(&self) -> Sizes {
+        self.file.sizes
+    }
+
     /// What is added to this becomes part of the unfinished piece.
     pub(super) fn piece(&mut self) -> &mut Vec<u8> {
         &mut self.buffer
@@ -175,12 +165,12 @@ impl<'a> Appender<'a> {
     }
 
     pub(super) fn sync(&mut self) -> Result<(), StoreError> {
-        self.file.file.write_all_at(&self.buffer, self.buffer_offset)?;
+        self.file.file.write(self.buffer_offset, &self.buffer)?;
         self.buffer_offset += self.buffer.len() as u64;
         self.buffer.clear();
         self.piece_start = 0;
         // Never "full", whatever the cause: a failed sync must not be tried again.
-        self.file.file.sync_data().map_err(StoreError::Disk)
+        self.file.file.sync().map_err(StoreError::Disk)
     }
 }
 

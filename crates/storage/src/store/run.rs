@@ -20,9 +20,7 @@ use super::StoreError;
 use super::piece::{Appender, Extent, Fields, put_number};
 use super::value::Value;
 
-const BLOCK_BYTES: usize = 2 << 10;
 const SECTION_BYTES: u64 = 128 << 10;
-const SECTION_ROWS: usize = 256;
 
 const PATCH: u8 = 0;
 
@@ -97,10 +95,10 @@ impl<'a, 'file> RunWriter<'a, 'file> {
         self.run.deletions += u64::from(value.is_none());
         self.run.latest = self.run.latest.max(value.and_then(recorded_at));
 
-        if self.out.piece_bytes() >= BLOCK_BYTES {
+        if self.out.piece_bytes() >= self.out.sizes().block_bytes {
             self.finish_block()?;
         }
-        if self.fingerprints.len() == SECTION_ROWS
+        if self.fingerprints.len() == self.out.sizes().section_rows
             || self.out.piece_offset() - self.section_start >= SECTION_BYTES
         {
             self.finish_section()?;

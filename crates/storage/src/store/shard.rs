@@ -6,32 +6,25 @@
 //! Nothing here commits; that is the catalog's part.
 
 use std::ops::ControlFlow;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use trellis_replica::store::{Row, Table};
 
-use super::StoreError;
 use super::cache::Cache;
 use super::merge::{Walk, merge};
 use super::patch;
 use super::piece::{Appender, Extent, Fields, FileId, ShardFile, put_number};
 use super::run::{Directory, Entry, Fingerprint, Run, RunWriter, fingerprint, next_entry, recorded_at};
 use super::value::Value;
+use super::{Sizes, StoreError};
+use crate::disk::SharedDisk;
 
 const TABLES: [Table; 3] = [Table::Objects, Table::Outcomes, Table::Bases];
-
-/// A read may have to ask every run, so beyond this many the youngest are merged within the file.
-const MOST_RUNS: usize = 12;
 
 /// How much a file may grow before it is rewritten, in percent: this trades disk for CPU. Each file draws
 /// its own figure, so that shards do not all reach their largest, or get rewritten, at the same time.
 const GROWTH_PERCENT: std::ops::Range<u64> = 10..38;
-const LEAST_GROWTH_BYTES: u64 = 32 << 10;
-
-/// From this size on, writing an object whole costs more than reading it to see what has changed.
-const PATCHED_FROM_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Default)]
 struct Manifest {
@@ -85,14 +78,19 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub(super) fn create(folder: &Path, id: FileId) -> Result<Self, StoreError> {
-        let file = Arc::new(ShardFile::create(folder, id)?);
-        crate::small_file::sync_parent(&id.path(folder)).map_err(StoreError::Disk)?;
+    pub(super) fn create(disk: &dyn SharedDisk, id: FileId, sizes: Sizes) -> Result<Self, StoreError> {
+        let file = Arc::new(ShardFile::create(disk, id, sizes)?);
+        disk.sync_names().map_err(StoreError::Disk)?;
         Ok(Self { file, manifest_at: Extent { offset: 0, length: 0 }, manifest: Manifest::default() })
     }
 
-    pub(super) fn open(folder: &Path, id: FileId, manifest_at: Extent) -> Result<Self, StoreError> {
-        let file = Arc::new(ShardFile::open(folder, id, manifest_at.end())?);
+    pub(super) fn open(
+        disk: &dyn SharedDisk,
+        id: FileId,
+        sizes: Sizes,
+        manifest_at: Extent,
+    ) -> Result<Self, StoreError> {
+        let file = Arc::new(ShardFile::open(disk, id, sizes, manifest_at.end())?);
         let manifest = Manifest::decode(&file.read(manifest_at)?, manifest_at.offset);
         Ok(Self { manifest: manifest.ok_or_else(|| file.damaged(manifest_at.offset))?, file, manifest_at })
     }
@@ -166,7 +164,7 @@ impl Shard {
         let mut manifest = self.manifest.clone();
         for rows in rows.chunk_by(|a, b| a.table == b.table) {
             let runs = &mut manifest.runs[rows[0].table as usize];
-            if runs.len() >= MOST_RUNS {
+            if runs.len() >= self.file.sizes.max_runs {
                 let young = runs.split_off(first_young(runs));
                 let has_older_runs = !runs.is_empty();
                 let walk = Walk { has_older_runs, ..Walk::default() };
@@ -192,7 +190,8 @@ impl Shard {
 
     /// A patch that is worth writing instead of the row, and how much of it is no garbage because the row has grown.
     fn patch_for(&self, cache: &Cache, row: &Row) -> Result<Option<(Vec<u8>, i64)>, StoreError> {
-        let is_large = |value: &&[u8]| row.table == Table::Objects && value.len() >= PATCHED_FROM_BYTES;
+        let is_large =
+            |value: &&[u8]| row.table == Table::Objects && value.len() >= self.file.sizes.patched_from_bytes;
         let Some(new) = row.value.as_deref().filter(is_large) else { return Ok(None) };
         let Some(old) = self.get(cache, row.table, &row.key)? else { return Ok(None) };
         let patch = patch::between(&old, new);
@@ -234,7 +233,8 @@ impl Shard {
         let garbage = deleted.fold(self.bytes() - self.manifest.first_bytes, u64::saturating_add);
         let percent =
             GROWTH_PERCENT.start + self.file.id.scramble(0) % (GROWTH_PERCENT.end - GROWTH_PERCENT.start);
-        garbage as f64 / LEAST_GROWTH_BYTES.max(self.manifest.first_bytes / 100 * percent) as f64
+        garbage as f64
+            / self.file.sizes.min_growth_bytes.max(self.manifest.first_bytes / 100 * percent) as f64
     }
 
     /// Becomes true at most about once in the life of an outcome, since a rewrite leaves one run that
