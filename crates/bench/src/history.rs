@@ -109,6 +109,7 @@ impl Recorder {
 
     pub fn shards_begin_to_move(&self) {
         self.sink.shards_move.store(true, SeqCst);
+        self.sink.send(Setup { shards_move: true, ..Setup::default() });
     }
 
     pub fn disk_lost(&self, node: &str, since: Option<Instant>, at: Instant) {
@@ -142,7 +143,7 @@ impl Sink {
     fn convert(&self, attempt: &trellis_client::Attempt<'_>) -> Attempt {
         let (node, region) = (attempt.node.name.as_str().into(), attempt.node.region.as_str().into());
         let passed_on = attempt.passed_on || self.shards_move.load(SeqCst);
-        let route = Route { session: attempt.session, node, region, passed_on };
+        let route = Route { session: attempt.session, node, region, passed_on, ..Route::default() };
         Attempt::sent(route, self.micros(attempt.sent), attempt.call)
             .answered(self.micros(attempt.ended) + 1, attempt.answer)
     }

@@ -9,6 +9,7 @@ pub struct Circumstances {
     uncertainty_us: u64,
     pub node_clocks_skewed: bool,
     no_replica_excused: bool,
+    shards_move: bool,
     pub outcome_memory_us: u64,
     pub edit_memory_us: u64,
     disks: Vec<DiskFault>,
@@ -53,7 +54,10 @@ impl Circumstances {
                 let for_good = matches!(fault, Fault::DiskLost { .. });
                 Some(DiskFault { node: node.clone(), since_us: *since_us, at_us: *at_us, for_good })
             }
-            Fault::Cut { .. } | Fault::Stopping { .. } | Fault::Other { .. } => None,
+            Fault::DiskDamaged { node, since_us, at_us } => {
+                Some(DiskFault { node: node.clone(), since_us: *since_us, at_us: *at_us, for_good: true })
+            }
+            _ => None,
         });
         let (mut sides, mut stops) = (Vec::new(), Vec::new());
         for fault in faults {
@@ -69,6 +73,7 @@ impl Circumstances {
             uncertainty_us: setup.clock_uncertainty_us,
             node_clocks_skewed: setup.node_clocks_skewed,
             no_replica_excused: setup.no_replica_excused,
+            shards_move: setup.shards_move,
             outcome_memory_us: setup.outcome_memory_us.unwrap_or(OUTCOME_MEMORY_US),
             edit_memory_us: setup.edit_memory_us.unwrap_or(EDIT_MEMORY_US),
             disks: disks.collect(),
@@ -109,13 +114,22 @@ impl Circumstances {
         self.disks.iter().any(|disk| !self.precedes(us, disk.at_us))
     }
 
+    /// Whether the node that served the attempt may have been refilling an empty disk, without the list so far.
+    pub fn may_lack_list(&self, attempt: &Attempt) -> bool {
+        let by_faults = || (attempt.route.passed_on && self.shards_move) || self.on_wrong_disk(attempt);
+        attempt.route.has_list.map_or_else(by_faults, |has_list| !has_list)
+    }
+
     pub fn may_lack_replica(&self, attempt: &Attempt) -> bool {
         let was_stopping = |(node, since_us, until_us): &(Text, u64, u64)| {
             *node == attempt.route.node
                 && !self.precedes(attempt.answered_us, *since_us)
                 && !self.precedes(*until_us, attempt.sent_us)
         };
-        self.no_replica_excused || attempt.route.passed_on || self.stops.iter().any(was_stopping)
+        self.no_replica_excused
+            || self.may_lack_list(attempt)
+            || attempt.route.passed_on
+            || self.stops.iter().any(was_stopping)
     }
 
     /// The sides of cuts that the attempt was sent into.

@@ -69,6 +69,7 @@ mod circumstances;
 mod command;
 pub mod history;
 mod in_memory;
+mod library;
 mod list;
 mod on_disk;
 mod promise;

@@ -32,6 +32,7 @@ const CHUNK_BYTES: u64 = 1 << 20;
 enum Label {
     Setup(IgnoredAny),
     Attempt { list: Text },
+    Call { list: Text },
     Fault(IgnoredAny),
 }
 
@@ -80,7 +81,7 @@ fn deal(file: &Path, spill: &Spill, piles: &[Mutex<Pile>], notes: &Mutex<History
     let chunks = std::iter::from_fn(|| read_chunk(&mut input).transpose());
     chunks.par_bridge().try_for_each(|chunk| {
         for line in lines(&chunk?) {
-            if let Label::Attempt { list } = parse_line(line)? {
+            if let Label::Attempt { list } | Label::Call { list } = parse_line(line)? {
                 let pile = &piles[trellis_api::shard_of(&list, piles.len() as u32) as usize];
                 spill.push(&mut pile.lock().unwrap_or_else(PoisonError::into_inner), line)?;
             } else {
@@ -104,7 +105,7 @@ fn check_pile(pile: Pile, spill: &Spill, run: &Circumstances) -> Result<(Report,
     for record in parse::<Record>(pile, spill) {
         history.push(record?);
     }
-    let (report, stamped) = check_lists(&history.attempts, run, false);
+    let (report, stamped) = check_lists(&history, run, false);
     let mut stamp_pile = Pile::default();
     for outcome in &stamped {
         spill.push(&mut stamp_pile, &serde_json::to_vec(outcome)?)?;

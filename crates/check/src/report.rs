@@ -223,7 +223,10 @@ impl fmt::Display for Violation {
             let last = if attempt.is_final { " (final)" } else { "" };
             let (sent, session, node) = (seconds(attempt.sent_us), route.session, &route.node);
             writeln!(f, "  {sent}..{until} session {session} at {node}, list {list}{last}")?;
-            writeln!(f, "      sent {} id={id} token={token}", json(call)?)?;
+            let numbered = attempt.numbered.as_ref().map(|it| format!(" {}#{}", it.writer, it.number));
+            let only_seen = if attempt.only_seen { " only_seen" } else { "" };
+            let manner = numbered.unwrap_or_default() + only_seen;
+            writeln!(f, "      sent {}{manner} id={id} token={token}", json(call)?)?;
             writeln!(f, "      got  {}", json(answer)?)?;
         }
         Ok(())

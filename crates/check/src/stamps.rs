@@ -37,6 +37,8 @@ impl Stamped {
             id: id.clone(),
             token: Text::default(),
             call: call.clone(),
+            numbered: None,
+            only_seen: false,
             answer: Answer::Recorded { token: Text::default(), outcome: Box::new(outcome) },
             is_final: false,
         };

@@ -6,7 +6,7 @@ use trellis_api as api;
 use trellis_api::request::Call as ApiCall;
 use trellis_api::response::Answer as ApiAnswer;
 
-use super::{Answer, Attempt, Call, Code, List, Outcome, Receipt, Route, SyncLevel, Text, Verdict};
+use super::{Answer, Attempt, Call, Code, List, Numbered, Outcome, Receipt, Route, SyncLevel, Text, Verdict};
 
 impl Attempt {
     /// An attempt that has had no answer so far. Record it as it is if none comes.
@@ -48,8 +48,16 @@ impl Attempt {
             other => panic!("a history is of lists, and {other:?} is not about one"),
         };
         let (list, id, token) = (text(list), text(id), text(token));
-        let answer = Answer::None;
-        Self { route, sent_us, answered_us: sent_us, list, id, token, call, answer, is_final: false }
+        let (writer, number, only_seen) = match request {
+            ApiCall::Add(edit) => (edit.writer.as_str(), edit.number, edit.only_seen),
+            ApiCall::Change(edit) => (edit.writer.as_str(), edit.number, edit.only_seen),
+            ApiCall::Set(edit) => (edit.writer.as_str(), edit.number, edit.only_seen),
+            ApiCall::Remove(edit) => (edit.writer.as_str(), edit.number, edit.only_seen),
+            _ => ("", 0, false),
+        };
+        let numbered = (!writer.is_empty() || number > 0).then(|| Numbered { writer: text(writer), number });
+        let (answered_us, answer, is_final) = (sent_us, Answer::None, false);
+        Self { route, sent_us, answered_us, list, id, token, call, numbered, only_seen, answer, is_final }
     }
 
     #[must_use]
@@ -59,7 +67,7 @@ impl Attempt {
         if let ApiAnswer::Edited(api::Edited { id, .. }) | ApiAnswer::Decided(api::Decided { id, .. }) =
             answer
         {
-            if self.id.is_empty() {
+            if self.id.is_empty() && self.numbered.is_none() {
                 self.id = text(id);
             } else if !self.id.eq_ignore_ascii_case(id) {
                 self.answer = Answer::Malformed(format!("another id than the one sent: {answer:?}"));

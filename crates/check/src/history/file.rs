@@ -39,7 +39,7 @@ impl Writer {
         Ok(Self { out: BufWriter::with_capacity(BUFFER_BYTES, sink) })
     }
 
-    /// Takes a `Setup`, an `Attempt` or a `Fault`.
+    /// Takes a `Setup`, an `Attempt`, a `LibraryCall` or a `Fault`.
     pub fn write(&mut self, record: impl Into<Record>) -> io::Result<()> {
         let mut line = serde_json::to_vec(&record.into())?;
         line.push(b'\n');
@@ -96,6 +96,7 @@ impl History {
         writer.write(self.setup.clone())?;
         self.faults.iter().try_for_each(|fault| writer.write(fault.clone()))?;
         self.attempts.iter().try_for_each(|attempt| writer.write(attempt.clone()))?;
+        self.calls.iter().try_for_each(|call| writer.write(call.clone()))?;
         writer.finish()
     }
 }

@@ -84,6 +84,22 @@ impl Call {
         }
     }
 
+    /// A retry may ask for another `sync` and still be the same request.
+    pub fn is_same_request(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Claim { item, shopper, .. }, Self::Claim { item: its_item, shopper: its_shopper, .. })
+            | (
+                Self::Release { item, shopper, .. },
+                Self::Release { item: its_item, shopper: its_shopper, .. },
+            ) => item == its_item && shopper == its_shopper,
+            (
+                Self::Checkout { shopper, round, .. },
+                Self::Checkout { shopper: its_shopper, round: its_round, .. },
+            ) => shopper == its_shopper && round == its_round,
+            _ => self == other,
+        }
+    }
+
     pub fn is_edit(&self) -> bool {
         matches!(self, Self::Add { .. } | Self::Change { .. } | Self::Set { .. } | Self::Remove { .. })
     }

@@ -9,13 +9,18 @@
 //! 3. **A [`Fault`] for every disk that lost synced writes.** Nothing else excuses a missing edit.
 //! 4. **Final reads**: once all is healed and quiet, a read of each list at each replica,
 //!    marked [`Attempt::is_final`].
+//!
+//! A recorder that sits above a client library sees no attempts. It writes a [`LibraryCall`] for each call instead.
 
 mod api;
 mod file;
+mod library;
 mod message;
 
 pub use file::{Reader, Writer};
 pub(crate) use file::{is_compressed, open};
+pub(crate) use library::Ending;
+pub use library::LibraryCall;
 pub use message::{Answer, Call, Code, List, Outcome, Receipt, SyncLevel, Verdict};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +31,7 @@ pub type Text = compact_str::CompactString;
 pub struct History {
     pub setup: Setup,
     pub attempts: Vec<Attempt>,
+    pub calls: Vec<LibraryCall>,
     pub faults: Vec<Fault>,
 }
 
@@ -34,6 +40,7 @@ impl History {
         match record.into() {
             Record::Setup(setup) => self.setup.merge(&setup),
             Record::Attempt(attempt) => self.attempts.push(attempt),
+            Record::Call(call) => self.calls.push(call),
             Record::Fault(fault) => self.faults.push(fault),
         }
     }
@@ -46,6 +53,7 @@ impl History {
 pub enum Record {
     Setup(Setup),
     Attempt(Attempt),
+    Call(LibraryCall),
     Fault(Fault),
 }
 
@@ -58,6 +66,12 @@ impl From<Setup> for Record {
 impl From<Attempt> for Record {
     fn from(attempt: Attempt) -> Self {
         Self::Attempt(attempt)
+    }
+}
+
+impl From<LibraryCall> for Record {
+    fn from(call: LibraryCall) -> Self {
+        Self::Call(call)
     }
 }
 
@@ -78,6 +92,8 @@ pub struct Setup {
     pub node_clocks_skewed: bool,
     /// Nodes may have been asked to stop, or for lists that they do not hold, with nothing in the history to say so.
     pub no_replica_excused: bool,
+    /// Shards may have moved, so a request that was passed on may have ended at a node that was still copying its list.
+    pub shards_move: bool,
     /// How long the cluster remembers an outcome, if not the default hour.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcome_memory_us: Option<u64>,
@@ -93,6 +109,7 @@ impl Setup {
         self.clock_uncertainty_us = self.clock_uncertainty_us.max(other.clock_uncertainty_us);
         self.node_clocks_skewed |= other.node_clocks_skewed;
         self.no_replica_excused |= other.no_replica_excused;
+        self.shards_move |= other.shards_move;
         self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);
         self.edit_memory_us = shorter(self.edit_memory_us, other.edit_memory_us);
     }
@@ -111,6 +128,13 @@ pub struct Route {
     /// Less can be demanded of such an attempt.
     #[serde(default, skip_serializing_if = "is_default")]
     pub passed_on: bool,
+    /// Whether the node had its copy of the list, or was still refilling, if the recorder can see into the node.
+    /// Otherwise that is judged from the faults.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_list: Option<bool>,
+    /// It stands for a whole [`LibraryCall`], and so for any number of attempts at any nodes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub through_library: bool,
 }
 
 /// One request to one node, and what came of it.
@@ -129,6 +153,11 @@ pub struct Attempt {
     #[serde(default, skip_serializing_if = "Text::is_empty")]
     pub token: Text,
     pub call: Call,
+    /// Of an edit that was given a place in its writer's order. Without an `id`, that is also its name.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub numbered: Option<Numbered>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub only_seen: bool,
     pub answer: Answer,
     /// A read made after every fault was healed, every other request was over, and the replicas had
     /// been given time to meet. It must show everything.
@@ -136,17 +165,35 @@ pub struct Attempt {
     pub is_final: bool,
 }
 
-/// Something that was done to the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Numbered {
+    pub writer: Text,
+    pub number: u64,
+}
+
+/// Something that was done to the cluster, or that is known of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Fault {
     /// What the node wrote between `since_us` and `at_us` is gone for good. `since_us` is 0 for a disk
-    /// that was destroyed or damaged, and when the copy was begun for one that was rolled back.
+    /// that was destroyed, and when the copy was begun for one that was rolled back.
     /// `at_us` is any moment after the node stopped using that disk and before it started again.
     DiskLost { node: Text, since_us: u64, at_us: u64 },
     /// The same, but the disk was put back before the final reads, which must show its edits.
     /// The disk that stood in for it meanwhile needs a `DiskLost` of its own.
+    ///
+    /// A node that was declared destroyed and still came back is noted so too. One that was only replaced or removed
+    /// is not: claims must hear from it, or say that they have not.
     DiskAway { node: Text, since_us: u64, at_us: u64 },
+    /// Some bytes on the node's disk went bad at `at_us`. That can cost only edits that no other disk had, and all
+    /// that the node acknowledged before `since_us` is known to have spread.
+    DiskDamaged { node: Text, since_us: u64, at_us: u64 },
+    /// The node has made up for its empty or damaged disk, which excuses nothing more. Noting it is optional and
+    /// makes the check stricter.
+    Refilled { node: Text, at_us: u64 },
+    /// Every node was up and ready, and nothing was done to any node or link. Noting it is optional too.
+    Healthy { since_us: u64, until_us: u64 },
     /// Nothing passed either way between the two sides, which name all the regions, from `since_us`
     /// to `until_us`. Noting it is optional and makes the check stricter, so err towards a short time.
     Cut { sides: [Vec<Text>; 2], since_us: u64, until_us: u64 },

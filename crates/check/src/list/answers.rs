@@ -174,7 +174,11 @@ impl<'a> Causes<'a> {
                 (true, "an edit never waits")
             }
             ErrorCode::SessionUnreachable | ErrorCode::Behind => {
-                (attempt.token.is_empty(), "no token was sent")
+                let may_be_refilling = code == ErrorCode::Behind && self.run.may_lack_list(attempt);
+                (
+                    attempt.token.is_empty() && !may_be_refilling && !attempt.route.through_library,
+                    "no token was sent",
+                )
             }
             ErrorCode::NoReplica => {
                 (!self.run.may_lack_replica(attempt), "the node holds a replica, and was not stopping")

@@ -156,6 +156,9 @@ impl<'a> Edits<'a> {
                 edit.acks.push(Ack { attempt, custody: run.custody(attempt) });
             }
         }
+        if first.route.through_library {
+            edit.copies += 1;
+        }
         if kind == Kind::Set && edit.copies > 1 {
             edit.safe_until_us = 0;
         }

@@ -60,7 +60,7 @@ impl<'a> Steps<'a> {
         let Some((answer, outcome)) = answers.next() else {
             let mut in_doubt: Vec<_> = unrefused().map(|at| attempts[at]).collect();
             in_doubt.sort_by_key(|attempt| attempt.sent_us);
-            in_doubt.dedup_by(|later, earlier| same_request(&later.call, &earlier.call));
+            in_doubt.dedup_by(|later, earlier| later.call.is_same_request(&earlier.call));
             report.kept(Promise::RefusedMeansNever, (requests().count() - unrefused().count()) as u64);
             return self.in_doubt.extend(in_doubt);
         };
@@ -89,11 +89,11 @@ impl<'a> Steps<'a> {
         };
         let mut decided = requests().filter(|&at| attempts[at].answer.outcome().is_some());
         let request = attempts[decided.next().unwrap_or(cause)];
-        if let Some(other) = decided.find(|&at| !same_request(&attempts[at].call, &request.call)) {
+        if let Some(other) = decided.find(|&at| !attempts[at].call.is_same_request(&request.call)) {
             let proof = [request.clone(), attempts[other].clone()];
             report.violated(Promise::ExactlyOnce, "two different requests were answered under one id", proof);
         }
-        let differs = |at: usize| !same_request(&attempts[at].call, &request.call);
+        let differs = |at: usize| !attempts[at].call.is_same_request(&request.call);
         if request.answer.outcome().is_none() && causes.iter().any(|&at| differs(at)) {
             // There is no telling which of the different requests the outcome is for.
             return self.in_doubt.extend(causes.iter().map(|&at| attempts[at]));
@@ -101,7 +101,9 @@ impl<'a> Steps<'a> {
         causes.retain(|at| !differs(*at));
         let sent_us = causes.iter().map(|&at| attempts[at].sent_us).min().unwrap_or(request.sent_us);
         let first_hand = match causes[..] {
-            [only] if matches!(attempts[only].answer, Answer::Decided { .. }) => Some(only),
+            [only] if matches!(attempts[only].answer, Answer::Decided { .. }) => {
+                Some(only).filter(|_| !attempts[only].route.through_library)
+            }
             _ => None,
         };
         match self.taken.entry(outcome.position) {
@@ -122,20 +124,5 @@ impl<'a> Steps<'a> {
                 ("stamps do not rise along the list", [attempts[earlier.answer], attempts[later.answer]])
             });
         }
-    }
-}
-
-/// A retry may ask for another `sync` and still be the same request.
-fn same_request(a: &Call, b: &Call) -> bool {
-    match (a, b) {
-        (Call::Claim { item, shopper, .. }, Call::Claim { item: its_item, shopper: its_shopper, .. })
-        | (Call::Release { item, shopper, .. }, Call::Release { item: its_item, shopper: its_shopper, .. }) => {
-            item == its_item && shopper == its_shopper
-        }
-        (
-            Call::Checkout { shopper, round, .. },
-            Call::Checkout { shopper: its_shopper, round: its_round, .. },
-        ) => shopper == its_shopper && round == its_round,
-        _ => false,
     }
 }

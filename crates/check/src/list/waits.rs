@@ -14,7 +14,9 @@ const OLD_CUT_US: u64 = 3_000_000;
 const PROMPT_REFUSAL_US: u64 = 1_000_000;
 
 pub fn count(timeline: &Timeline, run: &Circumstances, waits: &mut Waits) {
-    for (_, attempt) in timeline.iter().filter(|(_, attempt)| attempt.answer != Answer::None) {
+    for (_, attempt) in
+        timeline.iter().filter(|(_, it)| it.answer != Answer::None && !it.route.through_library)
+    {
         let waited_us = attempt.answered_us.saturating_sub(attempt.sent_us);
         waits.answered_too_late += u64::from(waited_us > LONGEST_WAIT_US);
         let is_old = |side: &Side| {

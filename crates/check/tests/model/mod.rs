@@ -235,7 +235,7 @@ impl<'a> ListRun<'a> {
 
     fn route(&self, session: usize, node: usize) -> Route {
         let (region, session) = (&self.store.regions[node], self.number * self.run.sessions + session as u64);
-        Route { session, node: region.clone(), region: region.clone(), passed_on: false }
+        Route { session, node: region.clone(), region: region.clone(), ..Route::default() }
     }
 }
 

@@ -1,6 +1,7 @@
 //! For each promise, short histories that keep it and break it.
 
 mod edits;
+mod library;
 mod ordered;
 mod script;
 

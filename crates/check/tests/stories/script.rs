@@ -74,7 +74,7 @@ impl Script {
             self.tokens.insert(session.into(), token.clone());
         }
         let session = session.bytes().map(u64::from).sum();
-        let route = Route { session, node: region.into(), region: region.into(), passed_on: false };
+        let route = Route { session, node: region.into(), region: region.into(), ..Route::default() };
         let id = if matches!(call, Call::Read | Call::OrderedRead) { Text::default() } else { id };
         self.history.push(Attempt {
             route,
@@ -84,6 +84,8 @@ impl Script {
             id,
             token,
             call,
+            numbered: None,
+            only_seen: false,
             answer,
             is_final,
         });

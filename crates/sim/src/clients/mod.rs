@@ -217,7 +217,7 @@ impl World {
         let session = if let Asker::Session(session) = asker { session } else { self.clients.sessions.len() };
         let (name, region) = (self.shape.name_of(node), REGIONS[self.shape.region_of(node)]);
         let route =
-            Route { session: session as u64, node: name.into(), region: region.into(), passed_on: false };
+            Route { session: session as u64, node: name.into(), region: region.into(), ..Route::default() };
         let attempt = Attempt::sent(route, self.now().as_micros() as u64, call);
         let index = self.history.attempts.len();
         self.history.push(attempt);

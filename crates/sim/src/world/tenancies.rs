@@ -72,7 +72,7 @@ impl World {
             let attempts = self.history.attempts.iter();
             let attempts = attempts.filter(|it| shard.is_none_or(|shard| shard == shard_of(&it.list)));
             let (setup, faults) = (self.history.setup.clone(), self.faults_of(shard));
-            History { setup, attempts: attempts.cloned().collect(), faults }
+            History { setup, attempts: attempts.cloned().collect(), faults, ..History::default() }
         };
         [None].into_iter().chain(parts).map(history_of).collect()
     }
