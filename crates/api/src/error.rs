@@ -9,6 +9,8 @@ use crate::{Error, ErrorCode};
 
 /// The gRPC trailer that names the error code of a failed single call.
 pub const ERROR_TRAILER: &str = "trellis-error";
+/// The one that has its [`Error::id`].
+const ID_TRAILER: &str = "trellis-id";
 
 const SPELLINGS: [(ErrorCode, &str, u16, Code); 17] = [
     (ErrorCode::Unknown, "unknown", 504, Code::DeadlineExceeded),
@@ -52,7 +54,7 @@ impl ErrorCode {
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code: code.into(), message: message.into() }
+        Self { code: code.into(), message: message.into(), id: String::new() }
     }
 }
 
@@ -69,6 +71,9 @@ impl From<Error> for Status {
         let (_, name, _, code) = SPELLINGS[error.code() as usize];
         let mut status = Status::new(code, error.message);
         status.metadata_mut().insert(ERROR_TRAILER, MetadataValue::from_static(name));
+        if let Some(id) = error.id.parse().ok().filter(|_| !error.id.is_empty()) {
+            status.metadata_mut().insert(ID_TRAILER, id);
+        }
         status
     }
 }
@@ -76,8 +81,9 @@ impl From<Error> for Status {
 impl From<Status> for Error {
     /// A status without our trailer came from the transport, so the request's fate is unknown.
     fn from(status: Status) -> Self {
-        let name = status.metadata().get(ERROR_TRAILER).and_then(|name| name.to_str().ok());
-        Self::new(name.and_then(ErrorCode::from_name).unwrap_or(ErrorCode::Unknown), status.message())
+        let trailer = |name| status.metadata().get(name).and_then(|value| value.to_str().ok());
+        let code = trailer(ERROR_TRAILER).and_then(ErrorCode::from_name).unwrap_or(ErrorCode::Unknown);
+        Self { id: trailer(ID_TRAILER).unwrap_or_default().to_owned(), ..Self::new(code, status.message()) }
     }
 }
 

@@ -14,6 +14,12 @@ mod generated {
 }
 pub use generated::*;
 
+/// An HTTP header that a client may set to anything. The node's answer repeats it, and so is known to be a node's,
+/// and to this very request.
+pub const REQUEST_HEADER: &str = "trellis-request";
+/// The HTTP header with the node's clock, in Unix milliseconds.
+pub const TIME_HEADER: &str = "trellis-time";
+
 /// `trellis.proto` as an encoded `FileDescriptorSet`.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 

@@ -48,6 +48,8 @@ macro_rules! with_request {
             Call::CounterReset($request) => $with_id,
             Call::CounterOutcome($request) => $with_id,
             Call::CounterRead($read) => $without_id,
+            Call::Join($read) => $without_id,
+            Call::CounterJoin($read) => $without_id,
         }
     };
 }
@@ -69,6 +71,8 @@ impl CallExt for Call {
             Call::CounterReset(request) => &request.counter,
             Call::CounterOutcome(request) => &request.counter,
             Call::CounterRead(request) => &request.counter,
+            Call::Join(request) => &request.list,
+            Call::CounterJoin(request) => &request.counter,
         }
     }
 
@@ -102,6 +106,7 @@ pub(crate) fn token_of(answer: &Answer) -> &str {
         Answer::CounterDecided(decided) => &decided.token,
         Answer::CounterShown(shown) => &shown.token,
         Answer::CounterRecorded(recorded) => &recorded.token,
+        Answer::Joined(joined) => &joined.token,
         Answer::Error(_) => "",
     }
 }

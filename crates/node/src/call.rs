@@ -115,6 +115,9 @@ impl Rules<'_> {
                 (&out.list, &out.token, self.order(&out.id, operation.encode(), out.sync, out.brief)?)
             }
             Read(read) => (&read.list, &read.token, reading(read.ordered)),
+            // A join is checked as a read, and then answered without a replica.
+            Join(join) => (&join.list, &join.token, Action::Read),
+            CounterJoin(join) => return self.on_counter(&join.counter, &join.token, Action::Read),
             Outcome(outcome) => {
                 (&outcome.list, &outcome.token, Action::Outcome { id: parse_id(&outcome.id)? })
             }

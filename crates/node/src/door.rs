@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use prost::Message;
 use tokio::sync::oneshot;
 use trellis_api::response::Answer;
-use trellis_api::{Error, ErrorCode, Request, Responses, request};
+use trellis_api::{Error, ErrorCode, Joined, Request, Responses, request};
 use trellis_security::Grant;
 
 use crate::call::{Call, Rules};
@@ -67,7 +67,20 @@ impl<'a> Door<'a> {
 
     /// Never `Answer::Error`.
     pub async fn ask(&self, request: &request::Call) -> Result<Answer, Error> {
-        self.submit(self.check(request)?).await?.ok_or_else(errors::unknown)
+        let call = self.check(request)?;
+        if is_join(request) {
+            return Ok(Answer::Joined(self.join(&call)));
+        }
+        let id = call.id();
+        let answer = self.submit(call).await.and_then(|answer| answer.ok_or_else(errors::unknown));
+        answer.map_err(|error| errors::naming(id, error))
+    }
+
+    /// Opening a request's tokens has joined them, so they only need a new seal.
+    fn join(&self, call: &Call) -> Joined {
+        let mut text = Vec::new();
+        self.rules.seal.token(&call.key, &call.session).write_text(&mut text);
+        Joined { token: String::from_utf8(text).expect("base64 is text") }
     }
 
     /// `None` only ends a wait for a change.
@@ -113,12 +126,13 @@ impl<'a> Door<'a> {
     fn read(&self, bytes: &[u8], sorter: &mut Sorter, at_once: &mut Vec<u8>) -> Result<(), Error> {
         match decode::<Request>(bytes) {
             // A request for nothing is a ping.
-            Ok(Request { tag: 0, call: None }) => render::encoded(at_once, 0, &[]),
+            Ok(Request { tag: 0, call: None }) => render::time(at_once, self.rules.now_unix_millis),
             Ok(Request { tag, call: None }) => {
                 let error = errors::invalid("the request has no call that this node knows; set one");
                 render::error(at_once, tag, &self.refuse(error));
             }
             Ok(Request { tag, call: Some(request) }) => match self.check(&request) {
+                Ok(call) if is_join(&request) => render::joined(at_once, tag, &self.join(&call)),
                 Ok(call) => sorter.push(tag, call),
                 Err(error) => render::error(at_once, tag, &error),
             },
@@ -129,6 +143,10 @@ impl<'a> Door<'a> {
         }
         Ok(())
     }
+}
+
+fn is_join(request: &request::Call) -> bool {
+    matches!(request, request::Call::Join(_) | request::Call::CounterJoin(_))
 }
 
 /// The next request, if the batches have bytes left. It is `None` if those bytes are no request.

@@ -1,7 +1,8 @@
 //! What clients are told when a request fails. Every message says what to do next.
 
 use trellis_api::{Error, ErrorCode};
-use trellis_replica::Refusal;
+use trellis_replica::{Refusal, RequestId};
+use uuid::Uuid;
 
 pub fn invalid(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::Invalid, message)
@@ -11,6 +12,14 @@ pub fn unknown() -> Error {
     let message =
         "no answer came in time, so this may or may not take effect; send it again under the same id";
     Error::new(ErrorCode::Unknown, message)
+}
+
+/// Without its id, a client that left the id to the node could not settle an `unknown`.
+pub fn naming(id: Option<RequestId>, mut error: Error) -> Error {
+    if let (Some(id), ErrorCode::Unknown) = (id, error.code()) {
+        error.id = Uuid::from_bytes(id.0).to_string();
+    }
+    error
 }
 
 pub fn overloaded(cause: &str) -> Error {

@@ -115,6 +115,7 @@ fn convert(answer: &ApiAnswer) -> Result<Answer, Flaw> {
         ApiAnswer::Recorded(recorded) => {
             Answer::Recorded { token: text(&recorded.token), outcome: outcome(recorded.outcome.as_ref())? }
         }
+        ApiAnswer::Joined(_) => return Err("an answer to a join of tokens"),
         ApiAnswer::CounterDecided(_) | ApiAnswer::CounterShown(_) | ApiAnswer::CounterRecorded(_) => {
             return Err("an answer about a counter");
         }

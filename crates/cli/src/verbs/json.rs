@@ -39,6 +39,7 @@ pub fn answer(answer: &Answer) -> Value {
         Answer::CounterRecorded(recorded) => {
             json!({"token": recorded.token, "outcome": recorded.outcome.as_ref().map(counter_outcome)})
         }
+        Answer::Joined(joined) => json!({"token": joined.token}),
         Answer::Error(error) => failure(&Error::Refused(error.clone())),
     })
 }

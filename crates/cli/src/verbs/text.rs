@@ -53,6 +53,7 @@ pub fn write(out: &mut impl Write, verb: &Verb, answer: &Answer, served: Option<
         Answer::CounterRecorded(recorded) => {
             recorded.outcome.iter().try_for_each(|outcome| write_taking(out, outcome, &served))
         }
+        Answer::Joined(joined) => writeln!(out, "{}", joined.token),
         Answer::Error(error) => writeln!(out, "{error}"),
     }
 }

@@ -5,6 +5,7 @@
 
 mod harness;
 
+mod answers;
 mod backups;
 mod bad_input;
 mod concurrent;

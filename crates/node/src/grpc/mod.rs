@@ -52,6 +52,7 @@ pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener)
         .route("/trellis.v1.Lists/Checkout", single(Call::Checkout))
         .route("/trellis.v1.Lists/Read", single(Call::Read))
         .route("/trellis.v1.Lists/GetOutcome", single(Call::Outcome))
+        .route("/trellis.v1.Lists/Join", single(Call::Join))
         .route("/trellis.v1.Lists/Watch", post(watch))
         .route("/trellis.v1.Lists/Pipeline", post(pipeline))
         .route("/trellis.v1.Counters/Add", single(Call::CounterAdd))
@@ -59,6 +60,7 @@ pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener)
         .route("/trellis.v1.Counters/Reset", single(Call::CounterReset))
         .route("/trellis.v1.Counters/Read", single(Call::CounterRead))
         .route("/trellis.v1.Counters/GetOutcome", single(Call::CounterOutcome))
+        .route("/trellis.v1.Counters/Join", single(Call::CounterJoin))
         .route("/trellis.v1.Cluster/GetMap", post(get_map))
         .merge(standard::routes(node.clone())?)
         .fallback(async || {
@@ -116,6 +118,7 @@ async fn answer_single(
         Answer::CounterDecided(decided) => whole(&decided),
         Answer::CounterShown(shown) => whole(&shown),
         Answer::CounterRecorded(recorded) => whole(&recorded),
+        Answer::Joined(joined) => whole(&joined),
         Answer::Error(error) => return Err(error.into()),
     }))
 }

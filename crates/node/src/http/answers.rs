@@ -26,6 +26,7 @@ impl Serialize for Json<'_, Answer> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.0 {
             Answer::Error(error) => Json(error).serialize(serializer),
+            Answer::Joined(joined) => serializer.collect_map([("token", &joined.token)]),
             Answer::Shown(shown) => Json(shown).serialize(serializer),
             Answer::Edited(edited) if edited.id.is_empty() => {
                 serializer.collect_map([("token", &edited.token)])
@@ -74,7 +75,10 @@ impl Serialize for Json<'_, Answer> {
 
 impl Serialize for Json<'_, Error> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let error = serde_json::json!({"code": self.0.code().name(), "message": self.0.message});
+        let mut error = serde_json::json!({"code": self.0.code().name(), "message": self.0.message});
+        if !self.0.id.is_empty() {
+            error["id"] = self.0.id.as_str().into();
+        }
         serializer.collect_map([("error", error)])
     }
 }

@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{HeaderValue, Method, header};
+use axum::http::{HeaderName, HeaderValue, Method, header};
 use axum::response::Redirect;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tower_http::cors::{AllowOrigin, CorsLayer};
+use trellis_api::{REQUEST_HEADER, TIME_HEADER};
 
 use crate::node::Node;
 
@@ -44,11 +45,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/", get(async || Redirect::temporary("/console")))
         .route("/v1/console", get(describe));
     parts.into_iter().chain([page]).fold(router, |router, (path, text)| {
-        let headers = [
-            (header::CONTENT_TYPE, media_type(path)),
-            (header::CONTENT_SECURITY_POLICY, POLICY),
-            (header::CACHE_CONTROL, "no-cache"),
-        ];
+        let headers = [(header::CONTENT_TYPE, media_type(path)), (header::CONTENT_SECURITY_POLICY, POLICY)];
         router.route(path, get(async move || (headers, text)))
     })
 }
@@ -85,7 +82,8 @@ pub fn for_members_pages(node: Arc<Node>) -> CorsLayer {
     CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(is_member))
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([header::AUTHORIZATION])
+        .allow_headers([header::AUTHORIZATION, HeaderName::from_static(REQUEST_HEADER)])
+        .expose_headers([REQUEST_HEADER, TIME_HEADER].map(HeaderName::from_static))
         .max_age(std::time::Duration::from_secs(600))
 }
 

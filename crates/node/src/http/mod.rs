@@ -11,10 +11,12 @@ mod requests;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use tokio::net::TcpListener;
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, REQUEST_HEADER, TIME_HEADER};
 
 use crate::door_threads::{Dealt, DoorThreads};
 use crate::errors::invalid;
@@ -31,6 +33,7 @@ pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
         .with_state(node.clone());
     let router = guard::protect(router, node.clone(), |error| Failure(error).into_response());
+    let router = router.layer(from_fn_with_state(node.clone(), label));
     let router = router.layer(console::for_members_pages(node.clone()));
     threads.serve(listener, |dealt| serve_dealt(node.clone(), router.clone(), dealt)).await
 }
@@ -40,6 +43,23 @@ async fn serve_dealt(node: Arc<Node>, router: Router, dealt: Dealt) -> anyhow::R
         Some(tls) => Ok(axum::serve(tls.listen(dealt), router).await?),
         None => Ok(axum::serve(dealt, router).await?),
     }
+}
+
+/// Adds the headers that every answer has, the guard's refusals included.
+///
+/// Whatever stands between a client and its node can give an error of its own, or an old or a stranger's answer.
+/// Only an answer that repeats the request's label is known to be none of these.
+async fn label(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+    let label = request.headers().get(REQUEST_HEADER).cloned();
+    let mut response = next.run(request).await;
+    let headers = response.headers_mut();
+    if let Some(label) = label {
+        headers.insert(REQUEST_HEADER, label);
+    }
+    headers.insert(TIME_HEADER, (node.clock().wall_micros / 1000).into());
+    // A list from a cache could lack what its reader has since been told.
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
 }
 
 async fn no_such_path(uri: axum::http::Uri) -> Failure {

@@ -6,8 +6,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use trellis_api::request::Call;
 use trellis_api::{
-    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, CounterAddRequest, CounterResetRequest,
-    CounterTakeRequest, Error, ReleaseRequest, RemoveRequest, SetRequest,
+    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, CounterAddRequest, CounterJoinRequest,
+    CounterResetRequest, CounterTakeRequest, Error, JoinRequest, ReleaseRequest, RemoveRequest, SetRequest,
 };
 
 use crate::errors::invalid;
@@ -19,6 +19,12 @@ enum Sync {
     Reachable,
     All,
     Session,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Tokens {
+    token: String,
 }
 
 /// Reads a body with an optional `id` and `token`, the given fields and no others, into local variables.
@@ -80,9 +86,10 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
             let (sync, brief) = manner(sync, brief);
             Call::Checkout(CheckoutRequest { list, id, token, round, shopper, sync, brief })
         }
+        "join" => Call::Join(JoinRequest { list, token: parse::<Tokens>(body)?.token }),
         _ => {
             return Err(invalid(
-                "a list takes add, change, set, remove, claim, release and checkout; use one",
+                "a list takes add, change, set, remove, claim, release, checkout and join; use one",
             ));
         }
     })
@@ -104,7 +111,8 @@ pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call,
             read_body!(body => id, token, sync: Option<Sync>);
             Call::CounterReset(CounterResetRequest { counter, id, token, sync: manner(sync, None).0 })
         }
-        _ => return Err(invalid("a counter takes add, take and reset; use one")),
+        "join" => Call::CounterJoin(CounterJoinRequest { counter, token: parse::<Tokens>(body)?.token }),
+        _ => return Err(invalid("a counter takes add, take, reset and join; use one")),
     })
 }
 

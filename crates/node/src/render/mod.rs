@@ -7,7 +7,7 @@
 mod counters;
 
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
-use trellis_api::{Error, Verdict};
+use trellis_api::{Error, Joined, Verdict};
 use trellis_lattice::{Key, Malformed, counter, list};
 use trellis_replica::{Answer, Frontier, Outcome, Seats, View};
 use uuid::Uuid;
@@ -34,6 +34,15 @@ pub fn same_error(out: &mut Vec<u8>, tags: &[u64], error: &Error) {
     prost::encoding::message::encode(2, error, &mut answer);
     out.reserve(tags.len() * (MOST_BYTES_AROUND + answer.len()));
     tags.iter().for_each(|tag| encoded(out, *tag, &answer));
+}
+
+/// The answer to a ping.
+pub fn time(out: &mut Vec<u8>, unix_millis: u64) {
+    Fields(out).response(0, |response| response.number(11, unix_millis));
+}
+
+pub fn joined(out: &mut Vec<u8>, tag: u64, joined: &Joined) {
+    Fields(out).response(tag, |response| prost::encoding::message::encode(10, joined, response.0));
 }
 
 /// A response whose answer is already encoded, or is empty.
@@ -110,7 +119,7 @@ impl Renderer<'_> {
             Answer::Refused(refusal) => Err(errors::refused(*refusal)),
             Answer::Unknown => Err(errors::unknown()),
         });
-        written.inspect_err(|_| out.truncate(start))
+        written.inspect_err(|_| out.truncate(start)).map_err(|error| errors::naming(self.call.id(), error))
     }
 
     fn id(&self, fields: &mut Fields, field: u8) {

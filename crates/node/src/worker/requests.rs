@@ -122,7 +122,7 @@ impl Worker {
     }
 
     pub(super) fn fail(&mut self, pending: &Pending, error: &Error) {
-        self.write_error(pending.reply, pending.tag, error);
+        self.write_error(pending.reply, pending.tag, &errors::naming(pending.call.id(), error.clone()));
         self.finish(pending);
     }
 
