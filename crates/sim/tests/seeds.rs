@@ -16,3 +16,14 @@ fn a_seed_gives_one_trace_and_another_seed_another() {
     assert_eq!(digest(7), digest(7));
     assert_ne!(digest(7), digest(8));
 }
+
+#[test]
+#[ignore = "scripts/mutate runs it: on one thread, and only as far as the first failure"]
+fn no_seed_fails() {
+    let seeds = std::env::var("SEEDS").map_or(60, |it| it.parse().expect("SEEDS is a number"));
+    for seed in 0..seeds {
+        if let Some(failure) = run(seed, Detail::Silent).failure {
+            panic!("seed {seed}: {failure}");
+        }
+    }
+}
