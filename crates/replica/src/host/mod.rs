@@ -140,6 +140,14 @@ impl<O: Object> Host<O> {
         }
     }
 
+    /// Stands for election in every shard at once, as if it had lost sight of their leaders and won the pre-vote.
+    /// Safety never rests on when elections happen, and tests use this to put one at the worst moment.
+    pub fn campaign(&mut self) {
+        for at in 0..self.shards.len() {
+            self.with_index(at, |shard, cx| shard.replica.campaign_now(cx));
+        }
+    }
+
     pub fn request(&mut self, request: Request) {
         let ticket = request.ticket;
         if self.stir(request.shard, Stirred::Objects, |shard, cx| shard.request(cx, request)).is_none() {

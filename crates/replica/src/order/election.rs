@@ -192,6 +192,12 @@ impl Replica {
         }
     }
 
+    pub fn campaign_now(&mut self, cx: &Context) {
+        if self.is_rejoined() && self.may_lead() && cx.can_write() && self.group.leading_term().is_none() {
+            self.group.raft_mut().campaign(raft::CAMPAIGN_ELECTION);
+        }
+    }
+
     /// Raft forgets its pre-votes whenever it asks again or hears from the leader, which an ailing leader may
     /// make it do more often than a round trip. So they are kept here, and handed over with the one that wins.
     pub fn note_pre_vote(&mut self, voter: Seat, for_term: u64) {

@@ -21,6 +21,8 @@
 //! | `await MESSAGES` | lets time pass until one of each name, on each link named, is held or has newly come |
 //! | `expect no MESSAGES` | none is held |
 //! | `await NODE leads\|rejoined\|settled`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
+//! | `campaign NODE`, `elect NODE` | it stands for election now, whoever leads; and time passes until it has won |
+//! | `stall log NODE` | its log syncs nothing, while its store goes on, until `mend` |
 //!
 //! Of two rules for one message the later counts. `heal` passes everything.
 
@@ -33,7 +35,7 @@ use super::{Teller, nonsense};
 use crate::dice::ms;
 use crate::failure::{Checked, demand};
 use crate::intercept::{Fate, Pattern};
-use crate::world::{Input, Step, World};
+use crate::world::{Ailment, Input, Step, Trouble, World};
 
 /// How long a story waits for something that it says will happen.
 const TIMEOUT: Duration = ms(20_000);
@@ -53,12 +55,26 @@ impl Teller {
             ["expect", "no", ..] => self.expect_none(&words[2..]),
             ["expect", node, state] => self.await_state(node, state, true, Duration::ZERO),
             ["expect", node, "not", state] => self.await_state(node, state, false, Duration::ZERO),
+            ["campaign", node] => self.campaign(node),
+            ["elect", node] => {
+                self.campaign(node).and_then(|()| self.await_state(node, "leads", true, ms(1000)))
+            }
+            ["stall", "log", node] => self.stall_log(node),
             _ => return None,
         })
     }
 
     pub(super) fn pass_everything(&mut self) -> Checked {
         if self.world.interceptor.is_idle() { Ok(()) } else { self.rule(&["Any"], Fate::Pass) }
+    }
+
+    fn campaign(&mut self, name: &str) -> Checked {
+        self.world.plan(self.node(name)?, Duration::ZERO, Step::Input(Input::Campaign));
+        self.world.run_for(ms(1))
+    }
+
+    fn stall_log(&mut self, name: &str) -> Checked {
+        self.world.begin(Trouble::Node(self.node(name)?, Ailment::StalledLog)).map(drop)
     }
 
     fn rule(&mut self, words: &[&str], fate: Fate) -> Checked {

@@ -27,6 +27,7 @@ pub enum Input {
     Finished { host: usize, done: Done },
     Map(Rc<Map>),
     Vouch,
+    Campaign,
 }
 
 pub struct Process {
@@ -152,6 +153,7 @@ impl Process {
             Input::Finished { host, done } => self.stir(host).finished(done),
             Input::Map(map) => self.place(&map),
             Input::Vouch => self.tell_all(Host::vouch),
+            Input::Campaign => self.tell_all(Host::campaign),
         }
         Ok(())
     }
