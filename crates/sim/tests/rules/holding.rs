@@ -83,17 +83,18 @@ fn a_witness_does_not_build_on_a_hold_that_it_has_only_inherited() {
         wait 3000                                # the others still take it for its earlier incarnation
         drop Change from west
         cat@west add eggs 5  -> ok
-        hold Report from north to west central
-        hold Raft to south
-        ann@central claim milk session           # north refuses it
-        await Offer from central to south
+        hold Report from north to west south
+        hold Raft to east
+        hold Rejoined from east
+        ann@south claim milk session             # north refuses it
+        await Offer from south to west north east
         pass Rejoin Lives
         await north rejoined                     # and adopts it, since all the others hold it
-        wait 60                                  # until south has heard so
-        bob@south claim eggs session             # builds on ann's as it was offered
-        await Offer from south to west
+        wait 80                                  # until east has heard so
+        bob@east claim eggs session              # builds on ann's as it was offered
+        await Offer from east to west
         deliver first Report from north to west  # the refusal lets the leader add cat's edit to ann's claim
-        await Report from west to south
+        await Report from west to east
         pass Any
         bob -> won 6
     ",
