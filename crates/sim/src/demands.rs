@@ -17,6 +17,8 @@ const VIOLATIONS_SHOWN: usize = 2;
 const LOOK_EVERY: Duration = ms(100);
 /// For a healed cluster to settle, to converge, or to fall quiet.
 const TIME_TO_RECOVER: Duration = ms(30_000);
+/// Many times what it takes to move every seat.
+const MAX_MAPS: u64 = 500;
 /// The promised age of a cut after which it is known, and how soon a refusal must then come.
 const TIME_TO_NOTICE: Duration = ms(3000);
 const TIME_TO_REFUSE: Duration = ms(1000);
@@ -27,20 +29,14 @@ impl World {
     pub fn demand_settling(&mut self) -> Checked {
         let is_settled = |world: &World| {
             let mut nodes = world.shape.nodes().filter(|node| !world.map.destroyed.contains(node));
-            !world.map.is_moving()
+            world.map.is_at_rest()
                 && nodes.all(|node| world.is_settled_everywhere(node) && !world.is_guest(node))
         };
-        let still: Vec<_> = self.map.shards().filter(|shard| !self.map.is_moving_in(*shard)).collect();
-        let are_settled = |world: &World| {
-            still
-                .iter()
-                .all(|shard| world.map.tenants(*shard).iter().all(|it| world.is_settled(it.node, *shard)))
-        };
-        let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, are_settled)?;
-        demand!(in_time, "a healthy shard did not settle", "{}", self.describe_nodes());
         // Seats move one after another, so each step of the map has the whole time to itself.
+        let first_epoch = self.map.epoch;
         while !is_settled(self) {
             let epoch = self.map.epoch;
+            demand!(epoch < first_epoch + MAX_MAPS, "the map keeps changing", "{}", self.describe_nodes());
             let moved_on = |world: &World| world.map.epoch > epoch || is_settled(world);
             let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, moved_on)?;
             demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());

@@ -22,6 +22,11 @@ impl Dice {
         self.0.random()
     }
 
+    /// From 0 up to 1.
+    pub fn fraction(&mut self) -> f64 {
+        self.0.random()
+    }
+
     pub fn chance(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.0.random_bool(probability)
     }

@@ -1,18 +1,19 @@
 //! A deterministic simulator: whole clusters on one thread, with every chance drawn from one seed.
 //!
-//! The protocol, the mesh and the log with its recovery are the real ones. The network, the disk, the
-//! object store, the clocks, the cluster map and the shell around them are simulated (`world`).
+//! The protocol, the mesh, the log, the object store and the cluster map are the real ones. The network, the
+//! disks, the clocks and the shell around them are simulated (`world`).
 //! A seed picks a cluster and some kinds of fault (`shape`), and `run` takes it through a storm
 //! (`storm`) with shoppers at work (`clients`), then heals it and demands that all is well.
 //! [`tell`] runs a written story in the same world.
 //!
-//! Left out: threads, sockets, the real object store, and passing requests on between nodes.
+//! Left out: threads, sockets, and passing requests on between nodes.
 
 mod agenda;
 mod clients;
 mod demands;
 mod dice;
 mod failure;
+mod feature;
 mod intercept;
 mod run;
 mod shape;
@@ -23,6 +24,7 @@ mod trace;
 mod world;
 
 pub use failure::Failure;
+pub use feature::Feature;
 pub use run::{Run, run};
 pub use story::tell;
 pub use sweep::{Sweep, sweep};

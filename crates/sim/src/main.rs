@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use trellis_sim::Detail;
+use trellis_sim::{Detail, Feature};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,9 @@ struct Args {
     /// How many to run at once. By default, one for each core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Give every seed these features, besides those that it draws.
+    #[arg(long, value_delimiter = ',')]
+    with: Vec<Feature>,
     /// Fail if some path that the replicas count was never taken.
     #[arg(long)]
     every_path: bool,
@@ -36,12 +39,12 @@ struct Args {
 fn main() -> ExitCode {
     let args = Args::parse();
     let clean = match args.seed {
-        Some(seed) => replay(seed, if args.messages { Detail::Messages } else { Detail::Events }),
+        Some(seed) => replay(seed, &args.with, if args.messages { Detail::Messages } else { Detail::Events }),
         None => {
             let threads = args.threads.or(std::thread::available_parallelism().ok());
             let began = Instant::now();
             let seeds = args.from..args.from.saturating_add(args.seeds);
-            let sweep = trellis_sim::sweep(seeds, threads.map_or(1, NonZeroUsize::get));
+            let sweep = trellis_sim::sweep(seeds, &args.with, threads.map_or(1, NonZeroUsize::get));
             println!("{}\n{sweep}in {:.1?}", sweep.counts, began.elapsed());
             let missed = sweep.paths_missed();
             if !missed.is_empty() {
@@ -53,8 +56,8 @@ fn main() -> ExitCode {
     if clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, detail: Detail) -> bool {
-    let run = trellis_sim::run(seed, detail);
+fn replay(seed: u64, forced: &[Feature], detail: Detail) -> bool {
+    let run = trellis_sim::run(seed, forced, detail);
     match &run.failure {
         None => println!("{}\nseed {seed} is clean; its trace is {:016x}", run.counts, run.digest),
         Some(failure) => println!("seed {seed} failed: {failure}"),

@@ -4,6 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure};
+use crate::feature::Feature;
 use crate::shape::Shape;
 use crate::trace::{Counts, Detail};
 use crate::world::World;
@@ -15,9 +16,9 @@ pub struct Run {
     pub counts: Counts,
 }
 
-pub fn run(seed: u64, detail: Detail) -> Run {
+pub fn run(seed: u64, forced: &[Feature], detail: Detail) -> Run {
     let mut dice = Dice::new(seed);
-    let mut world = World::new(Shape::draw(&mut dice), dice, detail);
+    let mut world = World::new(Shape::draw(&mut dice, forced), dice, detail);
     world.trace.event(world.now(), || format!("{:?}", world.shape));
     let failure = match catch_unwind(AssertUnwindSafe(|| live(&mut world))) {
         Ok(result) => {

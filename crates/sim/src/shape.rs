@@ -10,6 +10,7 @@ use trellis_mesh::NodeId;
 use trellis_replica::Limits;
 
 use crate::dice::{Dice, ms};
+use crate::feature::Feature;
 use crate::storm::Kind;
 
 pub const REGIONS: [&str; 5] = ["west", "central", "north", "south", "east"];
@@ -23,8 +24,12 @@ const REAL_ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 
 #[derive(Clone, Debug)]
 pub struct Shape {
+    pub features: Vec<Feature>,
     pub regions: usize,
+    /// Of the founders.
     pub nodes_per_region: usize,
+    /// The region of each node that has joined since. Nothing else here changes during a run.
+    pub joined: Vec<usize>,
     pub shards: usize,
     pub hosts: usize,
 
@@ -68,8 +73,10 @@ impl Shape {
     /// Five regions at their real distances, with nothing shrunk and no traffic of its own.
     pub fn plain() -> Self {
         Self {
+            features: Vec::new(),
             regions: 5,
             nodes_per_region: 1,
+            joined: Vec::new(),
             shards: 1,
             hosts: 1,
             tiny_limits: false,
@@ -98,7 +105,7 @@ impl Shape {
         }
     }
 
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(dice: &mut Dice, forced: &[Feature]) -> Self {
         let regions = dice.one_of(&[5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 3, 3, 1]);
         let nodes_per_region = if regions > 1 && dice.chance(0.25) { 2 } else { 1 };
         let share = dice.one_of(&[0.0, 0.15, 0.15, 0.15, 0.3, 0.3, 0.3, 0.3, 0.5, 0.5, 0.5, 1.0]);
@@ -110,8 +117,10 @@ impl Shape {
         let (lists, counters) = (dice.one_of(&[1, 1, 2, 3, 5]), dice.one_of(&[0, 0, 1]));
         let sessions_per_object = dice.within(2..=(10 / lists).min(6));
         let mut shape = Self {
+            features: Vec::new(),
             regions,
             nodes_per_region,
+            joined: Vec::new(),
             shards: dice.one_of(&[1, 1, 2, 3]),
             hosts: dice.one_of(&[1, 1, 2]),
             tiny_limits: dice.chance(0.75),
@@ -147,7 +156,35 @@ impl Shape {
         } else if regions > 1 && dice.chance(0.2) {
             shape.make_many_lives(dice);
         }
+        // A node alone has nobody to make up for any of these.
+        for feature in Feature::draw(dice, forced).into_iter().filter(|_| regions > 1) {
+            shape.widen(feature, dice);
+        }
         shape
+    }
+
+    pub fn has(&self, feature: Feature) -> bool {
+        self.features.contains(&feature)
+    }
+
+    fn widen(&mut self, feature: Feature, dice: &mut Dice) {
+        self.features.push(feature);
+        match feature {
+            Feature::Moves => {
+                self.shards = self.shards.max(dice.one_of(&[1, 2, 4]));
+                self.stress(Kind::Move);
+            }
+            Feature::LateReturns => {
+                self.nodes_per_region = 2;
+                self.stress(Kind::Replace);
+            }
+        }
+    }
+
+    /// Makes this a quarter of the faults or more.
+    fn stress(&mut self, kind: Kind) {
+        self.faults.extend(vec![kind; self.faults.len() / 3 + 1]);
+        self.storm = self.storm.max(ms(6000));
     }
 
     /// Little but rival claims on one shard, under faults so brief that the fast path keeps coming back.
@@ -184,20 +221,26 @@ impl Shape {
         Limits { edit_id_life: self.edit_id_life, ..limits }
     }
 
-    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+    pub fn founders(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
         (0..(self.regions * self.nodes_per_region) as u16).map(NodeId)
     }
 
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..(self.founders().len() + self.joined.len()) as u16).map(NodeId)
+    }
+
     pub fn region_of(&self, node: NodeId) -> usize {
-        usize::from(node.0) % self.regions
+        let number = usize::from(node.0);
+        number.checked_sub(self.founders().len()).map_or(number % self.regions, |later| self.joined[later])
     }
 
     pub fn nodes_in(&self, region: usize) -> impl Iterator<Item = NodeId> + use<> {
-        self.nodes().skip(region).step_by(self.regions)
+        self.nodes().filter(|node| self.region_of(*node) == region).collect::<Vec<_>>().into_iter()
     }
 
     pub fn name_of(&self, node: NodeId) -> String {
-        format!("{}-{}", REGIONS[self.region_of(node)], usize::from(node.0) / self.regions + 1)
+        let region = self.region_of(node);
+        format!("{}-{}", REGIONS[region], self.nodes_in(region).filter(|other| *other <= node).count())
     }
 
     pub fn majority(&self) -> usize {

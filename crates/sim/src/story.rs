@@ -23,7 +23,8 @@
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `reconnect` | ends the troubles of the network, and no others |
 //! | `copy NODE`, `wipe\|flip\|unstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
-//! | `move REGION`, `replace NODE`, `vouch NODE` | what an operator does |
+//! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
+//! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch NODE` | the map's other changes; the operator's word for a disk |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
@@ -42,8 +43,9 @@ use std::time::Duration;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{self as api};
+use trellis_map::Change;
 use trellis_mesh::{Lane, NodeId};
-use trellis_replica::{ShardId, Ticket};
+use trellis_replica::{Seat, ShardId, Ticket};
 
 use crate::clients::api_answer;
 use crate::dice::{Dice, ms};
@@ -295,8 +297,28 @@ impl Teller {
             "rollback" => world.forget(node, Forgetting::RollBack),
             "rollforward" => world.forget(node, Forgetting::RollForward),
             "vouch" => world.plan(node, ms(0), Step::Input(Input::Vouch)),
-            "move" if world.begin_move(ShardId(0), world.shape.region_of(node)) => {}
-            "replace" if world.replace(node, false) => {}
+            "move" | "replace" => {
+                let seat = world.shape.region_of(node);
+                let tenant = world.map.tenants(ShardId(0))[seat].node;
+                let leaver = if verb == "move" { tenant } else { node };
+                // One that left earlier is taken back, unless the region has another to move to.
+                if world.map.active(Seat(seat as u8)) == [leaver]
+                    && let Some(other) = world.shape.nodes_in(seat).find(|other| *other != leaver)
+                {
+                    decree(world, Change::Readmit(other))?;
+                }
+                decree(world, Change::Leave(leaver))?;
+                world.hurry_moves(verb == "replace");
+            }
+            "join" => drop(world.join(world.shape.region_of(node))?.ok_or_else(|| nonsense(verb))?),
+            "lose" => decree(world, Change::Lose(node))?,
+            "dismiss" => decree(world, Change::Dismiss { node, destroyed: false })?,
+            "readmit" => decree(world, Change::Readmit(node))?,
+            "destroy" => {
+                decree(world, Change::Dismiss { node, destroyed: true })?;
+                world.begin(Trouble::Node(node, Ailment::Down))?;
+                world.note_disk_lost(node, Duration::ZERO);
+            }
             _ => return Err(nonsense(verb)),
         }
         Ok(())
@@ -310,6 +332,10 @@ impl Teller {
         let node = if name == "leader" { self.world.leader_of(ShardId(0)) } else { named };
         node.ok_or_else(|| nonsense(name))
     }
+}
+
+fn decree(world: &mut World, change: Change) -> Checked {
+    world.change_map(&change).map_err(|refusal| nonsense(&refusal.to_string()))
 }
 
 /// An answer in a story's words, and its token.

@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::{Counts, Detail, Failure, Run, run};
+use clap::ValueEnum;
+
+use crate::{Counts, Detail, Failure, Feature, Run, run};
 
 /// One seed in so many is run twice, to show that it gives the same trace.
 const REPEAT_EVERY: u64 = 32;
@@ -15,6 +17,7 @@ const SEEDS_SHOWN: usize = 8;
 #[derive(Default)]
 pub struct Sweep {
     pub seeds: u64,
+    forced: Vec<Feature>,
     pub counts: Counts,
     pub failures: BTreeMap<u64, Failure>,
 }
@@ -29,13 +32,13 @@ impl Sweep {
     }
 }
 
-pub fn sweep(seeds: Range<u64>, threads: usize) -> Sweep {
+pub fn sweep(seeds: Range<u64>, forced: &[Feature], threads: usize) -> Sweep {
     let next = AtomicU64::new(seeds.start);
-    let sweep = Mutex::new(Sweep::default());
+    let sweep = Mutex::new(Sweep { forced: forced.to_vec(), ..Sweep::default() });
     let work = || {
         let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in mine.take_while(|seed| seeds.contains(seed)) {
-            let run = run_and_repeat(seed);
+            let run = run_and_repeat(seed, forced);
             let mut sweep = sweep.lock().expect("a run catches its own panics");
             sweep.seeds += 1;
             sweep.counts.add_all(&run.counts);
@@ -46,9 +49,9 @@ pub fn sweep(seeds: Range<u64>, threads: usize) -> Sweep {
     sweep.into_inner().expect("a run catches its own panics")
 }
 
-fn run_and_repeat(seed: u64) -> Run {
-    let mut first = run(seed, Detail::Silent);
-    if seed.is_multiple_of(REPEAT_EVERY) && run(seed, Detail::Silent).digest != first.digest {
+fn run_and_repeat(seed: u64, forced: &[Feature]) -> Run {
+    let mut first = run(seed, forced, Detail::Silent);
+    if seed.is_multiple_of(REPEAT_EVERY) && run(seed, forced, Detail::Silent).digest != first.digest {
         first.failure = Some(Failure::new("one seed gave two traces", "compare two replays with --messages"));
     }
     first
@@ -60,9 +63,11 @@ impl fmt::Display for Sweep {
         for (seed, failure) in &self.failures {
             kinds.entry(&failure.what).or_default().push(*seed);
         }
+        let names = self.forced.iter().filter_map(ValueEnum::to_possible_value);
+        let with: String = names.map(|name| format!(" --with {}", name.get_name())).collect();
         for (what, seeds) in kinds {
             writeln!(f, "FAILED {} times: {what} {:?}", seeds.len(), &seeds[..seeds.len().min(SEEDS_SHOWN)])?;
-            writeln!(f, "    cargo run --release -p trellis-sim -- --seed {}", seeds[0])?;
+            writeln!(f, "    cargo run --release -p trellis-sim -- --seed {}{with}", seeds[0])?;
         }
         write!(f, "{} seeds, {} failed ", self.seeds, self.failures.len())
     }

@@ -6,13 +6,13 @@ use trellis_sim::{Detail, run, sweep};
 
 #[test]
 fn the_first_seeds_are_clean() {
-    let sweep = sweep(0..400, std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
+    let sweep = sweep(0..400, &[], std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
     assert!(sweep.failures.is_empty(), "{sweep}");
 }
 
 #[test]
 fn a_seed_gives_one_trace_and_another_seed_another() {
-    let digest = |seed| run(seed, Detail::Silent).digest;
+    let digest = |seed| run(seed, &[], Detail::Silent).digest;
     assert_eq!(digest(7), digest(7));
     assert_ne!(digest(7), digest(8));
 }
@@ -22,7 +22,7 @@ fn a_seed_gives_one_trace_and_another_seed_another() {
 fn no_seed_fails() {
     let seeds = std::env::var("SEEDS").map_or(60, |it| it.parse().expect("SEEDS is a number"));
     for seed in 0..seeds {
-        if let Some(failure) = run(seed, Detail::Silent).failure {
+        if let Some(failure) = run(seed, &[], Detail::Silent).failure {
             panic!("seed {seed}: {failure}");
         }
     }

@@ -284,7 +284,7 @@ impl World {
         self.trace.absorb(self.now(), kind.as_bytes());
         match answer {
             Answer::Decided { .. } => self.spring_ambush(node, Moment::Decided),
-            Answer::Edited { .. } if !self.map.answers_for(node, request.shard) => {
+            Answer::Edited { .. } if !self.answers_for(node, request.shard) => {
                 self.note_edits_away(node, request.shard, open.sent);
             }
             Answer::Edited { .. } => self.spring_ambush(node, Moment::Edited),

@@ -136,8 +136,8 @@ impl World {
             Kind::EmptyDisk => return self.spoil_disk(victim, Forgetting::Wipe),
             Kind::OldDisk => return self.swap_disk(victim),
             Kind::Vouch => return self.vouch_for(victim),
-            Kind::Move => return self.move_seat_of(victim),
-            Kind::Replace => return self.give_up_on(victim),
+            Kind::Move => return self.move_seats(victim),
+            Kind::Replace => return self.silence(victim),
         };
         self.afflict(trouble)
     }
@@ -153,7 +153,8 @@ impl World {
     /// Only the clocks of a minority of regions are ever wrong.
     fn set_clock_wrong(&mut self, victim: NodeId) -> Checked {
         let minority = self.shape.regions - self.shape.majority();
-        let node = NodeId(victim.0 - (self.shape.region_of(victim) / minority * minority) as u16);
+        let region = self.shape.region_of(victim) % minority;
+        let node = self.dice.any(self.shape.nodes_in(region)).unwrap_or(victim);
         let off = self.dice.span(ms(10), Duration::from_secs(30 * 3600)).as_micros() as i64;
         self.history.setup.node_clocks_skewed = true;
         let ahead_micros = self.dice.one_of(&[off, -off]);
@@ -195,32 +196,6 @@ impl World {
             self.plan(node, ms(0), Step::Input(Input::Vouch));
         }
         Ok(())
-    }
-
-    fn move_seat_of(&mut self, victim: NodeId) -> Checked {
-        if let Some(shard) = self.dice.any(self.map.shards()) {
-            self.begin_move(shard, self.shape.region_of(victim));
-        }
-        Ok(())
-    }
-
-    /// Replaces a node that is dead, or only seems so and carries on behind a cut.
-    fn give_up_on(&mut self, victim: NodeId) -> Checked {
-        let destroyed = self.dice.chance(0.25);
-        if self.forgetful.is_some() || !self.replace(victim, destroyed) {
-            return Ok(());
-        }
-        self.trace.counts.add("world: nodes replaced", 1);
-        if destroyed {
-            self.note_disk_lost(victim, Duration::ZERO);
-        }
-        let everyone: Vec<_> = self.shape.nodes().collect();
-        let is_dead = destroyed || self.dice.chance(0.6);
-        self.afflict(if is_dead {
-            Trouble::Node(victim, Ailment::Down)
-        } else {
-            Trouble::Network(Links::between(&[victim], &everyone), Hazard::Cut)
-        })
     }
 
     fn some_share(&mut self) -> f64 {

@@ -1,6 +1,7 @@
 //! The storm: faults that strike at random, or lie in wait for a delicate moment.
 
 mod kinds;
+mod operator;
 
 pub use kinds::Kind;
 use trellis_mesh::NodeId;
@@ -12,6 +13,7 @@ use crate::world::{self, Hazard, Links, Trouble, TroubleId, World};
 pub enum Event {
     Next,
     Strike(Kind, NodeId),
+    GiveUpOn(NodeId),
     End(TroubleId),
 }
 
@@ -80,6 +82,10 @@ impl World {
         match event {
             Event::End(id) if !self.storm.lasting => self.end(id),
             Event::Strike(kind, node) if self.storm.raging => self.strike(kind, node),
+            Event::GiveUpOn(node) if self.storm.raging => {
+                self.give_up_on(node);
+                Ok(())
+            }
             Event::Next if self.storm.raging => {
                 self.plan_fault();
                 let gap = self.dice.up_to(self.shape.fault_gap);
@@ -120,7 +126,7 @@ impl World {
     }
 
     fn some_leader(&mut self) -> Option<NodeId> {
-        let shard = self.dice.any(self.map.shards())?;
+        let shard = self.dice.any(self.map.shard_ids())?;
         self.leader_of(shard)
     }
 }

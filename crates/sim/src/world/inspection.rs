@@ -105,23 +105,14 @@ impl World {
 
     pub fn is_settled_everywhere(&self, node: NodeId) -> bool {
         let is_seated = |shard: &ShardId| self.map.tenants(*shard).iter().any(|tenant| tenant.node == node);
-        self.machine(node).process().is_some_and(|process| process.map.epoch == self.map.epoch)
-            && self.map.shards().filter(is_seated).all(|shard| self.is_settled(node, shard))
+        let has_map = self.machine(node).process().is_some_and(|process| process.map.epoch == self.map.epoch);
+        (has_map || self.map.destroyed.contains(&node))
+            && self.map.shard_ids().filter(is_seated).all(|shard| self.is_settled(node, shard))
     }
 
     /// Whether it still holds a shard in which it has no seat.
     pub fn is_guest(&self, node: NodeId) -> bool {
         self.statuses(node).flat_map(|status| status.shards).any(|shard| shard.seat.is_none())
-    }
-
-    pub(super) fn has_copy(&self, node: NodeId, shard: ShardId) -> bool {
-        self.shard_status(node, shard).is_some_and(|status| status.copied)
-    }
-
-    /// A node that holds nothing of the shard has nothing to hand over.
-    pub(super) fn has_handed_over(&self, node: NodeId, shard: ShardId) -> bool {
-        self.machine(node).process().is_some_and(|it| it.map.tenants(shard) == self.map.tenants(shard))
-            && self.shard_status(node, shard).is_none_or(|status| status.handed_over)
     }
 
     /// The node that leads in the highest term.
@@ -139,10 +130,11 @@ impl World {
     }
 
     pub fn describe_nodes(&self) -> String {
-        let mut text = format!("at {:?}: {:?}\n{:?}\n", self.now(), self.map, self.troubles.all());
+        let mut text = format!("at {:?}: {:?}\n{:?}\n", self.now(), self.map.shards, self.troubles.all());
         for node in self.shape.nodes() {
             for shard in self.statuses(node).flat_map(|status| status.shards) {
-                writeln!(text, "n{} {shard:?}", node.0).expect("a string takes any text");
+                let standing = (self.map.standing(node), self.machine(node).map.epoch);
+                writeln!(text, "n{} {standing:?} {shard:?}", node.0).expect("a string takes any text");
             }
         }
         text

@@ -7,12 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use trellis_check::history::Fault;
+use trellis_map::ClusterMap;
 use trellis_mesh::{NodeId, Now};
-use trellis_storage::{Log, SimulatedDisk};
+use trellis_storage::{Log, SharedSimulatedDisk, SimulatedDisk};
 
-use super::map::Map;
+use super::map::founding_map;
 use super::process::{Input, Process};
-use super::store::MemoryStore;
 use super::{Ailment, Step, World};
 use crate::dice::ms;
 use crate::failure::Checked;
@@ -22,9 +22,12 @@ pub const FIRST_UNIX_MICROS: u64 = 1_800_000_000_000_000;
 
 pub struct Machine {
     pub state: State,
-    pub store: MemoryStore,
+    pub store_disk: SharedSimulatedDisk,
     /// The latest that it has learnt, which it keeps on its disk.
-    pub map: Rc<Map>,
+    pub map: Rc<ClusterMap>,
+    /// Until then a newer map is on its way here.
+    pub map_due: Duration,
+    pub has_forgotten: bool,
     pub life: u64,
     /// A life that ended before all that it had sent was on the wire.
     pub muffled_life: Option<u64>,
@@ -41,8 +44,8 @@ pub enum State {
 
 struct DiskImage {
     log: SimulatedDisk,
-    store: MemoryStore,
-    map: Rc<Map>,
+    store: SimulatedDisk,
+    map: Rc<ClusterMap>,
     taken: Duration,
 }
 
@@ -59,10 +62,19 @@ pub enum Forgetting {
 }
 
 impl Machine {
-    pub fn new(seed: u64, map: Rc<Map>) -> Self {
-        let (state, store) = (State::Stopped(SimulatedDisk::new(seed)), MemoryStore::default());
-        let resumed_at = Duration::ZERO;
-        Self { state, store, map, life: 0, muffled_life: None, resumed_at, copy: None, set_aside: None }
+    pub fn new(seed: u64, map: Rc<ClusterMap>) -> Self {
+        Self {
+            state: State::Stopped(SimulatedDisk::new(seed)),
+            store_disk: SharedSimulatedDisk::new(SimulatedDisk::new(!seed)),
+            map,
+            map_due: Duration::ZERO,
+            has_forgotten: false,
+            life: 0,
+            muffled_life: None,
+            resumed_at: Duration::ZERO,
+            copy: None,
+            set_aside: None,
+        }
     }
 
     pub fn process(&self) -> Option<&Process> {
@@ -81,13 +93,15 @@ impl Machine {
     }
 
     fn image(&mut self, taken: Duration) -> DiskImage {
-        let mut log = self.disk().clone();
+        let (mut log, mut store) = (self.disk().clone(), self.store_disk.lock().clone());
         log.lose_power();
-        DiskImage { log, store: self.store.clone(), map: self.map.clone(), taken }
+        store.lose_power();
+        DiskImage { log, store, map: self.map.clone(), taken }
     }
 
     fn install(&mut self, image: DiskImage) {
-        (self.state, self.store, self.map) = (State::Stopped(image.log), image.store, image.map);
+        (self.state, self.map) = (State::Stopped(image.log), image.map);
+        self.store_disk = SharedSimulatedDisk::new(image.store);
     }
 }
 
@@ -110,26 +124,28 @@ impl World {
     pub(super) fn start(&mut self, node: NodeId) -> Checked {
         let clocks = (self.now(), self.clock_of(node, self.now()));
         let machine = &mut self.machines[usize::from(node.0)];
-        let disk = (machine.disk().clone(), &machine.store, &machine.map);
+        let disk = (machine.disk().clone(), &machine.store_disk, &machine.map);
         let (process, recovery) = Process::start(node, &self.shape, disk, clocks, &mut self.dice)?;
         machine.state = State::Running(Box::new(process));
         machine.life += 1;
         self.trace.event(self.now(), || format!("n{} starts: {recovery:?}", node.0));
         self.trace.counts.add("world: starts", 1);
         self.trace.counts.add("world: starts from a damaged log", u64::from(recovery.damaged));
-        self.send_map(node);
+        self.gossip();
         self.wake(node, self.now());
         Ok(())
     }
 
     /// Mostly the power goes too. When it does not, what was written but not synced may yet be lost later.
     pub(super) fn crash(&mut self, node: NodeId) {
+        self.interrupt_a_write(node);
         self.count_paths_of(node);
         let (loses_power, muffled) = (self.dice.chance(0.8), self.dice.chance(0.5));
         let machine = self.machine_mut(node);
         let mut disk = machine.disk().clone();
         if loses_power {
             disk.lose_power();
+            machine.store_disk.lock().lose_power();
         }
         machine.state = State::Stopped(disk);
         machine.muffled_life = muffled.then_some(machine.life);
@@ -137,6 +153,18 @@ impl World {
         if !loses_power {
             self.close_connections_of(node);
         }
+    }
+
+    /// Lets a write to the store that was under way get some steps far.
+    fn interrupt_a_write(&mut self, node: NodeId) {
+        let (host, steps) = (self.dice.within(0..=self.shape.hosts - 1), self.dice.within(0..=12));
+        let disk = self.machine(node).store_disk.clone();
+        let process = self.process(node);
+        let Some(job) = process.writes[host].pop_front() else { return };
+        disk.lock().fail_after(steps as u64);
+        let is_torn = job.run(&process.store).is_err();
+        disk.lock().mend();
+        self.trace.counts.add("store: writes_interrupted", is_torn.into());
     }
 
     fn close_connections_of(&mut self, node: NodeId) {
@@ -159,6 +187,7 @@ impl World {
     pub fn can_forget(&self, node: NodeId, how: Forgetting) -> bool {
         let machine = self.machine(node);
         self.forgetful.is_none_or(|forgetful| forgetful == node)
+            && !self.has_unsettled_heir_besides(node)
             && match how {
                 Forgetting::Wipe | Forgetting::FlipBit | Forgetting::DropStore => true,
                 Forgetting::RollBack => machine.copy.is_some(),
@@ -168,20 +197,23 @@ impl World {
 
     /// Spoils the disk of a node that is down.
     pub fn forget(&mut self, node: NodeId, how: Forgetting) {
-        let (now, seed, founding) = (self.now(), self.dice.number(), Rc::new(Map::founding(&self.shape)));
+        let (now, seed) = (self.now(), self.dice.number());
+        let is_founder = self.shape.founders().any(|founder| founder == node);
+        let first_map = if is_founder { Rc::new(founding_map(&self.shape)) } else { self.map.clone() };
         self.trace.event(now, || format!("n{}'s disk: {how:?}", node.0));
         self.trace.counts.add(&format!("world: disks, {how:?}"), 1);
         self.forgetful = Some(node);
         let machine = &mut self.machines[usize::from(node.0)];
+        machine.has_forgotten = true;
         let mut lost_since = Duration::ZERO;
         match how {
             Forgetting::Wipe => {
-                let (log, store) = (SimulatedDisk::new(seed), MemoryStore::default());
-                machine.install(DiskImage { log, store, map: founding, taken: now });
+                let (log, store) = (SimulatedDisk::new(seed), SimulatedDisk::new(!seed));
+                machine.install(DiskImage { log, store, map: first_map, taken: now });
             }
             Forgetting::FlipBit => drop(machine.disk().flip_bit()),
             Forgetting::DropStore => {
-                machine.store = MemoryStore::default();
+                machine.store_disk = SharedSimulatedDisk::new(SimulatedDisk::new(seed));
                 Log::distrust(machine.disk()).expect("a stopped machine's disk takes a write");
             }
             Forgetting::RollBack => {

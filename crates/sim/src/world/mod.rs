@@ -16,15 +16,16 @@ use std::time::Duration;
 use inspection::{AgreedStates, Leaders};
 pub use machine::Forgetting;
 use machine::Machine;
-use map::Map;
+use map::{Reports, founding_map};
 use network::Packet;
 pub use process::Input;
 use process::Process;
 use tenancies::Tenancies;
 use trellis_check::history::{History, Setup};
+use trellis_map::ClusterMap;
 use trellis_mesh::NodeId;
-use troubles::Troubles;
 pub use troubles::{Ailment, Hazard, Links, Trouble, TroubleId};
+use troubles::{MAX_NODES, Troubles};
 pub use turn::Step;
 
 use crate::agenda::Agenda;
@@ -53,8 +54,8 @@ pub enum Event {
         life: u64,
         step: Step,
     },
-    Map(NodeId, Rc<Map>),
-    /// The operator looks at the cluster.
+    Map(NodeId, Rc<ClusterMap>),
+    /// The cluster is looked at, and its map moves on.
     Review,
     Client(clients::Event),
     Storm(storm::Event),
@@ -70,10 +71,10 @@ pub struct World {
     pub storm: Storm,
     pub troubles: Troubles,
     pub interceptor: Interceptor,
-    pub map: Rc<Map>,
+    pub map: Rc<ClusterMap>,
     /// The longest that a node may take to learn of a new map.
     pub map_delay: Duration,
-    /// The node with the last forgetful disk or new seat, until it is settled.
+    /// The node with the last forgetful disk, until it is settled.
     pub forgetful: Option<NodeId>,
     pub last_frame_at: Duration,
     machines: Vec<Machine>,
@@ -81,6 +82,7 @@ pub struct World {
     last_arrivals: Vec<[Duration; 3]>,
     agreed_states: AgreedStates,
     leaders: Leaders,
+    reports: Reports,
     tenancies: Tenancies,
     relayed: u64,
     events: u64,
@@ -89,7 +91,7 @@ pub struct World {
 impl World {
     /// No node runs until `boot`.
     pub fn new(shape: Shape, mut dice: Dice, detail: Detail) -> Self {
-        let map = Rc::new(Map::founding(&shape));
+        let map = Rc::new(founding_map(&shape));
         let machines: Vec<_> = shape.nodes().map(|_| Machine::new(dice.number(), map.clone())).collect();
         let setup = Setup {
             edit_memory_us: Some(shape.edit_id_life.min(ms(60_000)).as_micros() as u64),
@@ -108,9 +110,10 @@ impl World {
             map_delay: ms(100),
             forgetful: None,
             last_frame_at: Duration::ZERO,
-            last_arrivals: vec![[Duration::ZERO; 3]; machines.len().pow(2)],
+            last_arrivals: vec![[Duration::ZERO; 3]; MAX_NODES.pow(2)],
             agreed_states: AgreedStates::default(),
             leaders: Leaders::default(),
+            reports: Reports::default(),
             tenancies: Tenancies::default(),
             relayed: 0,
             events: 0,
@@ -173,7 +176,8 @@ impl World {
             Event::Review => {
                 self.forgetful = self.forgetful.filter(|node| !self.is_settled_everywhere(*node));
                 self.compare_leaders()?;
-                self.review_moves();
+                self.review_heirs();
+                self.review_map();
                 self.agenda.after(REVIEW_EVERY, Event::Review);
             }
             Event::Client(event) => self.handle_client(event),

@@ -9,6 +9,7 @@ use trellis_check::history::Fault;
 use trellis_mesh::{Lane, NodeId};
 
 use super::process::Input;
+use super::troubles::MAX_NODES;
 use super::{Ailment, Event, Hazard, Links, World};
 use crate::dice::ms;
 use crate::shape::REGIONS;
@@ -54,8 +55,7 @@ impl World {
         }
         // Each lane is one connection, which keeps its order.
         let lane = packet.lane.unwrap_or(Lane::Order) as usize;
-        let nodes = self.machines.len();
-        let last = &mut self.last_arrivals[usize::from(from.0) * nodes + usize::from(to.0)][lane];
+        let last = &mut self.last_arrivals[usize::from(from.0) * MAX_NODES + usize::from(to.0)][lane];
         *last = arrival.max(*last);
         self.agenda.at(*last + held_up, Event::Arrival { from, to, packet });
     }
@@ -84,9 +84,8 @@ impl World {
 
     /// New packets on these links no longer queue behind those that a lag still holds.
     pub fn reconnect(&mut self, links: Links) {
-        let nodes = self.machines.len();
         for (at, last) in self.last_arrivals.iter_mut().enumerate() {
-            if links.has(NodeId((at / nodes) as u16), NodeId((at % nodes) as u16)) {
+            if links.has(NodeId((at / MAX_NODES) as u16), NodeId((at % MAX_NODES) as u16)) {
                 *last = Default::default();
             }
         }
@@ -105,7 +104,7 @@ impl World {
         }
     }
 
-    fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+    pub(super) fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
         self.troubles.hazards(from, to).any(|hazard| match hazard {
             Hazard::Cut => true,
             Hazard::Flap(period) => (self.now().as_micros() / period.as_micros()).is_multiple_of(2),

@@ -1,17 +1,20 @@
-//! One life of one node: the real hosts, mesh and log, wired together as the node's shell wires them.
+//! One life of one node: the real hosts, mesh, log and store, wired together as the node's shell wires them.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
 use trellis_lattice::{AnyObject, Malformed};
+use trellis_map::ClusterMap;
 use trellis_mesh::{Condition, Mesh, NodeId, Now, Region};
-use trellis_replica::store::Table;
-use trellis_replica::{BatchId, Done, Host, Job, Output, Request, Settings};
-use trellis_storage::{Log, LogError, LogOptions, Reading, Recovery, SimulatedDisk};
+use trellis_replica::store::{Store, Table};
+use trellis_replica::{BatchId, Done, Host, Job, Output, Request, Settings, ShardStatus};
+use trellis_storage::{
+    Log, LogError, LogOptions, ObjectStore, Reading, Recovery, SharedSimulatedDisk, SimulatedDisk,
+};
 
-use super::map::Map;
-use super::store::MemoryStore;
+use super::store::{self, store_failed};
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure};
 use crate::shape::Shape;
@@ -25,7 +28,7 @@ pub enum Input {
     Request(Request),
     Synced { host: usize, batch: BatchId },
     Finished { host: usize, done: Done },
-    Map(Rc<Map>),
+    Map(Rc<ClusterMap>),
     Vouch,
     Campaign,
 }
@@ -36,9 +39,10 @@ pub struct Process {
     pub hosts: Vec<Host<AnyObject>>,
     pub mesh: Mesh,
     /// The one that its hosts have been given.
-    pub map: Rc<Map>,
+    pub map: Rc<ClusterMap>,
     pub neighbours: Vec<NodeId>,
     pub log: Log<SimulatedDisk>,
+    pub store: ObjectStore,
     pub inbox: VecDeque<Input>,
     pub next_turn: Duration,
     /// When the sync in progress began, as uptime.
@@ -58,7 +62,7 @@ impl Process {
     pub fn start(
         id: NodeId,
         shape: &Shape,
-        (disk, store, map): (SimulatedDisk, &MemoryStore, &Rc<Map>),
+        (disk, store, map): (SimulatedDisk, &SharedSimulatedDisk, &Rc<ClusterMap>),
         (started, now): (Duration, Now),
         dice: &mut Dice,
     ) -> Checked<(Self, Recovery)> {
@@ -77,7 +81,14 @@ impl Process {
         };
         let mut hosts: Vec<_> =
             (0..shape.hosts).map(settings).map(|it| Host::new(it, mesh.clock(now))).collect();
-        for row in store.values(Table::Bases) {
+        let store = store::open(store, shape, dice).map_err(store_failed)?;
+        let mut bases = Vec::new();
+        let scanned = store.scan(Table::Bases, &[0; 4][..]..&[0xff; 4][..], false, &mut |_, base| {
+            bases.push(base.to_vec());
+            ControlFlow::Continue(())
+        });
+        scanned.map_err(store_failed)?;
+        for row in bases {
             hosts.iter_mut().try_for_each(|host| host.restore(&row)).map_err(unreadable("base row"))?;
         }
         let mut replayed = Ok(());
@@ -100,6 +111,7 @@ impl Process {
             map: map.clone(),
             neighbours: Vec::new(),
             log,
+            store,
             inbox: VecDeque::new(),
             next_turn: Duration::MAX,
             syncing_since: None,
@@ -214,16 +226,22 @@ impl Process {
         Ok(())
     }
 
-    fn place(&mut self, map: &Rc<Map>) {
+    fn place(&mut self, map: &Rc<ClusterMap>) {
         self.map = map.clone();
         self.tell_all(|host| host.set_destroyed(&map.destroyed));
-        for shard in map.shards() {
+        for shard in map.shard_ids() {
             self.stir(shard.host(self.hosts.len())).place(shard, map.tenants(shard));
         }
-        let holds: Vec<_> =
-            self.hosts.iter().flat_map(|host| host.status().shards).map(|it| it.shard).collect();
-        self.neighbours = map.neighbours(self.id, &holds);
+        // A node stays in touch with the replicas of a shard that it has yet to hand over.
+        let as_guest = self.held_shards().into_iter().filter(|status| status.seat.is_none());
+        let mut neighbours = map.neighbours(self.id);
+        neighbours.extend(as_guest.flat_map(|status| map.parties(status.shard)));
+        self.neighbours = neighbours.into_iter().collect();
         self.mesh.set_neighbours(&self.neighbours);
+    }
+
+    pub fn held_shards(&self) -> Vec<ShardStatus> {
+        self.hosts.iter().flat_map(|host| host.status().shards).collect()
     }
 
     fn stir(&mut self, host: usize) -> &mut Host<AnyObject> {

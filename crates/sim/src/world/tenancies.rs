@@ -8,13 +8,17 @@ use std::time::Duration;
 
 use trellis_check::history::{Fault, History, Text};
 use trellis_mesh::NodeId;
-use trellis_replica::ShardId;
+use trellis_replica::{ShardId, Tenant};
 
 use super::World;
 
 #[derive(Default)]
 pub struct Tenancies {
     let_go: Vec<(ShardId, Fault)>,
+    /// Who has had to give up a seat in which shard, and at which epoch.
+    deposed: Vec<(NodeId, ShardId, u64)>,
+    /// New tenants that have yet to be seen settled.
+    heirs: Vec<(NodeId, ShardId)>,
     /// Returning tenants that have been seen settled, with the epoch of their return.
     settled_again: BTreeSet<(NodeId, ShardId, u64)>,
     /// A node's name, and one under which it has answered.
@@ -22,6 +26,32 @@ pub struct Tenancies {
 }
 
 impl World {
+    pub(super) fn note_tenant(&mut self, shard: ShardId, before: &Tenant, after: &Tenant) {
+        if before.node != after.node {
+            self.trace.counts.add("world: seats moved", 1);
+            self.tenancies.deposed.push((before.node, shard, after.since));
+            self.tenancies.heirs.push((after.node, shard));
+        }
+    }
+
+    pub(super) fn review_heirs(&mut self) {
+        let mut heirs = std::mem::take(&mut self.tenancies.heirs);
+        heirs.retain(|&(node, shard)| self.map.is_seated(node, shard) && !self.is_settled(node, shard));
+        self.tenancies.heirs = heirs;
+    }
+
+    /// A new tenant is like a node with an old disk until it is settled.
+    pub(super) fn has_unsettled_heir_besides(&self, node: NodeId) -> bool {
+        self.tenancies.heirs.iter().any(|(heir, _)| *heir != node)
+    }
+
+    /// Whether a claim must hear from this node, or else name its region. Nobody can know of the edits that a node
+    /// takes under an old map, which it got back with an old disk.
+    pub fn answers_for(&self, node: NodeId, shard: ShardId) -> bool {
+        let is_named = |tenant: &Tenant| tenant.node == node || tenant.predecessor == Some(node);
+        !self.machine(node).has_forgotten || self.map.tenants(shard).iter().any(is_named)
+    }
+
     /// A node that the map no longer names is no replica of that shard. Its edits are owed only a merge in the end.
     pub fn note_edits_away(&mut self, node: NodeId, shard: ShardId, since: Duration) {
         let (since_us, at_us) = (since.as_micros() as u64, self.now().as_micros() as u64);
@@ -33,7 +63,11 @@ impl World {
     pub fn name_replica(&mut self, node: NodeId, shard: ShardId) -> Text {
         let (name, machine): (Text, _) = (self.shape.name_of(node).into(), self.machine(node));
         let map = machine.process().map_or(&machine.map, |process| &process.map);
-        let Some(epoch) = map.epoch_of_return(node, shard) else { return name };
+        let since = map.tenants(shard).iter().find(|tenant| tenant.node == node).map(|tenant| tenant.since);
+        let deposed = self.tenancies.deposed.iter().find(|(who, of, _)| (*who, *of) == (node, shard));
+        let Some(epoch) = since.filter(|since| deposed.is_some_and(|(.., at)| at < since)) else {
+            return name;
+        };
         if self.is_settled(node, shard) {
             self.tenancies.settled_again.insert((node, shard, epoch));
         }
@@ -66,7 +100,7 @@ impl World {
     /// The whole history first. Then each shard's by itself, if another's let-go node excused too much there.
     pub fn histories(&self) -> Vec<History> {
         let is_over_excused = |shard: &ShardId| self.tenancies.let_go.iter().any(|(of, _)| of != shard);
-        let parts = self.map.shards().filter(is_over_excused).map(Some);
+        let parts = self.map.shard_ids().filter(is_over_excused).map(Some);
         let history_of = |shard: Option<ShardId>| {
             let shard_of = |list: &str| ShardId(trellis_api::shard_of(list, self.shape.shards as u32));
             let attempts = self.history.attempts.iter();

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use trellis_mesh::{Lane, NodeId};
 
-const MOST_NODES: u16 = 10;
+pub const MAX_NODES: usize = 16;
 
-/// A set of one-way links.
+/// A set of one-way links: for each sender, a bit for each receiver.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Links(u128);
+pub struct Links([u16; MAX_NODES]);
 
 impl Links {
     pub fn from_to(from: &[NodeId], to: &[NodeId]) -> Self {
@@ -18,36 +18,32 @@ impl Links {
     }
 
     pub fn between(these: &[NodeId], those: &[NodeId]) -> Self {
-        Self(Self::from_to(these, those).0 | Self::from_to(those, these).0)
+        these.iter().flat_map(|a| those.iter().flat_map(move |b| [(*a, *b), (*b, *a)])).collect()
     }
 
-    pub fn has(self, from: NodeId, to: NodeId) -> bool {
-        self.0 & Self::bit(from, to) != 0
+    pub fn has(&self, from: NodeId, to: NodeId) -> bool {
+        self.0[usize::from(from.0)] >> to.0 & 1 != 0
     }
 
     pub fn minus(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
-    }
-
-    fn bit(from: NodeId, to: NodeId) -> u128 {
-        u128::from(from != to) << (from.0 * MOST_NODES + to.0)
+        Self(std::array::from_fn(|from| self.0[from] & !other.0[from]))
     }
 }
 
 impl FromIterator<(NodeId, NodeId)> for Links {
     fn from_iter<I: IntoIterator<Item = (NodeId, NodeId)>>(links: I) -> Self {
-        Self(links.into_iter().fold(0, |bits, (from, to)| bits | Self::bit(from, to)))
+        let mut all = Self::default();
+        links.into_iter().for_each(|(from, to)| all.0[usize::from(from.0)] |= u16::from(from != to) << to.0);
+        all
     }
 }
 
 impl fmt::Debug for Links {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for from in 0..MOST_NODES {
-            let to = (0..MOST_NODES).filter(|to| self.has(NodeId(from), NodeId(*to)));
-            let to: String = to.map(|to| to.to_string()).collect();
-            if !to.is_empty() {
-                write!(f, "[{from}>{to}]")?;
-            }
+        for (from, bits) in self.0.iter().enumerate().filter(|(_, bits)| **bits != 0) {
+            let to: String =
+                (0..MAX_NODES).filter(|to| bits >> to & 1 != 0).map(|to| format!("{to:x}")).collect();
+            write!(f, "[{from:x}>{to}]")?;
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use trellis_replica::{Job, JobKind, Output};
 
 use super::network::Packet;
 use super::process::Input;
+use super::store::store_failed;
 use super::{Ailment, Event, World};
 use crate::dice::ms;
 use crate::failure::Checked;
@@ -73,7 +74,7 @@ impl World {
                 let at =
                     process.reads.iter().position(|since| *since == began && job.kind() == JobKind::Read);
                 at.map(|at| process.reads.remove(at));
-                self.run_job(node, host, job);
+                self.run_job(node, host, job)?;
             }
             Step::WriteEnds { host } => {
                 let Some(job) = process.writes[host].pop_front() else { return Ok(()) };
@@ -81,7 +82,7 @@ impl World {
                     self.plan_job(node, Step::WriteEnds { host });
                 }
                 self.trace.message(now, || format!("n{} has written to its store", node.0));
-                self.run_job(node, host, job);
+                self.run_job(node, host, job)?;
                 self.spring_ambush(node, Moment::Checkpointed);
             }
         }
@@ -172,12 +173,16 @@ impl World {
     }
 
     /// A read's result takes as long again to come back, so that it may be stale by then.
-    fn run_job(&mut self, node: NodeId, host: usize, job: Job) {
+    fn run_job(&mut self, node: NodeId, host: usize, job: Job) -> Checked {
         let wait = if job.kind() == JobKind::Write { Duration::ZERO } else { self.job_time(node) };
-        let Ok(done) = job.run(&self.machine(node).store);
-        let patched = self.machine(node).store.take_patched();
-        self.trace.counts.add("store: rows_patched", patched);
+        let tidies = job.kind() == JobKind::Write && self.dice.chance(0.3);
+        let store = &self.process(node).store;
+        let done = job.run(store).map_err(store_failed)?;
+        if tidies && store.tidy().map_err(store_failed)?.is_some() {
+            self.trace.counts.add("store: shards_rewritten", 1);
+        }
         self.plan(node, wait, Step::Input(Input::Finished { host, done }));
+        Ok(())
     }
 
     fn show_inbox(&self, node: NodeId) {

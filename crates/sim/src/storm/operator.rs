@@ -1,0 +1,105 @@
+//! What an operator does to the members, at any moment of a storm.
+//!
+//! Commands go through the checks that a node makes, and one that is refused changes nothing.
+
+use std::time::Duration;
+
+use trellis_map::{Change, Standing};
+use trellis_mesh::NodeId;
+
+use crate::dice::ms;
+use crate::failure::Checked;
+use crate::feature::Feature;
+use crate::world::{self, Ailment, Forgetting, Hazard, Links, Trouble, World};
+
+impl World {
+    /// Moves seats in the victim's region, and perhaps in others at the same moment.
+    pub(super) fn move_seats(&mut self, victim: NodeId) -> Checked {
+        let share = if self.shape.has(Feature::Moves) { self.dice.one_of(&[0.0, 0.5, 1.0]) } else { 0.0 };
+        for region in 0..self.shape.regions {
+            if region == self.shape.region_of(victim) || self.dice.chance(share) {
+                self.move_seats_in(region)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a node, removes one, or both.
+    fn move_seats_in(&mut self, region: usize) -> Checked {
+        let Some(controller) = self.map_controller() else { return Ok(()) };
+        let is_active = |node: &NodeId| self.map.standing(*node) == Standing::Active;
+        let (active, others): (Vec<_>, Vec<_>) = self.shape.nodes_in(region).partition(is_active);
+        if active.len() == 1 || self.dice.chance(0.3) {
+            let in_reach: Vec<_> =
+                others.into_iter().filter(|node| self.answers(*node, controller)).collect();
+            match self.dice.any(in_reach) {
+                Some(node) => self.command("nodes readmitted", Change::Readmit(node)),
+                None if self.shape.has(Feature::Moves) => {
+                    let joined = self.join(region)?;
+                    self.trace.counts.add("world: nodes joined", joined.iter().count() as u64);
+                }
+                None => {}
+            }
+        }
+        if let Some(node) = self.dice.any(active).filter(|_| self.dice.chance(0.8)) {
+            self.remove(node, false);
+        }
+        Ok(())
+    }
+
+    /// As `trellis node remove` does it.
+    pub fn remove(&mut self, node: NodeId, destroyed: bool) {
+        let Some(controller) = self.map_controller() else { return };
+        let answering = self.shape.nodes().filter(|other| self.answers(*other, controller)).collect();
+        if self.map.check_removal(node, &answering).is_err() {
+            return;
+        }
+        if answering.contains(&node) {
+            self.command("nodes removed", Change::Leave(node));
+        } else if destroyed || self.shape.has(Feature::LateReturns) {
+            self.command("nodes removed in their absence", Change::Dismiss { node, destroyed });
+        }
+    }
+
+    /// A node dies, or only seems to and carries on behind a cut. A little later it is given up.
+    pub(super) fn silence(&mut self, victim: NodeId) -> Checked {
+        let everyone: Vec<_> = self.shape.nodes().collect();
+        let trouble = if self.dice.chance(0.5) {
+            Trouble::Node(victim, Ailment::Down)
+        } else {
+            Trouble::Network(Links::between(&[victim], &everyone), Hazard::Cut)
+        };
+        let id = self.begin(trouble)?;
+        let (noticed, away) = (self.dice.span(ms(50), ms(3000)), self.dice.span(ms(500), ms(16_000)));
+        self.agenda.after(noticed, world::Event::Storm(super::Event::GiveUpOn(victim)));
+        self.agenda.after(noticed + away, world::Event::Storm(super::Event::End(id)));
+        Ok(())
+    }
+
+    pub(super) fn give_up_on(&mut self, node: NodeId) {
+        if self.map_controller().is_none_or(|controller| self.answers(node, controller)) {
+            return;
+        }
+        let is_new = !self.map.destroyed.contains(&node);
+        if is_new
+            && !self.is_running(node)
+            && self.can_forget(node, Forgetting::Wipe)
+            && self.dice.chance(0.5)
+        {
+            self.remove(node, true);
+            if self.map.destroyed.contains(&node) {
+                self.forgetful = Some(node);
+                self.note_disk_lost(node, Duration::ZERO);
+            }
+        } else if self.dice.chance(0.3) {
+            self.remove(node, false);
+        } else if self.shape.has(Feature::LateReturns) {
+            self.command("nodes lost", Change::Lose(node));
+        }
+    }
+
+    fn command(&mut self, name: &str, change: Change) {
+        let name = if self.change_map(&change).is_ok() { name } else { "commands refused" };
+        self.trace.counts.add(&format!("world: {name}"), 1);
+    }
+}
