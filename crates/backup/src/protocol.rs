@@ -20,6 +20,8 @@ pub struct Survey {
     pub shards: u32,
     /// Their names and regions. The map that the backup goes by may be too old to name them all.
     pub neighbours: Vec<(String, String)>,
+    /// Nodes that were replaced or removed and have not handed over their edits, with their regions.
+    pub awaited: Vec<(NodeId, String)>,
     pub seated: Vec<ShardId>,
     pub reaches: Vec<(ShardId, Reach)>,
 }

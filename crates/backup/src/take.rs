@@ -119,6 +119,8 @@ fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<St
         ensure!(survey.cluster == first.cluster, "{} is of another cluster, {}", member.http, survey.cluster);
         let unasked = survey.neighbours.iter().filter(|(name, _)| !names.contains(name));
         unheard.extend(unasked.map(|(_, region)| region.clone()));
+        let away = survey.awaited.iter().filter(|(away, _)| nodes.iter().all(|it| it.survey.node != *away));
+        unheard.extend(away.map(|(_, region)| region.clone()));
     }
     Ok((nodes, unheard))
 }

@@ -100,6 +100,9 @@ impl Follower<'_> {
         self.epoch = status.epoch;
         let name = self.name;
         let (line, is_over) = match status.members.iter().find(|member| member.name == name) {
+            None if status.awaited.iter().any(|it| it == name) => {
+                (format!("{name} is removed. {}", awaiting(name)), true)
+            }
             None => (format!("{name} is removed, and holds nothing that the cluster waits for"), true),
             Some(member) => match progress(member) {
                 None => (format!("{name} holds its share: {} shards", member.shards), true),
@@ -116,6 +119,14 @@ impl Follower<'_> {
             self.said = line;
         }
     }
+}
+
+/// What it means that a node is awaited, and how to end that.
+pub fn awaiting(name: &str) -> String {
+    format!(
+        "{name} may have edits that no other node has, so its region counts as unheard and `sync: all` is refused. \
+         Start it, so that it hands them over; or, if its disk is gone, run `trellis node remove {name} --destroyed`."
+    )
 }
 
 /// What is changing about a member, if anything.

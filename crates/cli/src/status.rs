@@ -37,7 +37,9 @@ struct Asked {
 /// Succeeds whenever the cluster could be asked, however it is doing, unless its replicas were to be compared.
 pub fn run(args: StatusArgs) -> Result<ExitCode> {
     let admin = Admin::connect(&args.target)?;
-    let nodes = ask_all(&admin);
+    let (in_map, awaited) =
+        admin.cluster().map(|cluster| (cluster.members, cluster.awaited)).unwrap_or_default();
+    let nodes = ask_all(&admin, &in_map);
     for node in &nodes {
         if let Err(AskError::Refused(refused)) = &node.status {
             ensure!(refused.code != "forbidden", "{refused}");
@@ -56,18 +58,18 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
             node["in_map"] = json!(in_map);
             node
         };
-        let mut all = json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>()});
+        let mut all = json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>(), "awaited": awaited});
         verdict.iter().for_each(|verdict| all["verify"] = json!(verdict));
         writeln!(out, "{all}")?;
     } else {
         write_table(&mut out, &nodes)?;
+        awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
     Ok(if verdict.is_none_or(|verdict| verdict.is_clean()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn ask_all(admin: &Admin) -> Vec<Asked> {
-    let in_map = admin.cluster().map(|cluster| cluster.members).unwrap_or_default();
+fn ask_all(admin: &Admin, in_map: &[MemberStatus]) -> Vec<Asked> {
     let mut members: Vec<&Member> = admin.members().collect();
     let all = || admin.map.members.iter();
     members.sort_by_cached_key(|&member| {

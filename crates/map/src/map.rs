@@ -162,10 +162,9 @@ impl ClusterMap {
 
     /// Everyone with a part in the shard: its tenants, and their successors and predecessors.
     pub fn parties(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
-        self.tenants(shard)
-            .iter()
-            .flat_map(|seat| [Some(seat.node), seat.successor, seat.predecessor])
-            .flatten()
+        self.tenants(shard).iter().flat_map(|seat| {
+            [seat.node].into_iter().chain(seat.successor).chain(seat.predecessors.iter().copied())
+        })
     }
 
     pub fn is_seated(&self, node: NodeId, shard: ShardId) -> bool {

@@ -3,13 +3,16 @@
 //! 1. The wanted node is named *successor*. It copies the shard, while the tenant serves it.
 //! 2. It is ready, so it becomes the tenant, and the old one its *predecessor*.
 //! 3. It has *settled*: it has made up for what it missed. Until then no other seat of the shard changes hands.
-//! 4. The predecessor has handed over its edits, or is absent, and is let go. It erases its copy.
+//! 4. The predecessor has handed over its edits, and is let go. It erases its copy.
+//!
+//! A predecessor that is absent may have acknowledged edits that nobody else has. So the move ends without it, but
+//! it stays *awaited*, and its region unheard, until it returns and hands over or its disk is declared destroyed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
-use trellis_replica::{Seat, ShardId, ShardStatus};
+use trellis_replica::{Origin, Seat, ShardId, ShardStatus, Succession};
 
 use crate::{ClusterMap, Standing};
 
@@ -23,7 +26,8 @@ const FORMER_MEMBERS_KEPT: usize = 1024;
 /// What one node says of its moves. Each shard comes with its tenant's `since`, so that old news does nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    pub ready: BTreeSet<(ShardId, u64)>,
+    /// With the run of the replica that is ready.
+    pub ready: BTreeMap<(ShardId, u64), Origin>,
     pub settled: BTreeSet<(ShardId, u64)>,
     pub handed_over: BTreeSet<(ShardId, u64)>,
     /// It is leaving, and has erased its last shard.
@@ -48,14 +52,16 @@ impl ClusterMap {
         let Some(seat) = self.seat_of(node) else { return progress };
         let held: BTreeMap<_, _> = held.iter().map(|status| (status.shard, status)).collect();
         for shard in self.shard_ids() {
-            let (tenant, status) = (self.tenants(shard)[seat.index()], held.get(&shard));
-            if tenant.successor == Some(node) && status.is_some_and(|status| status.ready) {
-                progress.ready.insert((shard, tenant.since));
+            let (tenant, status) = (&self.tenants(shard)[seat.index()], held.get(&shard));
+            if tenant.successor == Some(node)
+                && let Some(status) = status.filter(|status| status.ready)
+            {
+                progress.ready.insert((shard, tenant.since), status.origin);
             }
             if tenant.node == node && self.is_settling(shard, seat) && status.is_some_and(|it| it.settled) {
                 progress.settled.insert((shard, tenant.since));
             }
-            if tenant.predecessor == Some(node) && status.is_none_or(|status| status.handed_over) {
+            if tenant.predecessors.contains(&node) && status.is_none_or(|status| status.handed_over) {
                 progress.handed_over.insert((shard, tenant.since));
             }
         }
@@ -83,52 +89,80 @@ impl ClusterMap {
 
     fn change_hands(&mut self, shard: ShardId, seat: Seat, heard: &BTreeMap<NodeId, Progress>) -> bool {
         let tenant = &mut self.shards[shard.0 as usize][seat.index()];
-        let is_ready =
-            |node: &NodeId| heard.get(node).is_some_and(|it| it.ready.contains(&(shard, tenant.since)));
-        let Some(successor) = tenant.successor.filter(is_ready) else { return false };
+        let readiness = |node: NodeId| Some((node, *heard.get(&node)?.ready.get(&(shard, tenant.since))?));
+        let Some((successor, heir)) = tenant.successor.and_then(readiness) else { return false };
         if *self.settling.entry(shard).or_insert(seat) != seat {
             return false;
         }
-        (tenant.predecessor, tenant.successor) = (Some(tenant.node), None);
-        (tenant.node, tenant.since) = (successor, self.epoch);
+        let succession = Succession { after: tenant.since, heir };
+        tenant.pass_to(successor, self.epoch);
+        tenant.succession = Some(succession);
         true
     }
 
     fn finish_move(&mut self, shard: ShardId, seat: Seat, heard: &BTreeMap<NodeId, Progress>) -> bool {
-        let tenant = self.tenants(shard)[seat.index()];
+        let was_settling = self.is_settling(shard, seat);
+        let tenant = &mut self.shards[shard.0 as usize][seat.index()];
         let news = (shard, tenant.since);
-        let settles = self.is_settling(shard, seat)
-            && heard.get(&tenant.node).is_some_and(|it| it.settled.contains(&news));
-        if settles {
+        if was_settling {
+            if heard.get(&tenant.node).is_none_or(|it| !it.settled.contains(&news)) {
+                return false;
+            }
             self.settling.remove(&shard);
+            tenant.succession = None;
         }
-        let is_done = |node: NodeId| {
-            self.standing(node).is_absent()
-                || heard.get(&node).is_some_and(|it| it.handed_over.contains(&news))
+        let is_done = |node: &mut NodeId| {
+            self.destroyed.contains(node) || heard.get(node).is_some_and(|it| it.handed_over.contains(&news))
         };
-        let lets_go = !self.is_settling(shard, seat) && tenant.predecessor.is_some_and(is_done);
-        if lets_go {
-            self.shards[shard.0 as usize][seat.index()].predecessor = None;
+        tenant.predecessors.extract_if(.., is_done).count() > 0 || was_settling
+    }
+
+    /// The predecessors whose moves are under way, as opposed to those that are only awaited.
+    fn departing(&self, shard: ShardId, seat: Seat) -> impl Iterator<Item = NodeId> {
+        let predecessors = &self.tenants(shard)[seat.index()].predecessors;
+        let latest = predecessors.last().filter(|_| self.is_settling(shard, seat));
+        predecessors
+            .iter()
+            .filter(move |node| Some(*node) == latest || !self.standing(**node).is_absent())
+            .copied()
+    }
+
+    fn is_moving(&self, shard: ShardId, seat: Seat) -> bool {
+        self.tenants(shard)[seat.index()].successor.is_some() || self.departing(shard, seat).next().is_some()
+    }
+
+    fn all_seats(&self) -> impl Iterator<Item = (ShardId, Seat)> + use<> {
+        let seats = trellis_replica::Seats::first(self.regions.len());
+        self.shard_ids().flat_map(move |shard| seats.iter().map(move |seat| (shard, seat)))
+    }
+
+    /// Whether [`advance`](Self::advance) has nothing to do, whatever any node says.
+    pub fn is_finished(&self) -> bool {
+        self.is_at_rest() && self.shards.iter().flatten().all(|tenant| tenant.predecessors.is_empty())
+    }
+
+    /// The absent nodes that may have edits which nobody else has, and in how many shards.
+    pub fn awaited(&self) -> BTreeMap<NodeId, usize> {
+        let mut awaited = BTreeMap::new();
+        for &node in self.shards.iter().flatten().flat_map(|tenant| &tenant.predecessors) {
+            if self.standing(node).is_absent() && !self.destroyed.contains(&node) {
+                *awaited.entry(node).or_default() += 1;
+            }
         }
-        settles || lets_go
+        awaited
     }
 
     fn begin_moves(&mut self, allowance: &mut usize) -> bool {
         let (mut incoming, mut outgoing) =
             (BTreeMap::<NodeId, usize>::new(), BTreeMap::<NodeId, usize>::new());
         let (mut waiting, mut stepped) = (Vec::new(), false);
-        for (shard, seat) in
-            self.shard_ids().flat_map(|shard| self.seats().map(move |seat| (shard, seat))).collect::<Vec<_>>()
-        {
+        for (shard, seat) in self.all_seats() {
             let wanted = self.wanted[seat.index()][shard.0 as usize];
             let tenant = &mut self.shards[shard.0 as usize][seat.index()];
             stepped |= tenant.successor.take_if(|successor| *successor != wanted).is_some();
-            let tenant = *tenant;
-            let under_way = [
-                tenant.successor.map(|to| (tenant.node, to)),
-                tenant.predecessor.map(|from| (from, tenant.node)),
-            ];
-            for (from, to) in under_way.into_iter().flatten() {
+            let tenant = &self.tenants(shard)[seat.index()];
+            let departing = self.departing(shard, seat).map(|from| (from, tenant.node));
+            for (from, to) in departing.chain(tenant.successor.map(|to| (tenant.node, to))) {
                 *outgoing.entry(from).or_default() += 1;
                 *incoming.entry(to).or_default() += 1;
             }
@@ -139,15 +173,13 @@ impl ClusterMap {
         // Seats without a live tenant come first, and wait for nothing but room at their new node.
         waiting.sort_unstable();
         for (is_present, shard, seat, wanted) in waiting {
-            let tenants = &mut self.shards[shard.0 as usize];
-            let moving = tenants.iter().filter(|it| it.successor.or(it.predecessor).is_some()).count();
-            let tenant = &mut tenants[seat.index()];
+            let moving = self.seats().filter(|seat| self.is_moving(shard, *seat)).count();
+            let is_moving = self.is_moving(shard, seat);
+            let tenant = &mut self.shards[shard.0 as usize][seat.index()];
             let (incoming, outgoing) =
                 (incoming.entry(wanted).or_default(), outgoing.entry(tenant.node).or_default());
-            let is_busy = tenant.predecessor.is_some()
-                || moving >= MOST_IN_ONE_SHARD
-                || *outgoing >= MOST_OUTGOING
-                || *allowance == 0;
+            let is_busy =
+                is_moving || moving >= MOST_IN_ONE_SHARD || *outgoing >= MOST_OUTGOING || *allowance == 0;
             if *incoming < MOST_INCOMING && !(is_present && is_busy) {
                 tenant.successor = Some(wanted);
                 *allowance -= usize::from(is_present);
@@ -158,7 +190,11 @@ impl ClusterMap {
     }
 
     fn remove_the_departed(&mut self, heard: &BTreeMap<NodeId, Progress>) -> bool {
-        let named: BTreeSet<NodeId> = self.shard_ids().flat_map(|shard| self.parties(shard)).collect();
+        let in_seat = |(shard, seat): (ShardId, Seat)| {
+            let tenant = &self.tenants(shard)[seat.index()];
+            self.departing(shard, seat).chain([tenant.node]).chain(tenant.successor)
+        };
+        let named: BTreeSet<NodeId> = self.all_seats().flat_map(in_seat).collect();
         let has_departed = |node: &NodeId, standing: Standing| match standing {
             Standing::Leaving => heard.get(node).is_some_and(|progress| progress.is_empty),
             other => other == Standing::Dismissed,
@@ -170,23 +206,22 @@ impl ClusterMap {
             self.standings.remove(node);
             self.former.extend(self.members.remove_entry(node));
         }
-        self.former.drain(..self.former.len().saturating_sub(FORMER_MEMBERS_KEPT));
+        let (excess, awaited) = (self.former.len().saturating_sub(FORMER_MEMBERS_KEPT), self.awaited());
+        self.former.extract_if(..excess, |(node, _)| !awaited.contains_key(node)).for_each(drop);
         !departed.is_empty()
     }
 
     /// Of every member.
     pub fn shares(&self) -> BTreeMap<NodeId, Share> {
         let mut shares: BTreeMap<_, _> = self.members.keys().map(|&node| (node, Share::default())).collect();
-        for (shard, tenants) in self.shards.iter().enumerate() {
-            for (tenant, wanted) in tenants.iter().zip(&self.wanted) {
-                shares.entry(tenant.node).or_default().seats += 1;
-                let planned = Some((tenant.node, wanted[shard])).filter(|(from, to)| from != to);
-                for (from, to) in
-                    planned.into_iter().chain(tenant.predecessor.map(|from| (from, tenant.node)))
-                {
-                    shares.entry(from).or_default().departing += 1;
-                    shares.entry(to).or_default().arriving += 1;
-                }
+        for (shard, seat) in self.all_seats() {
+            let (node, wanted) =
+                (self.tenants(shard)[seat.index()].node, self.wanted[seat.index()][shard.0 as usize]);
+            shares.entry(node).or_default().seats += 1;
+            let planned = (node != wanted).then_some((node, wanted));
+            for (from, to) in self.departing(shard, seat).map(|from| (from, node)).chain(planned) {
+                shares.entry(from).or_default().departing += 1;
+                shares.entry(to).or_default().arriving += 1;
             }
         }
         shares
@@ -195,10 +230,10 @@ impl ClusterMap {
     /// Whether every seat is where it ought to be, and nobody is on the way out.
     pub fn is_at_rest(&self) -> bool {
         self.standings.values().all(|standing| *standing == Standing::Lost)
-            && self.shards.iter().enumerate().all(|(shard, tenants)| {
-                let mut seats = tenants.iter().zip(&self.wanted);
-                seats
-                    .all(|(it, wanted)| it.node == wanted[shard] && it.successor.or(it.predecessor).is_none())
+            && self.all_seats().all(|(shard, seat)| {
+                let is_placed =
+                    self.tenants(shard)[seat.index()].node == self.wanted[seat.index()][shard.0 as usize];
+                is_placed && !self.is_moving(shard, seat)
             })
     }
 }

@@ -36,10 +36,11 @@ pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
-pub use placement::{Seat, Seats, ShardId, Tenant};
+pub use placement::{Seat, Seats, ShardId, Succession, Tenant};
 pub use request::{
     Action, Answer, EditBytes, Frontier, Outcome, Refusal, Request, RequestId, SyncLevel, Ticket, View,
 };
+pub use trellis_lattice::Origin;
 pub use wire::{describe_batch, describe_frame, is_message_name, message_name, split};
 
 /// Seeded by the host, so that a simulated run repeats exactly and a client cannot aim at a bucket.

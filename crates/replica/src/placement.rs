@@ -5,6 +5,7 @@
 //! that let a node come back with an empty disk.
 
 use serde::{Deserialize, Serialize};
+use trellis_lattice::Origin;
 use trellis_mesh::NodeId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -104,19 +105,38 @@ impl FromIterator<Seat> for Seats {
 ///
 /// A move is two changes of the map: name a `successor`, and when that has its copy, make it the `node`.
 /// Only one seat of a shard may change hands at a time: wait until the new node is settled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenant {
     pub node: NodeId,
     /// The map's epoch when `node` got the seat; 0 for a founder. A later tenant supersedes an earlier one.
     pub since: u64,
     /// Is copying the shard, to take the seat.
     pub successor: Option<NodeId>,
-    /// Had the seat before, and may still have edits to hand over.
-    pub predecessor: Option<NodeId>,
+    /// Had the seat before, and may have acknowledged edits that nobody else has. Oldest first.
+    /// Each stays here, however long it is away, until it has handed over or is declared destroyed.
+    pub predecessors: Vec<NodeId>,
+    /// How the seat last changed hands, until `node` has settled in it.
+    pub succession: Option<Succession>,
+}
+
+/// Names the two ends of one move exactly, so that the seat's vote can pass from one to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// The `since` of the tenant before.
+    pub after: u64,
+    /// The run of the successor that said it was ready. Being older than the move, it is the seat's first since.
+    pub heir: Origin,
 }
 
 impl Tenant {
     pub fn founder(node: NodeId) -> Self {
-        Self { node, since: 0, successor: None, predecessor: None }
+        Self { node, since: 0, successor: None, predecessors: Vec::new(), succession: None }
+    }
+
+    /// Gives the seat to another node.
+    pub fn pass_to(&mut self, node: NodeId, since: u64) {
+        self.predecessors.push(self.node);
+        self.predecessors.retain(|earlier| *earlier != node);
+        (self.node, self.since, self.successor, self.succession) = (node, since, None, None);
     }
 }

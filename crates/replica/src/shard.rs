@@ -21,6 +21,8 @@ const EASY_CHORES_EVERY: Duration = Duration::from_millis(250);
 /// A shard that has had no input for this long, and wants nothing, looks only now and then.
 const DOZE_AFTER: Duration = Duration::from_secs(2);
 const DOZING_CHORES_EVERY: Duration = Duration::from_secs(5);
+/// A claim outwaits a shorter gap between leaders, so no load balancer should act on one.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
 
 /// What input a shard has had in this turn.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,8 @@ pub struct Shard<O> {
     /// When to look again at what waits on its objects, unless this term ends first.
     next_look: (Duration, u64),
     awaits_leader: bool,
+    /// Since when it has had a seat and been unable to order.
+    unable_since: Option<Duration>,
     /// Who was in reach, and who was well, at the last chores.
     health: (Seats, Seats),
 }
@@ -54,6 +58,7 @@ impl<O: Object> Shard<O> {
             next_chores: Duration::ZERO,
             next_look: (Duration::MAX, 0),
             awaits_leader: false,
+            unable_since: Some(cx.now()),
             health: Default::default(),
         }
     }
@@ -237,6 +242,7 @@ impl<O: Object> Shard<O> {
             || self.replica.is_restless(cx);
         let overdue = cx.now() >= self.next_chores || awake && self.is_dozing(cx);
         self.awaits_leader = self.replica.tenancy.seat.is_some() && !self.replica.can_order(cx);
+        self.unable_since = self.awaits_leader.then(|| self.unable_since.unwrap_or(cx.now()));
         if changed || overdue || self.awaits_leader {
             self.replica.tick_rejoin(cx, arrived);
             self.replica.tick_election(cx, arrived);
@@ -261,14 +267,22 @@ impl<O: Object> Shard<O> {
         self.replica.pull.is_some()
     }
 
+    fn is_stalled(&self, cx: &Context) -> bool {
+        let has_lasted = self.unable_since.is_some_and(|since| cx.since(since) > STALLED_AFTER);
+        let is_starting = self.unable_since.is_some_and(|since| cx.running_for() <= cx.since(since));
+        self.replica.tenancy.seat.is_some() && !self.replica.can_order(cx) && (has_lasted || is_starting)
+    }
+
     pub fn status(&self, cx: &Context) -> ShardStatus {
         let replica = &self.replica;
         ShardStatus {
             shard: replica.id,
+            origin: replica.origin,
             seat: replica.tenancy.seat,
             rejoined: replica.is_rejoined(),
             settled: replica.is_settled(),
             ordering: replica.can_order(cx),
+            stalled: self.is_stalled(cx),
             leader: replica.group.leader(),
             term: replica.group.term(),
             applied: replica.group.applied(),

@@ -29,7 +29,7 @@ impl World {
     pub fn demand_settling(&mut self) -> Checked {
         let is_settled = |world: &World| {
             let mut nodes = world.shape.nodes().filter(|node| !world.map.destroyed.contains(node));
-            world.map.is_at_rest()
+            world.map.is_finished()
                 && nodes.all(|node| world.is_settled_everywhere(node) && !world.is_guest(node))
         };
         // Seats move one after another, so each step of the map has the whole time to itself.

@@ -158,12 +158,21 @@ fn a_dead_node_is_replaced_and_its_edits_merge_when_it_returns() {
         when(member(&cluster, WEST), |it| it["shards"] == 0 && it["departing"] == 0)
     });
     command(&cluster, "status").prints(0, "replaced");
-    list.decide(WEST_2, "claim", json!({"item": "eggs", "shopper": "ann", "sync": "all"}));
+    command(&cluster, "status").prints(0, "trellis node remove west-1 --destroyed");
+    let claim = |sync| json!({"item": "eggs", "shopper": "ann", "sync": sync});
+    list.post(WEST_2, "claim", claim("all")).expect_error("not_all_heard");
+    assert_eq!(
+        list.post_patiently(NORTH, "claim", claim("reachable")).expect_ok()["unheard"],
+        json!(["west"])
+    );
+    command(&cluster, &format!("backup {}", tempfile::tempdir().unwrap().path().join("it").display()))
+        .prints(3, "west");
     list.get(WEST_2, &format!("?token={token}")).expect_error("behind");
 
     cluster.start(WEST).unwrap();
     eventually("it has its share again", || when(member(&cluster, WEST), |it| it["shards"] == 16));
     list.settles_on(json!({"eggs": 1, "milk": 3}));
+    list.post_patiently(WEST_2, "claim", claim("all")).expect_ok();
 }
 
 #[test]

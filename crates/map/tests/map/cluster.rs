@@ -51,9 +51,9 @@ impl Cluster {
             for tenant in self.map.tenants(shard) {
                 let news = (shard, tenant.since);
                 if let Some(successor) = tenant.successor {
-                    heard.entry(successor).or_default().ready.insert(news);
+                    heard.entry(successor).or_default().ready.insert(news, trellis_replica::Origin(1));
                 }
-                if let Some(predecessor) = tenant.predecessor {
+                for &predecessor in &tenant.predecessors {
                     heard.entry(tenant.node).or_default().settled.insert(news);
                     heard.entry(predecessor).or_default().handed_over.insert(news);
                 }
@@ -72,8 +72,13 @@ impl Cluster {
                     assert_eq!((before.successor, after.since), (Some(after.node), next.epoch), "copy first");
                     assert_eq!(*self.unsettled.entry(shard).or_insert(seat), seat, "one seat at a time");
                     self.moved += 1;
-                } else if let (Some(left), None) = (before.predecessor, after.predecessor) {
-                    assert!(heard.contains_key(&left) || next.standing(left).is_absent(), "hand over first");
+                }
+                for left in before.predecessors.iter().filter(|node| !after.predecessors.contains(node)) {
+                    let is_back = after.node == *left;
+                    assert!(
+                        heard.contains_key(left) || next.destroyed.contains(left) || is_back,
+                        "hand over first"
+                    );
                 }
             }
         }

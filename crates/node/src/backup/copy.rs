@@ -64,11 +64,13 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
         .map_err(|_| errors::overloaded("this node is still recovering"))?;
     let map = node.map.borrow().clone();
     let neighbours = map.neighbours(node.id).into_iter().filter_map(|other| map.members.get(&other));
+    let awaited = map.awaited().into_keys().filter_map(|away| Some((away, map.member(away)?.region.clone())));
     Ok(Survey {
         cluster: node.cluster.clone(),
         node: node.id,
         shards: map.shards.len() as u32,
         neighbours: neighbours.map(|member| (member.name.clone(), member.region.clone())).collect(),
+        awaited: awaited.collect(),
         seated: map.shard_ids().filter(|shard| map.is_seated(node.id, *shard)).collect(),
         reaches,
     })

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use trellis_api::{Error, ErrorCode};
 use trellis_map::{Change, Refusal, Standing};
+use trellis_mesh::NodeId;
 
 use super::message::{Message, probe};
 use super::{current, register};
@@ -38,6 +39,8 @@ pub struct ClusterStatus {
     /// Every shard is where it ought to be.
     pub at_rest: bool,
     pub members: Vec<MemberStatus>,
+    /// Replaced or removed nodes that may have edits which nobody else has. Their regions count as unheard.
+    pub awaited: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +65,9 @@ impl ClusterStatus {
             arriving: shares[&node].arriving,
             departing: shares[&node].departing,
         });
-        Self { epoch: map.epoch, at_rest: map.is_at_rest(), members: members.collect() }
+        let awaited =
+            map.awaited().into_keys().filter_map(|node| Some(map.member(node)?.name.clone())).collect();
+        Self { epoch: map.epoch, at_rest: map.is_at_rest(), members: members.collect(), awaited }
     }
 }
 
@@ -71,7 +76,14 @@ impl MemberCommand {
     pub(crate) async fn run(&self, node: &Node) -> Result<ClusterStatus, Error> {
         let (Self::Add { name } | Self::Remove { name, .. }) = self;
         let map = latest(node).await;
-        let subject = map.node_once_named(name).ok_or_else(|| refused(Refusal::NoSuchNode))?;
+        // A later node may have taken the name of the one whose disk is meant.
+        let is_named = |node: &NodeId| map.member(*node).is_some_and(|member| member.name == *name);
+        let awaited = map
+            .awaited()
+            .into_keys()
+            .find(is_named)
+            .filter(|_| matches!(self, Self::Remove { destroyed: true, .. }));
+        let subject = awaited.or(map.node_once_named(name)).ok_or_else(|| refused(Refusal::NoSuchNode))?;
         let change = match *self {
             Self::Add { .. }
                 if map.standing(subject).is_absent() && probe(node, [subject].into()).await.is_empty() =>

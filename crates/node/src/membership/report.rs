@@ -35,6 +35,7 @@ pub async fn run(node: &Node) {
             let held = held_shards(node).await;
             is_moving = held.as_ref().is_none_or(|held| keep_in_touch(node, &map, &neighbours, held));
             progress = held.map(|held| map.progress_of(node.id, &held)).unwrap_or_default();
+            is_moving |= progress != Progress::default();
         }
         let silent = silences.too_long(node, &map, &neighbours);
         if progress != Progress::default() || !silent.is_empty() {

@@ -89,7 +89,7 @@ pub async fn run(node: &Node) {
     let mut steward = Steward { node, lead: 0, crowd: None, pace: Pace::new(node.membership.moves_per_s) };
     loop {
         let map = maps.borrow_and_update().clone();
-        if !map.is_seated(node.id, register::shard(&map)) || map.is_at_rest() {
+        if !map.is_seated(node.id, register::shard(&map)) || map.is_finished() {
             tokio::select! {
                 () = desk.has_work.notified() => {}
                 _ = maps.changed() => continue,

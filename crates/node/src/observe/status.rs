@@ -69,12 +69,6 @@ impl NodeStatus {
         let sum = |part: fn(&Report) -> usize| reports.iter().map(part).sum();
         let (log, stopping) = (node.disk.log.stats(), *node.phase.borrow() != Phase::Serving);
         let (shards, ordering) = (seated(|_| true), seated(|shard| shard.ordering));
-        // A shard on the move changes leaders, and its claims wait for that. No balancer should act on it.
-        let is_stalled = |it: &ShardStatus| {
-            it.seat.is_some()
-                && !it.ordering
-                && (ordering == 0 || map.parties(it.shard).count() == map.regions.len())
-        };
         Self {
             name: me.map(|me| me.name.clone()).unwrap_or_default(),
             region: me.map(|me| me.region.clone()).unwrap_or_default(),
@@ -83,7 +77,9 @@ impl NodeStatus {
             uptime_s: uptime().as_secs_f64(),
             epoch: map.epoch,
             takes_edits: node.takes_edits(),
-            takes_claims: node.takes_edits() && !held().any(is_stalled),
+            takes_claims: node.takes_edits()
+                && (shards == 0 || ordering > 0)
+                && seated(|shard| shard.stalled) == 0,
             stopping,
             disk_full: node.disk.is_full(),
             shards,

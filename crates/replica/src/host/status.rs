@@ -1,6 +1,7 @@
 //! What a host says of itself.
 
 use serde::Serialize;
+use trellis_lattice::Origin;
 
 use crate::{Seat, Seats, ShardId};
 
@@ -121,6 +122,8 @@ pub struct Status {
 #[derive(Clone, Debug, Serialize)]
 pub struct ShardStatus {
     pub shard: ShardId,
+    /// Of this run of the replica.
+    pub origin: Origin,
     /// With a seat it takes edits. Without, it is a guest: copying the shard in, or handing it over.
     pub seat: Option<Seat>,
     /// It has heard from enough peers since its start to count towards a majority.
@@ -129,6 +132,8 @@ pub struct ShardStatus {
     pub settled: bool,
     /// It could take an ordered operation now.
     pub ordering: bool,
+    /// It has been unable to for longer than an election or a move takes, or has never been able.
+    pub stalled: bool,
     pub leader: Option<Seat>,
     pub term: u64,
     pub applied: u64,

@@ -38,6 +38,8 @@ pub struct Tenancy {
     pub seat: Option<Seat>,
     /// As the map has them, unless a later life is known.
     tenants: SmallVec<[Tenant; 5]>,
+    /// The seats with such a life. The map that is on its way may name predecessors that are unknown here.
+    ahead_of_map: Seats,
     /// The epoch since which this node has had its seat.
     since: u64,
     seated_at: Duration,
@@ -72,7 +74,12 @@ impl Tenancy {
     }
 
     pub fn predecessors(&self) -> impl Iterator<Item = NodeId> {
-        self.tenants.iter().filter_map(|tenant| tenant.predecessor)
+        self.tenants.iter().flat_map(|tenant| &tenant.predecessors).copied()
+    }
+
+    /// Those of this node's own seat, oldest first.
+    fn own_predecessors(&self) -> &[NodeId] {
+        self.seat.map_or(&[], |seat| &self.tenants[seat.index()].predecessors)
     }
 
     pub fn names(&self, node: NodeId) -> bool {
@@ -98,7 +105,10 @@ impl Replica {
     }
 
     pub fn is_moving(&self) -> bool {
-        self.tenancy.tenants.iter().any(|tenant| tenant.successor.or(tenant.predecessor).is_some())
+        self.tenancy
+            .tenants
+            .iter()
+            .any(|tenant| tenant.successor.is_some() || !tenant.predecessors.is_empty())
     }
 
     pub fn place(&mut self, cx: &mut Context, tenants: &[Tenant]) {
@@ -111,6 +121,7 @@ impl Replica {
         if *self.tenancy.tenants != *tenants {
             (self.tenancy.tenants, self.tenancy.changed_at) = (tenants.into(), cx.now());
         }
+        self.tenancy.ahead_of_map = Seats::NONE;
         let wanted = self.tenancy.listeners().any(|node| node == cx.settings.node);
         match self.tenancy.presence {
             Presence::Erasing => return,
@@ -124,9 +135,11 @@ impl Replica {
 
     /// Works out who sits where, from the map and the lives, and takes or leaves a seat accordingly.
     pub fn reseat(&mut self, cx: &mut Context) {
-        for (tenant, life) in self.tenancy.tenants.iter_mut().zip(self.lives.all()) {
+        for (seat, life) in self.tenancy.seats().iter().zip(self.lives.all()) {
+            let tenant = &mut self.tenancy.tenants[seat.index()];
             if let Some(node) = life.node().filter(|_| life.since > tenant.since) {
-                *tenant = Tenant { node, since: life.since, successor: None, predecessor: Some(tenant.node) };
+                tenant.pass_to(node, life.since);
+                self.tenancy.ahead_of_map = self.tenancy.ahead_of_map.with(seat);
             }
         }
         let seat = self.tenancy.seat_of(cx.settings.node);
@@ -153,23 +166,18 @@ impl Replica {
         self.holds.inherit_all();
     }
 
-    /// Whether the last tenant is in reach and may still have edits that it acknowledged for this region.
+    /// Whether an earlier tenant is in reach and may still have edits that it acknowledged for this region.
     pub fn awaits_predecessor(&self, cx: &Context) -> bool {
-        let tenant = self.tenancy.seat.map(|seat| self.tenancy.tenants[seat.index()]);
-        let Some(node) = tenant.and_then(|tenant| tenant.predecessor).filter(|node| cx.reaches(*node)) else {
-            return false;
-        };
-        cx.since(self.tenancy.seated_at) < PREDECESSOR_PATIENCE && !self.is_drained(node)
+        cx.since(self.tenancy.seated_at) < PREDECESSOR_PATIENCE
+            && self.tenancy.own_predecessors().iter().any(|node| cx.reaches(*node) && !self.is_drained(*node))
     }
 
-    /// The seats whose last tenants may have acknowledged edits that are lacking here.
+    /// The seats whose earlier tenants may have acknowledged edits that are lacking here.
     pub fn undrained(&self) -> Seats {
-        let predecessor = |seat: &Seat| self.tenancy.tenants[seat.index()].predecessor;
-        self.tenancy
-            .seats()
-            .iter()
-            .filter(|seat| predecessor(seat).is_some_and(|it| !self.is_drained(it)))
-            .collect()
+        let is_undrained = |seat: &Seat| {
+            self.tenancy.tenants[seat.index()].predecessors.iter().any(|node| !self.is_drained(*node))
+        };
+        self.tenancy.seats().iter().filter(is_undrained).collect::<Seats>().or(self.tenancy.ahead_of_map)
     }
 
     fn is_drained(&self, node: NodeId) -> bool {
@@ -182,7 +190,7 @@ impl Replica {
     /// Whether the others may still take the last tenant's word for this region. An edit that was
     /// acknowledged here meanwhile would be missed by claims that name no region as unheard.
     pub fn is_unannounced_heir(&self) -> bool {
-        let predecessor = self.tenancy.seat.and_then(|seat| self.tenancy.tenants[seat.index()].predecessor);
+        let predecessor = self.tenancy.own_predecessors().last().copied();
         let has_left = |node| self.sources.get(node).is_some_and(|source| !source.progress.seated);
         !self.standing.founded && !self.is_rejoined() && predecessor.is_some_and(|node| !has_left(node))
     }

@@ -90,7 +90,7 @@ impl World {
             for (successor, since) in
                 self.map.tenants(shard).iter().filter_map(|it| Some((it.successor?, it.since)))
             {
-                heard.entry(successor).or_default().ready.insert((shard, since));
+                heard.entry(successor).or_default().ready.insert((shard, since), trellis_replica::Origin(0));
             }
         }
         self.advance_map(&heard);
@@ -101,7 +101,7 @@ impl World {
     pub(super) fn review_map(&mut self) {
         let is_lost = |node: &NodeId| self.map.standing(*node) == Standing::Lost;
         let lost: Vec<_> = self.shape.nodes().filter(is_lost).collect();
-        if (!self.map.is_at_rest() || !lost.is_empty())
+        if (!self.map.is_finished() || !lost.is_empty())
             && let Some(controller) = self.map_controller()
         {
             for node in lost {

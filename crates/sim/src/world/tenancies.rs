@@ -48,7 +48,7 @@ impl World {
     /// Whether a claim must hear from this node, or else name its region. Nobody can know of the edits that a node
     /// takes under an old map, which it got back with an old disk.
     pub fn answers_for(&self, node: NodeId, shard: ShardId) -> bool {
-        let is_named = |tenant: &Tenant| tenant.node == node || tenant.predecessor == Some(node);
+        let is_named = |tenant: &Tenant| tenant.node == node || tenant.predecessors.contains(&node);
         !self.machine(node).has_forgotten || self.map.tenants(shard).iter().any(is_named)
     }
 
