@@ -1,5 +1,8 @@
 //! What a cluster owes once enough of it is healthy: progress, convergence, rest, and a clean history.
 
+mod scenes;
+mod stores;
+
 use std::time::Duration;
 
 use trellis_api::request::Call;
@@ -10,7 +13,8 @@ use trellis_replica::{Action, Answer, Refusal, View};
 
 use crate::dice::ms;
 use crate::failure::{Checked, Failure, demand};
-use crate::world::{Ailment, Hazard, Links, Trouble, World};
+use crate::feature::Feature;
+use crate::world::{Ailment, Hazard, Input, Links, Step, Trouble, World};
 
 /// One wrong answer tends to break many promises after it.
 const VIOLATIONS_SHOWN: usize = 2;
@@ -37,11 +41,21 @@ impl World {
         while !is_settled(self) {
             let epoch = self.map.epoch;
             demand!(epoch < first_epoch + MAX_MAPS, "the map keeps changing", "{}", self.describe_nodes());
+            self.vouch_where_a_region_is_gone();
             let moved_on = |world: &World| world.map.epoch > epoch || is_settled(world);
             let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, moved_on)?;
             demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());
         }
         Ok(())
+    }
+
+    /// A replica that has restarted must hear from enough others. Of three regions that is both, so once a disk
+    /// there is destroyed only the operator's word for the other two can end the wait.
+    fn vouch_where_a_region_is_gone(&mut self) {
+        let is_seated = |node: &NodeId| self.map.shard_ids().any(|shard| self.map.is_seated(*node, shard));
+        if self.shape.regions == 3 && self.map.destroyed.iter().any(is_seated) {
+            self.shape.nodes().for_each(|node| self.plan(node, TIME_TO_NOTICE, Step::Input(Input::Vouch)));
+        }
     }
 
     /// Heals a bare majority of regions, perhaps only by way of one of them, and leaves the rest as the
@@ -67,14 +81,17 @@ impl World {
         let key = self.clients.keys[self.dice.within(0..=self.shape.lists - 1)].clone();
         let (shard, replicas) = (self.shard_of(&key), self.replicas_of(&key));
         let (inside, beyond): (Vec<_>, Vec<_>) = replicas.iter().partition(|node| core.contains(node));
-        let is_able =
-            |node: &&NodeId| outside.contains(node) && self.troubles.ailments(**node).next().is_none();
+        let is_able = |node: &&NodeId| {
+            outside.contains(node)
+                && self.is_running(**node)
+                && self.troubles.ailments(**node).next().is_none()
+        };
         if let Some(&node) = beyond.iter().find(is_able).filter(|_| is_cut_off) {
             self.demand_refusal(node, &key)?;
         }
         if inside.iter().all(|node| self.is_settled(*node, shard)) {
             self.trace.counts.add("demand: order from a bare majority", 1);
-            let undecided = self.claim_at(&key, &inside)?;
+            let undecided = self.claim_at(&key, &inside, TIME_TO_DECIDE)?;
             // A seat that changed hands meanwhile was no settled replica.
             let replicas = self.replicas_of(&key);
             demand!(
@@ -103,9 +120,9 @@ impl World {
 
     /// A claim at each of these nodes, all at once, each retried under its id until it is decided.
     /// Returns those that were not decided in time.
-    fn claim_at(&mut self, key: &Key, nodes: &[NodeId]) -> Checked<Vec<(NodeId, Call)>> {
+    fn claim_at(&mut self, key: &Key, nodes: &[NodeId], limit: Duration) -> Checked<Vec<(NodeId, Call)>> {
         let mut claims: Vec<_> = nodes.iter().map(|node| (*node, self.new_claim(key))).collect();
-        let deadline = self.now() + TIME_TO_DECIDE;
+        let deadline = self.now() + limit;
         while !claims.is_empty() && self.now() < deadline {
             let tickets: Vec<_> = claims.iter().map(|(node, claim)| self.call(*node, claim)).collect();
             let answers = tickets.into_iter().map(|ticket| self.await_answer(ticket));
@@ -134,9 +151,16 @@ impl World {
         self.demand_settling()?;
         // First without a claim, whose gather would make up for edits that failed to spread.
         self.demand_convergence()?;
+        if self.shape.has(Feature::SlowRefill) || self.shape.has(Feature::Incarnations) {
+            self.demand_a_refill(self.shape.has(Feature::SlowRefill))?;
+            self.demand_convergence()?;
+        }
+        if self.shape.has(Feature::ClockLeaps) {
+            self.demand_order_after_a_leap()?;
+        }
         for key in self.clients.keys.clone().into_iter().take(self.shape.lists) {
             let nodes = self.dice.shuffled(self.replicas_of(&key));
-            let undecided = self.claim_at(&key, &nodes[..nodes.len().min(2)])?;
+            let undecided = self.claim_at(&key, &nodes[..nodes.len().min(2)], TIME_TO_DECIDE)?;
             demand!(
                 undecided.is_empty(),
                 "a healed cluster did not order",
@@ -151,6 +175,12 @@ impl World {
             self.demand_survival_of_power_loss(&views)?;
         }
         self.balance_books(&views)?;
+        if self.shape.has(Feature::SmallPages) {
+            self.demand_equal_outcomes()?;
+        }
+        if self.shape.has(Feature::Incarnations) {
+            self.demand_a_small_heirloom()?;
+        }
         self.demand_a_clean_history()
     }
 
@@ -221,7 +251,9 @@ impl World {
     }
 
     fn balance_books(&mut self, views: &[View]) -> Checked {
-        for (key, view) in self.clients.keys.clone().iter().zip(views).skip(self.shape.lists) {
+        for (key, view) in
+            self.clients.keys.clone().iter().zip(views).skip(self.shape.lists).take(self.shape.counters)
+        {
             for id in self.clients.books[key].unanswered() {
                 let ticket = self.ask(self.replicas_of(key)[0], key, Action::Outcome { id });
                 let answer = self.await_answer(ticket)?;

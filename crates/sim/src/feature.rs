@@ -11,6 +11,22 @@ pub enum Feature {
     Moves,
     /// Silent nodes are replaced, and return late with edits that nobody else has.
     LateReturns,
+    /// Two dozen lists or more that are seldom touched, so that nothing but a catch-up repairs them.
+    ColdLists,
+    /// Catch-ups and histories travel in pages of two or three entries.
+    SmallPages,
+    /// Scans of the store queue up, take seconds, and end in any order.
+    SlowScans,
+    /// Links that carry a few kilobytes a second.
+    NarrowLinks,
+    /// In the end a node gets an empty disk, and must refill it from slow disks or over slow links.
+    SlowRefill,
+    /// Wall clocks are days ahead or behind, on most nodes too. Monotonic clocks leap hours, or stand still.
+    ClockLeaps,
+    /// Some shoppers' clocks are wrong, so their ids are from the past or the future.
+    WrongDevices,
+    /// Hundreds of restarts come before the storm.
+    Incarnations,
 }
 
 impl Feature {
@@ -18,7 +34,15 @@ impl Feature {
     fn share(self) -> f64 {
         match self {
             Self::Moves => 0.1,
-            Self::LateReturns => 0.0,
+            Self::LateReturns => 0.1,
+            Self::ColdLists => 0.0,
+            Self::SmallPages => 0.0,
+            Self::SlowScans => 0.08,
+            Self::NarrowLinks => 0.08,
+            Self::SlowRefill => 0.0,
+            Self::ClockLeaps => 0.0,
+            Self::WrongDevices => 0.1,
+            Self::Incarnations => 0.0,
         }
     }
 

@@ -39,7 +39,11 @@ fn live(world: &mut World) -> Checked {
     let is_calm = world.shape.faults.is_empty();
     world.boot()?;
     // Some storms break while the cluster is still being founded.
-    if is_calm || world.dice.chance(0.9) {
+    if is_calm || world.shape.has(Feature::Incarnations) || world.dice.chance(0.9) {
+        world.demand_settling()?;
+    }
+    if world.shape.has(Feature::Incarnations) {
+        world.live_many_incarnations()?;
         world.demand_settling()?;
     }
     if is_calm {

@@ -50,6 +50,7 @@ pub struct Shape {
 
     pub lists: usize,
     pub counters: usize,
+    pub cold_lists: usize,
     pub sessions_per_object: usize,
     /// The longest that a session rests between requests, and waits for an answer.
     pub rest: Duration,
@@ -91,6 +92,7 @@ impl Shape {
             turn_delay: Duration::ZERO,
             lists: 1,
             counters: 0,
+            cold_lists: 0,
             sessions_per_object: 0,
             rest: ms(100),
             patience: ms(6000),
@@ -135,6 +137,7 @@ impl Shape {
             turn_delay: dice.one_of(&[ms(0), ms(0), ms(1)]),
             lists,
             counters,
+            cold_lists: 0,
             sessions_per_object,
             rest: dice.span(ms(20), ms(800)),
             patience: if faults.is_empty() { ms(6000) } else { dice.span(ms(200), ms(6000)) },
@@ -178,6 +181,18 @@ impl Shape {
                 self.nodes_per_region = 2;
                 self.stress(Kind::Replace);
             }
+            Feature::ColdLists => self.cold_lists = dice.within(24..=40),
+            Feature::SmallPages => self.tiny_limits = true,
+            Feature::SlowScans => self.stress(Kind::SlowScans),
+            Feature::NarrowLinks => self.stress(Kind::NarrowLink),
+            Feature::ClockLeaps => self.stress(Kind::ClockLeap),
+            Feature::SlowRefill | Feature::WrongDevices => {}
+            Feature::Incarnations => {
+                // No incarnation lasts as long as an edit's id, nor do they all take long together.
+                (self.edit_id_life, self.checkpoint_every) = (ms(2000), dice.span(ms(150), ms(1000)));
+                self.round_trips_ms = self.round_trips_ms.map(|row| row.map(|trip| trip.div_ceil(5)));
+                (self.lists, self.sessions_per_object) = (self.lists.max(2), self.sessions_per_object.min(3));
+            }
         }
     }
 
@@ -218,7 +233,8 @@ impl Shape {
 
     pub fn limits(&self) -> Limits {
         let limits = if self.tiny_limits { Limits::tiny() } else { Limits::default() };
-        Limits { edit_id_life: self.edit_id_life, ..limits }
+        let fetched_outcomes = if self.has(Feature::SmallPages) { 3 } else { limits.fetched_outcomes };
+        Limits { edit_id_life: self.edit_id_life, fetched_outcomes, ..limits }
     }
 
     pub fn founders(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {

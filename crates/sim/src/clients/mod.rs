@@ -7,7 +7,8 @@
 mod tally;
 mod translation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat_n;
 use std::time::Duration;
 
 use tally::{Books, CounterSession};
@@ -24,13 +25,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure, demand};
+use crate::feature::Feature;
 use crate::shape::{REGIONS, Shape};
 use crate::storm::{Kind, Moment};
-use crate::world::{self, Ailment, Input, Step, World};
+use crate::world::{self, Input, Step, World};
 
 const LONGEST_WAIT: Duration = ms(5000);
 /// What the simulated shell may add to that.
 const SHELL_DELAY: Duration = ms(3);
+const SESSIONS_PER_COLD_LIST: usize = 2;
+const CLOCK_ERRORS_MS: [i64; 4] = [4000, 25_000, -4000, -25_000];
 
 pub enum Event {
     Speak { session: usize },
@@ -38,13 +42,19 @@ pub enum Event {
 }
 
 pub struct Clients {
-    /// Every list, then every counter.
+    /// The busy lists, then the counters, then the cold lists.
     pub keys: Vec<Key>,
+    pub shards: Vec<ShardId>,
+    /// Every ordered operation whose outcome somebody was told.
+    pub decided: BTreeSet<(Key, RequestId)>,
     pub books: BTreeMap<Key, Books>,
     /// While set, any failure or unheard region ends the run.
     pub expect_perfection: bool,
     at_work: bool,
+    /// Those of the cold lists come last.
     sessions: Vec<Session>,
+    /// How far ahead each session's clock is, in milliseconds.
+    clock_errors: Vec<i64>,
     tickets_issued: u64,
     open: BTreeMap<u64, OpenRequest>,
     /// To requests that no session made. `Unknown` stands for a node that died first.
@@ -79,9 +89,13 @@ impl Clients {
     pub fn new(shape: &Shape, dice: &mut Dice) -> Self {
         let lists = (0..shape.lists).map(|number| Key::new(list::KIND, &format!("list{number}")));
         let counters = (0..shape.counters).map(|number| Key::new(counter::KIND, &format!("counter{number}")));
-        let keys: Vec<_> = lists.chain(counters).collect();
+        let busy: Vec<_> = lists.chain(counters).collect();
+        let cold: Vec<_> =
+            (0..shape.cold_lists).map(|number| Key::new(list::KIND, &format!("cold{number}"))).collect();
+        let visits = busy.iter().flat_map(|key| repeat_n(key, shape.sessions_per_object));
+        let visits = visits.chain(cold.iter().flat_map(|key| repeat_n(key, SESSIONS_PER_COLD_LIST)));
         let mut sessions = Vec::new();
-        for key in keys.iter().flat_map(|key| std::iter::repeat_n(key, shape.sessions_per_object)) {
+        for key in visits {
             sessions.push(if key.kind() == Some(list::KIND) {
                 let (number, mix) = (sessions.len() as u64, shape.mix.clone());
                 Session::List(
@@ -91,8 +105,21 @@ impl Clients {
                 Session::Counter(CounterSession::new(key.clone(), dice.within(0..=shape.regions - 1)))
             });
         }
+        let heirloom = shape.has(Feature::Incarnations).then(|| Key::new(list::KIND, "heirloom"));
+        let keys: Vec<_> = busy.iter().cloned().chain(cold).chain(heirloom).collect();
+        // The checker times an id by its first use, so one must not be born nearly expired.
+        let is_possible = |error: &i64| {
+            shape.has(Feature::WrongDevices) && -error * 100 < shape.outcome_life.as_millis() as i64
+        };
+        let errors: Vec<_> = CLOCK_ERRORS_MS.into_iter().filter(is_possible).chain([0]).collect();
         Self {
-            books: keys[shape.lists..].iter().map(|key| (key.clone(), Books::default())).collect(),
+            books: busy[shape.lists..].iter().map(|key| (key.clone(), Books::default())).collect(),
+            shards: keys
+                .iter()
+                .map(|key| ShardId(trellis_api::shard_of(key.name(), shape.shards as u32)))
+                .collect(),
+            decided: BTreeSet::new(),
+            clock_errors: sessions.iter().map(|_| dice.one_of(&errors)).collect(),
             keys,
             expect_perfection: false,
             at_work: false,
@@ -189,7 +216,8 @@ impl World {
         let (unix_ms, id) = (self.unix_micros() / 1000, RequestId(self.new_id().into_bytes()));
         let ticket = match &mut self.clients.sessions[session] {
             Session::List(shopper) => {
-                let workload::Plan { node: region, mut call } = shopper.next(unix_ms);
+                let workload::Plan { node: region, mut call } =
+                    shopper.next(unix_ms.saturating_add_signed(self.clients.clock_errors[session]));
                 hurry(&mut call, self.shape.hasty);
                 let node = self.replica_in(region, &translation::request_of(&call).0);
                 self.send_call(node, &call, Asker::Session(session))
@@ -270,7 +298,7 @@ impl World {
         let (node, request) = (open.node, &open.request);
         // A paused node's five seconds begin when it can run again.
         let due = open.arrives.max(self.machine(node).resumed_at) + LONGEST_WAIT + SHELL_DELAY;
-        let in_time = self.now() <= due || self.troubles.suffers(node, Ailment::Paused);
+        let in_time = self.now() <= due || self.troubles.is_paused(node);
         demand!(in_time, "a request waited more than five seconds", "{request:?}: {answer:?}");
         let (kind, token) = classify(&answer);
         demand!(
@@ -282,8 +310,11 @@ impl World {
         demand!(is_acceptable, format!("a healthy cluster fell short: {kind}"), "{request:?}: {answer:?}");
         self.trace.counts.add(&format!("answer: {kind}"), 1);
         self.trace.absorb(self.now(), kind.as_bytes());
-        match answer {
-            Answer::Decided { .. } => self.spring_ambush(node, Moment::Decided),
+        match &answer {
+            Answer::Decided { outcome, .. } => {
+                self.clients.decided.insert((request.key.clone(), outcome.id));
+                self.spring_ambush(node, Moment::Decided);
+            }
             Answer::Edited { .. } if !self.answers_for(node, request.shard) => {
                 self.note_edits_away(node, request.shard, open.sent);
             }
@@ -332,7 +363,9 @@ impl World {
     }
 
     fn rest(&mut self, session: usize) {
-        let longest = if self.dice.chance(0.3) { ms(1) } else { self.shape.rest };
+        let is_cold = session >= self.clients.sessions.len() - self.shape.cold_lists * SESSIONS_PER_COLD_LIST;
+        let usual = if is_cold { self.shape.storm * 2 } else { self.shape.rest };
+        let longest = if self.dice.chance(0.3) { ms(1) } else { usual };
         let rest = Duration::from_micros(5) + self.dice.up_to(longest);
         self.agenda.after(rest, world::Event::Client(Event::Speak { session }));
     }

@@ -37,6 +37,10 @@ pub enum Kind {
     Vouch,
     Move,
     Replace,
+    // Only a feature brings these.
+    SlowScans,
+    NarrowLink,
+    ClockLeap,
 }
 
 impl Kind {
@@ -117,6 +121,22 @@ impl World {
                 Trouble::Network(links, Hazard::Cut)
             }
             Kind::PartialCut => Trouble::Network(self.scattered_links(), Hazard::Cut),
+            Kind::NarrowLink => {
+                let bytes_per_s = 500 << self.dice.within(0..=6);
+                Trouble::Network(self.some_links(victim), Hazard::Narrow(None, bytes_per_s))
+            }
+            Kind::SlowScans => {
+                let (ailment, share) =
+                    (Ailment::SlowScans(self.dice.span(ms(50), ms(8000))), self.dice.fraction());
+                let nodes: Vec<_> =
+                    self.shape.nodes().filter(|it| *it == victim || self.dice.chance(share)).collect();
+                return self
+                    .afflict_all(nodes.into_iter().map(|node| Trouble::Node(node, ailment)).collect());
+            }
+            Kind::ClockLeap => {
+                let troubles = self.leap_clocks(victim);
+                return self.afflict_all(troubles);
+            }
             Kind::Pause => ail(Ailment::Paused),
             Kind::SlowLog => ail(Ailment::SlowLog(self.dice.span(ms(20), ms(1000)))),
             Kind::SlowStore => ail(Ailment::SlowStore(self.dice.span(ms(20), ms(3000)))),
@@ -150,7 +170,17 @@ impl World {
         Ok(())
     }
 
-    /// Only the clocks of a minority of regions are ever wrong.
+    /// They all end at one moment.
+    fn afflict_all(&mut self, troubles: Vec<Trouble>) -> Checked {
+        let span = self.dice.span(ms(100), self.shape.longest_fault);
+        for trouble in troubles {
+            let id = self.begin(trouble)?;
+            self.agenda.after(span, world::Event::Storm(Event::End(id)));
+        }
+        Ok(())
+    }
+
+    /// Only in a minority of regions, so that the others' vote must make up for it.
     fn set_clock_wrong(&mut self, victim: NodeId) -> Checked {
         let minority = self.shape.regions - self.shape.majority();
         let region = self.shape.region_of(victim) % minority;

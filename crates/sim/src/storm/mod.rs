@@ -1,5 +1,6 @@
 //! The storm: faults that strike at random, or lie in wait for a delicate moment.
 
+mod clocks;
 mod kinds;
 mod operator;
 
@@ -72,7 +73,7 @@ impl World {
         let (nodes, spared_links) = &self.storm.spared;
         match trouble {
             // No node could know to do without a peer that seems well.
-            Trouble::Network(_, Hazard::Unseen(..)) => None,
+            Trouble::Network(_, Hazard::Unseen(..) | Hazard::Narrow(..)) => None,
             Trouble::Network(links, hazard) => Some(Trouble::Network(links.minus(*spared_links), hazard)),
             Trouble::Node(node, _) => (!nodes.contains(&node)).then_some(trouble),
         }

@@ -8,14 +8,15 @@ use trellis_mesh::NodeId;
 use trellis_replica::{Frontier, Host, Seat, ShardId, ShardStatus, Status};
 
 use super::World;
+use super::troubles::MAX_NODES;
 use crate::failure::{Checked, demand};
 
 #[derive(Default)]
 pub struct AgreedStates {
     /// By object and turn: who was there first, with what view and edits.
     first: BTreeMap<(usize, u64), (NodeId, Vec<u8>, Seen)>,
-    /// By node and object: the life and turn at which it was last compared.
-    compared: BTreeMap<(NodeId, usize), (u64, u64)>,
+    /// By object and node: the life and turn at which it was last compared.
+    compared: Vec<(u64, u64)>,
     /// By object and count of retirements: all that any replica was seen to have agreed on.
     retirable: BTreeMap<(usize, u64), Seen>,
 }
@@ -46,10 +47,13 @@ impl World {
         let machine = &self.machines[usize::from(node.0)];
         let Some(process) = machine.process() else { return Ok(()) };
         for (number, key) in self.clients.keys.iter().enumerate() {
-            let Some((turn, object)) = process.hosts[host].peek(self.shard_of(key), key) else { continue };
+            let Some((turn, object)) = process.hosts[host].peek(self.clients.shards[number], key) else {
+                continue;
+            };
             let AgreedStates { first, compared, retirable } = &mut self.agreed_states;
-            let before = compared.insert((node, number), (machine.life, turn));
-            if before == Some((machine.life, turn)) {
+            let at = number * MAX_NODES + usize::from(node.0);
+            compared.resize(compared.len().max(at + 1), (0, 0));
+            if std::mem::replace(&mut compared[at], (machine.life, turn)) == (machine.life, turn) {
                 continue;
             }
             let (mut view, seen) = (Vec::new(), object.seen(Point::Agreed));
@@ -108,6 +112,10 @@ impl World {
         let has_map = self.machine(node).process().is_some_and(|process| process.map.epoch == self.map.epoch);
         (has_map || self.map.destroyed.contains(&node))
             && self.map.shard_ids().filter(is_seated).all(|shard| self.is_settled(node, shard))
+    }
+
+    pub fn is_catching_up(&self, node: NodeId) -> bool {
+        self.statuses(node).flat_map(|status| status.shards).any(|shard| shard.catching_up)
     }
 
     /// Whether it still holds a shard in which it has no seat.

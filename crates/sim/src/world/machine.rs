@@ -28,6 +28,9 @@ pub struct Machine {
     /// Until then a newer map is on its way here.
     pub map_due: Duration,
     pub has_forgotten: bool,
+    /// In all its lives, and at the last start.
+    pub logged_bytes: u64,
+    pub replayed_bytes: u64,
     pub life: u64,
     /// A life that ended before all that it had sent was on the wire.
     pub muffled_life: Option<u64>,
@@ -69,6 +72,8 @@ impl Machine {
             map,
             map_due: Duration::ZERO,
             has_forgotten: false,
+            logged_bytes: 0,
+            replayed_bytes: 0,
             life: 0,
             muffled_life: None,
             resumed_at: Duration::ZERO,
@@ -106,15 +111,21 @@ impl Machine {
 }
 
 impl World {
-    pub fn clock_of(&self, node: NodeId, started: Duration) -> Now {
+    pub fn clock_of(&self, node: NodeId) -> Now {
         let wrong = self.troubles.ailments(node).find_map(|ailment| match ailment {
             Ailment::WrongClock { ahead_micros } => Some(ahead_micros),
             _ => None,
         });
         Now {
-            uptime: self.now() - started,
+            uptime: self.machine(node).process().map_or(Duration::ZERO, |it| it.uptime.read(self.now())),
             system_micros: self.unix_micros().saturating_add_signed(wrong.unwrap_or(0)),
         }
+    }
+
+    pub fn leap_uptime(&mut self, node: NodeId, by: Duration) {
+        self.trace.event(self.now(), || format!("n{}'s monotonic clock leaps {by:?}", node.0));
+        self.machine_mut(node).process_mut().into_iter().for_each(|process| process.uptime.leap(by));
+        self.wake(node, self.now());
     }
 
     pub fn unix_micros(&self) -> u64 {
@@ -122,12 +133,13 @@ impl World {
     }
 
     pub(super) fn start(&mut self, node: NodeId) -> Checked {
-        let clocks = (self.now(), self.clock_of(node, self.now()));
+        let clocks = (self.now(), self.clock_of(node));
         let machine = &mut self.machines[usize::from(node.0)];
         let disk = (machine.disk().clone(), &machine.store_disk, &machine.map);
         let (process, recovery) = Process::start(node, &self.shape, disk, clocks, &mut self.dice)?;
         machine.state = State::Running(Box::new(process));
         machine.life += 1;
+        machine.replayed_bytes = recovery.bytes;
         self.trace.event(self.now(), || format!("n{} starts: {recovery:?}", node.0));
         self.trace.counts.add("world: starts", 1);
         self.trace.counts.add("world: starts from a damaged log", u64::from(recovery.damaged));

@@ -15,7 +15,7 @@ use trellis_replica::ShardId;
 use super::machine::Machine;
 use super::process::Input;
 use super::troubles::MAX_NODES;
-use super::{Ailment, Event, World};
+use super::{Event, World};
 use crate::dice::ms;
 use crate::failure::Checked;
 use crate::shape::{REGIONS, Shape};
@@ -45,7 +45,7 @@ impl World {
     }
 
     fn is_awake(&self, node: NodeId) -> bool {
-        self.is_running(node) && !self.troubles.suffers(node, Ailment::Paused)
+        self.is_running(node) && !self.troubles.is_paused(node)
     }
 
     /// Whether `other` would answer `node`, directly or by way of a third.

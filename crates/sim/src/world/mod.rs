@@ -9,6 +9,7 @@ mod store;
 mod tenancies;
 mod troubles;
 mod turn;
+mod uptime;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,10 +21,13 @@ use map::{Reports, founding_map};
 use network::Packet;
 pub use process::Input;
 use process::Process;
+pub use store::store_failed;
 use tenancies::Tenancies;
 use trellis_check::history::{History, Setup};
+use trellis_lattice::AnyObject;
 use trellis_map::ClusterMap;
 use trellis_mesh::NodeId;
+use trellis_replica::{Host, ShardId};
 pub use troubles::{Ailment, Hazard, Links, Trouble, TroubleId};
 use troubles::{MAX_NODES, Troubles};
 pub use turn::Step;
@@ -78,8 +82,8 @@ pub struct World {
     pub forgetful: Option<NodeId>,
     pub last_frame_at: Duration,
     machines: Vec<Machine>,
-    /// By link, then by lane.
-    last_arrivals: Vec<[Duration; 3]>,
+    /// By link, then by connection: that of the heartbeats, and one for each lane.
+    last_arrivals: Vec<[Duration; 4]>,
     agreed_states: AgreedStates,
     leaders: Leaders,
     reports: Reports,
@@ -110,7 +114,7 @@ impl World {
             map_delay: ms(100),
             forgetful: None,
             last_frame_at: Duration::ZERO,
-            last_arrivals: vec![[Duration::ZERO; 3]; MAX_NODES.pow(2)],
+            last_arrivals: vec![[Duration::ZERO; 4]; MAX_NODES.pow(2)],
             agreed_states: AgreedStates::default(),
             leaders: Leaders::default(),
             reports: Reports::default(),
@@ -220,7 +224,12 @@ impl World {
         if !is_down && !self.is_running(node) {
             self.start(node)?;
         }
-        if ailment == Ailment::Paused {
+        if matches!(ailment, Ailment::Paused | Ailment::Suspended) {
+            let (now, stands_still) = (self.now(), self.troubles.suffers(node, Ailment::Suspended));
+            self.machine_mut(node)
+                .process_mut()
+                .into_iter()
+                .for_each(|it| it.uptime.set_still(now, stands_still));
             self.machine_mut(node).resumed_at = self.now();
             self.wake(node, self.now());
         }
@@ -241,6 +250,18 @@ impl World {
 
     fn process(&mut self, node: NodeId) -> &mut Process {
         self.machine_mut(node).process_mut().expect("only a running node takes turns")
+    }
+
+    /// Calls a running node's host from outside, as the node's other threads do.
+    pub fn with_host<T>(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        call: impl FnOnce(&mut Host<AnyObject>) -> T,
+    ) -> Option<T> {
+        let host = shard.host(self.shape.hosts);
+        self.wake(node, self.now());
+        self.machine_mut(node).process_mut().map(|process| call(process.stir(host)))
     }
 
     /// Adds what is counted only at the end of a run.

@@ -10,11 +10,13 @@ use trellis_mesh::{Lane, NodeId};
 
 use super::process::Input;
 use super::troubles::MAX_NODES;
-use super::{Ailment, Event, Hazard, Links, World};
+use super::{Event, Hazard, Links, World};
 use crate::dice::ms;
 use crate::shape::REGIONS;
 
 const SHORTEST_HOP: Duration = Duration::from_micros(100);
+/// A narrow lane drops frames beyond this, as a real one does when its buffer is full.
+const LONGEST_QUEUE: Duration = ms(10_000);
 
 pub struct Packet {
     pub sender: NodeId,
@@ -34,7 +36,7 @@ impl World {
         }
         let round_trip = ms(self.shape.round_trips_ms[self.shape.region_of(from)][self.shape.region_of(to)]);
         let mut arrival = self.now() + SHORTEST_HOP + round_trip / 2 + self.dice.up_to(self.shape.jitter);
-        let mut held_up = Duration::ZERO;
+        let (mut held_up, mut on_the_wire) = (Duration::ZERO, Duration::ZERO);
         for hazard in self.troubles.hazards(from, to) {
             match hazard {
                 Hazard::Loss(chance) if self.dice.chance(chance) => return,
@@ -49,14 +51,23 @@ impl World {
                     let Some(most) = most else { return };
                     held_up += self.dice.span(ms(1), most);
                 }
+                Hazard::Narrow(lane, bytes_per_s)
+                    if packet.lane.is_some() && packet.lane == lane.or(packet.lane) =>
+                {
+                    on_the_wire = on_the_wire
+                        .max(Duration::from_micros(packet.bytes.len() as u64 * 1_000_000 / bytes_per_s));
+                }
                 Hazard::Lag(lag) => arrival += lag,
                 _ => {}
             }
         }
         // Each lane is one connection, which keeps its order.
-        let lane = packet.lane.unwrap_or(Lane::Order) as usize;
+        let lane = packet.lane.map_or(0, |lane| 1 + lane as usize);
         let last = &mut self.last_arrivals[usize::from(from.0) * MAX_NODES + usize::from(to.0)][lane];
-        *last = arrival.max(*last);
+        if !on_the_wire.is_zero() && *last > arrival + LONGEST_QUEUE {
+            return;
+        }
+        *last = arrival.max(*last) + on_the_wire;
         self.agenda.at(*last + held_up, Event::Arrival { from, to, packet });
     }
 
@@ -74,7 +85,7 @@ impl World {
                 to,
                 if lane.is_some() { Input::Frame(sender, bytes) } else { Input::Heartbeat(sender, bytes) },
             );
-        } else if self.troubles.suffers(to, Ailment::Paused) {
+        } else if self.troubles.is_paused(to) {
             self.agenda.after(ms(50), Event::Arrival { from, to, packet });
         } else {
             self.relayed += 1;

@@ -15,6 +15,7 @@ use trellis_storage::{
 };
 
 use super::store::{self, store_failed};
+use super::uptime::Uptime;
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure};
 use crate::shape::Shape;
@@ -35,7 +36,7 @@ pub enum Input {
 
 pub struct Process {
     id: NodeId,
-    pub started: Duration,
+    pub uptime: Uptime,
     pub hosts: Vec<Host<AnyObject>>,
     pub mesh: Mesh,
     /// The one that its hosts have been given.
@@ -51,6 +52,8 @@ pub struct Process {
     pub reads: Vec<Duration>,
     /// Each host's store writes. The first is under way.
     pub writes: Vec<VecDeque<Job>>,
+    /// Scans that wait for a slow disk, with their hosts.
+    pub scans: Vec<(usize, Job)>,
     /// Which hosts have had input since they were last flushed.
     stirred: Vec<bool>,
     slowest_sync: Option<Duration>,
@@ -105,7 +108,7 @@ impl Process {
         replayed.map_err(unreadable("log batch"))?;
         let mut process = Self {
             id,
-            started,
+            uptime: Uptime::starting_at(started),
             hosts,
             mesh,
             map: map.clone(),
@@ -117,6 +120,7 @@ impl Process {
             syncing_since: None,
             reads: Vec::new(),
             writes: (0..shape.hosts).map(|_| VecDeque::new()).collect(),
+            scans: Vec::new(),
             stirred: vec![true; shape.hosts],
             slowest_sync: None,
             next_condition: Duration::ZERO,
@@ -244,7 +248,7 @@ impl Process {
         self.hosts.iter().flat_map(|host| host.status().shards).collect()
     }
 
-    fn stir(&mut self, host: usize) -> &mut Host<AnyObject> {
+    pub fn stir(&mut self, host: usize) -> &mut Host<AnyObject> {
         self.stirred[host] = true;
         &mut self.hosts[host]
     }

@@ -68,14 +68,20 @@ pub enum Hazard {
     Unseen(Option<Lane>, f64, Option<Duration>),
     /// Every packet is held up, in order.
     Lag(Duration),
+    /// One lane, or each, carries only so many bytes a second. Heartbeats have a connection of their own.
+    Narrow(Option<Lane>, u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Ailment {
     Down,
     Paused,
+    /// Paused, with its monotonic clock standing still.
+    Suspended,
     SlowLog(Duration),
     SlowStore(Duration),
+    /// Scans of the store take their turns, each up to so long.
+    SlowScans(Duration),
     StalledLog,
     /// Neither the log nor the store finishes anything.
     StalledDisk,
@@ -125,6 +131,10 @@ impl Troubles {
             Trouble::Node(sufferer, ailment) if *sufferer == node => Some(*ailment),
             _ => None,
         })
+    }
+
+    pub fn is_paused(&self, node: NodeId) -> bool {
+        self.ailments(node).any(|ailment| matches!(ailment, Ailment::Paused | Ailment::Suspended))
     }
 
     pub fn suffers(&self, node: NodeId, ailment: Ailment) -> bool {

@@ -25,6 +25,7 @@ pub enum Step {
     SyncEnds,
     ReadEnds { host: usize, job: Job, began: Duration },
     WriteEnds { host: usize },
+    SlowScanEnds,
 }
 
 impl World {
@@ -58,15 +59,14 @@ impl World {
         match step {
             Step::Turn if process.next_turn == now => {
                 process.next_turn = Duration::MAX;
-                let started = process.started;
-                if !self.troubles.suffers(node, Ailment::Paused) {
-                    self.turn(node, started)?;
+                if !self.troubles.is_paused(node) {
+                    self.turn(node)?;
                 }
             }
             Step::Turn => {}
             Step::Input(input) => self.give(node, input),
             Step::SyncEnds => {
-                process.finish_sync(now - process.started)?;
+                process.finish_sync(process.uptime.read(now))?;
                 self.trace.message(now, || format!("n{} has synced", node.0));
                 self.wake(node, now);
             }
@@ -74,6 +74,15 @@ impl World {
                 let at =
                     process.reads.iter().position(|since| *since == began && job.kind() == JobKind::Read);
                 at.map(|at| process.reads.remove(at));
+                self.run_job(node, host, job)?;
+            }
+            Step::SlowScanEnds => {
+                let (waiting, overtakes) = (process.scans.len(), self.dice.chance(0.3));
+                let at = if overtakes { self.dice.within(0..=waiting - 1) } else { 0 };
+                let (host, job) = self.process(node).scans.remove(at);
+                if waiting > 1 {
+                    self.plan_slow_scan(node);
+                }
                 self.run_job(node, host, job)?;
             }
             Step::WriteEnds { host } => {
@@ -89,8 +98,8 @@ impl World {
         Ok(())
     }
 
-    fn turn(&mut self, node: NodeId, started: Duration) -> Checked {
-        let clock = self.clock_of(node, started);
+    fn turn(&mut self, node: NodeId) -> Checked {
+        let clock = self.clock_of(node);
         self.show_inbox(node);
         for (to, bytes) in self.process(node).take_inputs(clock)? {
             let sender_life = self.machine(node).life;
@@ -112,8 +121,9 @@ impl World {
             self.plan(node, wait, Step::SyncEnds);
             self.spring_ambush(node, Moment::Syncing);
         }
-        let next_wake = self.process(node).next_wake();
-        self.wake(node, started + next_wake);
+        let process = self.process(node);
+        let next_wake = process.uptime.when(process.next_wake());
+        self.wake(node, next_wake);
         Ok(())
     }
 
@@ -123,6 +133,7 @@ impl World {
             self.trace.absorb(now, &batch);
             self.trace
                 .message(now, || format!("n{} logs {}", node.0, trellis_replica::describe_batch(&batch)));
+            self.machine_mut(node).logged_bytes += batch.len() as u64;
             self.process(node).log.append(host, id.0, &batch);
         }
         if let Some(before) = output.release.take() {
@@ -143,8 +154,15 @@ impl World {
             self.transmit(node, Packet { sender: node, sender_life, lane: Some(lane), hops, bytes });
         }
         for job in output.jobs.drain(..) {
+            if job.kind() == JobKind::Bulk && self.scan_time(node).is_some() {
+                self.process(node).scans.push((host, job));
+                if self.process(node).scans.len() == 1 {
+                    self.plan_slow_scan(node);
+                }
+                continue;
+            }
             if job.kind() != JobKind::Write {
-                let began = now - self.process(node).started;
+                let began = self.process(node).uptime.read(now);
                 self.process(node).reads.extend((job.kind() == JobKind::Read).then_some(began));
                 self.plan_job(node, Step::ReadEnds { host, job, began });
                 continue;
@@ -157,6 +175,19 @@ impl World {
         }
         output.changed.clear();
         output.answers.drain(..).try_for_each(|(ticket, answer)| self.take_answer(ticket, answer))
+    }
+
+    fn scan_time(&self, node: NodeId) -> Option<Duration> {
+        self.troubles.ailments(node).find_map(|ailment| match ailment {
+            Ailment::SlowScans(wait) => Some(wait),
+            _ => None,
+        })
+    }
+
+    fn plan_slow_scan(&mut self, node: NodeId) {
+        let longest = self.scan_time(node).unwrap_or(self.shape.job_time);
+        let wait = longest - self.dice.up_to(longest / 4);
+        self.plan(node, wait, Step::SlowScanEnds);
     }
 
     fn plan_job(&mut self, node: NodeId, step: Step) {
@@ -199,7 +230,7 @@ fn holds_up(ailment: Ailment, step: &Step) -> bool {
     match step {
         Step::Turn | Step::Input(_) => false,
         Step::SyncEnds => matches!(ailment, Ailment::StalledLog | Ailment::StalledDisk),
-        Step::ReadEnds { .. } => ailment == Ailment::StalledDisk,
+        Step::ReadEnds { .. } | Step::SlowScanEnds => ailment == Ailment::StalledDisk,
         Step::WriteEnds { .. } => matches!(ailment, Ailment::StalledDisk | Ailment::FullDisk),
     }
 }

@@ -1,0 +1,88 @@
+//! What the replicas' stores must hold in the end.
+//!
+//! Answers show a missing outcome only if somebody happens to ask that replica for it, so the stores are read.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use trellis_lattice::Key;
+use trellis_mesh::NodeId;
+use trellis_replica::backup::{Item, export};
+use trellis_replica::{Outcome, RequestId, Seats, ShardId};
+
+use super::TIME_TO_RECOVER;
+use crate::dice::ms;
+use crate::failure::{Checked, Failure, demand};
+use crate::world::{World, store_failed};
+
+/// About what an outcome takes besides its own bytes.
+const OUTCOME_BYTES: usize = 80;
+
+/// One shard at one node.
+#[derive(Default)]
+pub struct Stored {
+    pub object_bytes: BTreeMap<Key, usize>,
+    outcomes: BTreeMap<(Key, RequestId), Outcome>,
+}
+
+impl Stored {
+    pub fn bytes(&self) -> usize {
+        let outcomes = self.outcomes.values().map(|outcome| OUTCOME_BYTES + outcome.bytes.len());
+        self.object_bytes.values().copied().chain(outcomes).sum()
+    }
+}
+
+impl World {
+    /// Every replica has every outcome that has not expired, and they all have the same.
+    pub(super) fn demand_equal_outcomes(&mut self) -> Checked {
+        for shard in self.map.shard_ids() {
+            let nodes: Vec<_> = self.map.tenants(shard).iter().map(|tenant| tenant.node).collect();
+            let stores = nodes.iter().map(|node| self.stored(*node, shard)).collect::<Checked<Vec<_>>>()?;
+            let horizon = self.unix_micros() / 1000 - self.shape.outcome_life.as_millis() as u64;
+            let answered = self.clients.decided.iter().filter(|(key, _)| self.shard_of(key) == shard);
+            let stored = stores.iter().flat_map(|stored| stored.outcomes.keys());
+            for name in answered.chain(stored).filter(|(_, id)| id.unix_millis() > horizon) {
+                let first = stores[0].outcomes.get(name);
+                for (node, stored) in nodes.iter().zip(&stores) {
+                    let own = stored.outcomes.get(name);
+                    demand!(own.is_some(), "a replica lacks an outcome", "n{}: {name:?}", node.0);
+                    demand!(
+                        own == first,
+                        "replicas have different outcomes",
+                        "n{}: {own:?}\n{first:?}",
+                        node.0
+                    );
+                }
+            }
+            self.trace.counts.add("demand: outcomes equal", stores[0].outcomes.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// Has the node write the shard to its store, as a backup does, and reads it back.
+    pub(super) fn stored(&mut self, node: NodeId, shard: ShardId) -> Checked<Stored> {
+        let no_seat = || Failure::new("a tenant does not hold its shard", format!("n{}, {shard:?}", node.0));
+        let generation =
+            self.with_host(node, shard, |host| host.next_generation(shard)).flatten().ok_or_else(no_seat)?;
+        let deadline = self.now() + TIME_TO_RECOVER;
+        while self.with_host(node, shard, |host| host.store_through(shard, generation)) != Some(true) {
+            demand!(self.now() < deadline, "a checkpoint did not end", "{}", self.describe_nodes());
+            self.run_for(ms(10))?;
+        }
+        let (mut stored, process) = (Stored::default(), self.machine(node).process().ok_or_else(no_seat)?);
+        let exported = export(&process.store, shard, |item| {
+            match item {
+                Item::Object(key, _, bytes) => drop(stored.object_bytes.insert(key, bytes.len())),
+                // Who was heard is no part of an outcome.
+                Item::Outcome(key, kept) => {
+                    stored
+                        .outcomes
+                        .insert((key, kept.outcome.id), Outcome { unheard: Seats::NONE, ..kept.outcome });
+                }
+                _ => {}
+            }
+            ControlFlow::Continue(())
+        });
+        exported.map(|()| stored).map_err(store_failed)
+    }
+}
