@@ -8,6 +8,7 @@ use trellis_mesh::Lane;
 
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
+use crate::life::succession::Promises;
 use crate::order::group::RaftMessage;
 use crate::order::offer::{Attempt, Offer, Report, Verdict};
 use crate::spread::catch_up::{ListChanged, Listed};
@@ -60,6 +61,9 @@ pub enum Message<'a> {
     Rejoin(Vec<Life>),
     Rejoined(Box<Rejoined>),
     Lives(Vec<Life>),
+    /// From a seat's new tenant to its old one.
+    AskPromises(Vec<Life>),
+    Promises(Box<Promises>),
 
     /// Asks a node that has no seat whether edits of this life of its own may yet come.
     Inquiry(Origin),

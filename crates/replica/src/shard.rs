@@ -101,6 +101,8 @@ impl<O: Object> Shard<O> {
             _ if !cx.can_write() => {}
             (Message::Rejoin(lives), _) => replica.on_rejoin(cx, from, &lives),
             (Message::Rejoined(answer), _) => replica.on_rejoined(cx, from, *answer),
+            (Message::AskPromises(lives), _) => replica.on_ask_promises(cx, from, &lives),
+            (Message::Promises(promises), _) => replica.on_promises(cx, from, *promises),
             (Message::Lives(lives), _) => replica.on_lives(cx, from, &lives),
 
             (Message::Raft(lives, message), _) => replica.on_raft(cx, from, lives, message),
@@ -281,6 +283,7 @@ impl<O: Object> Shard<O> {
             seat: replica.tenancy.seat,
             rejoined: replica.is_rejoined(),
             settled: replica.is_settled(),
+refilling: replica.is_refilling(),
             ordering: replica.can_order(cx),
             stalled: self.is_stalled(cx),
             leader: replica.group.leader(),

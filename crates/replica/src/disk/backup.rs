@@ -16,6 +16,7 @@ use super::checkpoint::{Base, State};
 use super::job::{base_row, object_key, outcome_row};
 use crate::host::context::Context;
 use crate::life::lives::Lives;
+use crate::life::rejoin::DiskState;
 use crate::object::history::Kept;
 use crate::object::slot::{Head, decode_row};
 use crate::object::task::Task;
@@ -178,7 +179,7 @@ impl Founding {
                     strays: Vec::new(),
                     lives: Lives::new(self.regions).all().to_vec(),
                     // So every seat must answer before the first election, which only the latest backup can win.
-                    founded: false,
+                    disk: DiskState { founded: false, filled: true },
                     raft,
                     holds: Vec::new(),
                     unfolded: Vec::new(),

@@ -11,6 +11,7 @@ use super::salvage::Salvage;
 use crate::host::context::Context;
 use crate::host::prefetch::prefetch_objects;
 use crate::life::lives::Life;
+use crate::life::rejoin::DiskState;
 use crate::object::cache::Evicted;
 use crate::object::history::EXPIRY_SLACK_MILLIS;
 use crate::order::offer::Offer;
@@ -38,7 +39,7 @@ pub struct State {
     pub copied: u64,
     pub strays: Vec<(Key, Seen)>,
     pub lives: Vec<Life>,
-    pub founded: bool,
+    pub disk: DiskState,
     pub raft: RaftLog,
     pub holds: Vec<Offer>,
     pub unfolded: Vec<Key>,
@@ -204,7 +205,7 @@ impl<O: Object> Shard<O> {
             copied: replica.copied(),
             strays: replica.strays.to_vec(),
             lives: replica.lives.all().to_vec(),
-            founded: replica.standing.founded,
+            disk: replica.standing.disk,
             raft: replica.group.log().after(replica.group.applied()),
             holds: replica.holds.to_vec(),
             unfolded: replica.unfolded.iter().cloned().collect(),

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::Key;
 
 use crate::life::lives::Life;
+use crate::life::rejoin::DiskState;
 use crate::message::Confirmed;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{Hard, LogEnd, Logged};
@@ -36,5 +37,5 @@ pub enum Record<'a> {
     },
 
     Lives(Vec<Life>),
-    Founded,
+    Disk(DiskState),
 }

@@ -38,7 +38,7 @@ impl Replica {
             self.strays.insert(cx.now(), key, seen);
         }
         self.lives.restore(&state.lives);
-        self.standing.founded = state.founded;
+        self.standing.disk = state.disk;
         self.unfolded.extend(state.unfolded);
         for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {
             self.holds.insert(offer, true, cx.now());
@@ -105,7 +105,7 @@ impl<O: Object> Shard<O> {
             }
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
-            Record::Founded => replica.standing.founded = true,
+            Record::Disk(state) => replica.standing.disk = state,
         }
         Ok(())
     }

@@ -87,6 +87,8 @@ counters! {
     offers_recovered,
     /// Holds that a restarted replica took over from its peers.
     holds_adopted,
+    /// Votes that a seat's new tenant took over from the old one, since too few other seats could answer.
+    votes_inherited,
     /// Elections begun.
     campaigns,
     /// Terms opened as leader.
@@ -130,6 +132,8 @@ pub struct ShardStatus {
     pub rejoined: bool,
     /// It has made up for whatever its disk may have forgotten.
     pub settled: bool,
+/// It began with an empty disk, and has yet to get every object.
+pub refilling: bool,
     /// It could take an ordered operation now.
     pub ordering: bool,
     /// It has been unable to for longer than an election or a move takes, or has never been able.

@@ -29,6 +29,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(150);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Rejoined {
     lives: Vec<Life>,
+    /// It knows what its seat has promised: from its own disk, or from having rejoined.
     founded: bool,
     term: u64,
     log: LogEnd,
@@ -36,12 +37,20 @@ pub struct Rejoined {
     progress: Progress,
 }
 
+/// What a disk has been in its node's present tenancy. Survives restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskState {
+    /// It has been a full member of the shard's Raft group.
+    pub founded: bool,
+    /// It has had every object. Until then, one that it lacks may be anything but empty.
+    pub filled: bool,
+}
+
 #[derive(Default)]
 pub struct Standing {
     /// The seats known to have rejoined in their present lives, this one's included.
     pub rejoined: Seats,
-    /// This disk has been a full member of the shard. Survives restarts.
-    pub founded: bool,
+    pub disk: DiskState,
     /// It has all that its peers had when it rejoined, so reads need not ask them.
     pub verified: bool,
     announced: bool,
@@ -55,7 +64,7 @@ pub struct Standing {
 
 impl Standing {
     pub fn anew(&mut self) {
-        *self = Self { founded: self.founded, ..Self::default() };
+        *self = Self { disk: self.disk, ..Self::default() };
     }
 
     /// Whether a candidate with this log may have the vote.
@@ -79,7 +88,43 @@ impl Replica {
         self.is_rejoined()
             && self.standing.bar.is_none()
             && self.standing.verified
+            && !self.is_refilling()
             && !self.checkpoints.is_salvaging()
+    }
+
+    pub fn is_refilling(&self) -> bool {
+        !self.standing.disk.filled
+    }
+
+    pub(super) fn set_disk_state(&mut self, cx: &mut Context, state: DiskState) {
+        if std::mem::replace(&mut self.standing.disk, state) != state {
+            self.write(cx, &Record::Disk(state));
+        }
+    }
+
+    /// Whether the peers' edits arrive as they are made, with none to make up for.
+    pub(super) fn follows_streams(&self) -> bool {
+        !self.is_catching_up() && !self.streams.has_gap()
+    }
+
+    /// Any so many of the other seats include one of each majority that this seat was part of.
+    pub(super) fn answers_needed(&self) -> usize {
+        self.tenancy.seats().len() - self.majority() + 1
+    }
+
+    /// More answers may lower the bar.
+    pub(super) fn wants_answers(&self) -> bool {
+        !self.is_rejoined() || self.standing.bar.is_some()
+    }
+
+    /// The furthest that this seat's log may ever have come, for all that this life knows.
+    pub(super) fn promised_log(&self) -> LogEnd {
+        self.own_log().max(self.standing.bar.unwrap_or_default())
+    }
+
+    fn own_log(&self) -> LogEnd {
+        let log = &self.group.raft().raft_log;
+        LogEnd { term: log.last_term(), index: log.last_index() }
     }
 
     pub fn tick_rejoin(&mut self, cx: &mut Context, arrived: Seats) {
@@ -98,12 +143,12 @@ impl Replica {
         if self.is_rejoined() {
             self.settle(cx);
         }
-        let wants_answers = !self.is_rejoined() || self.standing.bar.is_some();
-        if wants_answers && (cx.now() >= self.standing.next_ask || !arrived.is_empty()) {
+        if self.wants_answers() && (cx.now() >= self.standing.next_ask || !arrived.is_empty()) {
             let founded = self.standing.answers.iter().filter(|(_, answer)| answer.founded);
             let silent = self.tenancy.others().minus(founded.map(|(seat, _)| *seat).collect());
             self.standing.next_ask = cx.now() + ASK_AGAIN + self.round_trip(cx, silent);
             self.tell(cx, silent, &Message::Rejoin(self.lives.all().to_vec()));
+            self.ask_for_promises(cx);
         }
     }
 
@@ -112,12 +157,11 @@ impl Replica {
         if self.tenancy.seat.is_none() || !self.standing.announced {
             return;
         }
-        let raft = self.group.raft();
         let answer = Rejoined {
             lives: self.lives.all().to_vec(),
-            founded: self.standing.founded,
-            term: raft.term,
-            log: LogEnd { term: raft.raft_log.last_term(), index: raft.raft_log.last_index() },
+            founded: self.standing.disk.founded || self.is_rejoined(),
+            term: self.group.term(),
+            log: if self.standing.disk.founded { self.own_log() } else { self.promised_log() },
             holds: self.holds.to_vec(),
             progress: self.progress(),
         };
@@ -150,7 +194,7 @@ impl Replica {
 
     fn weigh_answers(&mut self, cx: &mut Context) {
         let seats = self.tenancy.seats().len();
-        let enough = seats - self.majority() + 1;
+        let enough = self.answers_needed();
         let answers = &self.standing.answers;
         let mut logs: Vec<LogEnd> =
             answers.iter().filter(|(_, it)| it.founded).map(|(_, it)| it.log).collect();
@@ -161,18 +205,26 @@ impl Replica {
                 .then(|| answers.iter().map(|(_, it)| it.log).max().unwrap_or_default())
         };
         let Some(bar) = logs.get(enough - 1).copied().or_else(everyone) else { return };
-        if !self.is_rejoined() {
-            let Some(offers) = self.offers_to_adopt(logs.len() < enough) else { return };
-            for offer in offers {
-                cx.counters.holds_adopted += 1;
-                self.write(cx, &Record::Hold(offer.clone()));
-                self.holds.insert(offer, true, cx.now());
-            }
-            self.standing.bar = Some(bar);
-            self.rejoin(cx);
-        } else if let Some(earlier) = &mut self.standing.bar {
-            *earlier = bar.min(*earlier);
+        let offers =
+            if self.is_rejoined() { Some(Vec::new()) } else { self.offers_to_adopt(logs.len() < enough) };
+        if let Some(offers) = offers {
+            self.take_up_promises(cx, 0, bar, offers);
         }
+    }
+
+    /// Rejoins, bound by what the seat may have promised before. A life that has already can only lower its bar.
+    pub(super) fn take_up_promises(&mut self, cx: &mut Context, term: u64, bar: LogEnd, holds: Vec<Offer>) {
+        if self.is_rejoined() {
+            self.standing.bar = self.standing.bar.map(|earlier| earlier.min(bar));
+            return;
+        }
+        for offer in holds {
+            cx.counters.holds_adopted += 1;
+            self.write(cx, &Record::Hold(offer.clone()));
+            self.holds.insert(offer, true, cx.now());
+        }
+        self.standing.bar = Some(bar);
+        self.rejoin(cx, term);
     }
 
     /// The offers that an earlier life may have held, by the same answers as the bar. None if it takes one more.
@@ -202,10 +254,14 @@ impl Replica {
         Some(adopted)
     }
 
-    fn rejoin(&mut self, cx: &mut Context) {
+    fn rejoin(&mut self, cx: &mut Context, least_term: u64) {
         let me = self.tenancy.seat.expect("only a seat rejoins");
-        let term =
-            self.standing.answers.iter().map(|(_, answer)| answer.term).fold(self.group.term(), u64::max);
+        let term = self
+            .standing
+            .answers
+            .iter()
+            .map(|(_, answer)| answer.term)
+            .fold(self.group.term().max(least_term), u64::max);
         let raft = self.group.raft_mut();
         raft.become_follower(term, raft::INVALID_ID);
         if term > 0 && raft.vote == raft::INVALID_ID {
@@ -217,12 +273,13 @@ impl Replica {
         self.tick_progress(cx, self.tenancy.others());
     }
 
-    /// An operator's word that the disk has forgotten nothing stands in for the peers' answers.
+    /// An operator's word that the disk has forgotten nothing stands in for the peers' answers. It says
+    /// nothing of a seat in which this disk has never been a full member, such as one that it has just been given.
     pub fn vouch(&mut self, cx: &mut Context) {
-        if self.standing.announced && self.tenancy.seat.is_some() {
+        if self.standing.announced && self.standing.disk.founded {
             self.standing.bar = None;
             if !self.is_rejoined() {
-                self.rejoin(cx);
+                self.rejoin(cx, 0);
             }
         }
     }
@@ -230,13 +287,13 @@ impl Replica {
     fn settle(&mut self, cx: &mut Context) {
         let (end, have, copied) = (self.group.log().end(), self.streams.have(), self.copied());
         self.standing.bar.take_if(|bar| end >= *bar);
-        if self.standing.bar.is_none() && !std::mem::replace(&mut self.standing.founded, true) {
-            self.write(cx, &Record::Founded);
-        }
         let in_reach = self.peers_in_reach(cx);
         let Standing { targets, verified, .. } = &mut self.standing;
         let met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
         let alone = in_reach.is_empty() && !self.tenancy.others().is_empty();
         *verified |= !alone && targets.iter().all(|(seat, target)| met(target) || !in_reach.has(*seat));
+        let (DiskState { founded, filled }, has_log) = (self.standing.disk, self.standing.bar.is_none());
+        let has_objects = self.standing.verified && self.follows_streams();
+        self.set_disk_state(cx, DiskState { founded: founded || has_log, filled: filled || has_objects });
     }
 }

@@ -10,6 +10,8 @@ use smallvec::SmallVec;
 use trellis_lattice::Object;
 use trellis_mesh::NodeId;
 
+use super::rejoin::DiskState;
+use super::succession::Promises;
 use crate::disk::checkpoint::Base;
 use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
@@ -45,6 +47,8 @@ pub struct Tenancy {
     seated_at: Duration,
     /// When the map last said something new of this shard.
     pub changed_at: Duration,
+    /// What this node had promised when it last lost the seat.
+    pub left_promises: Option<Box<Promises>>,
 }
 
 impl Tenancy {
@@ -54,6 +58,14 @@ impl Tenancy {
 
     pub fn others(&self) -> Seats {
         self.seat.map_or(self.seats(), |seat| self.seats().without(seat))
+    }
+
+    pub fn tenant(&self, seat: Seat) -> &Tenant {
+        &self.tenants[seat.index()]
+    }
+
+    pub fn seated_for(&self, cx: &Context) -> Duration {
+        cx.since(self.seated_at)
     }
 
     pub fn node(&self, seat: Seat) -> NodeId {
@@ -144,13 +156,24 @@ impl Replica {
         }
         let seat = self.tenancy.seat_of(cx.settings.node);
         let since = seat.map_or(0, |seat| self.tenancy.since(seat));
-        if (seat, since) != (self.tenancy.seat, self.tenancy.since) {
+        let is_new = (seat, since) != (self.tenancy.seat, self.tenancy.since);
+        if is_new {
             self.begin_life(cx, seat);
             (self.tenancy.since, self.tenancy.seated_at) = (since, cx.now());
+        }
+        // What the disk did in an earlier tenancy says nothing of this one, also if that ended while the node was down.
+        match seat {
+            None => self.set_disk_state(cx, DiskState::default()),
+            Some(seat) if is_new && self.lives.of(seat).since != since => {
+                let filled = self.sources.has_copy && self.follows_streams();
+                self.set_disk_state(cx, DiskState { founded: false, filled });
+            }
+            Some(_) => {}
+        }
+        if is_new {
             if seat.is_none() {
                 self.holds.release_before(u64::MAX);
-                // Should the seat come back, this disk will have missed what its other tenants did.
-                (self.sources.has_copy, self.standing.founded) = (false, false);
+                self.sources.has_copy = false;
             }
             self.tick_progress(cx, self.tenancy.seats());
         }
@@ -159,6 +182,11 @@ impl Replica {
     pub fn begin_life(&mut self, cx: &mut Context, seat: Option<Seat>) {
         // Whatever Raft has done so far must reach the log before it starts afresh.
         self.drive_raft(cx);
+        let since = self.tenancy.since;
+        let has_passed_on = |seat| self.tenancy.since(seat).max(self.lives.of(seat).since) > since;
+        if self.is_rejoined() && self.tenancy.seat.is_some_and(has_passed_on) {
+            self.tenancy.left_promises = Some(Box::new(self.promises(since)));
+        }
         self.tenancy.seat = seat;
         self.group.restart(seat.unwrap_or(Seat(0)));
         self.standing.anew();
@@ -168,7 +196,7 @@ impl Replica {
 
     /// Whether an earlier tenant is in reach and may still have edits that it acknowledged for this region.
     pub fn awaits_predecessor(&self, cx: &Context) -> bool {
-        cx.since(self.tenancy.seated_at) < PREDECESSOR_PATIENCE
+        self.tenancy.seated_for(cx) < PREDECESSOR_PATIENCE
             && self.tenancy.own_predecessors().iter().any(|node| cx.reaches(*node) && !self.is_drained(*node))
     }
 
@@ -192,7 +220,7 @@ impl Replica {
     pub fn is_unannounced_heir(&self) -> bool {
         let predecessor = self.tenancy.own_predecessors().last().copied();
         let has_left = |node| self.sources.get(node).is_some_and(|source| !source.progress.seated);
-        !self.standing.founded && !self.is_rejoined() && predecessor.is_some_and(|node| !has_left(node))
+        !self.standing.disk.founded && !self.is_rejoined() && predecessor.is_some_and(|node| !has_left(node))
     }
 
     /// A new tenant counts only once enough others have answered it. Without them, a move would cost a vote.
@@ -205,11 +233,6 @@ impl Replica {
         let seats = self.tenancy.tenants.len();
         let enough = (seats + 1).saturating_sub(self.majority()).min(seats.saturating_sub(1));
         self.sources.has_copy && self.tenancy.tenants.iter().filter(could_answer).count() >= enough
-    }
-
-    /// Whether it was given the seat without a copy, and has yet to get one.
-    pub fn is_empty_heir(&self) -> bool {
-        self.tenancy.since > 0 && !self.standing.founded && !self.sources.has_copy
     }
 
     pub fn has_handed_over(&self) -> bool {

@@ -1,6 +1,7 @@
 //! An object in memory, with what the protocol keeps beside it.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -44,8 +45,8 @@ pub struct Slot<O> {
     pub written_in: BatchId,
     /// Every turn after this one is known to have heard this replica, if it gathered.
     pub heard_after: u64,
-    /// Has been fetched from the peers in reach since the start, so an old disk no longer shows in it.
-    pub verified: bool,
+    /// When it was last fetched from the peers, so that an old or empty disk no longer shows in it.
+    pub verified: Option<Tenths>,
     /// Visited since eviction last looked at it.
     pub used: bool,
     /// The memory that it was last counted at.
@@ -56,6 +57,20 @@ pub struct Slot<O> {
     pub changed: bool,
     pub stirred: bool,
     pub listed_busy: bool,
+}
+
+/// An uptime in tenths of a second. There are millions of slots, and this takes a quarter of a `Duration`.
+#[derive(Clone, Copy)]
+pub struct Tenths(NonZeroU32);
+
+impl Tenths {
+    pub fn of(uptime: Duration) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(u32::try_from(uptime.as_millis() / 100).unwrap_or(u32::MAX)))
+    }
+
+    pub fn uptime(self) -> Duration {
+        Duration::from_millis(u64::from(self.0.get() - 1) * 100)
+    }
 }
 
 /// Everything that waits on an object. Most objects have none of it.
@@ -106,7 +121,7 @@ impl<O: Object> Slot<O> {
             ids,
             busy: None,
             written_in: BatchId::default(),
-            verified: false,
+            verified: None,
             used: false,
             counted_bytes: 0,
             saved_by: 0,

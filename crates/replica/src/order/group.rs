@@ -183,6 +183,11 @@ impl Group {
         self.unapplied.first().map_or(self.dispatched, |first| first - 1).max(self.log().start.index)
     }
 
+    /// Has a catch-up bring the objects up to this index.
+    pub fn await_snapshot(&mut self, index: u64) {
+        self.awaited_snapshot = self.awaited_snapshot.max(Some(index));
+    }
+
     /// The index that the objects must reach before the leader's snapshot can be taken.
     pub fn awaited_snapshot(&self) -> Option<u64> {
         self.awaited_snapshot

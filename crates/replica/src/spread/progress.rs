@@ -26,6 +26,8 @@ pub struct Progress {
     pub lives: Digest,
     pub seated: bool,
     pub rejoined: bool,
+    /// It began with an empty disk, and has yet to get every object.
+    pub refilling: bool,
     pub wants_reply: bool,
 }
 
@@ -82,6 +84,7 @@ impl Replica {
             lives: self.lives.digest(),
             seated: self.tenancy.seat.is_some(),
             rejoined: self.is_rejoined(),
+            refilling: self.is_refilling(),
             wants_reply: false,
         }
     }
@@ -96,7 +99,10 @@ impl Replica {
                 !mine.seated || counts && (theirs.copied, theirs.lives) == (mine.copied, mine.lives)
             };
             theirs.have == mine.have
-                && self.tenancy.seat_of(node).is_none_or(|seat| theirs.rejoined && in_step(seat))
+                && self
+                    .tenancy
+                    .seat_of(node)
+                    .is_none_or(|seat| theirs.rejoined && !theirs.refilling && in_step(seat))
         })
     }
 

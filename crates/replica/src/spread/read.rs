@@ -6,6 +6,7 @@ use trellis_lattice::{Object, Point};
 use trellis_mesh::Lane;
 
 use crate::object::history::Recorded;
+use crate::object::slot::Tenths;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::{Answer, Refusal, RequestId, Seat, Seats};
@@ -16,6 +17,9 @@ const PATIENCE: Duration = Duration::from_millis(2000);
 const GREETING_PATIENCE: Duration = Duration::from_millis(700);
 /// Beyond the round trip.
 const HEAD_START: Duration = Duration::from_millis(50);
+
+/// A replica that is refilling misses its peers' changes, so what it has fetched is soon out of date.
+const FRESH_FOR: Duration = Duration::from_millis(500);
 
 pub struct Reader {
     caller: Caller,
@@ -63,31 +67,60 @@ impl<O: Object> Visit<'_, O> {
         if !self.covers(&caller.session) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
-        if !self.replica.standing.verified && !self.slot.verified {
-            self.slot.verified = self.verify(caller)?;
+        if !self.is_verified(caller) && self.verify(caller)? {
+            self.slot.verified = Some(Tenths::of(caller.arrived));
         }
-        let unverified = !self.replica.standing.verified && !self.slot.verified;
-        if unverified && self.replica.is_empty_heir() {
-            return Some(Answer::Refused(Refusal::NotHere));
-        }
+        let unverified = !self.is_verified(caller);
+        if unverified && self.replica.is_refilling() {
+return Some(Answer::Refused(Refusal::Behind));
+}
         let token = self.slot.frontier(Point::Merged);
         Some(Answer::Shown { token, view: self.view(Point::Merged), unverified, unheard: Seats::NONE })
     }
 
+    fn is_verified(&self, caller: &Caller) -> bool {
+        match self.replica.is_refilling() {
+            true => self.slot.verified.is_some_and(|at| caller.arrived < at.uptime() + FRESH_FOR),
+            false => self.replica.standing.verified || self.slot.verified.is_some(),
+        }
+    }
+
+    /// Fetches the object for a replica that is refilling. When that is over, says whether it has the object now.
+    /// Another that is refilling may lack it too, so its answer counts only as one of all.
+    fn refill(&mut self, caller: &Caller) -> Option<bool> {
+        let (in_reach, others) = (self.replica.peers_in_reach(self.cx), self.replica.tenancy.others());
+        let source = |seat: &Seat| self.replica.sources.get(self.replica.tenancy.node(*seat));
+        let known: Seats = in_reach.iter().filter(|seat| source(seat).is_some()).collect();
+        let filled: Seats =
+            known.iter().filter(|seat| source(seat).is_some_and(|it| !it.progress.refilling)).collect();
+        let distance = |seat: &Seat| self.replica.round_trip(self.cx, Seats::NONE.with(*seat));
+        let is_prompt = |seat: &Seat| {
+            self.slot.verified.is_some() && self.cx.since(caller.arrived) < distance(seat) + FRESH_FOR
+        };
+        let awaited = filled
+            .iter()
+            .min_by_key(distance)
+            .filter(is_prompt)
+            .map_or(in_reach, |seat| Seats::NONE.with(seat));
+        let heard = self.hear_from(awaited, caller.arrived);
+        let has_it = heard.covers(others) || !heard.and(filled).is_empty();
+        let is_told = has_it || known == in_reach;
+        let may_yet_come = self.may_yet_meet_peers() && self.cx.since(caller.arrived) < GREETING_PATIENCE;
+        (heard.covers(awaited) && is_told && !may_yet_come || self.has_waited_for_peers(caller))
+            .then_some(has_it)
+    }
+
     /// Fetches the object from the peers in reach. When that is over, says whether the disk has been checked.
     fn verify(&mut self, caller: &Caller) -> Option<bool> {
+        if self.replica.is_refilling() {
+            return self.refill(caller);
+        }
         let in_reach = self.replica.peers_in_reach(self.cx);
         // Over a full link the answer would come too late, and the question would keep it full.
         let stuck = Lane::ALL.into_iter().flat_map(|lane| self.replica.stuck_in(self.cx, lane).iter());
         let peers = in_reach.minus(stuck.collect());
-        let (awaited, heard) = if self.replica.standing.founded {
-            (peers, self.hear_nearest_first(peers, caller.arrived))
-        } else {
-            // An empty disk has nothing to fall back on.
-            (in_reach, self.hear_from(in_reach, caller.arrived))
-        };
-        let is_over =
-            heard.covers(awaited) && !self.may_yet_meet_peers() || self.has_waited_for_peers(caller);
+        let heard = self.hear_nearest_first(peers, caller.arrived);
+        let is_over = heard.covers(peers) && !self.may_yet_meet_peers() || self.has_waited_for_peers(caller);
         is_over.then_some(!heard.is_empty())
     }
 

@@ -83,7 +83,7 @@ fn a_retry_is_not_acknowledged_for_a_first_copy_that_salvage_may_lose() {
         unstore west
         mend west
         cat@west add tea 1   -> ok
-        cat@west read        -> tea 1, unverified   # her token names nothing that may be lost
+        cat@west read        -> behind           # without its store, it has only part of the list
         bob@west again       -> unknown
         heal
         settle

@@ -89,7 +89,7 @@ fn a_new_tenant_without_a_copy_or_a_peer_shows_no_empty_list() {
         cut west-2
         replace west-1
         wait 500
-        bob@west-2 read        -> no_replica
+        bob@west-2 read        -> behind
     ",
     );
 }
