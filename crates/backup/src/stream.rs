@@ -89,7 +89,7 @@ pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Res
             // Reading to the end is also what checks the frame's checksum.
             Item::Horizon(_) => ensure!(input.read(&mut [0])? == 0, "it goes on after its end"),
         }
-        if let Some(row) = founding.row::<AnyObject>(item).context("an object cannot be read")? {
+        for row in founding.rows::<AnyObject>(item).context("an object cannot be read")? {
             store(row)?;
         }
         if is_last {

@@ -54,6 +54,7 @@ struct Bounds {
     earliest: i64,
     latest: i64,
     passed: i64,
+    passed_everywhere: Option<i64>,
     /// A slow link may be slow one way only, which makes a right clock look wrong by half its round trip.
     tolerance: i64,
 }
@@ -61,13 +62,18 @@ struct Bounds {
 impl ClockRule {
     pub fn read(&self, now: Now) -> Clock {
         let Some(bounds) = self.0 else {
-            return Clock { uptime: now.uptime, wall_micros: now.system_micros, passed_micros: 0 };
+            return Clock { uptime: now.uptime, wall_micros: now.system_micros, ..Clock::default() };
         };
         let at = |offset: i64| u64::try_from(offset + signed(micros(now.uptime))).unwrap_or(0);
         let own = Offset::of(now.system_micros, now.uptime, Duration::ZERO).likely;
         let voted = own.max(bounds.earliest).min(bounds.latest);
         let wall = if (own - voted).abs() > bounds.tolerance { voted } else { own };
-        Clock { uptime: now.uptime, wall_micros: at(wall), passed_micros: at(bounds.passed) }
+        Clock {
+            uptime: now.uptime,
+            wall_micros: at(wall),
+            passed_micros: at(bounds.passed),
+            passed_everywhere_micros: bounds.passed_everywhere.map_or(0, at),
+        }
     }
 }
 
@@ -108,7 +114,8 @@ impl Clocks {
         };
         let doubts = known.iter().map(|vote| vote.likely - vote.at_least + signed(micros(CLOCK_ERROR)));
         let tolerance = doubts.fold(TOLERANCE_MICROS, i64::max);
-        self.rule = ClockRule(Some(Bounds { earliest, latest, passed, tolerance }));
+        let passed_everywhere = (known.len() == self.votes.len()).then(|| known[0].at_least);
+        self.rule = ClockRule(Some(Bounds { earliest, latest, passed, passed_everywhere, tolerance }));
     }
 }
 

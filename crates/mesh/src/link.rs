@@ -189,6 +189,10 @@ impl DirectLink {
         self.clock.filter(|_| self.up)
     }
 
+    pub fn forget_clock(&mut self) {
+        self.clock = None;
+    }
+
     /// Samples are kept by time, not by count, or the backlog from a cut would crowd out the true ones.
     fn measure(&mut self, now: Duration, round_trip: Duration) {
         if now >= self.period_began + PERIOD {

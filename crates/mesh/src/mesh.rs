@@ -15,6 +15,7 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL_PER_NEIGHBOUR: Duration = Duration::from_millis(25);
 /// Being called this long after `next_wake` means that the process was not running.
 const PAUSE: Duration = Duration::from_millis(80);
+const LEAP: Duration = Duration::from_secs(2);
 /// Offers keep coming for this long after a doubt, since one late heartbeat tends to bring more.
 const WANTED_FOR: Duration = Duration::from_secs(1);
 const GUEST_FOR: Duration = Duration::from_secs(5);
@@ -243,6 +244,11 @@ impl Mesh {
         for neighbour in self.neighbours.values_mut() {
             neighbour.link.excuse(now, away);
             neighbour.alive_until += away;
+        }
+        // It may be the uptime that leapt, and with it every clock that is kept as an offset from it.
+        if away > LEAP {
+            self.neighbours.values_mut().for_each(|neighbour| neighbour.link.forget_clock());
+            (self.clocks, self.changed) = (Clocks::new(self.settings.regions), true);
         }
     }
 

@@ -81,4 +81,6 @@ pub struct Clock {
     /// Unix microseconds that the clocks of a majority of regions have passed, or 0 if too few are known.
     /// Only this may expire anything.
     pub passed_micros: u64,
+    /// The same for the clocks of all regions.
+    pub passed_everywhere_micros: u64,
 }

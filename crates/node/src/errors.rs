@@ -68,6 +68,9 @@ pub fn refused(refusal: Refusal) -> Error {
             (ErrorCode::TooLarge, "the list already shows 50,000 items; remove some, or check it out")
         }
         Refusal::Overloaded => return overloaded("this list has too many requests under way"),
+        Refusal::TimedOut => {
+            return overloaded("a disk, a peer or a change of leader kept this waiting too long");
+        }
         Refusal::NoMajority => (
             ErrorCode::NoMajority,
             "a majority of the regions is out of reach, so nothing can be ordered here, though edits still work; \

@@ -151,6 +151,8 @@ pub enum Refusal {
     IdExpired,
     TooLarge,
     Overloaded,
+    /// A majority is in reach, or none is needed, but a disk, a peer or an election took too long.
+    TimedOut,
     NoMajority,
     NotAllHeard,
     SessionUnreachable,

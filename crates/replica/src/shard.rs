@@ -283,7 +283,7 @@ impl<O: Object> Shard<O> {
             seat: replica.tenancy.seat,
             rejoined: replica.is_rejoined(),
             settled: replica.is_settled(),
-refilling: replica.is_refilling(),
+            refilling: replica.is_refilling(),
             ordering: replica.can_order(cx),
             stalled: self.is_stalled(cx),
             leader: replica.group.leader(),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
 use super::checkpoint::{Base, State};
-use super::job::{base_row, object_key, outcome_row};
+use super::job::{base_row, object_key, outcome_owner, outcome_rows};
 use crate::host::context::Context;
 use crate::life::lives::Lives;
 use crate::life::rejoin::DiskState;
@@ -119,7 +119,7 @@ pub fn export<S: Store>(
     })?;
     if flow.is_continue() {
         store.scan(Table::Outcomes, &first..&end, false, &mut |key, value| {
-            let name = &key[first.len() + size_of::<u16>()..key.len() - size_of::<u64>()];
+            let Some(name) = outcome_owner(key) else { return flow };
             let (key, kept) = (Key::from_bytes(name).expect(WRITTEN), super::job::decode_outcome(value));
             // A later checkpoint may have added outcomes that the objects above do not have.
             if positions.get(&key).is_some_and(|position| kept.outcome.position <= *position) {
@@ -151,7 +151,7 @@ pub struct Founding {
 
 impl Founding {
     /// The horizon gives the shard's base, so it must be stored last.
-    pub fn row<O: Object>(&mut self, item: Item) -> Result<Option<Row>, Malformed> {
+    pub fn rows<O: Object>(&mut self, item: Item) -> Result<Vec<Row>, Malformed> {
         match item {
             Item::Object(key, head, encoded) => {
                 let object = O::decode(&key, encoded)?;
@@ -159,16 +159,16 @@ impl Founding {
                 let head = Head { tip: None, index: self.index, ..head };
                 let mut value = wire::encode(&(head, object.seen(Point::Merged)));
                 value.extend_from_slice(encoded);
-                Ok(Some(Row {
+                Ok(vec![Row {
                     table: Table::Objects,
                     key: object_key(self.shard, key.as_bytes()),
                     value: Some(value),
-                }))
+                }])
             }
-            Item::Outcome(key, kept) => Ok(Some(outcome_row(self.shard, &key, &kept))),
+            Item::Outcome(key, kept) => Ok(outcome_rows(self.shard, &key, &kept).into()),
             Item::Retired(retired) => {
                 self.have.join(&retired);
-                Ok(None)
+                Ok(Vec::new())
             }
             Item::Horizon(horizon) => {
                 let mut raft = RaftLog::default();
@@ -185,7 +185,7 @@ impl Founding {
                     unfolded: Vec::new(),
                 };
                 let base = Base { shard: self.shard, generation: 1, horizon, state: Some(state) };
-                Ok(Some(base_row(self.shard, wire::encode(&base))))
+                Ok(vec![base_row(self.shard, wire::encode(&base))])
             }
         }
     }

@@ -6,7 +6,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Seen};
 
-use super::job::{Job, Work, base_row, object_key, outcome_row};
+use super::job::{Job, Work, base_row, object_key, outcome_rows};
 use super::salvage::Salvage;
 use crate::host::context::Context;
 use crate::host::prefetch::prefetch_objects;
@@ -178,7 +178,7 @@ impl<O: Object> Shard<O> {
                 slot.encode_row(&mut cx.scratch);
                 let value = Some(cx.scratch.clone());
                 draft.rows.push(Row { table: Table::Objects, key: object_key(id, key.as_bytes()), value });
-                draft.rows.extend(slot.history.recent.iter().map(|kept| outcome_row(id, key, kept)));
+                draft.rows.extend(slot.history.recent.iter().flat_map(|kept| outcome_rows(id, key, kept)));
                 if !slot.history.recent.is_empty() {
                     draft.histories.push((key.clone(), slot.head.position));
                 }
@@ -213,11 +213,11 @@ impl<O: Object> Shard<O> {
         let base = Base {
             shard: id,
             generation: replica.checkpoints.generation,
-            horizon: cx.horizon,
+            horizon: cx.expiry.horizon(),
             state: Some(state),
         };
         rows.push(base_row(id, wire::encode(&base)));
-        let expired = cx.horizon.saturating_sub(EXPIRY_SLACK_MILLIS);
+        let expired = cx.expiry.horizon().saturating_sub(EXPIRY_SLACK_MILLIS);
         cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, expired } });
     }
 

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
-use crate::object::history::{Kept, rank};
+use crate::object::history::Kept;
 use crate::object::slot::decode_row;
 use crate::object::task::Task;
 use crate::spread::catch_up::{Listed, Span, Summary};
 use crate::spread::fetch::Fetch;
 use crate::store::{Row, Store, Table};
-use crate::{RequestId, ShardId, wire};
+use crate::{Outcome, RequestId, ShardId, wire};
 
 /// A scan gives way after looking at this many times the rows that it may list.
 const SCAN_FACTOR: usize = 16;
@@ -35,7 +35,7 @@ pub enum JobKind {
 
 pub enum Work {
     Load(Vec<Key>),
-    /// Looks for an id among an object's outcomes, backwards from a position.
+    /// Looks for an id among an object's outcomes up to a position.
     Find {
         key: Key,
         id: RequestId,
@@ -94,11 +94,48 @@ fn outcome_key(shard: ShardId, key: &Key, position: u64) -> Vec<u8> {
     [&shard.0.to_be_bytes()[..], &(key.len() as u16).to_be_bytes(), key, &position.to_be_bytes()].concat()
 }
 
-pub fn outcome_row(shard: ShardId, key: &Key, kept: &Kept) -> Row {
+/// No position begins with this byte, so an object's index follows its outcomes and no scan of those meets it.
+const INDEX_MARK: u8 = 0xff;
+
+fn index_key(shard: ShardId, key: &Key, id: RequestId) -> Vec<u8> {
+    let mut bytes = outcome_key(shard, key, 0);
+    bytes.truncate(bytes.len() - size_of::<u64>());
+    bytes.push(INDEX_MARK);
+    bytes.extend_from_slice(&id.0);
+    bytes
+}
+
+/// The object's name in the key of an outcome. None for a row of the index.
+pub fn outcome_owner(row_key: &[u8]) -> Option<&[u8]> {
+    let (length, rest) = row_key.get(size_of::<ShardId>()..)?.split_first_chunk()?;
+    let (name, position) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
+    (position.len() == size_of::<u64>()).then_some(name)
+}
+
+/// The outcome by its position, and its position by its id. Both start with the id's time, and expire together.
+pub fn outcome_rows(shard: ShardId, key: &Key, kept: &Kept) -> [Row; 2] {
+    let Outcome { id, position, .. } = kept.outcome;
     let mut value = Vec::with_capacity(72 + kept.outcome.bytes.len());
-    value.extend_from_slice(&kept.outcome.id.unix_millis().to_be_bytes());
+    value.extend_from_slice(&id.unix_millis().to_be_bytes());
+    let mut pointer = value.clone();
     wire::append(&mut value, kept);
-    Row { table: Table::Outcomes, key: outcome_key(shard, key, kept.outcome.position), value: Some(value) }
+    wire::append(&mut pointer, &position);
+    [(outcome_key(shard, key, position), value), (index_key(shard, key, id), pointer)]
+        .map(|(key, value)| Row { table: Table::Outcomes, key, value: Some(value) })
+}
+
+/// Takes two reads at most, however many outcomes the object has.
+fn find_outcome<S: Store>(
+    store: &S,
+    shard: ShardId,
+    key: &Key,
+    id: RequestId,
+) -> Result<Option<Outcome>, S::Error> {
+    let Some(pointer) = store.get(Table::Outcomes, &index_key(shard, key, id))? else { return Ok(None) };
+    let position =
+        wire::decode(&pointer[size_of::<u64>()..]).expect("the store returns what was written to it");
+    let value = store.get(Table::Outcomes, &outcome_key(shard, key, position))?;
+    Ok(value.map(|value| decode_outcome(&value).outcome))
 }
 
 pub fn base_row(shard: ShardId, base: Vec<u8>) -> Row {
@@ -131,15 +168,9 @@ impl Job {
                 )
             }
             Work::Find { key, id, through } => {
-                let mut found = None;
-                let (first, end) = (outcome_key(shard, &key, 0), outcome_key(shard, &key, through + 1));
-                store.scan(Table::Outcomes, &first..&end, true, &mut |_, value| {
-                    let kept = decode_outcome(value);
-                    let passed = kept.newest_id < rank(id);
-                    found = (kept.outcome.id == id).then(|| Box::new(kept.outcome));
-                    stop_if(passed || found.is_some())
-                })?;
-                JobResult::Continue(key, Task::Found(id, through, found))
+                let found =
+                    find_outcome(store, shard, &key, id)?.filter(|outcome| outcome.position <= through);
+                JobResult::Continue(key, Task::Found(id, through, found.map(Box::new)))
             }
             Work::History { to, fetch, through, most } => {
                 let mut outcomes = Vec::new();
@@ -160,7 +191,7 @@ impl Job {
                 JobResult::Scanned(to, Listed { pull, span, objects, next_key })
             }
             Work::Stage { key, from, bulk, outcomes } => {
-                store.write(outcomes.iter().map(|kept| outcome_row(shard, &key, kept)).collect())?;
+                store.write(outcomes.iter().flat_map(|kept| outcome_rows(shard, &key, kept)).collect())?;
                 JobResult::Continue(
                     key,
                     Task::Staged(from, outcomes.last().map_or(0, |kept| kept.outcome.position), bulk),

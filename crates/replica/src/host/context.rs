@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 
+use super::expiry::Expiry;
 use super::outbox::Outbox;
 use super::queues::JAMMED;
 use crate::spread::window::Window;
@@ -25,8 +26,7 @@ pub struct Context {
     pub peers: Peers,
     pub disk_full: bool,
     pub destroyed: Vec<NodeId>,
-    /// Ids from before this Unix millisecond have expired. Never goes back.
-    pub horizon: u64,
+    pub expiry: Expiry,
     pub outbox: Outbox,
     pub counters: Counters,
     pub rng: StdRng,
@@ -49,7 +49,7 @@ impl Context {
             peers: Peers::default(),
             disk_full: false,
             destroyed: Vec::new(),
-            horizon: 0,
+            expiry: Expiry::new(settings.outcome_life, clock.uptime),
             outbox: Outbox::default(),
             counters: Counters::default(),
             rng: StdRng::seed_from_u64(settings.seed ^ (settings.index as u64).rotate_right(8)),

@@ -6,6 +6,7 @@
 
 mod backup;
 pub mod context;
+mod expiry;
 pub mod outbox;
 pub mod prefetch;
 pub mod queues;
@@ -72,7 +73,7 @@ impl<O: Object> Host<O> {
     /// Start-up, first: each row of [`Table::Bases`](crate::store::Table), whichever host it is for.
     pub fn restore(&mut self, row: &[u8]) -> Result<(), Malformed> {
         let base: Base = wire::decode(row)?;
-        self.cx.horizon = self.cx.horizon.max(base.horizon);
+        self.cx.expiry.restore(base.horizon);
         self.create(base.shard);
         self.with(base.shard, |shard, cx| shard.replica.restore(cx, base)).unwrap_or(Ok(()))
     }
@@ -112,8 +113,7 @@ impl<O: Object> Host<O> {
 
     pub fn set_clock(&mut self, clock: Clock) {
         self.cx.clock = clock;
-        let life = self.cx.settings.outcome_life.as_millis() as u64;
-        self.cx.horizon = self.cx.horizon.max((clock.passed_micros / 1000).saturating_sub(life));
+        self.cx.expiry.advance(clock);
     }
 
     pub fn set_peers(&mut self, peers: Peers) {

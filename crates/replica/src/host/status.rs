@@ -132,8 +132,8 @@ pub struct ShardStatus {
     pub rejoined: bool,
     /// It has made up for whatever its disk may have forgotten.
     pub settled: bool,
-/// It began with an empty disk, and has yet to get every object.
-pub refilling: bool,
+    /// It began with an empty disk, and has yet to get every object.
+    pub refilling: bool,
     /// It could take an ordered operation now.
     pub ordering: bool,
     /// It has been unable to for longer than an election or a move takes, or has never been able.

@@ -259,7 +259,8 @@ impl<O: Object> Shard<O> {
         {
             replica.tenancy.presence = Presence::Erasing;
             replica.pull = None;
-            let tombstone = Base::tombstone(replica.id, replica.checkpoints.generation + 1, cx.horizon);
+            let tombstone =
+                Base::tombstone(replica.id, replica.checkpoints.generation + 1, cx.expiry.horizon());
             cx.outbox.run(Job { shard: replica.id, work: Work::Erase(wire::encode(&tombstone)) });
         }
     }

@@ -119,7 +119,7 @@ impl<O: Object> Cache<O> {
             tasks.retain(|task| match task {
                 Task::Request(caller, _) if caller.deadline() <= now => {
                     cx.parked_tasks -= 1;
-                    cx.outbox.answer(caller.ticket, Answer::Refused(Refusal::Overloaded));
+                    cx.outbox.answer(caller.ticket, Answer::Refused(Refusal::TimedOut));
                     false
                 }
                 _ => true,

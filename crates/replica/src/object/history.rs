@@ -2,8 +2,10 @@
 //!
 //! A replica whose object is at some position has every unexpired outcome up to it: those since the last
 //! checkpoint in memory, the rest in the store. Each is kept with the highest id up to it. Ids rise with
-//! time, so a new id is known to be new without a search, and a search backwards stops early.
+//! time, so a new id is usually known to be new without a search. But one id from a clock that is ahead ends that
+//! until its time has come, so both parts are also indexed by id.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,9 @@ use crate::{Outcome, RequestId};
 /// Outcomes are stored this much longer than their ids count, so a request that was in time at its
 /// asker is still judged rightly at the leader.
 pub const EXPIRY_SLACK_MILLIS: u64 = 60_000;
+
+/// So many of the outcomes in memory are searched one by one.
+const UNINDEXED: usize = 32;
 
 /// An id's time and its next sixteen bits.
 pub fn rank(id: RequestId) -> u64 {
@@ -36,12 +41,19 @@ pub struct History {
     pub stored_through: u64,
     /// No outcome that is only in the store has a higher id.
     stored_newest_id: u64,
+    /// The positions of those in `recent`, up to a position. Made only when a search would be long.
+    index: Option<Box<(BTreeMap<RequestId, u64>, u64)>>,
 }
 
 impl History {
     /// Of an object whose outcomes are all in the store.
     pub fn stored(head: &Head) -> Self {
-        Self { recent: Vec::new(), stored_through: head.position, stored_newest_id: head.newest_id }
+        Self {
+            recent: Vec::new(),
+            stored_through: head.position,
+            stored_newest_id: head.newest_id,
+            index: None,
+        }
     }
 
     /// Says that the outcomes up to `position` that are not in memory are in the store.
@@ -58,6 +70,22 @@ impl History {
             self.note_stored(last.outcome.position, last.newest_id);
         }
         self.recent.shrink_to_fit();
+        self.index = None;
+    }
+
+    fn find_recent(&mut self, id: RequestId) -> Option<&Outcome> {
+        let candidates = self.recent.iter().rev().take_while(|kept| kept.newest_id >= rank(id));
+        if candidates.clone().nth(UNINDEXED).is_none() {
+            return candidates.map(|kept| &kept.outcome).find(|outcome| outcome.id == id);
+        }
+        let (positions, through) = &mut **self.index.get_or_insert_default();
+        let after = |position: u64| self.recent.partition_point(|kept| kept.outcome.position <= position);
+        for Kept { outcome, .. } in &self.recent[after(*through)..] {
+            positions.insert(outcome.id, outcome.position);
+            *through = outcome.position;
+        }
+        let at = after(*positions.get(&id)?).checked_sub(1)?;
+        Some(&self.recent[at].outcome).filter(|outcome| outcome.id == id)
     }
 
     /// Whether the store may hold an unexpired outcome beyond `position`.
@@ -67,12 +95,17 @@ impl History {
 
     pub fn heap_bytes(&self) -> usize {
         self.recent.capacity() * (size_of::<Kept>() + 64)
+            + self.index.as_ref().map_or(0, |index| index.0.len() * 48)
     }
 }
 
 /// Searches of the store that are under way, or lately finished.
 #[derive(Default)]
-pub struct Lookups(Vec<(RequestId, Duration, Lookup)>);
+pub struct Lookups {
+    by_id: BTreeMap<RequestId, Lookup>,
+    /// Oldest first.
+    begun: VecDeque<(Duration, RequestId)>,
+}
 
 enum Lookup {
     Searching,
@@ -82,13 +115,16 @@ enum Lookup {
 
 impl Lookups {
     pub fn found(&mut self, id: RequestId, through: u64, outcome: Option<Box<Outcome>>) {
-        if let Some((.., lookup)) = self.0.iter_mut().find(|(wanted, ..)| *wanted == id) {
+        if let Some(lookup) = self.by_id.get_mut(&id) {
             *lookup = outcome.map_or(Lookup::AbsentThrough(through), Lookup::Found);
         }
     }
 
     pub fn expire(&mut self, now: Duration) {
-        self.0.retain(|(_, started, _)| now < *started + REQUEST_LIFE);
+        while let Some((_, id)) = self.begun.front().filter(|(at, _)| now >= *at + REQUEST_LIFE) {
+            self.by_id.remove(id);
+            self.begun.pop_front();
+        }
     }
 }
 
@@ -102,25 +138,22 @@ pub enum Recorded {
 impl<O: Object> Visit<'_, O> {
     /// Whether an operation was taken under this id, up to the object's present position.
     pub fn recorded(&mut self, id: RequestId) -> Recorded {
-        let History { recent, stored_through, stored_newest_id } = &self.slot.history;
-        let mut candidates = recent.iter().rev().take_while(|kept| kept.newest_id >= rank(id));
-        if let Some(kept) = candidates.find(|kept| kept.outcome.id == id) {
-            return Recorded::Yes(kept.outcome.clone());
+        if let Some(outcome) = self.slot.history.find_recent(id) {
+            return Recorded::Yes(outcome.clone());
         }
-        let through = *stored_through;
-        if rank(id) > *stored_newest_id || through == 0 {
+        let History { stored_through: through, stored_newest_id, .. } = self.slot.history;
+        if rank(id) > stored_newest_id || through == 0 {
             return Recorded::No;
         }
-        let lookups = &mut self.slot.busy().lookups.0;
-        if let Some(at) = lookups.iter().position(|(wanted, ..)| *wanted == id) {
-            match &lookups[at].2 {
-                Lookup::Searching => return Recorded::NotKnownYet,
-                Lookup::Found(outcome) => return Recorded::Yes(Outcome::clone(outcome)),
-                Lookup::AbsentThrough(searched) if *searched >= through => return Recorded::No,
-                Lookup::AbsentThrough(_) => drop(lookups.swap_remove(at)),
-            }
+        let lookups = &mut self.slot.busy().lookups;
+        match lookups.by_id.get(&id) {
+            Some(Lookup::Searching) => return Recorded::NotKnownYet,
+            Some(Lookup::Found(outcome)) => return Recorded::Yes(Outcome::clone(outcome)),
+            Some(Lookup::AbsentThrough(searched)) if *searched >= through => return Recorded::No,
+            Some(Lookup::AbsentThrough(_)) => {}
+            None => lookups.begun.push_back((self.cx.now(), id)),
         }
-        lookups.push((id, self.cx.now(), Lookup::Searching));
+        lookups.by_id.insert(id, Lookup::Searching);
         self.cx.counters.outcome_lookups += 1;
         let work = Work::Find { key: self.slot.key.clone(), id, through };
         self.cx.outbox.run(Job { shard: self.replica.id, work });

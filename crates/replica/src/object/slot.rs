@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
 use super::edit_ids::EditIds;
-use super::history::{History, Lookups};
+use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
 use crate::host::context::Context;
 use crate::order::ask::Ask;
 use crate::order::lead::Desk;
@@ -16,7 +16,7 @@ use crate::order::offer::Attempt;
 use crate::spread::fetch::Fetching;
 use crate::spread::read::Reader;
 use crate::spread::stream::Delayed;
-use crate::{BatchId, Frontier, wire};
+use crate::{BatchId, Frontier, RequestId, wire};
 
 /// Where `agreed` stands in the object's sequence of entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +30,27 @@ pub struct Head {
     pub newest_id: u64,
     /// The Raft index of its last entry, as far as is known. Catching up goes by it.
     pub index: u64,
+    /// No step is taken under an id from before this Unix millisecond.
+    pub expired_before: u64,
+    /// It was copied from a peer that may have dropped the outcomes of ids before this. Replicas may differ in it.
+    pub forgotten_before: u64,
+}
+
+impl Head {
+    /// Whether an id that has no outcome here must not run.
+    pub fn is_too_old(&self, id: RequestId) -> bool {
+        id.unix_millis() < self.expired_before.max(self.forgotten_before)
+    }
+
+    /// Moves on to a peer's later head, given the horizons there and here.
+    pub fn adopt(&mut self, theirs: &Self, their_horizon: u64, own_horizon: u64) {
+        // However wrong the peer's horizon, it cannot have dropped what it never had.
+        let dropped = their_horizon.saturating_sub(EXPIRY_SLACK_MILLIS).min((theirs.newest_id >> 16) + 1);
+        let forgotten = [self.forgotten_before, theirs.forgotten_before, dropped]
+            .into_iter()
+            .filter(|before| *before > own_horizon.saturating_sub(EXPIRY_SLACK_MILLIS / 2).max(1));
+        *self = Self { index: self.index, forgotten_before: forgotten.max().unwrap_or(0), ..theirs.clone() };
+    }
 }
 
 pub struct Slot<O> {

@@ -63,7 +63,7 @@ pub enum Replay {
 }
 
 /// Who waits for an answer.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Caller {
     pub ticket: Ticket,
     pub session: Frontier,

@@ -62,7 +62,7 @@ impl<O: Object> Visit<'_, O> {
                 self.edit(&caller, id.unwrap_or(crate::RequestId(numbered.to_be_bytes())), &edit)
             }
             Action::Read => self.read(caller, Wants::View),
-            Action::Outcome { id } => self.read(caller, Wants::Outcome(id)),
+            Action::Outcome { id } => self.read(caller, Wants::Outcome(id, None)),
             Action::Order { id, operation, sync, brief } => {
                 self.ask(caller, Some((id, operation)), sync, brief)
             }

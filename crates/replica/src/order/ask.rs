@@ -11,6 +11,7 @@ use trellis_lattice::{Object, Point};
 use trellis_mesh::{Health, Lane};
 
 use super::entry::Operation;
+use super::lookup::{Barrier, Judgement};
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
@@ -38,6 +39,7 @@ pub struct Ask {
     /// An ordered read has one too, drawn at random.
     id: RequestId,
     step: Option<Bytes>,
+    barrier: Option<Barrier>,
     sync: SyncLevel,
     brief: bool,
     offers: u32,
@@ -61,6 +63,15 @@ struct Offered {
 }
 
 impl Ask {
+    fn for_barrier(caller: Caller, barrier: Barrier, id: RequestId) -> Self {
+        let (sync, barrier) = (SyncLevel::Session, Some(barrier));
+        Self { caller, id, step: None, barrier, sync, brief: true, offers: 0, offered: None }
+    }
+
+    /// Whether a refusal would be a lie.
+    fn may_take_effect(&self) -> bool {
+        self.offers > 0 && self.barrier.is_none()
+    }
     pub fn next_look(&self, term: u64) -> Duration {
         let underway = self.offered.as_ref().filter(|offered| offered.term == term);
         underway.map_or(Duration::ZERO, |offered| self.caller.deadline().min(offered.at + OFFER_AGAIN))
@@ -79,7 +90,24 @@ impl<O: Object> Visit<'_, O> {
         }
         let (id, step) =
             order.map_or_else(|| (RequestId(self.cx.rng.random()), None), |(id, step)| (id, Some(step)));
-        self.slot.busy().asks.push_back(Ask { caller, id, step, sync, brief, offers: 0, offered: None });
+        self.slot.busy().asks.push_back(Ask {
+            caller,
+            id,
+            step,
+            barrier: None,
+            sync,
+            brief,
+            offers: 0,
+            offered: None,
+        });
+    }
+
+    pub fn ask_barrier(&mut self, caller: Caller, barrier: Barrier) {
+        if self.slot.busy().asks.len() >= self.cx.settings.limits.waiters {
+            return self.refuse(&caller, Refusal::Overloaded);
+        }
+        let ask = Ask::for_barrier(caller, barrier, RequestId(self.cx.rng.random()));
+        self.slot.busy().asks.push_back(ask);
     }
 
     pub fn advance_asks(&mut self) {
@@ -107,7 +135,9 @@ impl<O: Object> Visit<'_, O> {
             };
             match next {
                 Next::Wait => return true,
-                Next::Answer(Answer::Refused(refusal)) if ask.offers > 0 && refusal != Refusal::IdReused => {
+                Next::Answer(Answer::Refused(refusal))
+                    if ask.may_take_effect() && refusal != Refusal::IdReused =>
+                {
                     self.answer(&ask.caller, Answer::Unknown);
                 }
                 Next::Answer(answer) => self.answer(&ask.caller, answer),
@@ -122,33 +152,38 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// What keeps the ask from being offered now, if anything.
-    fn obstacle(&mut self, ask: &Ask, underway: bool) -> Option<Next> {
+    fn obstacle(&mut self, ask: &mut Ask, underway: bool) -> Option<Next> {
         let refuse = |refusal| Some(Next::Answer(Answer::Refused(refusal)));
         if self.replica.tenancy.seat.is_none() {
             return refuse(Refusal::NotHere);
         }
+        let too_late =
+            if self.replica.has_majority(self.cx) { Refusal::TimedOut } else { Refusal::NoMajority };
         if self.cx.now() >= ask.caller.deadline() {
-            return refuse(Refusal::NoMajority);
+            return refuse(too_late);
         }
         if underway {
             return Some(Next::Wait);
         }
         if ask.step.is_some() {
-            if ask.id.unix_millis() < self.cx.horizon {
-                return refuse(Refusal::IdExpired);
-            }
-            match self.recorded(ask.id) {
-                Recorded::Yes(outcome) => return Some(Next::Answer(self.repeat(ask, outcome))),
-                Recorded::NotKnownYet => return Some(Next::Wait),
-                Recorded::No => {}
+            match self.judge_id(ask.id) {
+                Judgement::Recorded(Recorded::Yes(outcome)) => {
+                    return Some(Next::Answer(self.repeat(ask, outcome)));
+                }
+                Judgement::Recorded(Recorded::NotKnownYet) => return Some(Next::Wait),
+                Judgement::Recorded(Recorded::No) => {}
+                Judgement::TooOld if ask.may_take_effect() => return Some(Next::Answer(Answer::Unknown)),
+                Judgement::TooOld => {
+                    let barrier = Barrier { id: ask.id, expires: true };
+                    *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
+                }
             }
         }
         if let Err(refusal) = self.check_room() {
             return refuse(refusal);
         }
         let waited = self.cx.since(ask.caller.arrived);
-        let wait_until =
-            |patience| if waited < patience { Some(Next::Wait) } else { refuse(Refusal::NoMajority) };
+        let wait_until = |patience| if waited < patience { Some(Next::Wait) } else { refuse(too_late) };
         if !self.replica.has_majority(self.cx) {
             let reached = self.replica.seats_at_least(self.cx, Health::Ailing).len();
             let (in_reach, can_rejoin) =
@@ -159,7 +194,7 @@ impl<O: Object> Visit<'_, O> {
                 _ => Duration::ZERO,
             });
         }
-        if !self.covers(&ask.caller.session) {
+        if ask.barrier.is_none() && !self.covers(&ask.caller.session) {
             return self
                 .seek_session(&ask.caller, Refusal::SessionUnreachable)
                 .map_or(Some(Next::Wait), refuse);
@@ -236,6 +271,7 @@ impl<O: Object> Visit<'_, O> {
                 brief: ask.brief,
                 unheard: if gather { self.unspoken_for() } else { Seats::NONE },
                 step: ask.step.clone(),
+                expires_before: ask.barrier.map_or(0, Barrier::expires_before),
             },
             term: self.replica.group.term(),
             leader,
@@ -347,8 +383,7 @@ impl<O: Object> Visit<'_, O> {
             self.cx.counters.ordered_fast += u64::from(own.is_some_and(|it| it.holding.covers(it.witnesses)));
             let unheard = operation.unheard.minus(own.map_or(Seats::NONE, |offered| offered.heard));
             let view = (!ask.brief).then(|| self.view(Point::Agreed));
-            let answer = answer(&ask, outcome.clone(), unheard, view, self.slot.frontier(Point::Agreed));
-            self.answer(&ask.caller, answer);
+            self.conclude(ask, outcome.clone(), unheard, view, self.slot.frontier(Point::Agreed));
         }
     }
 
@@ -357,8 +392,21 @@ impl<O: Object> Visit<'_, O> {
         let usable = |ask: &Ask| ask.brief || verdict.view.is_some() && (verdict.exact || ask.offers <= 1);
         while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
             let view = verdict.view.clone().filter(|_| !ask.brief);
-            let answer = answer(&ask, verdict.outcome.clone(), verdict.unheard, view, verdict.agreed.clone());
-            self.answer(&ask.caller, answer);
+            self.conclude(ask, verdict.outcome.clone(), verdict.unheard, view, verdict.agreed.clone());
+        }
+    }
+
+    fn conclude(
+        &mut self,
+        ask: Ask,
+        outcome: Option<Outcome>,
+        unheard: Seats,
+        view: Option<View>,
+        agreed: Frontier,
+    ) {
+        match ask.barrier {
+            Some(barrier) => self.on_barrier_passed(ask.caller, barrier, &agreed),
+            None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, agreed)),
         }
     }
 

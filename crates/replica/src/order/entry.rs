@@ -50,6 +50,8 @@ pub struct Operation {
     pub unheard: Seats,
     /// None for an ordered read.
     pub step: Option<Bytes>,
+    /// Of a [barrier](super::lookup) that expires the ids from before this Unix millisecond. Otherwise 0.
+    pub expires_before: u64,
 }
 
 impl<O: Object> Visit<'_, O> {
@@ -94,7 +96,10 @@ impl<O: Object> Visit<'_, O> {
             if self.replica.tenancy.seat.is_none_or(|me| operation.unheard.has(me)) {
                 self.slot.heard_after = entry.turn;
             }
-            let outcome = operation.step.as_ref().map(|step| self.step(operation, step));
+            let expired_before = self.slot.head.expired_before.max(operation.expires_before);
+            self.slot.head.expired_before = expired_before;
+            let step = operation.step.as_ref().filter(|_| operation.id.unix_millis() >= expired_before);
+            let outcome = step.map(|step| self.step(operation, step));
             if self.replica.will_miss_commit(operation.asker) {
                 self.send_verdict(operation, outcome.clone(), true);
             }

@@ -240,7 +240,10 @@ impl<O: Object> Visit<'_, O> {
                         self.send_verdict(&operation, Some(outcome), false);
                         return false;
                     }
-                    Recorded::No if id.unix_millis() + EXPIRY_SLACK_MILLIS / 2 < self.cx.horizon => {
+                    Recorded::No
+                        if id.unix_millis() + EXPIRY_SLACK_MILLIS / 2 < self.cx.expiry.horizon()
+                            || self.slot.head.is_too_old(id) =>
+                    {
                         return false;
                     }
                     Recorded::No => {}

@@ -18,6 +18,7 @@ pub mod entry;
 pub mod group;
 pub mod holds;
 pub mod lead;
+pub mod lookup;
 pub mod offer;
 pub mod panel;
 pub mod raft_log;

@@ -168,7 +168,7 @@ impl<O: Object> Visit<'_, O> {
             }
         } else if stored.len() >= page {
             Body::Outcomes(stored)
-        } else if slot.history.needs_store_beyond(fetch.position.max(through), self.cx.horizon) {
+        } else if slot.history.needs_store_beyond(fetch.position.max(through), self.cx.expiry.horizon()) {
             let work = Work::History { to, fetch, through: slot.history.stored_through, most: page };
             return self.cx.outbox.run(Job { shard: self.replica.id, work });
         } else {
@@ -204,7 +204,7 @@ impl<O: Object> Visit<'_, O> {
             server: self.replica.origin,
             seen,
             index: slot.head.index,
-            horizon: self.cx.horizon,
+            horizon: self.cx.expiry.horizon(),
             ids: slot.ids.newest(self.cx, if fetch.echo.bulk { usize::MAX } else { IDS_IN_HASTE }, u32::MAX),
             body,
         };
@@ -214,7 +214,6 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>, salvaging: bool) {
-        self.cx.horizon = self.cx.horizon.max(fetched.horizon);
         let (echo, server) = (fetched.echo, fetched.server);
         if let Body::Outcomes(outcomes) = &mut fetched.body {
             self.cx.counters.history_pages += 1;
@@ -270,7 +269,7 @@ impl<O: Object> Visit<'_, O> {
                 // `agreed` passes through the same states everywhere, so the later one simply wins.
                 if head.turn > self.slot.head.turn {
                     theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &fetched.seen)?;
-                    self.adopt(head, theirs, *after, outcomes);
+                    self.adopt(head, theirs, *after, outcomes, fetched.horizon);
                     if self.slot.has_retired() {
                         self.slot.remember(self.replica, &fetched.seen);
                     }
@@ -289,7 +288,7 @@ impl<O: Object> Visit<'_, O> {
         Ok(self.slot.ids.note_all(self.cx, &fetched.ids) | self.slot.changed)
     }
 
-    fn adopt(&mut self, head: &Head, object: O, after: u64, outcomes: &[Kept]) {
+    fn adopt(&mut self, head: &Head, object: O, after: u64, outcomes: &[Kept], horizon: u64) {
         self.cx.counters.objects_adopted += 1;
         let slot = &mut *self.slot;
         if after > slot.head.position {
@@ -298,7 +297,7 @@ impl<O: Object> Visit<'_, O> {
         slot.history
             .recent
             .extend(outcomes.iter().filter(|kept| kept.outcome.position > slot.head.position).cloned());
-        slot.head = Head { index: slot.head.index, ..head.clone() };
+        slot.head.adopt(head, horizon, self.cx.expiry.horizon());
         (slot.object, slot.heard_after) = (object, head.turn);
         self.note_piles();
         self.note_crowd();

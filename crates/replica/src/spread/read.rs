@@ -5,10 +5,10 @@ use std::time::Duration;
 use trellis_lattice::{Object, Point};
 use trellis_mesh::Lane;
 
-use crate::object::history::Recorded;
 use crate::object::slot::Tenths;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
+use crate::order::lookup::Passed;
 use crate::{Answer, Refusal, RequestId, Seat, Seats};
 
 /// How long a request waits for a peer that seems to be in reach, beyond the round trip.
@@ -29,7 +29,7 @@ pub struct Reader {
 #[derive(Clone, Copy)]
 pub enum Wants {
     View,
-    Outcome(RequestId),
+    Outcome(RequestId, Option<Passed>),
 }
 
 impl<O: Object> Visit<'_, O> {
@@ -48,7 +48,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn advance_readers(&mut self) {
         let mut readers = std::mem::take(&mut self.slot.busy().readers);
         readers.retain(|reader| !self.try_read(reader));
-        self.slot.busy().readers = readers;
+        self.slot.busy().readers.append(&mut readers);
     }
 
     /// Answers if it can, and otherwise asks for what it lacks.
@@ -56,10 +56,13 @@ impl<O: Object> Visit<'_, O> {
         let answer = match wants {
             _ if self.replica.tenancy.seat.is_none() => Some(Answer::Refused(Refusal::NotHere)),
             Wants::View => self.try_view(caller),
-            Wants::Outcome(id) => self.try_outcome(caller, *id),
+            Wants::Outcome(id, barrier) => match self.look_up(caller, *id, *barrier) {
+                true => return true,
+                false => None,
+            },
         };
-        // By then only the store can be keeping it.
-        let late = || (self.cx.now() >= caller.deadline()).then_some(Answer::Refused(Refusal::Overloaded));
+
+        let late = || (self.cx.now() >= caller.deadline()).then_some(Answer::Refused(Refusal::TimedOut));
         answer.or_else(late).map(|answer| self.answer(caller, answer)).is_some()
     }
 
@@ -72,8 +75,8 @@ impl<O: Object> Visit<'_, O> {
         }
         let unverified = !self.is_verified(caller);
         if unverified && self.replica.is_refilling() {
-return Some(Answer::Refused(Refusal::Behind));
-}
+            return Some(Answer::Refused(Refusal::Behind));
+        }
         let token = self.slot.frontier(Point::Merged);
         Some(Answer::Shown { token, view: self.view(Point::Merged), unverified, unheard: Seats::NONE })
     }
@@ -131,25 +134,6 @@ return Some(Answer::Refused(Refusal::Behind));
         let heard = self.hear_at_leisure(nearest, since);
         let is_late = self.cx.since(since) > self.replica.round_trip(self.cx, nearest) + HEAD_START;
         if heard.covers(nearest) || is_late { self.hear_at_leisure(peers, since) } else { heard }
-    }
-
-    fn try_outcome(&mut self, caller: &Caller, id: RequestId) -> Option<Answer> {
-        if id.unix_millis() < self.cx.horizon {
-            return Some(Answer::Refused(Refusal::IdExpired));
-        }
-        let refusal = match self.recorded(id) {
-            Recorded::Yes(outcome) => {
-                return Some(Answer::Recorded {
-                    token: caller.token(self.slot.frontier(Point::Agreed)),
-                    outcome,
-                });
-            }
-            Recorded::NotKnownYet => return None,
-            Recorded::No if !self.covers(&caller.session) => self.seek_session(caller, Refusal::Behind)?,
-            // A peer may have taken it a moment ago.
-            Recorded::No => self.hear_all_in_reach(caller).map(|_| Refusal::NotFound)?,
-        };
-        Some(Answer::Refused(refusal))
     }
 
     /// Fetches the object from every peer in reach. When that is over, says which of them answered.

@@ -76,6 +76,8 @@ struct OpenRequest {
     attempt: Option<usize>,
     /// Of an addition to a counter.
     amount: i64,
+    /// When it was sent, its node was not refilling an empty disk.
+    had_list: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -276,12 +278,18 @@ impl World {
             asker != Asker::Examiner && self.shape.faults.contains(&Kind::Reorder) && self.dice.chance(0.03);
         let delay = if is_late { self.dice.span(ms(10), ms(3000)) } else { Duration::from_micros(20) };
         self.plan(node, delay, Step::Input(Input::Request(request.clone())));
-        let open = OpenRequest { node, request, sent, arrives: sent + delay, asker, attempt, amount };
+        let had_list = self.has_every_list(node, request.shard);
+        let open =
+            OpenRequest { node, request, sent, arrives: sent + delay, asker, attempt, amount, had_list };
         self.clients.open.insert(ticket.0, open);
         if !self.is_running(node) {
             self.abandon_requests_at(node);
         }
         ticket
+    }
+
+    fn has_every_list(&self, node: NodeId, shard: ShardId) -> bool {
+        self.shard_status(node, shard).is_some_and(|status| !status.refilling)
     }
 
     pub fn abandon_requests_at(&mut self, node: NodeId) {
@@ -327,10 +335,11 @@ impl World {
     fn close(&mut self, open: &OpenRequest, answer: Answer) -> Checked {
         let (now, Request { ticket, key, action, .. }) = (self.now(), &open.request);
         let (replica, mut translated) = (self.name_replica(open.node, open.request.shard), None);
+        let has_list = open.had_list && self.has_every_list(open.node, open.request.shard);
         if let Some(attempt) = open.attempt.map(|index| &mut self.history.attempts[index]) {
             let unreadable = |_| Failure::new("a list's bytes are malformed", format!("{answer:?}"));
             let said = translated.insert(api_answer(key, &attempt.id, &answer).map_err(unreadable)?);
-            attempt.route.node = replica;
+            (attempt.route.node, attempt.route.has_list) = (replica, Some(has_list));
             *attempt = attempt.clone().answered(now.as_micros() as u64, said);
         } else if let Some(books) = self.clients.books.get_mut(key) {
             books.enter(
