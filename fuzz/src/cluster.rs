@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_lattice::AnyObject;
 use trellis_mesh::{Clock, Health, Link, NodeId, Peers};
-use trellis_replica::store::{Row, Store, Table};
+use trellis_replica::store::{Hole, Row, Scrubbed, Store, Table, Visitor};
 use trellis_replica::{Answer, Limits, Output, Request, Settings, ShardId, Tenant, Ticket};
 
 use crate::call::Call;
@@ -165,5 +165,35 @@ impl Store for MemoryStore {
         Ok(())
     }
 
+    fn reset(&self, row: Row) -> Result<(), Infallible> {
+        self.0.borrow_mut().clear();
+        self.write(vec![row])
+    }
+
     fn expire_outcomes(&self, _: u64) {}
+
+    fn holes_behind(error: Infallible) -> Result<Vec<Hole>, Infallible> {
+        Err(error)
+    }
+
+    fn scan_remains(
+        &self,
+        table: Table,
+        range: Range<&[u8]>,
+        visit: Visitor,
+    ) -> Result<Vec<Hole>, Infallible> {
+        self.scan(table, range, false, visit).map(|()| Vec::new())
+    }
+
+    fn holes(&self) -> Vec<Hole> {
+        Vec::new()
+    }
+
+    fn scrub(&self, _: u32) -> Result<Scrubbed, Infallible> {
+        Ok(Scrubbed::default())
+    }
+
+    fn narrow(&self, _: u32, _: u64, _: Vec<Hole>) -> Result<Vec<Hole>, Infallible> {
+        Ok(Vec::new())
+    }
 }

@@ -1,13 +1,18 @@
 //! What the protocol needs from the object store: an ordered key-value store with three tables.
 //!
-//! Every key starts with its shard, as four big-endian bytes. Hosts never call the store themselves;
-//! they hand out jobs that do, so a slow disk holds up only the objects concerned.
+//! Every key starts with its shard, as four big-endian bytes. A running host never calls the store itself;
+//! it hands out jobs that do, so a slow disk holds up only the objects concerned.
+//!
+//! Rows that the disk has lost leave a [`Hole`]. The danger is to take a hole for "no such row", or an older row
+//! beneath it for the latest. So [`Store::get`] and [`Store::scan`] fail wherever a hole could make them wrong.
 
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Table {
     Objects,
     Outcomes,
@@ -22,26 +27,94 @@ pub struct Row {
     pub value: Option<Vec<u8>>,
 }
 
+/// A short hash of a key. It is stored apart from the key's row, and so outlives it.
+pub fn fingerprint(key: &[u8]) -> u16 {
+    xxh3_64(key) as u16
+}
+
+/// The keys whose rows may have been lost. A row that is written later is sound again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hole {
+    /// Names the loss within its shard, through restarts, compactions and partial repairs.
+    pub id: u64,
+    pub table: Table,
+    pub keys: Range<Vec<u8>>,
+    /// Those of the lost rows, if they are known.
+    pub fingerprints: Option<Vec<u16>>,
+}
+
+impl Hole {
+    pub fn matches(&self, key: &[u8]) -> bool {
+        (&self.keys.start[..]..&self.keys.end[..]).contains(&key)
+            && self.fingerprints.as_ref().is_none_or(|lost| lost.contains(&fingerprint(key)))
+    }
+
+    /// The part of this hole that `other` matches too.
+    pub fn meet(&self, other: &Self) -> Option<Self> {
+        let start = (&self.keys.start).max(&other.keys.start);
+        let keys = start.clone()..(&self.keys.end).min(&other.keys.end).clone();
+        let fingerprints = match (&self.fingerprints, &other.fingerprints) {
+            (Some(own), Some(theirs)) => Some(own.iter().copied().filter(|it| theirs.contains(it)).collect()),
+            (own, theirs) => own.clone().or_else(|| theirs.clone()),
+        };
+        let is_empty = keys.is_empty() || fingerprints.as_ref().is_some_and(Vec::is_empty);
+        (self.table == other.table && !is_empty).then_some(Self { keys, fingerprints, ..*self })
+    }
+}
+
+/// What reading all of a shard from the disk has shown.
+#[derive(Debug, Default)]
+pub struct Scrubbed {
+    pub bytes: u64,
+    pub holes: Vec<Hole>,
+}
+
+/// Is shown the key and value of one row after another, until it breaks.
+pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
 pub trait Store {
     type Error;
 
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Self::Error>;
 
-    /// Shows `visit` the key and value of each row in `range`, in order, until it breaks.
-    #[allow(clippy::type_complexity)]
+    /// Shows `visit` the rows in `range`, in order. It goes on past a hole, and fails only afterwards.
     fn scan(
         &self,
         table: Table,
         range: Range<&[u8]>,
         backwards: bool,
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+        visit: Visitor,
     ) -> Result<(), Self::Error>;
 
     /// Atomic, and durable when it returns. The rows all belong to one shard; of two with one key, the
     /// later counts.
     fn write(&self, rows: Vec<Row>) -> Result<(), Self::Error>;
 
+    /// Like [`write`](Self::write), but the row is then all that its shard holds.
+    fn reset(&self, row: Row) -> Result<(), Self::Error>;
+
     /// Rows of [`Table::Outcomes`] whose value starts with a big-endian `u64` below this may be dropped,
     /// whenever that is convenient.
     fn expire_outcomes(&self, before_unix_millis: u64);
+
+    /// The holes that made a read fail. Any other error comes back, and must stop the node.
+    fn holes_behind(error: Self::Error) -> Result<Vec<Hole>, Self::Error>;
+
+    /// Like a forward [`scan`](Self::scan), but also shows the rows beneath holes, which may be out of date.
+    fn scan_remains(
+        &self,
+        table: Table,
+        range: Range<&[u8]>,
+        visit: Visitor,
+    ) -> Result<Vec<Hole>, Self::Error>;
+
+    /// Of all shards, as far as they are known without reading any rows.
+    fn holes(&self) -> Vec<Hole>;
+
+    /// Reads the whole shard from the disk, mends what the store can mend alone, and records the rest as holes.
+    fn scrub(&self, shard: u32) -> Result<Scrubbed, Self::Error>;
+
+    /// Replaces the holes with this id by `rest`, since all their other keys are now known to read rightly.
+    /// Returns the holes that the shard then has. On a full disk they may be the same as before.
+    fn narrow(&self, shard: u32, id: u64, rest: Vec<Hole>) -> Result<Vec<Hole>, Self::Error>;
 }

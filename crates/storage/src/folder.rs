@@ -5,7 +5,7 @@
 //! identity         format, cluster and node, in text; `identity.copy` stands in if it is damaged
 //! log/             the shared log
 //! store/           the object store
-//! store.damaged/   the last store that was set aside; safe to delete
+//! */*.damaged      what is left of files that lost data; only an operator deletes them
 //! NAME.state       the node's small files
 //! ```
 //!
@@ -16,9 +16,10 @@ use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
 
-use crate::disk::{Disk, FileDisk};
+use crate::disk::FileDisk;
 use crate::log::{Log, LogError, LogOptions, Reading, Recovery};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions};
@@ -28,7 +29,6 @@ const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOCK: &str = "lock";
 const LOG: &str = "log";
 const STORE: &str = "store";
-const DAMAGED_STORE: &str = "store.damaged";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -65,6 +65,8 @@ pub struct DataFolder {
     path: PathBuf,
     salt: u64,
     replacing: Mutex<()>,
+    /// The room that rewrites of the store have borrowed.
+    borrowed_bytes: Arc<AtomicU64>,
     _lock: File,
 }
 
@@ -81,7 +83,13 @@ impl DataFolder {
             TryLockError::WouldBlock => FolderError::InUse(path.to_owned()),
             TryLockError::Error(cause) => failed(cause),
         })?;
-        let mut folder = Self { path: path.to_owned(), salt: 0, replacing: Mutex::new(()), _lock: lock };
+        let mut folder = Self {
+            path: path.to_owned(),
+            salt: 0,
+            replacing: Mutex::new(()),
+            borrowed_bytes: Arc::default(),
+            _lock: lock,
+        };
         folder.salt = folder.establish(identity)?;
         Ok(folder)
     }
@@ -106,34 +114,17 @@ impl DataFolder {
         small_file::replace(&self.state_path(name), contents).map_err(|cause| self.failed(cause))
     }
 
-    /// Opens the object store, or an empty one if it is lost or damaged. Call this before
-    /// [`Self::open_log`].
+    /// Opens the object store, or an empty one if there is none. Call this before [`Self::open_log`].
     pub fn open_store(&self, options: StoreOptions) -> Result<ObjectStore, FolderError> {
-        let path = self.path.join(STORE);
         let mut log = self.log_disk()?;
-        if ObjectStore::exists(&path) {
-            match ObjectStore::open(&path, options) {
-                Err(StoreError::Damaged(what)) => tracing::error!(what, "the object store is damaged"),
-                opened => {
-                    if !Log::exists(&mut log)? {
-                        Log::distrust(&mut log)?;
-                    }
-                    return Ok(opened?);
-                }
-            }
-        }
-        if Log::was_written(&mut log)? {
+        let disk = FileDisk::open(&self.path.join(STORE)).map_err(|cause| self.failed(cause))?;
+        let has_store = ObjectStore::exists(&disk).map_err(|cause| self.failed(cause))?;
+        if has_store && !Log::exists(&mut log)? || !has_store && Log::was_written(&mut log)? {
             Log::distrust(&mut log)?;
-        } else {
+        } else if !has_store {
             Log::create(&mut log)?;
         }
-        self.set_store_aside(&mut log).map_err(|cause| self.failed(cause))?;
-        Ok(ObjectStore::open(&path, options)?)
-    }
-
-    /// Makes the next [`Self::open_store`] set the store aside. Works on a full disk too.
-    pub fn mark_store_damaged(&self) -> Result<(), FolderError> {
-        ObjectStore::condemn(&self.path.join(STORE)).map_err(|cause| self.failed(cause))
+        Ok(ObjectStore::open(disk, options, self.borrowed_bytes.clone())?)
     }
 
     /// Recovers the log, showing `visit` each batch, oldest first.
@@ -143,27 +134,6 @@ impl DataFolder {
         visit: &mut dyn FnMut(Reading, &[u8]),
     ) -> Result<(Log<FileDisk>, Recovery), FolderError> {
         Ok(Log::recover(self.log_disk()?, LogOptions { salt: self.salt, ..options }, visit)?)
-    }
-
-    /// Keeps the remains for a post-mortem, unless their replacement may need the room.
-    fn set_store_aside(&self, disk: &mut FileDisk) -> io::Result<()> {
-        let (store, aside) = (self.path.join(STORE), self.path.join(DAMAGED_STORE));
-        if !store.exists() {
-            return Ok(());
-        }
-        if aside.exists() {
-            fs::remove_dir_all(&aside)?;
-        }
-        fs::rename(&store, &aside)?;
-        small_file::sync_parent(&aside)?;
-        let sizes = fs::read_dir(&aside)?.map(|entry| Ok(entry?.metadata()?.len()));
-        let bytes = sizes.sum::<io::Result<u64>>()?;
-        let space = disk.space()?;
-        if space.free < 2 * bytes + space.total / 8 {
-            return fs::remove_dir_all(&aside);
-        }
-        tracing::warn!(path = %aside.display(), "starting with an empty object store; the old one is kept");
-        Ok(())
     }
 
     /// Checks the folder's identity, or writes it if the folder is new. Returns the log's salt.
@@ -216,7 +186,8 @@ impl DataFolder {
     }
 
     fn log_disk(&self) -> Result<FileDisk, FolderError> {
-        FileDisk::open(&self.path.join(LOG)).map_err(|cause| self.failed(cause))
+        let disk = FileDisk::open(&self.path.join(LOG)).map_err(|cause| self.failed(cause))?;
+        Ok(disk.counting_as_free(self.borrowed_bytes.clone()))
     }
 
     fn state_path(&self, name: &str) -> PathBuf {
@@ -237,9 +208,8 @@ fn sign_of_other_use(path: &Path) -> io::Result<Option<OsString>> {
     let is_foreign = |name: &OsString| {
         let name = name.to_string_lossy();
         let name = name.trim_end_matches(small_file::DRAFT);
-        let is_ours = [LOCK, LOG, STORE, DAMAGED_STORE].contains(&name)
-            || IDENTITY_FILES.contains(&name)
-            || name.ends_with(".state");
+        let is_ours =
+            [LOCK, LOG, STORE].contains(&name) || IDENTITY_FILES.contains(&name) || name.ends_with(".state");
         // File systems put these on a new volume.
         !is_ours && name != "lost+found" && !name.starts_with('.')
     };

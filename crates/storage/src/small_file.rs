@@ -25,6 +25,7 @@ pub(crate) enum Found {
 pub(crate) fn read(path: &Path) -> io::Result<Found> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Missing),
+        Err(error) if crate::disk::is_unreadable(&error) => return Ok(Found::Damaged),
         other => other?,
     };
     Ok(verified(bytes).map_or(Found::Damaged, Found::Intact))

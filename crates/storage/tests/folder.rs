@@ -121,18 +121,12 @@ fn copies_of_the_identity_with_different_bits_flipped_mend_each_other() {
 
 #[test]
 fn without_its_store_the_whole_log_is_salvaged_at_every_start() {
-    let losses: [fn(&DataFolder); 2] = [
-        |folder| folder.mark_store_damaged().unwrap(),
-        |folder| fs::remove_dir_all(folder.path().join("store")).unwrap(),
-    ];
-    for lose_store in losses {
-        let temporary = tempfile::tempdir().unwrap();
-        let folder = used_folder(temporary.path());
-        lose_store(&folder);
-        for _ in 0..2 {
-            let salvaged = vec![(Reading::Salvage, String::new()), (Reading::Salvage, "eggs".into())];
-            assert_eq!(start(&folder), (false, salvaged));
-        }
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = used_folder(temporary.path());
+    fs::remove_dir_all(folder.path().join("store")).unwrap();
+    for _ in 0..2 {
+        let salvaged = vec![(Reading::Salvage, String::new()), (Reading::Salvage, "eggs".into())];
+        assert_eq!(start(&folder), (false, salvaged));
     }
 }
 

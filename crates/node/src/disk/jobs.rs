@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Sender, unbounded};
 use trellis_replica::{Job, JobKind};
-use trellis_storage::{DataFolder, ObjectStore};
+use trellis_storage::ObjectStore;
 
-use super::store_failed;
+use super::stop;
 use crate::worker::{Event, Inboxes};
 
 /// One wake-up serves this many reads, and a burst still spreads over all the threads.
@@ -34,23 +34,18 @@ pub struct JobThreads {
 type BusySince = Arc<Mutex<Option<Instant>>>;
 
 impl JobThreads {
-    pub fn start(
-        folder: &Arc<DataFolder>,
-        store: &Arc<ObjectStore>,
-        inboxes: &Arc<Inboxes>,
-    ) -> io::Result<Self> {
+    pub fn start(store: &Arc<ObjectStore>, inboxes: &Arc<Inboxes>) -> io::Result<Self> {
         let pool = |name: &str, threads| -> io::Result<(Queue, Vec<BusySince>)> {
             let (queue, jobs) = unbounded::<(usize, Vec<Job>)>();
             let clocks: Vec<_> = (0..threads).map(|_| BusySince::default()).collect();
             for clock in clocks.clone() {
                 let set_clock = move |since| *clock.lock().unwrap_or_else(PoisonError::into_inner) = since;
-                let (jobs, folder, store, inboxes) =
-                    (jobs.clone(), folder.clone(), store.clone(), inboxes.clone());
+                let (jobs, store, inboxes) = (jobs.clone(), store.clone(), inboxes.clone());
                 std::thread::Builder::new().name(name.into()).spawn(move || {
                     for (worker, jobs) in jobs {
                         for job in jobs {
                             set_clock(Some(Instant::now()));
-                            let done = job.run(&*store).unwrap_or_else(|error| store_failed(&folder, &error));
+                            let done = job.run(&*store).unwrap_or_else(|error| stop(&error));
                             inboxes.all()[worker].post(Event::Finished(done));
                         }
                         set_clock(None);

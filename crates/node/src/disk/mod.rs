@@ -3,15 +3,13 @@
 mod jobs;
 mod recovery;
 
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use trellis_replica::BatchId;
-use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, StoreError, StoreOptions};
+use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, StoreOptions};
 
 use self::jobs::JobThreads;
 use crate::worker::{Event, Host, Inboxes};
@@ -44,7 +42,7 @@ impl Disk {
     ) -> Result<Self> {
         let store = Arc::new(folder.open_store(StoreOptions { memory_bytes: store_memory_bytes })?);
         let log = recovery::recover(&folder, &store, hosts)?;
-        let jobs = JobThreads::start(&folder, &store, &inboxes)?;
+        let jobs = JobThreads::start(&store, &inboxes)?;
         let news = Arc::new(LogNews::default());
         let writer_news = news.clone();
         let log = LogWriter::start(log, move |event| writer_news.take_in(event, &inboxes))?;
@@ -52,7 +50,7 @@ impl Disk {
         let untidy = store.clone();
         std::thread::Builder::new().name("store-tidy".into()).spawn(move || {
             loop {
-                let rest = untidy.tidy().unwrap_or_else(|error| store_failed(&folder, &error));
+                let rest = untidy.tidy().unwrap_or_else(|error| stop(&error));
                 std::thread::sleep(rest.map_or(TIDY_EVERY, |rest| rest.min(LONGEST_REST)));
             }
         })?;
@@ -95,16 +93,4 @@ impl LogNews {
 fn stop(error: &dyn std::fmt::Display) -> ! {
     tracing::error!("stopping: {error}");
     std::process::exit(1)
-}
-
-/// A damaged store needs no operator: the process starts again in place, without it, and catches up.
-fn store_failed(folder: &DataFolder, error: &StoreError) -> ! {
-    if matches!(error, StoreError::Damaged(_))
-        && folder.mark_store_damaged().is_ok()
-        && let Ok(program) = std::env::current_exe()
-    {
-        tracing::error!("{error}; starting again without it");
-        stop(&Command::new(program).args(std::env::args_os().skip(1)).exec());
-    }
-    stop(error)
 }

@@ -12,7 +12,6 @@ use trellis_lattice::Malformed;
 use trellis_replica::store::{Store, Table};
 use trellis_storage::{DataFolder, FileDisk, Log, LogOptions, ObjectStore, Reading};
 
-use super::store_failed;
 use crate::worker::Host;
 
 /// Batches are handed over in parcels of about this size, so that the hosts are seldom woken.
@@ -54,7 +53,7 @@ pub fn recover(folder: &DataFolder, store: &ObjectStore, hosts: &mut [Host]) -> 
             add(Source::Base, base);
             ControlFlow::Continue(())
         });
-        scanned.unwrap_or_else(|error| store_failed(folder, &error));
+        scanned?;
         let (log, found) =
             folder.open_log(options, &mut |reading, batch| add(Source::Log(reading), batch))?;
         send(parcel);

@@ -16,7 +16,6 @@ use crate::{Outcome, RequestId, ShardId, wire};
 
 /// A scan gives way after looking at this many times the rows that it may list.
 const SCAN_FACTOR: usize = 16;
-const ERASED_AT_ONCE: usize = 16_384;
 
 pub struct Job {
     pub(crate) shard: ShardId,
@@ -66,7 +65,7 @@ pub enum Work {
         rows: Vec<Row>,
         expired: u64,
     },
-    /// Writes this tombstone, then deletes the shard.
+    /// Replaces the shard by this tombstone, in one step, so that no crash can leave a part of it behind.
     Erase(Vec<u8>),
 }
 
@@ -203,10 +202,7 @@ impl Job {
                 JobResult::Checkpointed
             }
             Work::Erase(tombstone) => {
-                store.write(vec![base_row(shard, tombstone)])?;
-                // Objects first: one that a crash leaves behind must still have its outcomes.
-                erase(store, shard, Table::Objects)?;
-                erase(store, shard, Table::Outcomes)?;
+                store.reset(base_row(shard, tombstone))?;
                 JobResult::Erased
             }
         };
@@ -247,18 +243,4 @@ fn scan<S: Store>(
         ControlFlow::Continue(())
     })?;
     Ok((objects, next_key))
-}
-
-fn erase<S: Store>(store: &S, shard: ShardId, table: Table) -> Result<(), S::Error> {
-    let mut from = object_key(shard, &[]);
-    loop {
-        let mut rows = Vec::new();
-        store.scan(table, &from..&shard_end(shard), false, &mut |key, _| {
-            rows.push(Row { table, key: key.to_vec(), value: None });
-            stop_if(rows.len() >= ERASED_AT_ONCE)
-        })?;
-        let Some(last) = rows.last() else { return Ok(()) };
-        from = last.key.clone();
-        store.write(rows)?;
-    }
 }

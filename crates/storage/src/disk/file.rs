@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::{Disk, OpenFile, Space};
 use crate::reclaim;
@@ -16,13 +18,24 @@ pub struct FileDisk {
     path: PathBuf,
     folder: File,
     open: HashMap<String, File>,
+    borrowed_bytes: Arc<AtomicU64>,
 }
 
 impl FileDisk {
     /// Creates the folder if it is missing.
     pub fn open(path: &Path) -> io::Result<Self> {
         crate::small_file::create_folder(path)?;
-        Ok(Self { path: path.to_owned(), folder: File::open(path)?, open: HashMap::new() })
+        Ok(Self {
+            path: path.to_owned(),
+            folder: File::open(path)?,
+            open: HashMap::new(),
+            borrowed_bytes: Arc::default(),
+        })
+    }
+
+    /// As a [`Disk`], it counts this many bytes as free, since whoever has them is about to give them back.
+    pub(crate) fn counting_as_free(self, borrowed_bytes: Arc<AtomicU64>) -> Self {
+        Self { borrowed_bytes, ..self }
     }
 
     fn file(&mut self, name: &str, create: bool) -> io::Result<&File> {
@@ -84,7 +97,10 @@ impl Disk for FileDisk {
     }
 
     fn space(&mut self) -> io::Result<Space> {
-        super::SharedDisk::space(self)
+        let borrowed = self.borrowed_bytes.load(Relaxed);
+        let Space { free, total } = super::SharedDisk::space(self)?;
+        // A loan may have grown or ended while the file system was asked.
+        Ok(Space { free: free + borrowed.max(self.borrowed_bytes.load(Relaxed)), total })
     }
 }
 
@@ -152,6 +168,12 @@ impl OpenFile for RealFile {
 
     fn truncate(&self, length: u64) -> io::Result<()> {
         self.0.set_len(length)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, bytes: std::ops::Range<u64>) {
+        let length = std::num::NonZero::new(bytes.end - bytes.start);
+        let _ = rustix::fs::fadvise(&self.0, bytes.start, length, rustix::fs::Advice::DontNeed);
     }
 
     fn sync(&self) -> io::Result<()> {

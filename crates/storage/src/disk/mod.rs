@@ -72,9 +72,44 @@ pub trait OpenFile: Send + Sync {
 
     fn truncate(&self, length: u64) -> io::Result<()>;
 
+    /// Asks that the next read of these bytes come from the disk, and not from a copy in memory.
+    fn uncache(&self, _bytes: std::ops::Range<u64>) {}
+
     fn sync(&self) -> io::Result<()>;
 }
 
 pub(crate) fn is_out_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Whether a read failed because those bytes are gone. File systems with checksums say so in several ways.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    error.kind() == io::ErrorKind::UnexpectedEof
+        || Errno::from_io_error(error)
+            .is_some_and(|errno| [Errno::IO, Errno::BADMSG, Errno::ILSEQ].contains(&errno))
+}
+
+/// Like [`Disk::read`], but a sector that cannot be read comes as zeros, which no checksum will pass.
+pub(crate) fn read_or_zeros(
+    disk: &mut impl Disk,
+    name: &str,
+    offset: u64,
+    buffer: &mut [u8],
+) -> io::Result<()> {
+    const SECTOR: u64 = 512;
+    match disk.read(name, offset, buffer) {
+        Err(error) if is_unreadable(&error) => {
+            let boundary = (offset + buffer.len() as u64 / 2).next_multiple_of(SECTOR);
+            let inside = |at: &u64| offset < *at && *at < offset + buffer.len() as u64;
+            let Some(boundary) = [boundary, boundary.saturating_sub(SECTOR)].into_iter().find(inside) else {
+                buffer.fill(0);
+                return Ok(());
+            };
+            let (first, second) = buffer.split_at_mut((boundary - offset) as usize);
+            read_or_zeros(disk, name, offset, first)?;
+            read_or_zeros(disk, name, boundary, second)
+        }
+        other => other,
+    }
 }

@@ -7,7 +7,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{LAST_POSITION, LogError};
-use crate::disk::Disk;
+use crate::disk::{Disk, read_or_zeros};
 
 pub(super) const NAME: &str = "head";
 const FORMAT: u64 = 1;
@@ -51,7 +51,7 @@ impl Head {
         for (offset, to_mend) in [(0, SECOND_COPY), (SECOND_COPY, 0)].into_iter().flat_map(halves) {
             let mut copy = [0; COPY_BYTES];
             if length >= offset + COPY_BYTES as u64 {
-                disk.read(NAME, offset, &mut copy)?;
+                read_or_zeros(disk, NAME, offset, &mut copy)?;
             }
             if let Some(head) = Self::decode(&copy)? {
                 disk.sync(NAME)?;

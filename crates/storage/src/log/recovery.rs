@@ -7,11 +7,13 @@
 //! What is written after that stretch is replayed as usual: a node forgets once for each damage, not at every
 //! start.
 
+use std::ops::Range;
+
 use super::frame::{ALIGNMENT, Frame};
 use super::head::{self, Head, Stretch};
 use super::segments::Segments;
-use super::{Log, LogError, LogOptions};
-use crate::disk::Disk;
+use super::{Log, LogError, LogOptions, unless_out_of_room};
+use crate::disk::{Disk, read_or_zeros};
 
 /// How a recovered batch may be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +48,11 @@ impl<D: Disk> Log<D> {
             // New damage widens the stretch, so it must be found before any batch is shown.
             head = Reader::new(head, &mut |_, _| {}).read(&mut disk, &segments, options.salt)?.head;
         }
-        let Reader { mut head, position: end, recovery, .. } =
+        let Reader { mut head, position: end, recovery, unreadable, .. } =
             Reader::new(head, visit).read(&mut disk, &segments, options.salt)?;
+        if head.salvage.is_some_and(|stretch| stretch.until.is_none()) {
+            unless_out_of_room(keep_remains(&mut disk, &segments, &unreadable))?;
+        }
 
         // After a mere crash of the process, what was just read may not be on the disk yet.
         let last = segments.written.back();
@@ -94,6 +99,23 @@ impl<D: Disk> Log<D> {
     }
 }
 
+/// Copies unreadable stretches to files of their own, since their segments will be used again.
+fn keep_remains(disk: &mut impl Disk, segments: &Segments, unreadable: &[Range<u64>]) -> std::io::Result<()> {
+    for stretch in unreadable {
+        for segment in &segments.written {
+            let (from, to) =
+                (stretch.start.max(segment.start), stretch.end.min(segment.start + segment.length));
+            if from < to {
+                let (name, mut bytes) = (format!("{from:016x}.damaged"), vec![0; (to - from) as usize]);
+                read_or_zeros(disk, &segment.name, from - segment.start, &mut bytes)?;
+                disk.write(&name, 0, &bytes)?;
+                disk.sync(&name)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 fn load_head(
     disk: &mut impl Disk,
     files: &[(String, u64)],
@@ -117,12 +139,13 @@ struct Reader<'a> {
     /// Where the next frame should be.
     position: u64,
     recovery: Recovery,
+    unreadable: Vec<Range<u64>>,
     visit: &'a mut dyn FnMut(Reading, &[u8]),
 }
 
 impl<'a> Reader<'a> {
     fn new(head: Head, visit: &'a mut dyn FnMut(Reading, &[u8])) -> Self {
-        Self { head, position: head.start, recovery: Recovery::default(), visit }
+        Self { head, position: head.start, recovery: Recovery::default(), unreadable: Vec::new(), visit }
     }
 
     fn read(mut self, disk: &mut impl Disk, segments: &Segments, salt: u64) -> Result<Self, LogError> {
@@ -136,7 +159,7 @@ impl<'a> Reader<'a> {
                 continue;
             }
             buffer.resize(buffer.len().max(length), 0);
-            disk.read(&segment.name, from - segment.start, &mut buffer[..length])?;
+            read_or_zeros(disk, &segment.name, from - segment.start, &mut buffer[..length])?;
             while let Some(frame) =
                 Frame::find(&buffer[(self.position - from) as usize..length], self.position, salt)
             {
@@ -176,6 +199,7 @@ impl<'a> Reader<'a> {
                     Stretch::open(known.map_or(self.position, |it| it.from.min(self.position)));
             }
             self.report_damage();
+            self.unreadable.push(self.position..position);
             self.position = position;
         }
     }

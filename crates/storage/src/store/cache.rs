@@ -53,25 +53,24 @@ impl Cache {
         self.0.weight()
     }
 
-    pub(super) fn index(&self, file: &ShardFile, run: &Run) -> Result<Arc<Index>, StoreError> {
+    /// `None` means that it is lost.
+    pub(super) fn index(&self, file: &ShardFile, run: &Run) -> Result<Option<Arc<Index>>, StoreError> {
         let key = (file.id, run.index.offset);
         if let Some(Page::Index(index)) = self.0.get(&key) {
-            return Ok(index);
+            return Ok(Some(index));
         }
-        let index = Index::decode(file.read(run.index)?, run.index.offset);
-        let index = Arc::new(index.ok_or_else(|| file.damaged(run.index.offset))?);
-        self.0.insert(key, Page::Index(index.clone()));
-        Ok(index)
+        let index = file.read(run.index)?.and_then(|bytes| Index::decode(bytes, run.index.offset));
+        Ok(index.map(Arc::new).inspect(|index| self.0.insert(key, Page::Index(index.clone()))))
     }
 
-    pub(super) fn directory(&self, file: &ShardFile, extent: Extent) -> Result<Arc<[u8]>, StoreError> {
-        let key = (file.id, extent.offset);
+    /// `None` means that it is lost.
+    pub(super) fn directory(&self, file: &ShardFile, at: Extent) -> Result<Option<Arc<[u8]>>, StoreError> {
+        let key = (file.id, at.offset);
         if let Some(Page::Directory(bytes)) = self.0.get(&key) {
-            return Ok(bytes);
+            return Ok(Some(bytes));
         }
-        let bytes = Arc::<[u8]>::from(file.read(extent)?);
-        self.0.insert(key, Page::Directory(bytes.clone()));
-        Ok(bytes)
+        let bytes = file.read(at)?.map(Arc::<[u8]>::from);
+        Ok(bytes.inspect(|bytes| self.0.insert(key, Page::Directory(bytes.clone()))))
     }
 
     /// Drops the pages of a run that a merge has replaced, which would otherwise crowd out live ones.

@@ -3,7 +3,7 @@
 //! Overwriting a shard's slot is what commits a write. Everything a slot points to was synced before, so
 //! the store has no torn tails to judge: whatever fails a check is damage. A slot never crosses a sector,
 //! which a disk writes whole. Unused slots have checksums too, and each covers the number of slots, so no
-//! shard can vanish unnoticed.
+//! shard can vanish unnoticed. What a damaged slot said is found again in the shard's own file.
 
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -11,21 +11,22 @@ use std::sync::{Arc, Mutex, PoisonError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::StoreError;
-use super::piece::{Extent, FileId};
-use crate::disk::{OpenFile, SharedDisk};
+use super::piece::{FileId, Written};
+use crate::disk::{OpenFile, SharedDisk, is_unreadable};
 use crate::small_file::DRAFT;
 
 pub(super) const NAME: &str = "catalog";
-/// 2 added patches. A store of format 1 is simply one that has none yet.
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
 const SLOT_BYTES: usize = 64;
 const FIRST_SLOTS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Pointer {
     pub(super) file: FileId,
-    pub(super) manifest: Extent,
+    pub(super) written: Written,
 }
+
+pub(super) type Slot = Option<Pointer>;
 
 pub(super) struct Catalog {
     disk: Arc<dyn SharedDisk>,
@@ -35,28 +36,55 @@ pub(super) struct Catalog {
 struct State {
     file: Arc<dyn OpenFile>,
     /// The used ones come first.
-    slots: Vec<Option<Pointer>>,
+    slots: Vec<Slot>,
 }
 
 impl Catalog {
-    /// Creates an empty catalog if the folder has none.
-    pub(super) fn open(disk: Arc<dyn SharedDisk>) -> Result<(Self, Vec<Pointer>), StoreError> {
-        let state = match disk.open(NAME) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                State::write(&*disk, vec![None; FIRST_SLOTS])?
-            }
-            opened => {
-                let file = opened?;
-                let mut bytes = vec![0; file.length()? as usize];
-                file.read(0, &mut bytes)?;
-                let slots = decode(&bytes)?;
-                // A process that was killed may have left a commit unsynced, and it is about to be relied on.
-                file.sync().and_then(|()| disk.sync_names()).map_err(StoreError::Disk)?;
-                State { file: file.into(), slots }
+    /// What the slots say. `None` stands for one that is damaged, and for a catalog that is missing.
+    pub(super) fn read(disk: &dyn SharedDisk) -> Result<Vec<Option<Slot>>, StoreError> {
+        let file = match disk.open(NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(vec![None]),
+            opened => opened?,
+        };
+        let count = (file.length()? as usize / SLOT_BYTES).max(1);
+        let read_slot = |number| {
+            let mut slot = [0; SLOT_BYTES];
+            match file.read((number * SLOT_BYTES) as u64, &mut slot) {
+                Err(error) if is_unreadable(&error) => Ok(None),
+                read => decode(read.map(|()| &slot)?, number, count),
             }
         };
-        let pointers = state.slots.iter().flatten().copied().collect();
-        Ok((Self { disk, state: Mutex::new(state) }, pointers))
+        let slots = (0..count).map(read_slot).collect();
+        // A process that was killed may have left a commit unsynced, and it is about to be relied on.
+        file.sync().and_then(|()| disk.sync_names()).map_err(StoreError::Disk)?;
+        slots
+    }
+
+    /// Takes over a catalog that has just these slots.
+    pub(super) fn open(disk: Arc<dyn SharedDisk>, slots: Vec<Slot>) -> Result<Self, StoreError> {
+        Ok(Self { state: Mutex::new(State { file: disk.open(NAME)?.into(), slots }), disk })
+    }
+
+    pub(super) fn create(disk: Arc<dyn SharedDisk>, pointers: Vec<Pointer>) -> Result<Self, StoreError> {
+        let mut slots: Vec<Slot> = pointers.into_iter().map(Some).collect();
+        slots.resize(slots.len().next_power_of_two().max(FIRST_SLOTS), None);
+        Ok(Self { state: Mutex::new(State::write(&*disk, slots)?), disk })
+    }
+
+    /// Writes the catalog anew if the disk no longer has what was committed. Returns whether it did.
+    pub(super) fn scrub(&self) -> Result<bool, StoreError> {
+        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut found = vec![0; state.slots.len() * SLOT_BYTES];
+        // By name, since the file that is open may have been removed or replaced.
+        let read = self.disk.open(NAME).and_then(|file| {
+            file.uncache(0..found.len() as u64);
+            file.read(0, &mut found)
+        });
+        if read.is_ok() && found == encode_all(&state.slots) {
+            return Ok(false);
+        }
+        *state = State::write(&*self.disk, state.slots.clone())?;
+        Ok(true)
     }
 
     /// Durable when it returns. Fails with [`StoreError::Full`] only if nothing changed.
@@ -77,11 +105,10 @@ impl Catalog {
 }
 
 impl State {
-    fn write(disk: &dyn SharedDisk, slots: Vec<Option<Pointer>>) -> Result<Self, StoreError> {
-        let bytes = slots.iter().enumerate().flat_map(|(number, slot)| encode(*slot, number, slots.len()));
+    fn write(disk: &dyn SharedDisk, slots: Vec<Slot>) -> Result<Self, StoreError> {
         let draft_name = format!("{NAME}{DRAFT}");
         let draft = disk.create(&draft_name)?;
-        draft.write(0, &bytes.collect::<Vec<u8>>())?;
+        draft.write(0, &encode_all(&slots))?;
         draft.sync()?;
         disk.rename(&draft_name, NAME)?;
         disk.sync_names()?;
@@ -94,29 +121,30 @@ fn checksum(slot: &[u8], number: usize, slots: usize) -> u64 {
 }
 
 fn encode(pointer: Option<Pointer>, number: usize, slots: usize) -> Vec<u8> {
-    let words = pointer.map_or([FORMAT, 0, 0, 0, 0, 0, 0], |Pointer { file, manifest }| {
-        [FORMAT, 1, file.shard.into(), file.generation, manifest.offset, manifest.length, 0]
+    let words = pointer.map_or([FORMAT, 0, 0, 0, 0, 0, 0], |Pointer { file, written }| {
+        let Written { start, manifest } = written;
+        [FORMAT, 1, file.shard.into(), file.generation, manifest.offset, manifest.length, start]
     });
     let mut slot: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
     slot.extend(checksum(&slot, number, slots).to_le_bytes());
     slot
 }
 
-fn decode(bytes: &[u8]) -> Result<Vec<Option<Pointer>>, StoreError> {
-    let damaged = || StoreError::Damaged("its catalog is unreadable".into());
-    let (slots @ [_, ..], []) = bytes.as_chunks::<SLOT_BYTES>() else { return Err(damaged()) };
-    let decode_slot = |(number, slot): (usize, &[u8; SLOT_BYTES])| {
-        let (words, _) = slot.as_chunks();
-        let [format, used, shard, generation, offset, length, _, found] =
-            std::array::from_fn(|index| u64::from_le_bytes(words[index]));
-        if found != checksum(slot, number, slots.len()) {
-            return Err(damaged());
-        }
-        if format > FORMAT {
-            return Err(StoreError::NewerFormat(format));
-        }
-        let file = FileId { shard: shard.try_into().map_err(|_| damaged())?, generation };
-        Ok((used != 0).then_some(Pointer { file, manifest: Extent { offset, length } }))
-    };
-    slots.iter().enumerate().map(decode_slot).collect()
+fn encode_all(slots: &[Slot]) -> Vec<u8> {
+    slots.iter().enumerate().flat_map(|(number, slot)| encode(*slot, number, slots.len())).collect()
+}
+
+fn decode(slot: &[u8; SLOT_BYTES], number: usize, slots: usize) -> Result<Option<Slot>, StoreError> {
+    let (words, _) = slot.as_chunks();
+    let [format, used, shard, generation, offset, length, start, found] =
+        std::array::from_fn(|index| u64::from_le_bytes(words[index]));
+    if found != checksum(slot, number, slots) {
+        return Ok(None);
+    }
+    if format != FORMAT {
+        return Err(StoreError::OtherFormat(format));
+    }
+    let parts = shard.try_into().ok().zip(Written::checked(start, offset, length));
+    let pointer = parts.map(|(shard, written)| Pointer { file: FileId { shard, generation }, written });
+    Ok(if used == 0 { Some(None) } else { pointer.map(Some) })
 }

@@ -1,14 +1,19 @@
 //! Walking several runs as if they were one, where the newest row of each key hides the older ones, or patches them.
-//! Scans and rewrites both go through here. Each run is read a section at a time.
+//! Scans and rewrites both go through here. Each run is read a section at a time. A piece that is lost becomes a
+//! [`Gap`], and the walk goes on.
 
 use std::cmp::Ordering;
+use std::iter::once;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use trellis_replica::store::{Table, fingerprint};
+
 use super::StoreError;
 use super::cache::Cache;
+use super::gap::{Gap, hidden_runs};
 use super::piece::{CHECKSUM_BYTES, Extent, Fields, ShardFile};
-use super::run::{Directory, Entry, Index, Run, Section, next_entry};
+use super::run::{Directory, Entry, Fingerprint, Index, Run, next_entry};
 use super::value::Value;
 
 /// The keys to walk, from `start` up to but not including `end`, and in which direction.
@@ -21,49 +26,105 @@ pub(super) struct Walk<'a> {
     pub(super) has_older_runs: bool,
 }
 
-/// Shows `visit` the newest entry of each key, deletions included. `runs` are oldest first.
-pub(super) fn merge<B>(
-    file: &ShardFile,
-    cache: &Cache,
-    runs: &[Run],
-    walk: Walk,
-    mut visit: impl FnMut(Entry) -> ControlFlow<B>,
-) -> Result<ControlFlow<B>, StoreError> {
-    let mut cursors = runs
-        .iter()
-        .map(|run| Ok(Cursor::new(file, cache.index(file, run)?, walk)))
-        .collect::<Result<Vec<_>, StoreError>>()?;
-    // The cursors that have an entry left, with the one whose turn it is at the end.
-    let mut queue = Vec::with_capacity(cursors.len());
-    for number in 0..cursors.len() {
-        advance(&mut cursors, &mut queue, number)?;
-    }
-    while let Some(newest) = queue.pop() {
-        let (key, value) = cursors[newest].entry();
-        let flow = match value {
-            Value::Patch(patch) => {
-                let mut older =
-                    queue.iter().rev().map(|next| cursors[*next].entry()).take_while(|it| it.0 == key);
-                let value =
-                    older.try_fold(Value::Patch(patch.to_vec()), |value, (_, older)| value.over(older));
-                let value = value.filter(|value| walk.has_older_runs || matches!(value, Value::Whole(_)));
-                visit((key, value.ok_or_else(|| file.misfit())?.borrowed()))
-            }
-            _ => visit((key, value)),
-        };
-        if let ControlFlow::Break(reason) = flow {
-            return Ok(ControlFlow::Break(reason));
-        }
-        while let Some(hidden) = queue.pop_if(|next| cursors[*next].key() == cursors[newest].key()) {
-            advance(&mut cursors, &mut queue, hidden)?;
-        }
-        advance(&mut cursors, &mut queue, newest)?;
-    }
-    Ok(ControlFlow::Continue(()))
+/// Some runs of one table, oldest first.
+#[derive(Clone, Copy)]
+pub(super) struct Runs<'a> {
+    pub(super) file: &'a ShardFile,
+    pub(super) cache: &'a Cache,
+    pub(super) table: Table,
+    pub(super) runs: &'a [Run],
 }
 
-fn advance(cursors: &mut [Cursor], queue: &mut Vec<usize>, number: usize) -> Result<(), StoreError> {
-    if cursors[number].advance()? {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Trust {
+    Sound,
+    /// It lies beneath a gap.
+    Outdated,
+}
+
+impl Runs<'_> {
+    /// Shows `visit` the newest entry of each key, deletions included. Adds what it finds lost to `gaps`.
+    pub(super) fn merge<B>(
+        self,
+        walk: Walk,
+        gaps: &mut Vec<Gap>,
+        mut visit: impl FnMut(Entry, Trust) -> ControlFlow<B>,
+    ) -> Result<ControlFlow<B>, StoreError> {
+        let mut cursors = Vec::with_capacity(self.runs.len());
+        for (number, run) in self.runs.iter().enumerate() {
+            let index = self.cache.index(self.file, run)?;
+            gaps.extend(index.is_none().then(|| self.gap(number, run.index)));
+            cursors.push(Cursor::new(self, number, index.unwrap_or_default(), walk));
+        }
+        // The cursors that have an entry left, with the one whose turn it is at the end.
+        let mut queue = Vec::with_capacity(cursors.len());
+        for number in 0..cursors.len() {
+            advance(&mut cursors, &mut queue, number, gaps)?;
+        }
+        while let Some(newest) = queue.pop() {
+            let (key, value) = cursors[newest].entry();
+            // Every cursor has come as far as this key, so all gaps that could match it are known.
+            let hidden = hidden_runs(gaps, key);
+            let flow = if newest >= hidden.unwrap_or(0) && !matches!(value, Value::Patch(_)) {
+                visit((key, value), Trust::Sound)
+            } else {
+                let same_key = queue.iter().rev().take_while(|next| cursors[**next].key() == key);
+                let values = once(&newest).chain(same_key).map(|run| (*run, cursors[*run].entry().1));
+                let sound = values.clone().take_while(|(run, _)| *run >= hidden.unwrap_or(0));
+                let may_be_patch = walk.has_older_runs && hidden.is_none();
+                match resolve(sound.map(|(_, value)| value), may_be_patch) {
+                    Some(value) => visit((key, value.borrowed()), Trust::Sound),
+                    None => {
+                        gaps.extend(hidden.is_none().then(|| self.misfit(newest, key)));
+                        // A patch is of no use without the very value that it was made on.
+                        let whole = values.map(|(_, it)| it).find(|it| !matches!(it, Value::Patch(_)));
+                        whole.map_or(ControlFlow::Continue(()), |it| visit((key, it), Trust::Outdated))
+                    }
+                }
+            };
+            if let ControlFlow::Break(reason) = flow {
+                return Ok(ControlFlow::Break(reason));
+            }
+            while let Some(hidden) = queue.pop_if(|next| cursors[*next].key() == cursors[newest].key()) {
+                advance(&mut cursors, &mut queue, hidden, gaps)?;
+            }
+            advance(&mut cursors, &mut queue, newest, gaps)?;
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// For a lost piece of the run with this number. It matches every key until the caller narrows it.
+    fn gap(self, number: usize, piece: Extent) -> Gap {
+        self.file.note_flaw();
+        let latest = self.runs[number].latest;
+        Gap { latest, ..Gap::everything(self.file.id, piece.offset, self.table, number) }
+    }
+
+    /// For a patch that passes its check and still fits no row.
+    fn misfit(self, number: usize, key: &[u8]) -> Gap {
+        let mut gap = self.gap(number, self.runs[number].index);
+        (gap.above, gap.hole.keys) = (number + 1, key.to_vec()..[key, &[0]].concat());
+        gap.hole.fingerprints = Some(vec![fingerprint(key)]);
+        gap
+    }
+}
+
+/// Puts a key's values together, newest first.
+fn resolve<'a>(
+    mut values: impl Iterator<Item = Value<&'a [u8]>>,
+    may_be_patch: bool,
+) -> Option<Value<Vec<u8>>> {
+    let newest = values.next()?.map(<[u8]>::to_vec);
+    values.try_fold(newest, Value::over).filter(|value| may_be_patch || !matches!(value, Value::Patch(_)))
+}
+
+fn advance(
+    cursors: &mut [Cursor],
+    queue: &mut Vec<usize>,
+    number: usize,
+    gaps: &mut Vec<Gap>,
+) -> Result<(), StoreError> {
+    if cursors[number].advance(gaps)? {
         let (key, backwards) = (cursors[number].key(), cursors[number].walk.backwards);
         let goes_later = |&other: &usize| match cursors[other].key().cmp(key) {
             Ordering::Equal => other < number,
@@ -83,7 +144,8 @@ struct Place {
 }
 
 struct Cursor<'a> {
-    file: &'a ShardFile,
+    runs: Runs<'a>,
+    number: usize,
     index: Arc<Index>,
     walk: Walk<'a>,
     unread_sections: Range<usize>,
@@ -94,12 +156,13 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn new(file: &'a ShardFile, index: Arc<Index>, walk: Walk<'a>) -> Self {
+    fn new(runs: Runs<'a>, number: usize, index: Arc<Index>, walk: Walk<'a>) -> Self {
         let first = index.section_of(walk.start).unwrap_or(0);
         let end =
             walk.end.map_or(index.sections.len(), |end| index.section_of(end).map_or(0, |last| last + 1));
         Self {
-            file,
+            runs,
+            number,
             index,
             walk,
             unread_sections: first..end,
@@ -118,7 +181,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Returns false at the end.
-    fn advance(&mut self) -> Result<bool, StoreError> {
+    fn advance(&mut self, gaps: &mut Vec<Gap>) -> Result<bool, StoreError> {
         loop {
             if let Some(place) = self.coming.pop() {
                 self.current = place;
@@ -129,34 +192,65 @@ impl<'a> Cursor<'a> {
             else {
                 return Ok(false);
             };
-            self.load(&self.index.clone().sections[number])?;
+            self.load(number, gaps)?;
         }
     }
 
-    fn load(&mut self, section: &Section) -> Result<(), StoreError> {
-        let Self { file, walk, buffer, coming, .. } = self;
+    fn load(&mut self, number: usize, gaps: &mut Vec<Gap>) -> Result<(), StoreError> {
+        let (index, file) = (self.index.clone(), self.runs.file);
+        let section = &index.sections[number];
         let offset = section.blocks.offset;
-        let malformed = || file.damaged(offset);
-        file.read_unchecked(Extent { offset, length: section.directory.end() - offset }, buffer)?;
-        let within = |piece: Extent| (piece.offset - offset) as usize..(piece.end() - offset) as usize;
-
-        let directory = file.check(&buffer[within(section.directory)], section.directory.offset)?;
-        let mut directory = Directory::decode(directory, section).ok_or_else(malformed)?;
-        while !directory.is_finished() {
-            let (block, _) = directory.next_block().ok_or_else(malformed)?;
-            let mut rows = Fields(file.check(&buffer[within(block)], block.offset)?);
-            while !rows.0.is_empty() {
-                let (key, value) = next_entry(&mut rows).ok_or_else(malformed)?;
-                if (walk.start.is_empty() || walk.start <= key) && walk.end.is_none_or(|end| key < end) {
-                    let end = within(block).end - CHECKSUM_BYTES - rows.0.len();
-                    let key_end = end - value.bytes().map_or(0, <[u8]>::len);
-                    coming.push(Place { key: key_end - key.len()..key_end, value_end: value.map(|_| end) });
-                }
+        let whole = Extent { offset, length: section.directory.end() - offset };
+        if !file.read_unchecked(whole, &mut self.buffer)? {
+            self.buffer.fill(0);
+        }
+        let directory = self.sound(section.directory, offset)?.map(|bytes| self.buffer[bytes].to_vec());
+        let directory = directory.as_ref().and_then(|bytes| Directory::decode(bytes, section)?.blocks());
+        let Some(blocks) = directory else {
+            gaps.push(self.gap(number, section.directory, None));
+            return Ok(());
+        };
+        for (block, fingerprints) in blocks {
+            if self.sound(block, offset)?.and_then(|bytes| self.take_rows(bytes)).is_none() {
+                gaps.push(self.gap(number, block, Some(fingerprints)));
             }
         }
-        if !walk.backwards {
-            coming.reverse();
+        if !self.walk.backwards {
+            self.coming.reverse();
         }
         Ok(())
+    }
+
+    /// Where in the buffer, which starts at `offset`, the piece lies, once it is checked or mended.
+    fn sound(&mut self, piece: Extent, offset: u64) -> Result<Option<Range<usize>>, StoreError> {
+        let (start, end) = ((piece.offset - offset) as usize, (piece.end() - offset) as usize);
+        if self.runs.file.check(&self.buffer[start..end], piece.offset).is_none() {
+            let Some(mended) = self.runs.file.read(piece)? else { return Ok(None) };
+            self.buffer[start..end - CHECKSUM_BYTES].copy_from_slice(&mended);
+        }
+        Ok(Some(start..end - CHECKSUM_BYTES))
+    }
+
+    /// `None` means that the block is malformed.
+    fn take_rows(&mut self, block: Range<usize>) -> Option<()> {
+        let (walk, mut rows) = (self.walk, Fields(&self.buffer[block.clone()]));
+        while !rows.0.is_empty() {
+            let (key, value) = next_entry(&mut rows)?;
+            if (walk.start.is_empty() || walk.start <= key) && walk.end.is_none_or(|end| key < end) {
+                let end = block.end - rows.0.len();
+                let key_end = end - value.bytes().map_or(0, <[u8]>::len);
+                self.coming.push(Place { key: key_end - key.len()..key_end, value_end: value.map(|_| end) });
+            }
+        }
+        Some(())
+    }
+
+    fn gap(&self, section: usize, piece: Extent, fingerprints: Option<&[Fingerprint]>) -> Gap {
+        let mut gap = self.runs.gap(self.number, piece);
+        let first_key = |section| self.index.first_key(section).map(<[u8]>::to_vec);
+        let Range { start, end } = gap.hole.keys;
+        gap.hole.keys = first_key(section).unwrap_or(start)..first_key(section + 1).unwrap_or(end);
+        gap.hole.fingerprints = fingerprints.map(|all| all.iter().copied().map(u16::from_le_bytes).collect());
+        gap
     }
 }

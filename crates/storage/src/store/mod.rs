@@ -11,40 +11,48 @@
 //!
 //! There is no journal, no memory table and no thread. Opening reads one small piece for each shard.
 //!
+//! Damage costs nothing where [`parity`] can mend it. Beyond that, a lost piece becomes a [`gap`], which rewrites
+//! carry along until the caller has repaired it. A file that lost rows is kept for good, under another name.
+//!
 //! [`catalog`] commits; [`shard`] decides what to write and when to merge; [`run`], [`value`] and [`piece`] are
 //! the format; [`merge`] walks runs; [`cache`] bounds the memory.
 
 mod cache;
 mod catalog;
+mod gap;
 mod merge;
+mod open;
+mod parity;
 pub mod patch;
 mod piece;
+mod room;
 mod run;
 mod shard;
 mod value;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ops::{ControlFlow, Range};
-use std::path::Path;
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use trellis_replica::store::{Row, Store, Table};
+use trellis_replica::store::{Hole, Row, Scrubbed, Store, Table, Visitor};
 
 use crate::disk::{FileDisk, SharedDisk};
-use crate::small_file;
 use cache::Cache;
 use catalog::{Catalog, Pointer};
-use merge::{Walk, merge};
+use merge::{Trust, Walk};
 use piece::FileId;
+use room::Loan;
 use shard::Shard;
 
-/// An empty file with this name means that the store was found damaged.
-const CONDEMNED: &str = "condemned";
+/// Ends the name of a file that lost rows, once it has been rewritten. Only an operator deletes those.
+const REMAINS: &str = ".damaged";
+/// A rewrite that found no room is tried again once there is more, or else after it has been due this often.
+const PUT_OFF_TIMES: u32 = 60;
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(250);
 /// How many times its usual garbage a shard may hold while it waits for [`ObjectStore::tidy`] on a roomy disk.
 const MOST_LEEWAY: f64 = 5.0;
@@ -58,9 +66,11 @@ pub struct StoreOptions {
     pub memory_bytes: usize,
 }
 
-/// When the store starts a new piece, patches and merges. Files written with any sizes can be read with any other.
+/// When the store starts a new piece, patches and merges. A store must always be opened with the same `page_bytes`.
 #[derive(Clone, Copy, Debug)]
 pub struct Sizes {
+    /// What the disk loses at once, and so the unit of parity.
+    page_bytes: u64,
     block_bytes: usize,
     section_rows: usize,
     /// A read may have to ask every run, so beyond this many the youngest are merged within the file.
@@ -73,14 +83,16 @@ pub struct Sizes {
 
 impl Sizes {
     pub const USUAL: Self = Self {
+        page_bytes: 4 << 10,
         block_bytes: 2 << 10,
         section_rows: 256,
         max_runs: 12,
-        min_growth_bytes: 32 << 10,
+        min_growth_bytes: 64 << 10,
         patched_from_bytes: 16 << 10,
     };
     /// So small that a simulation's few rows fill many sections, and are patched and merged all the time.
     pub const TINY: Self = Self {
+        page_bytes: 64,
         block_bytes: 128,
         section_rows: 4,
         max_runs: 3,
@@ -91,17 +103,19 @@ impl Sizes {
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// See [`DataFolder::mark_store_damaged`](crate::DataFolder::mark_store_damaged).
-    #[error("the object store is damaged: {0}")]
-    Damaged(String),
+    /// Only this read has failed. The rest of the store is as good as before.
+    #[error(
+        "the object store has lost rows that this needs, and has yet to get them back from other replicas"
+    )]
+    Damaged(Vec<Hole>),
     /// Nothing has changed, and the store is as good as before.
     #[error("the object store's disk is full")]
     Full,
     /// Stop the node. A write may or may not have happened.
     #[error("the object store's disk failed: {0}")]
     Disk(io::Error),
-    #[error("the object store has format {0}, which is newer than this build; upgrade trellis")]
-    NewerFormat(u64),
+    #[error("the object store has format {0}, which this build cannot read; run the build that wrote it")]
+    OtherFormat(u64),
     #[error("the keys of one write to the object store must all start with the same shard")]
     MixedShards,
 }
@@ -119,6 +133,11 @@ pub struct StoreStats {
     /// Since the store was opened: the bytes that writes appended, and those that rewrites of shards copied.
     pub appended_bytes: u64,
     pub rewritten_bytes: u64,
+    /// Since then too: the bytes that scrubs read, and the files that were found damaged and written anew.
+    pub scrubbed_bytes: u64,
+    pub damaged_files: u64,
+    /// Rewrites that were given up for lack of room.
+    pub rewrites_without_room: u64,
 }
 
 /// Shared by all threads. Reads never wait for writes, and writes to different shards not for each other.
@@ -135,21 +154,27 @@ pub struct ObjectStore {
     defers_rewrites: AtomicBool,
     appended_bytes: AtomicU64,
     rewritten_bytes: AtomicU64,
+    scrubbed_bytes: AtomicU64,
+    damaged_files: AtomicU64,
+    rewrites_without_room: AtomicU64,
+    /// For each shard whose rewrite found no room: how much was free then, and how often it has been due since.
+    put_off: Mutex<HashMap<u32, (u64, u32)>>,
+    borrowed_bytes: Arc<AtomicU64>,
 }
 
 impl ObjectStore {
-    pub(crate) fn exists(folder: &Path) -> bool {
-        folder.join(catalog::NAME).exists()
+    pub(crate) fn exists(disk: &dyn SharedDisk) -> io::Result<bool> {
+        Ok(disk.names()?.iter().any(|name| name == catalog::NAME || FileId::from_name(name).is_some()))
     }
 
-    pub(crate) fn condemn(folder: &Path) -> io::Result<()> {
-        fs::File::create(folder.join(CONDEMNED))?;
-        small_file::sync_parent(&folder.join(CONDEMNED))
-    }
-
-    pub(crate) fn open(folder: &Path, options: StoreOptions) -> Result<Self, StoreError> {
+    /// It keeps `borrowed_bytes` at the room that rewrites have taken and are about to give back.
+    pub(crate) fn open(
+        disk: FileDisk,
+        options: StoreOptions,
+        borrowed_bytes: Arc<AtomicU64>,
+    ) -> Result<Self, StoreError> {
         allow_a_file_for_each_shard();
-        Self::open_on(Arc::new(FileDisk::open(folder)?), options, Sizes::USUAL)
+        Ok(Self { borrowed_bytes, ..Self::open_on(Arc::new(disk), options, Sizes::USUAL)? })
     }
 
     /// Opens the store that `disk` holds, or an empty one. A node goes through [`DataFolder`](crate::DataFolder).
@@ -158,26 +183,13 @@ impl ObjectStore {
         options: StoreOptions,
         sizes: Sizes,
     ) -> Result<Self, StoreError> {
-        if disk.names()?.iter().any(|name| name == CONDEMNED) {
-            return Err(StoreError::Damaged("it was found so in an earlier run".into()));
-        }
-        let (catalog, pointers) = Catalog::open(disk.clone())?;
-        let open =
-            |at: &Pointer| Ok((at.file.shard, Arc::new(Shard::open(&*disk, at.file, sizes, at.manifest)?)));
-        let shards = pointers.iter().map(open).collect::<Result<_, StoreError>>()?;
-
-        // A crash during a rewrite leaves either the unfinished file or the replaced one.
-        let current: HashSet<String> = pointers.iter().map(|pointer| pointer.file.name()).collect();
-        for name in disk.names()? {
-            if !current.contains(&name) && name != catalog::NAME {
-                disk.remove(&name)?;
-            }
-        }
+        let cache = Cache::new(options.memory_bytes);
+        let open::Opened { catalog, shards, catalog_was_damaged } = open::open(&disk, &cache, sizes)?;
         Ok(Self {
             disk,
             sizes,
             catalog,
-            cache: Cache::new(options.memory_bytes),
+            cache,
             shards: RwLock::new(shards),
             turns_to_write: Mutex::default(),
             expired_before: AtomicU64::new(0),
@@ -185,6 +197,11 @@ impl ObjectStore {
             defers_rewrites: AtomicBool::new(false),
             appended_bytes: AtomicU64::new(0),
             rewritten_bytes: AtomicU64::new(0),
+            scrubbed_bytes: AtomicU64::new(0),
+            damaged_files: AtomicU64::new(catalog_was_damaged.into()),
+            rewrites_without_room: AtomicU64::new(0),
+            put_off: Mutex::default(),
+            borrowed_bytes: Arc::default(),
         })
     }
 
@@ -202,17 +219,20 @@ impl ObjectStore {
         };
         // On a disk that is nearly full, small shards make the room for large ones.
         let rank = |shard: &Shard| if leeway > 1.0 { shard.looseness() } else { -(shard.bytes() as f64) };
-        let ranked: Vec<_> = self
+        let mut ranked: Vec<_> = self
             .shards()
             .iter()
             .filter(|(_, shard)| due(shard))
             .map(|(n, shard)| (*n, rank(shard)))
             .collect();
-        let Some(&(number, _)) = ranked.iter().max_by(|a, b| a.1.total_cmp(&b.1)) else { return Ok(None) };
-        self.in_turn(number, || {
+        ranked.sort_by(|a, b| a.1.total_cmp(&b.1));
+        for (number, _) in ranked.into_iter().rev() {
             let began = Instant::now();
-            Ok(self.rewrite_if(number, due)?.then(|| began.elapsed().mul_f64(REST_FOR_LEEWAY * leeway)))
-        })
+            if self.in_turn(number, || self.rewrite_if(number, due))? {
+                return Ok(Some(began.elapsed().mul_f64(REST_FOR_LEEWAY * leeway)));
+            }
+        }
+        Ok(None)
     }
 
     /// A write waits for as long as the disk is full. From now on it fails with [`StoreError::Full`] instead.
@@ -226,6 +246,9 @@ impl ObjectStore {
             memory_bytes: self.cache.bytes(),
             appended_bytes: self.appended_bytes.load(Relaxed),
             rewritten_bytes: self.rewritten_bytes.load(Relaxed),
+            scrubbed_bytes: self.scrubbed_bytes.load(Relaxed),
+            damaged_files: self.damaged_files.load(Relaxed),
+            rewrites_without_room: self.rewrites_without_room.load(Relaxed),
         }
     }
 
@@ -281,27 +304,100 @@ impl ObjectStore {
     /// Returns whether it did. Leaves the shard as it is if there is no room for a second copy.
     fn rewrite_if(&self, number: u32, due: impl Fn(&Shard) -> bool) -> Result<bool, StoreError> {
         let Some(old) = self.shard(number).filter(|shard| due(shard)) else { return Ok(false) };
-        let id = FileId { shard: number, generation: old.file.id.generation.wrapping_add(1) };
-        let rewritten = Shard::create(&*self.disk, id, self.sizes)
-            .and_then(|next| old.rewritten(&next, &self.cache, self.expired_before.load(Relaxed)))
-            .and_then(|new| self.commit(&old, new));
-        let unused = match rewritten {
+        let loan = Loan::new(&*self.disk, &self.borrowed_bytes)?;
+        let put_off = || self.put_off.lock().unwrap_or_else(PoisonError::into_inner);
+        let free = loan.free_at_start();
+        if let Some((free_then, times)) = put_off().get_mut(&number) {
+            *times += 1;
+            if free <= *free_then + *free_then / 8 && *times < PUT_OFF_TIMES {
+                return Ok(false);
+            }
+        }
+        let expired_before = self.expired_before.load(Relaxed);
+        match self.replace(old, |old, next| old.rewritten(next, &self.cache, &loan, expired_before)) {
             Ok(bytes) => {
                 self.rewritten_bytes.fetch_add(bytes, Relaxed);
-                old.file.id
+                put_off().remove(&number);
+                Ok(true)
             }
-            Err(StoreError::Full) => id,
-            Err(error) => return Err(error),
-        };
-        match self.disk.remove(&unused.name()) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(StoreError::Disk(error)),
-            _ => Ok(unused != id),
+            Err(StoreError::Full) => {
+                self.rewrites_without_room.fetch_add(1, Relaxed);
+                put_off().extend(loan.was_refused().then_some((number, (free, 0))));
+                Ok(false)
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    /// Moves a shard to a file of the next generation, which `fill` writes. Returns its new size.
+    fn replace(
+        &self,
+        old: Arc<Shard>,
+        fill: impl FnOnce(&Shard, &Shard) -> Result<Shard, StoreError>,
+    ) -> Result<u64, StoreError> {
+        let (id, next) = (old.file.id, old.file.id.next());
+        let replaced = Shard::create(&*self.disk, next, self.sizes).and_then(|next| {
+            let new = fill(&old, &next)?;
+            let lost_rows = old.has_lost_rows_of(id) || new.has_lost_rows_of(id);
+            Ok((self.commit(&old, new)?, lost_rows))
+        });
+        match replaced {
+            Ok((_, lost_rows)) => {
+                self.damaged_files.fetch_add(old.file.is_flawed().into(), Relaxed);
+                open::discard(&*self.disk, id, lost_rows)?;
+            }
+            Err(StoreError::Full) => open::discard(&*self.disk, next, false)?,
+            Err(_) => {}
+        }
+        replaced.map(|(bytes, _)| bytes)
+    }
+
+    fn when_there_is_room(
+        &self,
+        number: u32,
+        write: impl Fn() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        loop {
+            match self.in_turn(number, &write) {
+                Err(StoreError::Full) if self.waits_for_room.load(Relaxed) => {
+                    std::thread::sleep(WAIT_FOR_ROOM)
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Sees each shard as it was at one moment. Returns the holes that it passed.
+    fn walk(
+        &self,
+        (table, range, least): (Table, Range<&[u8]>, Trust),
+        backwards: bool,
+        visit: Visitor,
+    ) -> Result<Vec<Hole>, StoreError> {
+        let mut holes = Vec::new();
+        if range.is_empty() {
+            return Ok(holes);
+        }
+        let padded =
+            |key: &[u8]| u32::from_be_bytes(std::array::from_fn(|at| key.get(at).copied().unwrap_or(0)));
+        let mut numbers: Vec<u32> =
+            self.shards().range(padded(range.start)..=padded(range.end)).map(|(n, _)| *n).collect();
+        if backwards {
+            numbers.reverse();
+        }
+        let walk = Walk { start: range.start, end: Some(range.end), backwards, has_older_runs: false };
+        for shard in numbers.into_iter().filter_map(|number| self.shard(number)) {
+            if shard.scan(&self.cache, (table, walk, least), &mut holes, visit)?.is_break() {
+                break;
+            }
+        }
+        Ok(holes)
     }
 
     /// Returns the shard's new size.
     fn commit(&self, old: &Shard, new: Shard) -> Result<u64, StoreError> {
-        self.catalog.commit(Pointer { file: new.file.id, manifest: new.manifest_at })?;
+        let written = new.written.expect("only what has been written is committed");
+        self.catalog.commit(Pointer { file: new.file.id, written })?;
         let new = Arc::new(new);
         self.shards.write().unwrap_or_else(PoisonError::into_inner).insert(new.file.id.shard, new.clone());
         for run in old.all_runs() {
@@ -321,34 +417,15 @@ impl Store for ObjectStore {
         shard.map_or(Ok(None), |shard| shard.get(&self.cache, table, key))
     }
 
-    /// Sees each shard as it was at one moment.
     fn scan(
         &self,
         table: Table,
         range: Range<&[u8]>,
         backwards: bool,
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+        visit: Visitor,
     ) -> Result<(), StoreError> {
-        if range.is_empty() {
-            return Ok(());
-        }
-        let padded =
-            |key: &[u8]| u32::from_be_bytes(std::array::from_fn(|at| key.get(at).copied().unwrap_or(0)));
-        let mut numbers: Vec<u32> =
-            self.shards().range(padded(range.start)..=padded(range.end)).map(|(n, _)| *n).collect();
-        if backwards {
-            numbers.reverse();
-        }
-        let walk = Walk { start: range.start, end: Some(range.end), backwards, has_older_runs: false };
-        for shard in numbers.into_iter().filter_map(|number| self.shard(number)) {
-            let flow = merge(&shard.file, &self.cache, shard.runs(table), walk, |(key, value)| {
-                value.bytes().map_or(ControlFlow::Continue(()), |value| visit(key, value))
-            })?;
-            if flow.is_break() {
-                break;
-            }
-        }
-        Ok(())
+        let holes = self.walk((table, range, Trust::Sound), backwards, visit)?;
+        if holes.is_empty() { Ok(()) } else { Err(StoreError::Damaged(holes)) }
     }
 
     fn write(&self, mut rows: Vec<Row>) -> Result<(), StoreError> {
@@ -365,18 +442,75 @@ impl Store for ObjectStore {
             }
             repeated
         });
-        loop {
-            match self.in_turn(number, || self.append(number, &rows)) {
-                Err(StoreError::Full) if self.waits_for_room.load(Relaxed) => {
-                    std::thread::sleep(WAIT_FOR_ROOM)
-                }
-                result => return result,
-            }
-        }
+        self.when_there_is_room(number, || self.append(number, &rows))
+    }
+
+    fn reset(&self, row: Row) -> Result<(), StoreError> {
+        let (number, rows) = (shard_of(&row.key).ok_or(StoreError::MixedShards)?, [row]);
+        self.when_there_is_room(number, || match self.shard(number) {
+            Some(old) => self.replace(old, |_, next| next.with_rows(&self.cache, &rows)).map(drop),
+            None => self.append(number, &rows),
+        })
     }
 
     fn expire_outcomes(&self, before_unix_millis: u64) {
         self.expired_before.store(before_unix_millis, Relaxed);
+    }
+
+    fn holes_behind(error: StoreError) -> Result<Vec<Hole>, StoreError> {
+        if let StoreError::Damaged(holes) = error { Ok(holes) } else { Err(error) }
+    }
+
+    fn scan_remains(
+        &self,
+        table: Table,
+        range: Range<&[u8]>,
+        visit: Visitor,
+    ) -> Result<Vec<Hole>, StoreError> {
+        self.walk((table, range, Trust::Outdated), false, visit)
+    }
+
+    fn holes(&self) -> Vec<Hole> {
+        self.shards().values().flat_map(|shard| shard.holes().cloned()).collect()
+    }
+
+    fn scrub(&self, number: u32) -> Result<Scrubbed, StoreError> {
+        match self.catalog.scrub() {
+            Err(StoreError::Full) => {}
+            mended => _ = self.damaged_files.fetch_add(mended?.into(), Relaxed),
+        }
+        let Some(shard) = self.shard(number) else { return Ok(Scrubbed::default()) };
+        // An open file can still be read after it has lost its name, but not after the next start.
+        if self.disk.open(&shard.file.id.name()).is_err()
+            && self.shard(number).is_some_and(|now| now.file.id == shard.file.id)
+        {
+            shard.file.note_flaw();
+        }
+        let (bytes, mut holes) = shard.scrub(&self.cache)?;
+        self.scrubbed_bytes.fetch_add(bytes, Relaxed);
+        drop(shard);
+        if self.in_turn(number, || self.rewrite_if(number, |shard| shard.file.is_flawed()))? {
+            holes = self.shard(number).iter().flat_map(|shard| shard.holes().cloned()).collect();
+        }
+        Ok(Scrubbed { bytes, holes })
+    }
+
+    fn narrow(&self, number: u32, id: u64, rest: Vec<Hole>) -> Result<Vec<Hole>, StoreError> {
+        self.in_turn(number, || {
+            // A loss is recorded, and its file set aside, before any of it is called repaired.
+            let is_unrecorded =
+                |shard: &Shard| shard.file.is_flawed() || shard.has_lost_rows_of(shard.file.id);
+            self.rewrite_if(number, is_unrecorded)?;
+            let Some(old) = self.shard(number) else { return Ok(Vec::new()) };
+            if is_unrecorded(&old) {
+                return Ok(old.scrub(&self.cache)?.1);
+            }
+            match old.narrowed(id, &rest).and_then(|new| self.commit(&old, new)) {
+                Err(StoreError::Full) => old.file.discard_from(old.bytes()),
+                other => _ = other?,
+            }
+            Ok(self.shard(number).iter().flat_map(|shard| shard.holes().cloned()).collect())
+        })
     }
 }
 

@@ -1,17 +1,29 @@
 //! A shard's file is a row of *pieces*, each followed by its checksum and never changed once written.
 //!
 //! The checksum also covers the piece's place, so bytes that the disk put elsewhere are damage too.
+//!
+//! ```text
+//! stripe   piece* manifest padding trailer parity         one write, in whole pages
+//! trailer  start of the stripe, place of the manifest     lets a lost catalog be rebuilt
+//! ```
 
-use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::parity::{BLANK, Group, Parity, Stripe, xor_into};
+use super::room::Loan;
 use super::{Sizes, StoreError};
-use crate::disk::{OpenFile, SharedDisk};
+use crate::disk::{OpenFile, is_unreadable};
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
+const TRAILER_BYTES: u64 = 32;
 /// A sync of the log waits for whatever the disk was given before it, so the disk is never given much.
 const SYNCED_AT_ONCE: usize = 256 << 10;
+/// Up to this many wrong bytes in a group are tried one by one, since they may lie in different pages.
+const MAX_SCATTERED_BYTES: usize = 8;
 
 /// Where a piece is, its checksum included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,8 +38,32 @@ impl Extent {
     }
 }
 
+/// Where one write to a shard's file begins, and where its manifest is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Written {
+    pub(super) start: u64,
+    pub(super) manifest: Extent,
+}
+
+impl Written {
+    /// `None` if no write can have been there.
+    pub(super) fn checked(start: u64, offset: u64, length: u64) -> Option<Self> {
+        let manifest = Extent { offset, length };
+        (start <= offset && manifest.end() < 1 << 42).then_some(Self { start, manifest })
+    }
+
+    /// One that cannot be read, at the end of a file of this length.
+    pub(super) fn nowhere(length: u64) -> Self {
+        Self { start: length, manifest: Extent { offset: length, length: 0 } }
+    }
+
+    pub(super) fn stripe(self, page: u64) -> Stripe {
+        Stripe { start: self.start, data_end: (self.manifest.end() + TRAILER_BYTES).next_multiple_of(page) }
+    }
+}
+
 /// A shard gets a file of the next generation each time it is rewritten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct FileId {
     pub(super) shard: u32,
     pub(super) generation: u64,
@@ -36,6 +72,16 @@ pub(super) struct FileId {
 impl FileId {
     pub(super) fn name(self) -> String {
         format!("shard-{}.{}", self.shard, self.generation)
+    }
+
+    pub(super) fn from_name(name: &str) -> Option<Self> {
+        let (shard, generation) = name.strip_prefix("shard-")?.split_once('.')?;
+        Some(Self { shard: shard.parse().ok()?, generation: generation.parse().ok()? })
+            .filter(|id| id.name() == name)
+    }
+
+    pub(super) fn next(self) -> Self {
+        Self { generation: self.generation.wrapping_add(1), ..self }
     }
 
     pub(super) fn scramble(self, number: u64) -> u64 {
@@ -47,60 +93,90 @@ pub(super) struct ShardFile {
     pub(super) id: FileId,
     pub(super) sizes: Sizes,
     file: Box<dyn OpenFile>,
+    stripes: Mutex<Vec<Stripe>>,
+    is_flawed: AtomicBool,
 }
 
 impl ShardFile {
-    pub(super) fn create(disk: &dyn SharedDisk, id: FileId, sizes: Sizes) -> Result<Self, StoreError> {
-        Ok(Self { id, sizes, file: disk.create(&id.name())? })
+    pub(super) fn new(id: FileId, sizes: Sizes, file: Box<dyn OpenFile>) -> Self {
+        Self { id, sizes, file, stripes: Mutex::default(), is_flawed: AtomicBool::new(false) }
     }
 
-    /// Opens a file that was committed up to `length`.
-    pub(super) fn open(
-        disk: &dyn SharedDisk,
-        id: FileId,
-        sizes: Sizes,
-        length: u64,
-    ) -> Result<Self, StoreError> {
-        let file = match disk.open(&id.name()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Err(StoreError::Damaged(format!("{} is missing", id.name())));
-            }
-            other => Self { id, sizes, file: other? },
-        };
-        if file.file.length()? < length {
-            return Err(file.damaged(length));
+    pub(super) fn length(&self) -> Result<u64, StoreError> {
+        Ok(self.file.length()?)
+    }
+
+    /// Whether any of it has been read wrongly, even if parity made up for that. It should then be rewritten.
+    pub(super) fn is_flawed(&self) -> bool {
+        self.is_flawed.load(Relaxed)
+    }
+
+    pub(super) fn note_flaw(&self) {
+        if !self.is_flawed.swap(true, Relaxed) {
+            tracing::warn!(file = self.id.name(), "a file of the object store is damaged");
         }
-        Ok(file)
     }
 
-    /// Reads and checks one piece.
-    pub(super) fn read(&self, extent: Extent) -> Result<Vec<u8>, StoreError> {
+    pub(super) fn note_stripes(&self, stripes: &[Stripe]) {
+        self.stripes.lock().unwrap_or_else(PoisonError::into_inner).extend(stripes);
+    }
+
+    /// Reads and checks one piece. `None` means that it is lost.
+    pub(super) fn read(&self, extent: Extent) -> Result<Option<Vec<u8>>, StoreError> {
         let mut bytes = Vec::new();
-        self.read_unchecked(extent, &mut bytes)?;
-        let length = self.check(&bytes, extent.offset)?.len();
-        bytes.truncate(length);
-        Ok(bytes)
-    }
-
-    /// For several pieces in a row, which the caller must [`check`](Self::check) one by one.
-    pub(super) fn read_unchecked(&self, extent: Extent, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
-        bytes.resize(extent.length as usize, 0);
-        self.file.read(extent.offset, bytes).map_err(|error| {
-            let bad_sector = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
-            if bad_sector || error.kind() == io::ErrorKind::UnexpectedEof {
-                self.damaged(extent.offset)
-            } else {
-                error.into()
+        if !self.read_unchecked(extent, &mut bytes)? || self.check(&bytes, extent.offset).is_none() {
+            self.note_flaw();
+            if !self.mend(extent, &mut bytes)? {
+                return Ok(None);
             }
-        })
+        }
+        bytes.truncate(bytes.len() - CHECKSUM_BYTES);
+        Ok(Some(bytes))
     }
 
-    /// Returns the piece without its checksum.
-    pub(super) fn check<'a>(&self, piece: &'a [u8], offset: u64) -> Result<&'a [u8], StoreError> {
-        match piece.split_last_chunk() {
-            Some((payload, found)) if *found == self.checksum(payload, offset) => Ok(payload),
-            _ => Err(self.damaged(offset)),
+    /// For several pieces in a row, which the caller must [`check`](Self::check) one by one. Returns whether the
+    /// disk gave them at all.
+    pub(super) fn read_unchecked(&self, extent: Extent, bytes: &mut Vec<u8>) -> Result<bool, StoreError> {
+        bytes.resize(extent.length as usize, 0);
+        match self.file.read(extent.offset, bytes) {
+            Err(error) if is_unreadable(&error) => Ok(false),
+            other => Ok(other.map(|()| true)?),
         }
+    }
+
+    /// Returns the piece without its checksum, if that fits.
+    pub(super) fn check<'a>(&self, piece: &'a [u8], offset: u64) -> Option<&'a [u8]> {
+        let (payload, found) = piece.split_last_chunk()?;
+        (*found == self.checksum(payload, offset)).then_some(payload)
+    }
+
+    /// Reads a stripe from the disk itself, not from the kernel's cache, and notes a flaw unless it adds up.
+    pub(super) fn scrub(&self, stripe: Stripe) -> Result<(), StoreError> {
+        self.file.uncache(stripe.start..stripe.end(self.sizes.page_bytes));
+        for group in stripe.groups(stripe.start..stripe.data_end, self.sizes.page_bytes) {
+            if self.syndrome(&group)?.iter().any(|byte| *byte != 0) {
+                self.note_flaw();
+            }
+        }
+        Ok(())
+    }
+
+    /// The last write that ends by `limit`, going by the trailers.
+    pub(super) fn last_write_before(&self, limit: u64) -> Result<Option<Written>, StoreError> {
+        let (page, mut bytes) = (self.sizes.page_bytes, Vec::new());
+        for data_end in (1..=limit.min(self.length()?) / page).rev().map(|pages| pages * page) {
+            let trailer = Extent { offset: data_end - TRAILER_BYTES, length: TRAILER_BYTES };
+            if self.read_unchecked(trailer, &mut bytes)?
+                && let Some(payload) = self.check(&bytes, trailer.offset)
+                && let (&[start, offset, length], []) = payload.as_chunks()
+                && let [start, offset, length] = [start, offset, length].map(u64::from_le_bytes)
+                && let Some(written) = Written::checked(start, offset, length)
+                && written.stripe(page).data_end == data_end
+            {
+                return Ok(Some(written));
+            }
+        }
+        Ok(None)
     }
 
     /// Gives back the room that an unfinished write took, if it can. Nothing points there either way.
@@ -108,12 +184,66 @@ impl ShardFile {
         let _ = self.file.truncate(offset);
     }
 
-    pub(super) fn damaged(&self, offset: u64) -> StoreError {
-        StoreError::Damaged(format!("{} is unreadable at byte {offset}", self.id.name()))
+    /// Tries each page of the piece as the one that is wrong. Returns whether `bytes` then pass their check.
+    fn mend(&self, piece: Extent, bytes: &mut Vec<u8>) -> Result<bool, StoreError> {
+        let stripes = self.stripes.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let Some(stripe) = stripes.into_iter().rfind(|stripe| stripe.holds(piece.offset)) else {
+            return Ok(false);
+        };
+        let page = self.sizes.page_bytes;
+        *bytes = self.read_or_zeros(piece.offset..piece.end())?;
+        if self.check(bytes, piece.offset).is_some() {
+            return Ok(true);
+        }
+        for group in stripe.groups(piece.offset..piece.end(), page) {
+            let syndrome = self.syndrome(&group)?;
+            let wrong: Vec<u64> = (0..page).filter(|column| syndrome[*column as usize] != 0).collect();
+            let scattered = wrong.iter().filter(|_| wrong.len() <= MAX_SCATTERED_BYTES).map(|at| *at..at + 1);
+            for columns in wrong.first().map(|_| 0..page).into_iter().chain(scattered) {
+                for start in group.data.clone().step_by(page as usize) {
+                    let from = piece.offset.max(start + columns.start);
+                    let to = piece.end().min(start + columns.end);
+                    if from >= to {
+                        continue;
+                    }
+                    let correction = &syndrome[(from - start) as usize..(to - start) as usize];
+                    xor_into(&mut bytes[(from - piece.offset) as usize..], correction);
+                    if self.check(bytes, piece.offset).is_some() {
+                        return Ok(true);
+                    }
+                    xor_into(&mut bytes[(from - piece.offset) as usize..], correction);
+                }
+            }
+        }
+        Ok(false)
     }
 
-    pub(super) fn misfit(&self) -> StoreError {
-        StoreError::Damaged(format!("{} has a patch that fits no row", self.id.name()))
+    /// The sum of a group and its parity. It is all zeros, or else what must be added to the one bad page.
+    fn syndrome(&self, group: &Group) -> Result<Vec<u8>, StoreError> {
+        let mut sum = self.read_or_zeros(group.parity..group.parity + self.sizes.page_bytes)?;
+        sum.iter_mut().for_each(|byte| *byte ^= BLANK);
+        let data = self.read_or_zeros(group.data.clone())?;
+        data.chunks(sum.len()).for_each(|page| xor_into(&mut sum, page));
+        Ok(sum)
+    }
+
+    fn read_or_zeros(&self, range: Range<u64>) -> Result<Vec<u8>, StoreError> {
+        let (mut bytes, mut part) = (Vec::new(), Vec::new());
+        if self.read_unchecked(Extent { offset: range.start, length: range.end - range.start }, &mut bytes)? {
+            return Ok(bytes);
+        }
+        self.note_flaw();
+        bytes.clear();
+        // Whole pages, so that a page that fails is zeros in every piece and in its group alike.
+        let page = self.sizes.page_bytes;
+        let first = range.start / page * page;
+        for offset in (first..range.end).step_by(page as usize) {
+            if !self.read_unchecked(Extent { offset, length: page }, &mut part)? {
+                part.fill(0);
+            }
+            bytes.extend_from_slice(&part);
+        }
+        Ok(bytes[(range.start - first) as usize..(range.end - first) as usize].to_vec())
     }
 
     fn checksum(&self, payload: &[u8], offset: u64) -> [u8; CHECKSUM_BYTES] {
@@ -121,9 +251,12 @@ impl ShardFile {
     }
 }
 
-/// Adds pieces to the end of a file.
+/// Adds one stripe to the end of a file.
 pub(super) struct Appender<'a> {
     file: &'a ShardFile,
+    loan: Option<&'a Loan<'a>>,
+    start: u64,
+    parity: Parity,
     buffer: Vec<u8>,
     buffer_offset: u64,
     /// Where in the buffer the unfinished piece starts.
@@ -131,8 +264,9 @@ pub(super) struct Appender<'a> {
 }
 
 impl<'a> Appender<'a> {
-    pub(super) fn new(file: &'a ShardFile, offset: u64) -> Self {
-        Self { file, buffer: Vec::new(), buffer_offset: offset, piece_start: 0 }
+    pub(super) fn new(file: &'a ShardFile, start: u64, loan: Option<&'a Loan<'a>>) -> Self {
+        let parity = Parity::new(file.sizes.page_bytes);
+        Self { file, loan, start, parity, buffer: Vec::new(), buffer_offset: start, piece_start: 0 }
     }
 
     pub(super) fn sizes(&self) -> Sizes {
@@ -153,18 +287,42 @@ impl<'a> Appender<'a> {
     }
 
     pub(super) fn finish_piece(&mut self) -> Result<Extent, StoreError> {
+        let extent = self.seal_piece();
+        if self.buffer.len() >= SYNCED_AT_ONCE {
+            self.parity.add(&self.buffer);
+            self.sync()?;
+        }
+        Ok(extent)
+    }
+
+    /// Ends the stripe, with the unfinished piece as its manifest, and syncs it.
+    pub(super) fn finish(mut self) -> Result<Written, StoreError> {
+        let written = Written { start: self.start, manifest: self.seal_piece() };
+        let stripe = written.stripe(self.file.sizes.page_bytes);
+        self.piece_start = (stripe.data_end - TRAILER_BYTES - self.buffer_offset) as usize;
+        self.buffer.resize(self.piece_start, 0);
+        for word in [written.start, written.manifest.offset, written.manifest.length] {
+            self.buffer.extend_from_slice(&word.to_le_bytes());
+        }
+        self.seal_piece();
+        self.parity.add(&self.buffer);
+        self.buffer.extend_from_slice(self.parity.pages());
+        self.sync()?;
+        self.file.note_stripes(&[stripe]);
+        Ok(written)
+    }
+
+    fn seal_piece(&mut self) -> Extent {
         let offset = self.piece_offset();
         let checksum = self.file.checksum(&self.buffer[self.piece_start..], offset);
         self.buffer.extend_from_slice(&checksum);
         let length = self.piece_bytes() as u64;
         self.piece_start = self.buffer.len();
-        if self.buffer.len() >= SYNCED_AT_ONCE {
-            self.sync()?;
-        }
-        Ok(Extent { offset, length })
+        Extent { offset, length }
     }
 
-    pub(super) fn sync(&mut self) -> Result<(), StoreError> {
+    fn sync(&mut self) -> Result<(), StoreError> {
+        self.loan.map_or(Ok(()), |loan| loan.take(self.buffer.len() as u64))?;
         self.file.file.write(self.buffer_offset, &self.buffer)?;
         self.buffer_offset += self.buffer.len() as u64;
         self.buffer.clear();

@@ -14,8 +14,6 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::StoreError;
 use super::piece::{Appender, Extent, Fields, put_number};
 use super::value::Value;
@@ -29,7 +27,7 @@ pub(super) type Entry<'a> = (&'a [u8], Value<&'a [u8]>);
 pub(super) type Fingerprint = [u8; 2];
 
 pub(super) fn fingerprint(key: &[u8]) -> Fingerprint {
-    (xxh3_64(key) as u16).to_le_bytes()
+    trellis_replica::store::fingerprint(key).to_le_bytes()
 }
 
 /// The time at which a row of the outcomes table was recorded.
@@ -143,6 +141,7 @@ impl<'a, 'file> RunWriter<'a, 'file> {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Index {
     bytes: Vec<u8>,
     pub(super) sections: Vec<Section>,
@@ -176,6 +175,10 @@ impl Index {
         self.sections.partition_point(|section| &self.bytes[section.first_key.clone()] <= key).checked_sub(1)
     }
 
+    pub(super) fn first_key(&self, section: usize) -> Option<&[u8]> {
+        Some(&self.bytes[self.sections.get(section)?.first_key.clone()])
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         self.bytes.capacity() + self.sections.capacity() * size_of::<Section>()
     }
@@ -203,8 +206,9 @@ impl<'a> Directory<'a> {
         self.fingerprints.iter().fold(false, |found, each| found | (u16::from_ne_bytes(*each) == wanted))
     }
 
-    pub(super) fn is_finished(&self) -> bool {
-        self.unvisited.length == 0
+    /// All that [`Self::next_block`] has yet to give.
+    pub(super) fn blocks(mut self) -> Option<Vec<(Extent, &'a [Fingerprint])>> {
+        std::iter::from_fn(|| (self.unvisited.length > 0).then(|| self.next_block())).collect()
     }
 
     /// The next block and the fingerprints of its rows. `None` means that the directory is malformed.

@@ -9,12 +9,15 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trellis_replica::store::{Row, Table};
+use trellis_replica::store::{Hole, Row, Table, Visitor};
 
 use super::cache::Cache;
-use super::merge::{Walk, merge};
+use super::gap::{Gap, hidden_runs};
+use super::merge::{Runs, Trust, Walk};
+use super::parity::Stripe;
 use super::patch;
-use super::piece::{Appender, Extent, Fields, FileId, ShardFile, put_number};
+use super::piece::{Appender, Fields, FileId, ShardFile, Written, put_number};
+use super::room::Loan;
 use super::run::{Directory, Entry, Fingerprint, Run, RunWriter, fingerprint, next_entry, recorded_at};
 use super::value::Value;
 use super::{Sizes, StoreError};
@@ -32,6 +35,9 @@ struct Manifest {
     first_bytes: u64,
     /// For each table, oldest first.
     runs: [Vec<Run>; TABLES.len()],
+    gaps: [Vec<Gap>; TABLES.len()],
+    /// Those that hold any of the runs, and the manifest's own. That one is not written, since it is known before.
+    stripes: Vec<Stripe>,
 }
 
 impl Manifest {
@@ -47,6 +53,14 @@ impl Manifest {
                     put_number(bytes, number);
                 }
             }
+        }
+        for gaps in &self.gaps {
+            put_number(bytes, gaps.len() as u64);
+            gaps.iter().for_each(|gap| gap.encode(bytes));
+        }
+        for Stripe { start, data_end } in &self.stripes {
+            put_number(bytes, *start);
+            put_number(bytes, data_end - start);
         }
     }
 
@@ -66,40 +80,92 @@ impl Manifest {
                 });
             }
         }
+        for table in TABLES {
+            for _ in 0..count(fields)? {
+                let runs = manifest.runs[table as usize].len();
+                manifest.gaps[table as usize]
+                    .push(Gap::decode(fields, table).filter(|gap| gap.above <= runs)?);
+            }
+        }
+        while !fields.0.is_empty() {
+            let data = fields.extent_before(offset)?;
+            manifest.stripes.push(Stripe { start: data.offset, data_end: data.end() });
+        }
         Some(manifest)
     }
 }
 
+/// What one run has for a key.
+enum Found {
+    Value(Value<Vec<u8>>),
+    Nothing,
+    Unreadable,
+}
+
+#[derive(Clone)]
 pub(super) struct Shard {
     pub(super) file: Arc<ShardFile>,
-    /// The manifest is the last piece that counts.
-    pub(super) manifest_at: Extent,
+    /// The last write that counts, if there is any.
+    pub(super) written: Option<Written>,
+    /// Where the next write goes.
+    end: u64,
     manifest: Manifest,
 }
 
 impl Shard {
     pub(super) fn create(disk: &dyn SharedDisk, id: FileId, sizes: Sizes) -> Result<Self, StoreError> {
-        let file = Arc::new(ShardFile::create(disk, id, sizes)?);
+        let file = Arc::new(ShardFile::new(id, sizes, disk.create(&id.name())?));
         disk.sync_names().map_err(StoreError::Disk)?;
-        Ok(Self { file, manifest_at: Extent { offset: 0, length: 0 }, manifest: Manifest::default() })
+        Ok(Self { file, written: None, end: 0, manifest: Manifest::default() })
     }
 
-    pub(super) fn open(
-        disk: &dyn SharedDisk,
-        id: FileId,
-        sizes: Sizes,
-        manifest_at: Extent,
-    ) -> Result<Self, StoreError> {
-        let file = Arc::new(ShardFile::open(disk, id, sizes, manifest_at.end())?);
-        let manifest = Manifest::decode(&file.read(manifest_at)?, manifest_at.offset);
-        Ok(Self { manifest: manifest.ok_or_else(|| file.damaged(manifest_at.offset))?, file, manifest_at })
+    /// As of one write. `None` if that write's manifest is lost.
+    pub(super) fn open(file: &Arc<ShardFile>, written: Written) -> Result<Option<Self>, StoreError> {
+        let stripe = written.stripe(file.sizes.page_bytes);
+        if written.manifest.offset >= file.length()? || written.manifest.length > file.length()? {
+            return Ok(None);
+        }
+        file.note_stripes(&[stripe]);
+        let bytes = file.read(written.manifest)?;
+        Ok(bytes.and_then(|bytes| Manifest::decode(&bytes, written.manifest.offset)).map(|mut manifest| {
+            file.note_stripes(&manifest.stripes);
+            manifest.stripes.push(stripe);
+            let end = stripe.end(file.sizes.page_bytes);
+            Self { file: file.clone(), written: Some(written), end, manifest }
+        }))
+    }
+
+    /// As of the last write that can be read and ends by `limit`.
+    pub(super) fn last_readable(file: &Arc<ShardFile>, mut limit: u64) -> Result<Self, StoreError> {
+        while let Some(written) = file.last_write_before(limit)? {
+            if let Some(shard) = Self::open(file, written)? {
+                return Ok(shard);
+            }
+            limit = written.start;
+        }
+        Ok(Self { file: file.clone(), written: None, end: 0, manifest: Manifest::default() })
+    }
+
+    /// The shard after later writes have been lost. They may have changed any row. Their remains are left alone.
+    pub(super) fn outdated(mut self) -> Result<Self, StoreError> {
+        self.end = self.end.max(self.file.length()?.next_multiple_of(self.file.sizes.page_bytes));
+        TABLES.into_iter().for_each(|table| self.distrust(table));
+        Ok(self)
+    }
+
+    /// Puts all of the table beneath a gap. The next write makes that durable.
+    pub(super) fn distrust(&mut self, table: Table) {
+        self.file.note_flaw();
+        let gap = Gap::everything(self.file.id, self.end, table, self.runs(table).len());
+        self.manifest.gaps[table as usize].retain(|known| known.hole != gap.hole);
+        self.manifest.gaps[table as usize].push(gap);
     }
 
     pub(super) fn bytes(&self) -> u64 {
-        self.manifest_at.end()
+        self.end
     }
 
-    pub(super) fn runs(&self, table: Table) -> &[Run] {
+    fn runs(&self, table: Table) -> &[Run] {
         &self.manifest.runs[table as usize]
     }
 
@@ -107,69 +173,153 @@ impl Shard {
         self.manifest.runs.iter().flatten()
     }
 
+    fn gaps(&self, table: Table) -> &[Gap] {
+        &self.manifest.gaps[table as usize]
+    }
+
+    /// Those that are recorded.
+    pub(super) fn holes(&self) -> impl Iterator<Item = &Hole> {
+        self.manifest.gaps.iter().flatten().map(|gap| &gap.hole)
+    }
+
+    /// Whether rows were lost from this very file, as far as is recorded.
+    pub(super) fn has_lost_rows_of(&self, file: FileId) -> bool {
+        self.manifest.gaps.iter().flatten().any(|gap| gap.was_found_in(file))
+    }
+
+    fn table<'a>(&'a self, cache: &'a Cache, table: Table) -> Runs<'a> {
+        Runs { file: &self.file, cache, table, runs: self.runs(table) }
+    }
+
     pub(super) fn get(&self, cache: &Cache, table: Table, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        let (wanted, mut patch) = (fingerprint(key), None);
-        for run in self.runs(table).iter().rev() {
-            let Some(found) = self.find(cache, run, key, wanted)? else { continue };
-            let value = match patch.take() {
-                Some(newer) => {
-                    Value::Patch(newer).over(found.borrowed()).ok_or_else(|| self.file.misfit())?
+        let (wanted, hidden, mut patch) = (fingerprint(key), hidden_runs(self.gaps(table), key), None);
+        for run in self.runs(table)[hidden.unwrap_or(0)..].iter().rev() {
+            let value = match (self.find(cache, run, key, wanted)?, patch.take()) {
+                (Found::Nothing, newer) => {
+                    patch = newer;
+                    continue;
                 }
-                None => found,
+                (Found::Value(found), Some(newer)) => Value::Patch(newer).over(found.borrowed()),
+                (Found::Value(found), None) => Some(found),
+                (Found::Unreadable, _) => None,
             };
             match value {
-                Value::Patch(so_far) => patch = Some(so_far),
-                complete => return Ok(complete.bytes().map(Bytes::from)),
+                Some(Value::Patch(so_far)) => patch = Some(so_far),
+                Some(complete) => return Ok(complete.bytes().map(Bytes::from)),
+                None => return self.get_past_damage(cache, table, key),
             }
         }
-        patch.map_or(Ok(None), |_| Err(self.file.misfit()))
+        if patch.is_some() || hidden.is_some() { self.get_past_damage(cache, table, key) } else { Ok(None) }
+    }
+
+    /// By a walk, so that a loss has the same name and extent however it is found.
+    #[cold]
+    fn get_past_damage(&self, cache: &Cache, table: Table, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        let (end, mut gaps) = ([key, &[0]].concat(), self.gaps(table).to_vec());
+        let walk = Walk { start: key, end: Some(&end), ..Walk::default() };
+        let found = self.table(cache, table).merge(walk, &mut gaps, |(_, value), trust| match trust {
+            Trust::Sound => ControlFlow::Break(value.bytes().map(Bytes::copy_from_slice)),
+            Trust::Outdated => ControlFlow::Continue(()),
+        })?;
+        let holes: Vec<Hole> =
+            gaps.into_iter().map(|gap| gap.hole).filter(|hole| hole.matches(key)).collect();
+        match found {
+            ControlFlow::Break(value) => Ok(value),
+            ControlFlow::Continue(()) if holes.is_empty() => Ok(None),
+            ControlFlow::Continue(()) => Err(StoreError::Damaged(holes)),
+        }
     }
 
     #[inline]
-    fn find(
-        &self,
-        cache: &Cache,
-        run: &Run,
-        key: &[u8],
-        wanted: Fingerprint,
-    ) -> Result<Option<Value<Vec<u8>>>, StoreError> {
-        let index = cache.index(&self.file, run)?;
+    fn find(&self, cache: &Cache, run: &Run, key: &[u8], wanted: Fingerprint) -> Result<Found, StoreError> {
+        let Some(index) = cache.index(&self.file, run)? else { return Ok(Found::Unreadable) };
         let Some(section) = index.section_of(key).map(|number| &index.sections[number]) else {
-            return Ok(None);
+            return Ok(Found::Nothing);
         };
-        let malformed = || self.file.damaged(section.blocks.offset);
         let directory = cache.directory(&self.file, section.directory)?;
-        let mut directory = Directory::decode(&directory, section).ok_or_else(malformed)?;
+        let Some(mut directory) = directory.as_ref().and_then(|bytes| Directory::decode(bytes, section))
+        else {
+            return Ok(Found::Unreadable);
+        };
         while directory.may_hold(wanted) {
-            let block = loop {
-                let (block, fingerprints) = directory.next_block().ok_or_else(malformed)?;
-                if fingerprints.contains(&wanted) {
-                    break self.file.read(block)?;
-                }
+            let mut blocks = std::iter::from_fn(|| directory.next_block());
+            let block = blocks.find(|(_, fingerprints)| fingerprints.contains(&wanted));
+            let Some(block) = block.map(|(block, _)| self.file.read(block)).transpose()?.flatten() else {
+                return Ok(Found::Unreadable);
             };
             let mut rows = Fields(&block);
             while !rows.0.is_empty() {
-                let (found, value) = next_entry(&mut rows).ok_or_else(malformed)?;
+                let Some((found, value)) = next_entry(&mut rows) else { return Ok(Found::Unreadable) };
                 if found == key {
-                    return Ok(Some(value.map(<[u8]>::to_vec)));
+                    return Ok(Found::Value(value.map(<[u8]>::to_vec)));
                 }
             }
         }
-        Ok(None)
+        Ok(Found::Nothing)
+    }
+
+    /// Shows `visit` the rows that are trusted as much as `least`. Adds the holes among the keys that it passed.
+    pub(super) fn scan(
+        &self,
+        cache: &Cache,
+        (table, walk, least): (Table, Walk, Trust),
+        holes: &mut Vec<Hole>,
+        visit: Visitor,
+    ) -> Result<ControlFlow<()>, StoreError> {
+        let mut gaps = self.gaps(table).to_vec();
+        let flow = self.table(cache, table).merge(walk, &mut gaps, |(key, value), trust| {
+            let value = value.bytes().filter(|_| trust == Trust::Sound || trust == least);
+            value.map_or(ControlFlow::Continue(()), |value| visit(key, value)).map_break(|()| key.to_vec())
+        })?;
+        let was_passed = |hole: &Hole| {
+            let (start, end) = (&hole.keys.start[..], &hole.keys.end[..]);
+            let before_the_break = match &flow {
+                ControlFlow::Break(last) if walk.backwards => &last[..] < end,
+                ControlFlow::Break(last) => start <= &last[..],
+                ControlFlow::Continue(()) => true,
+            };
+            before_the_break && walk.start < end && walk.end.is_none_or(|walk_end| start < walk_end)
+        };
+        holes.extend(gaps.into_iter().map(|gap| gap.hole).filter(was_passed));
+        Ok(flow.map_break(drop))
+    }
+
+    /// Reads all that counts from the disk. Returns how many bytes that was, and every hole.
+    pub(super) fn scrub(&self, cache: &Cache) -> Result<(u64, Vec<Hole>), StoreError> {
+        let (mut bytes, mut holes) = (0, Vec::new());
+        for stripe in &self.manifest.stripes {
+            self.file.scrub(*stripe)?;
+            bytes += stripe.end(self.file.sizes.page_bytes) - stripe.start;
+        }
+        for table in TABLES {
+            let everything = (table, Walk::default(), Trust::Sound);
+            let _ = self.scan(cache, everything, &mut holes, &mut |_, _| ControlFlow::Continue(()))?;
+        }
+        Ok((bytes, holes))
+    }
+
+    /// The shard with the holes of this id replaced by `rest`, synced.
+    pub(super) fn narrowed(&self, id: u64, rest: &[Hole]) -> Result<Self, StoreError> {
+        let mut manifest = self.manifest.clone();
+        for gaps in &mut manifest.gaps {
+            let Some(old) = gaps.extract_if(.., |gap| gap.hole.id == id).max_by_key(|gap| gap.above) else {
+                continue;
+            };
+            let table = old.hole.table;
+            gaps.extend(rest.iter().map(|hole| Gap { hole: Hole { id, table, ..hole.clone() }, ..old }));
+        }
+        self.finish(Appender::new(&self.file, self.end, None), manifest)
     }
 
     /// The shard with these rows added, synced. They must be sorted by table and key, each key once.
     pub(super) fn with_rows(&self, cache: &Cache, rows: &[Row]) -> Result<Self, StoreError> {
-        let mut out = Appender::new(&self.file, self.bytes());
+        let mut out = Appender::new(&self.file, self.end, None);
         let mut manifest = self.manifest.clone();
         for rows in rows.chunk_by(|a, b| a.table == b.table) {
             let runs = &mut manifest.runs[rows[0].table as usize];
-            if runs.len() >= self.file.sizes.max_runs {
-                let young = runs.split_off(first_young(runs));
-                let has_older_runs = !runs.is_empty();
-                let walk = Walk { has_older_runs, ..Walk::default() };
-                let keep = |(_, value): Entry| has_older_runs || value.bytes().is_some();
-                runs.extend(self.merge_into(&mut out, cache, &young, walk, keep)?);
+            if let Some((first, merged)) = self.merge_young(&mut out, cache, rows[0].table)? {
+                runs.truncate(first);
+                runs.extend(merged);
             }
             let mut run = RunWriter::new(&mut out);
             for row in rows {
@@ -188,49 +338,91 @@ impl Shard {
         self.finish(out, manifest)
     }
 
+    /// If the table has too many runs, writes one to replace those from some number on. It merges nothing across
+    /// a gap, and leaves a new gap for a rewrite to record.
+    fn merge_young(
+        &self,
+        out: &mut Appender,
+        cache: &Cache,
+        table: Table,
+    ) -> Result<Option<(usize, Option<Run>)>, StoreError> {
+        let (runs, gaps) = (self.runs(table), self.gaps(table));
+        if runs.len() < self.file.sizes.max_runs || self.file.is_flawed() {
+            return Ok(None);
+        }
+        let first = gaps.iter().map(|gap| gap.above).fold(first_young(runs), usize::max);
+        let has_older_runs = first > 0 || !gaps.is_empty();
+        let (young, mut found) = (Runs { runs: &runs[first..], ..self.table(cache, table) }, Vec::new());
+        let keep = |(_, value): Entry, _| has_older_runs || value.bytes().is_some();
+        let merged = merge_into(out, young, Walk { has_older_runs, ..Walk::default() }, &mut found, keep)?;
+        Ok(found.is_empty().then_some((first, merged)))
+    }
+
     /// A patch that is worth writing instead of the row, and how much of it is no garbage because the row has grown.
     fn patch_for(&self, cache: &Cache, row: &Row) -> Result<Option<(Vec<u8>, i64)>, StoreError> {
         let is_large =
             |value: &&[u8]| row.table == Table::Objects && value.len() >= self.file.sizes.patched_from_bytes;
         let Some(new) = row.value.as_deref().filter(is_large) else { return Ok(None) };
-        let Some(old) = self.get(cache, row.table, &row.key)? else { return Ok(None) };
+        let old = match self.get(cache, row.table, &row.key) {
+            Err(StoreError::Damaged(_)) => None,
+            other => other?,
+        };
+        let Some(old) = old else { return Ok(None) };
         let patch = patch::between(&old, new);
         let growth = (new.len() as i64 - old.len() as i64).min(patch.len() as i64);
         Ok((patch.len() < new.len() / 2).then_some((patch, growth)))
     }
 
-    /// Fills the empty shard `next` with this one's live rows, synced.
+    /// Fills the empty shard `next` with this one's live rows, synced. A table with gaps gets two runs: the rows
+    /// that may be outdated, beneath all the gaps, and the sound ones above them.
     pub(super) fn rewritten(
         &self,
         next: &Self,
         cache: &Cache,
+        loan: &Loan,
         expired_before: u64,
     ) -> Result<Self, StoreError> {
-        let mut out = Appender::new(&next.file, 0);
+        let mut out = Appender::new(&next.file, 0, Some(loan));
         let mut manifest = Manifest::default();
         for table in TABLES {
-            let keep = |(_, value): Entry| {
+            let (old, walk, mut gaps) =
+                (self.table(cache, table), Walk::default(), self.gaps(table).to_vec());
+            let is_live = |value: Value<&[u8]>| {
                 value.bytes().is_some_and(|value| !is_expired(table, value, expired_before))
             };
-            manifest.runs[table as usize].extend(self.merge_into(
-                &mut out,
-                cache,
-                self.runs(table),
-                Walk::default(),
-                keep,
-            )?);
+            let keep = |(_, value): Entry, trust| trust == Trust::Sound && is_live(value);
+            let sound = merge_into(&mut out, old, walk, &mut gaps, keep)?;
+            gaps.retain(|gap| !gap.has_expired(expired_before));
+            let mut outdated = None;
+            if !gaps.is_empty() {
+                // By key, not by trust: a piece that failed just now may be readable this time.
+                let (known, mut found) = (gaps.clone(), self.gaps(table).to_vec());
+                let keep = |(key, value): Entry, _| hidden_runs(&known, key).is_some() && is_live(value);
+                outdated = merge_into(&mut out, old, walk, &mut found, keep)?;
+                found.retain(|gap| known.iter().all(|known| known.hole != gap.hole));
+                gaps.extend(found.into_iter().filter(|gap| !gap.has_expired(expired_before)));
+            }
+            gaps.iter_mut().for_each(|gap| gap.above = usize::from(outdated.is_some()));
+            manifest.runs[table as usize].extend(outdated.into_iter().chain(sound));
+            manifest.gaps[table as usize] = gaps;
         }
         next.finish(out, manifest)
     }
 
     /// Its garbage, as a multiple of what makes a rewrite due.
     pub(super) fn looseness(&self) -> f64 {
+        if self.file.is_flawed() {
+            return f64::INFINITY;
+        }
         // A deletion is small, but kills a row of the usual size.
         let deleted = self.manifest.runs.iter().map(|runs| {
             let total = |field: fn(&Run) -> u64| runs.iter().map(field).sum::<u64>();
             total(|run| run.deletions).saturating_mul(total(|run| run.bytes) / total(|run| run.values).max(1))
         });
-        let garbage = deleted.fold(self.bytes() - self.manifest.first_bytes, u64::saturating_add);
+        let page = self.file.sizes.page_bytes;
+        let when_new =
+            Stripe { start: 0, data_end: self.manifest.first_bytes.next_multiple_of(page) }.end(page);
+        let garbage = deleted.fold(self.bytes().saturating_sub(when_new), u64::saturating_add);
         let percent =
             GROWTH_PERCENT.start + self.file.id.scramble(0) % (GROWTH_PERCENT.end - GROWTH_PERCENT.start);
         garbage as f64
@@ -241,35 +433,43 @@ impl Shard {
     /// reaches to the present. So a quiet shard keeps no outcome for much more than two lives.
     pub(super) fn has_expired_run(&self, expired_before: u64) -> bool {
         self.runs(Table::Outcomes).iter().any(|run| run.latest.is_some_and(|latest| latest < expired_before))
-    }
-
-    fn merge_into(
-        &self,
-        out: &mut Appender,
-        cache: &Cache,
-        runs: &[Run],
-        walk: Walk,
-        keep: impl Fn(Entry) -> bool,
-    ) -> Result<Option<Run>, StoreError> {
-        let mut run = RunWriter::new(out);
-        let copy = |entry: Entry| match keep(entry).then(|| run.push(entry)) {
-            Some(Err(error)) => ControlFlow::Break(error),
-            _ => ControlFlow::Continue(()),
-        };
-        match merge(&self.file, cache, runs, walk, copy)? {
-            ControlFlow::Break(error) => Err(error),
-            ControlFlow::Continue(()) => run.finish(),
-        }
+            || self.gaps(Table::Outcomes).iter().any(|gap| gap.has_expired(expired_before))
     }
 
     fn finish(&self, mut out: Appender, mut manifest: Manifest) -> Result<Self, StoreError> {
-        if self.bytes() == 0 {
+        let page = self.file.sizes.page_bytes;
+        if self.end == 0 {
             manifest.first_bytes = out.piece_offset();
         }
+        let Manifest { runs, stripes, .. } = &mut manifest;
+        stripes.retain(|stripe| runs.iter().flatten().any(|run| stripe.holds(run.index.offset)));
         manifest.encode(out.piece());
-        let manifest_at = out.finish_piece()?;
-        out.sync()?;
-        Ok(Self { file: self.file.clone(), manifest_at, manifest })
+        let written = out.finish()?;
+        manifest.stripes.push(written.stripe(page));
+        Ok(Self {
+            file: self.file.clone(),
+            written: Some(written),
+            end: written.stripe(page).end(page),
+            manifest,
+        })
+    }
+}
+
+fn merge_into(
+    out: &mut Appender,
+    runs: Runs,
+    walk: Walk,
+    gaps: &mut Vec<Gap>,
+    keep: impl Fn(Entry, Trust) -> bool,
+) -> Result<Option<Run>, StoreError> {
+    let mut run = RunWriter::new(out);
+    let copy = |entry: Entry, trust| match keep(entry, trust).then(|| run.push(entry)) {
+        Some(Err(error)) => ControlFlow::Break(error),
+        _ => ControlFlow::Continue(()),
+    };
+    match runs.merge(walk, gaps, copy)? {
+        ControlFlow::Break(error) => Err(error),
+        ControlFlow::Continue(()) => run.finish(),
     }
 }
 

@@ -1,0 +1,64 @@
+//! The room that compactions borrow.
+//!
+//! A compaction writes a second copy of its shard before it frees the first. Unchecked, that takes the room of the
+//! log on a disk that is far from full. So it gives up before it comes near the end of the disk, and the log does
+//! not count what it has borrowed as used, since that is about to come back.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use super::StoreError;
+use crate::disk::SharedDisk;
+
+/// Half the log's reserve.
+const MAX_KEPT_FREE: u64 = 512 << 20;
+const KEPT_FREE_SHARE: u64 = 16;
+
+pub(super) struct Loan<'a> {
+    disk: &'a dyn SharedDisk,
+    all_loans: &'a AtomicU64,
+    taken: AtomicU64,
+    free_at_start: u64,
+    kept_free: u64,
+    was_refused: AtomicBool,
+}
+
+impl<'a> Loan<'a> {
+    pub(super) fn new(disk: &'a dyn SharedDisk, all_loans: &'a AtomicU64) -> Result<Self, StoreError> {
+        let space = disk.space()?;
+        // On a disk that is already fuller than that, only a compaction can make room.
+        let kept_free = MAX_KEPT_FREE.min(space.total / KEPT_FREE_SHARE).min(space.free / 2);
+        Ok(Self {
+            disk,
+            all_loans,
+            taken: AtomicU64::new(0),
+            free_at_start: space.free,
+            kept_free,
+            was_refused: AtomicBool::new(false),
+        })
+    }
+
+    pub(super) fn free_at_start(&self) -> u64 {
+        self.free_at_start
+    }
+
+    pub(super) fn was_refused(&self) -> bool {
+        self.was_refused.load(Relaxed)
+    }
+
+    /// Call it before the bytes are written.
+    pub(super) fn take(&self, bytes: u64) -> Result<(), StoreError> {
+        if self.disk.space()?.free < self.kept_free + bytes {
+            self.was_refused.store(true, Relaxed);
+            return Err(StoreError::Full);
+        }
+        self.taken.fetch_add(bytes, Relaxed);
+        self.all_loans.fetch_add(bytes, Relaxed);
+        Ok(())
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        self.all_loans.fetch_sub(self.taken.load(Relaxed), Relaxed);
+    }
+}
