@@ -5,14 +5,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Origin};
 use trellis_mesh::Lane;
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::host::paging::{Paging, Topic};
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
 use crate::life::succession::Promises;
 use crate::order::group::RaftMessage;
 use crate::order::offer::{Attempt, Offer, Report, Verdict};
-use crate::spread::catch_up::{ListChanged, Listed};
 use crate::spread::fetch::{Fetch, Fetched};
+use crate::spread::listing::{Query, Reply};
 use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
 
@@ -28,8 +30,9 @@ pub enum Message<'a> {
         /// The sender has edits of this object from behind damage in its log, which are not in it yet.
         salvaging: bool,
     },
-    ListChanged(ListChanged),
-    Listed(Listed),
+    /// Each with the asker's number for its catch-up.
+    List(u64, Query),
+    Listed(u64, Reply),
 
     Offer(Offer),
     Report(Key, Report),
@@ -73,6 +76,8 @@ pub enum Message<'a> {
     /// Sent on this lane at this uptime, to be sent back on it.
     Probe(Lane, Duration),
     Probed(Lane, Duration),
+    /// A part of the exchange by which a long message travels.
+    Paging(Paging),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,6 +88,21 @@ pub struct Confirmed {
 }
 
 impl Message<'_> {
+    /// For the kinds that may be long, and that differ a little each time that they are sent again.
+    pub fn topic(&self, has_long_object: bool) -> Option<Topic> {
+        match self {
+            Self::Fetched { fetched, .. } if has_long_object => Some(Topic::Object(fetched.key.clone())),
+            Self::Fetched { fetched, .. } => Some(Topic::Other(xxh3_64(fetched.key.as_bytes()))),
+            Self::Verdict(_, verdict) => Some(Topic::Other(xxh3_64(&verdict.id.0))),
+            Self::Raft(..)
+            | Self::Recalled { .. }
+            | Self::Rejoined(_)
+            | Self::Listed(..)
+            | Self::Progress(_) => Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes()))),
+            _ => None,
+        }
+    }
+
     /// The object that it is about, for the kinds that come in numbers.
     pub fn key(&self) -> Option<&Key> {
         match self {

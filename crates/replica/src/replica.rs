@@ -19,7 +19,9 @@ use crate::order::election::Election;
 use crate::order::group::Group;
 use crate::order::holds::Holds;
 use crate::order::recall::Office;
-use crate::spread::catch_up::Pull;
+use crate::spread::catch_up::CatchUp;
+use crate::spread::history::StoredAhead;
+use crate::spread::listing::Listings;
 use crate::spread::lost::Disowned;
 use crate::spread::progress::Sources;
 use crate::spread::resend::Sent;
@@ -44,7 +46,9 @@ pub struct Replica {
     pub streams: Streams,
     pub sent: Sent,
     pub sources: Sources,
-    pub pull: Option<Pull>,
+    pub catch_up: CatchUp,
+    pub listings: Listings,
+    pub stored_ahead: StoredAhead,
     pub strays: Strays,
     pub disowned: Disowned,
 
@@ -78,7 +82,9 @@ impl Replica {
             streams: Streams::default(),
             sent: Sent::default(),
             sources: Sources::default(),
-            pull: None,
+            catch_up: CatchUp::default(),
+            listings: Listings::default(),
+            stored_ahead: StoredAhead::default(),
             strays: Strays::default(),
             disowned: Disowned::default(),
             group: Group::new(cx.settings.regions),

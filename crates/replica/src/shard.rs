@@ -93,8 +93,8 @@ impl<O: Object> Shard<O> {
             {
                 self.run(cx, &fetched.key.clone(), Task::Fetched { from, fetched, salvaging });
             }
-            (Message::ListChanged(query), _) => self.list_changed(cx, from, query),
-            (Message::Listed(listed), _) => self.on_listed(cx, listed),
+            (Message::List(pull, query), _) => self.on_query(cx, from, pull, query),
+            (Message::Listed(pull, reply), _) => self.on_listed(cx, from, pull, reply),
             (Message::Disowned(origin), _) => replica.disowned.note(cx, from, origin),
 
             // Whatever follows would be written to the log.
@@ -125,6 +125,7 @@ impl<O: Object> Shard<O> {
                 Message::Fetch(_)
                 | Message::Fetched { .. }
                 | Message::Inquiry(_)
+                | Message::Paging(_)
                 | Message::Probe(..)
                 | Message::Probed(..)
                 | Message::Offer(_)
@@ -146,7 +147,8 @@ impl<O: Object> Shard<O> {
                 }
             }
             JobResult::Continue(key, task) => self.run(cx, &key, task),
-            JobResult::Scanned(to, listed) => self.replica.send_listed(cx, to, listed),
+            JobResult::Scanned(to, page) => self.replica.on_scanned(cx, to, page),
+            JobResult::Cancelled => cx.counters.scans_cancelled += 1,
             JobResult::Checkpointed => self.checkpointed(cx),
             JobResult::Erased => self.erased(cx),
         }
@@ -266,7 +268,7 @@ impl<O: Object> Shard<O> {
                     _ => CHORES_EVERY,
                 };
         }
-        self.replica.pull.is_some()
+        self.replica.catch_up.pull().is_some()
     }
 
     fn is_stalled(&self, cx: &Context) -> bool {
@@ -294,6 +296,8 @@ impl<O: Object> Shard<O> {
             handed_over: replica.has_handed_over(),
             edits_behind: replica.edits_behind(cx),
             catching_up: replica.is_catching_up(),
+            objects_to_copy: replica.catch_up.objects_left(),
+            catch_up_stalled_for: replica.catch_up_stalled_for(cx),
             unfolded: replica.untidy(),
             collection_waits_for: replica.tenancy.seats().minus(replica.voters(cx, Health::Well)),
             pending: replica.holds.len() + replica.strays.len() + self.cache.pending(),

@@ -24,6 +24,12 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     out
 }
 
+/// How many bytes [`encode`] would give. It costs nothing for the length of a `Bytes`.
+pub fn size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting cannot fail")
+}
+
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes).map_err(|_| Malformed)
 }

@@ -233,8 +233,8 @@ impl Shape {
 
     pub fn limits(&self) -> Limits {
         let limits = if self.tiny_limits { Limits::tiny() } else { Limits::default() };
-        let fetched_outcomes = if self.has(Feature::SmallPages) { 3 } else { limits.fetched_outcomes };
-        Limits { edit_id_life: self.edit_id_life, fetched_outcomes, ..limits }
+        let history_bytes = if self.has(Feature::SmallPages) { 150 } else { limits.history_bytes };
+        Limits { edit_id_life: self.edit_id_life, history_bytes, ..limits }
     }
 
     pub fn founders(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {

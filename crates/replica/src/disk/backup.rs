@@ -18,7 +18,7 @@ use crate::host::context::Context;
 use crate::life::lives::Lives;
 use crate::life::rejoin::DiskState;
 use crate::object::history::Kept;
-use crate::object::slot::{Head, decode_row};
+use crate::object::slot::{Head, decode_row, decode_unspoken, encode_row_front};
 use crate::object::task::Task;
 use crate::order::raft_log::{LogEnd, RaftLog};
 use crate::shard::Shard;
@@ -110,6 +110,7 @@ pub fn export<S: Store>(
         let ((head, seen), object) = decode_row(row).expect(WRITTEN);
         if seen.retirements() > 0 {
             retired.join(&seen);
+            decode_unspoken(row).expect(WRITTEN).inspect(|unspoken| _ = retired.join(unspoken));
         }
         if head.position > 0 {
             positions.insert(key.clone(), head.position);
@@ -157,7 +158,8 @@ impl Founding {
                 let object = O::decode(&key, encoded)?;
                 self.have.join(object.seen(Point::Merged));
                 let head = Head { tip: None, index: self.index, ..head };
-                let mut value = wire::encode(&(head, object.seen(Point::Merged)));
+                let mut value = Vec::new();
+                encode_row_front(&head, object.seen(Point::Merged), None, &mut value);
                 value.extend_from_slice(encoded);
                 Ok(vec![Row {
                     table: Table::Objects,

@@ -226,7 +226,10 @@ impl<O: Object> Shard<O> {
         checkpoints.stored = checkpoints.generation;
         for (key, position) in checkpoints.writing.take().expect("one was begun").histories {
             let slot = self.cache.slots.get_mut(&key).expect("it stays in memory until it is written");
-            slot.history.trim(position);
+            // A fetch that waits for older outcomes would have to wait again for these, and so on for ever.
+            if slot.busy.as_ref().is_none_or(|busy| !busy.history_jobs.is_reading()) {
+                slot.history.trim(position);
+            }
             slot.recount(cx);
         }
     }

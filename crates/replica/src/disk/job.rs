@@ -7,15 +7,11 @@ use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
 use crate::object::history::Kept;
-use crate::object::slot::decode_row;
 use crate::object::task::Task;
-use crate::spread::catch_up::{Listed, Span, Summary};
-use crate::spread::fetch::Fetch;
+use crate::spread::history::Run;
+use crate::spread::listing::{Page, Scan};
 use crate::store::{Row, Store, Table};
 use crate::{Outcome, RequestId, ShardId, wire};
-
-/// A scan gives way after looking at this many times the rows that it may list.
-const SCAN_FACTOR: usize = 16;
 
 pub struct Job {
     pub(crate) shard: ShardId,
@@ -40,25 +36,20 @@ pub enum Work {
         id: RequestId,
         through: u64,
     },
-    /// Reads the outcomes that the answer to a fetch needs.
+    /// Reads outcomes for a peer's fetch: those after one position and through another, up to `most_bytes`.
     History {
+        key: Key,
         to: NodeId,
-        fetch: Box<Fetch>,
+        after: u64,
         through: u64,
-        most: usize,
+        most_bytes: usize,
     },
-    Scan {
-        to: NodeId,
-        pull: u64,
-        span: Span,
-        from_key: Vec<u8>,
-        most: usize,
-    },
-    /// Stores outcomes ahead of their object.
+    Scan(Scan),
+    /// Stores outcomes ahead of their object. The store then has all up to `through`.
     Stage {
         key: Key,
         from: NodeId,
-        bulk: bool,
+        through: u64,
         outcomes: Vec<Kept>,
     },
     Checkpoint {
@@ -78,7 +69,9 @@ pub struct Done {
 pub enum JobResult {
     Loaded(Vec<(Key, Option<Bytes>)>),
     Continue(Key, Task),
-    Scanned(NodeId, Listed),
+    Scanned(NodeId, Page),
+    /// Nobody waited for it any more.
+    Cancelled,
     Checkpointed,
     Erased,
 }
@@ -149,7 +142,7 @@ impl Job {
     pub fn kind(&self) -> JobKind {
         match self.work {
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
-            Work::Scan { .. } => JobKind::Bulk,
+            Work::Scan(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
         }
     }
@@ -171,30 +164,27 @@ impl Job {
                     find_outcome(store, shard, &key, id)?.filter(|outcome| outcome.position <= through);
                 JobResult::Continue(key, Task::Found(id, through, found.map(Box::new)))
             }
-            Work::History { to, fetch, through, most } => {
-                let mut outcomes = Vec::new();
-                let first = outcome_key(shard, &fetch.key, fetch.position + 1);
-                store.scan(
-                    Table::Outcomes,
-                    &first..&outcome_key(shard, &fetch.key, through + 1),
-                    false,
-                    &mut |_, value| {
-                        outcomes.push(decode_outcome(value));
-                        stop_if(outcomes.len() >= most)
-                    },
-                )?;
-                JobResult::Continue(fetch.key.clone(), Task::ServeWith(to, fetch, outcomes, through))
+            Work::History { key, to, after, through, most_bytes } => {
+                let (mut run, mut bytes) = (Run { after, through, outcomes: Vec::new() }, 0);
+                let (first, end) =
+                    (outcome_key(shard, &key, after + 1), outcome_key(shard, &key, through + 1));
+                store.scan(Table::Outcomes, &first..&end, false, &mut |_, value| {
+                    let kept = decode_outcome(value);
+                    bytes += value.len();
+                    if bytes >= most_bytes {
+                        run.through = kept.outcome.position;
+                    }
+                    run.outcomes.push(kept);
+                    stop_if(bytes >= most_bytes)
+                })?;
+                JobResult::Continue(key, Task::HistoryRead(to, run))
             }
-            Work::Scan { to, pull, span, from_key, most } => {
-                let (objects, next_key) = scan(store, shard, &span, &from_key, most)?;
-                JobResult::Scanned(to, Listed { pull, span, objects, next_key })
-            }
-            Work::Stage { key, from, bulk, outcomes } => {
+            Work::Scan(scan) => scan
+                .run(store, shard)?
+                .map_or(JobResult::Cancelled, |(to, page)| JobResult::Scanned(to, page)),
+            Work::Stage { key, from, through, outcomes } => {
                 store.write(outcomes.iter().flat_map(|kept| outcome_rows(shard, &key, kept)).collect())?;
-                JobResult::Continue(
-                    key,
-                    Task::Staged(from, outcomes.last().map_or(0, |kept| kept.outcome.position), bulk),
-                )
+                JobResult::Continue(key, Task::Staged(from, through))
             }
             Work::Checkpoint { rows, expired } => {
                 store.write(rows)?;
@@ -216,31 +206,4 @@ fn stop_if(stop: bool) -> ControlFlow<()> {
 
 pub fn shard_end(shard: ShardId) -> [u8; 4] {
     (shard.0 + 1).to_be_bytes()
-}
-
-/// A page of the objects in `span`, and the key to go on from.
-type Page = (Vec<Summary>, Option<Vec<u8>>);
-
-fn scan<S: Store>(
-    store: &S,
-    shard: ShardId,
-    span: &Span,
-    from_key: &[u8],
-    most: usize,
-) -> Result<Page, S::Error> {
-    let (mut objects, mut next_key, mut seen_rows) = (Vec::new(), None, 0);
-    store.scan(Table::Objects, &object_key(shard, from_key)..&shard_end(shard), false, &mut |key, row| {
-        let key = &key[size_of::<ShardId>()..];
-        if objects.len() >= most || seen_rows >= most * SCAN_FACTOR {
-            next_key = Some(key.to_vec());
-            return ControlFlow::Break(());
-        }
-        seen_rows += 1;
-        let ((head, seen), _) = decode_row(row).expect("the store returns what was written to it");
-        if span.includes(&seen, head.index) {
-            objects.extend(Key::from_bytes(key).map(|key| Summary::new(key, &head, seen, false)));
-        }
-        ControlFlow::Continue(())
-    })?;
-    Ok((objects, next_key))
 }

@@ -8,8 +8,8 @@ use crate::life::rejoin::DiskState;
 use crate::message::Confirmed;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{Hard, LogEnd, Logged};
-use crate::spread::catch_up::Mark;
 use crate::spread::fetch::Fetched;
+use crate::spread::listing::Mark;
 use crate::spread::stream::Change;
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 
 use super::expiry::Expiry;
 use super::outbox::Outbox;
+use super::paging::download::Downloads;
 use super::queues::JAMMED;
 use crate::spread::window::Window;
 use crate::{Counters, Map, Settings};
@@ -28,6 +29,7 @@ pub struct Context {
     pub destroyed: Vec<NodeId>,
     pub expiry: Expiry,
     pub outbox: Outbox,
+    pub downloads: Downloads,
     pub counters: Counters,
     pub rng: StdRng,
     pub window: Window,
@@ -44,15 +46,17 @@ pub struct Context {
 
 impl Context {
     pub fn new(settings: Settings, clock: Clock) -> Self {
+        let mut rng = StdRng::seed_from_u64(settings.seed ^ (settings.index as u64).rotate_right(8));
         Self {
             clock,
             peers: Peers::default(),
             disk_full: false,
             destroyed: Vec::new(),
             expiry: Expiry::new(settings.outcome_life, clock.uptime),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(&settings.limits, rng.random()),
+            downloads: Downloads::new(&settings.limits),
             counters: Counters::default(),
-            rng: StdRng::seed_from_u64(settings.seed ^ (settings.index as u64).rotate_right(8)),
+            rng,
             window: Window::new(settings.limits.bulk_window),
             cached_bytes: 0,
             pinned_bytes: 0,

@@ -8,6 +8,7 @@ mod backup;
 pub mod context;
 mod expiry;
 pub mod outbox;
+pub mod paging;
 pub mod prefetch;
 pub mod queues;
 pub mod settings;
@@ -25,7 +26,8 @@ use crate::disk::checkpoint::Base;
 use crate::disk::record::Record;
 use crate::message::Message;
 use crate::shard::{Shard, Stirred};
-use crate::spread::catch_up::Need;
+use crate::spread::listing::{Query, Reply};
+use crate::spread::pull::Need;
 use crate::{
     Action, Answer, BatchId, Done, ObjectStatus, Output, Refusal, Request, Settings, ShardId, Status, Tenant,
     wire,
@@ -51,6 +53,8 @@ pub struct Host<O> {
     /// The newest batch at moments in the past. The log keeps edits for as long as their ids count.
     batch_times: VecDeque<(Duration, BatchId)>,
     released: Option<BatchId>,
+    /// The senders of paged messages that could not be read, until the caller next hands in frames.
+    malformed: Vec<NodeId>,
 }
 
 impl<O: Object> Host<O> {
@@ -67,6 +71,7 @@ impl<O: Object> Host<O> {
             next_to_shrink: 0,
             batch_times: VecDeque::new(),
             released: None,
+            malformed: Vec::new(),
         }
     }
 
@@ -162,7 +167,7 @@ impl<O: Object> Host<O> {
 
     /// The same for many frames, which is cheaper than one by one. Returns the senders of malformed ones.
     pub fn receive_all<'a>(&mut self, frames: impl Iterator<Item = (NodeId, &'a [u8])>) -> Vec<NodeId> {
-        let (mut messages, mut malformed) = (Batch::new(), Vec::new());
+        let (mut messages, mut malformed) = (Batch::new(), std::mem::take(&mut self.malformed));
         for (from, frame) in frames {
             let read = wire::split(frame).try_for_each(|piece| {
                 let (id, piece) = piece?;
@@ -195,6 +200,15 @@ impl<O: Object> Host<O> {
                     let now = self.cx.now();
                     self.cx.outbox.queues.came_back(from, lane, sent, now);
                 }
+                Message::Paging(paging) => self.cx.on_paging(from, id, paging),
+                Message::List(pull, query) if self.holds_nothing_of(id) && !matches!(query, Query::End) => {
+                    self.cx.outbox.send(
+                        [from].into_iter(),
+                        Lane::Bulk,
+                        id,
+                        &Message::Listed(pull, Reply::Declined),
+                    );
+                }
                 Message::Inquiry(origin) if self.holds_nothing_of(id) => {
                     self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Disowned(origin));
                 }
@@ -226,6 +240,7 @@ impl<O: Object> Host<O> {
     }
 
     pub fn flush(&mut self, out: &mut Output) {
+        self.download();
         if !self.stirred.is_empty() {
             self.next_tick = self.next_tick.min(self.last_tick + TICK);
         }
@@ -236,6 +251,22 @@ impl<O: Object> Host<O> {
         self.shrink_cache();
         self.flush_shards();
         self.cx.outbox.flush(self.cx.now(), out);
+    }
+
+    /// Takes in the long messages that have come whole, and asks for more pages of the others.
+    fn download(&mut self) {
+        if self.cx.downloads.is_idle() {
+            return;
+        }
+        // One that came now would be dropped, and have to cross again.
+        while !self.cx.is_backlogged()
+            && let Some((from, message)) = self.cx.downloads.take_whole()
+        {
+            self.cx.counters.paged_messages += 1;
+            self.malformed = self.receive_all([(from, &message[..])].into_iter());
+        }
+        self.cx.ask_for_pages();
+        self.next_tick = self.next_tick.min(self.last_tick + TICK);
     }
 
     fn flush_shards(&mut self) {
@@ -276,6 +307,8 @@ impl<O: Object> Host<O> {
             cached_objects: shards().map(|shard| shard.cache.len()).sum(),
             cached_bytes: self.cx.cached_bytes,
             unsynced_bytes: self.unsynced_bytes(),
+            upload_bytes: self.cx.outbox.uploads.bytes(),
+            download_bytes: self.cx.downloads.bytes_left(),
             shards: shards().map(|shard| shard.status(&self.cx)).collect(),
         }
     }
@@ -376,7 +409,7 @@ impl<O: Object> Host<O> {
                 due.push(at);
             }
         }
-        restless |= !due.is_empty() || self.cx.outbox.queues.is_watching();
+        restless |= !due.is_empty() || self.cx.outbox.queues.is_watching() || !self.cx.downloads.is_idle();
         for due in due.chunks(PREFETCHED / 4) {
             let shards = due.iter().filter_map(|at| self.shards[*at].as_deref());
             prefetch_inputs(shards.clone().map(|shard| Needs { shard, key: None, orders: true }));
@@ -413,8 +446,9 @@ impl<O: Object> Host<O> {
     /// Shares the window among the shards that are catching up. The oldest goes first, so that it ends.
     fn pull(&mut self) {
         let shards = &self.shards;
-        self.pulling.retain(|at| shards[*at].as_ref().is_some_and(|shard| shard.replica.pull.is_some()));
-        let pulls = self.pulling.iter().filter_map(|at| shards[*at].as_ref()?.replica.pull.as_ref());
+        self.pulling
+            .retain(|at| shards[*at].as_ref().is_some_and(|shard| shard.replica.catch_up.pull().is_some()));
+        let pulls = self.pulling.iter().filter_map(|at| shards[*at].as_ref()?.replica.catch_up.pull());
         self.cx.window.begin_turn(pulls);
         for need in [Need::Soon, Need::Someday] {
             for turn in 0..self.pulling.len() {

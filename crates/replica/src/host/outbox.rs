@@ -7,17 +7,20 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use trellis_lattice::Key;
 use trellis_mesh::{Lane, NodeId};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::paging::Topic;
+use super::paging::upload::Uploads;
 use super::queues::Queues;
 use crate::disk::record::Record;
 use crate::message::Message;
-use crate::{Answer, Job, JobKind, ShardId, Ticket, wire};
+use crate::{Answer, Job, JobKind, Limits, ShardId, Ticket, wire};
 
 /// A frame costs as much as dozens of changes, and nobody waits for live ones, so they go out this often.
 const LIVE_EVERY: Duration = Duration::from_millis(10);
-const FULL_FRAME: usize = 256 << 10;
 
 /// Numbers a host's log batches, from 1 in each run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,9 +49,10 @@ struct Gated {
     bytes: usize,
 }
 
-#[derive(Default)]
 pub struct Outbox {
     pub queues: Queues,
+    pub uploads: Uploads,
+    limits: Limits,
     batch: Vec<u8>,
     sealed: BatchId,
     synced: BatchId,
@@ -62,6 +66,25 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// `seed` must be fresh at every start.
+    pub fn new(limits: &Limits, seed: u64) -> Self {
+        Self {
+            queues: Queues::default(),
+            uploads: Uploads::new(limits, seed),
+            limits: limits.clone(),
+            batch: Vec::new(),
+            sealed: BatchId::default(),
+            synced: BatchId::default(),
+            open: Gated::default(),
+            live: Gated::default(),
+            next_live: Duration::ZERO,
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            ready: Output::default(),
+            piece: Vec::new(),
+        }
+    }
+
     pub fn write(&mut self, shard: ShardId, generation: u64, record: &Record) {
         wire::append_piece(&mut self.batch, shard, &(generation, record));
     }
@@ -71,26 +94,70 @@ impl Outbox {
         BatchId(self.sealed.0 + u64::from(!self.batch.is_empty()))
     }
 
+    /// A message of any length. A long one is only announced on this lane, and its pages go by the bulk lane.
     pub fn send(&mut self, to: impl Iterator<Item = NodeId>, lane: Lane, shard: ShardId, message: &Message) {
-        let mut piece = std::mem::take(&mut self.piece);
+        let is_object = matches!(message, Message::Fetched { fetched, .. } if wire::size(&fetched.body) > 2 * self.limits.page_bytes);
+        let longest = if is_object { 0 } else { self.limits.message_bytes };
+        let topic = || message.topic(is_object);
+        let (mut piece, mut long) = (std::mem::take(&mut self.piece), None);
         piece.clear();
         for node in to {
-            if piece.is_empty() {
-                wire::append_piece(&mut piece, shard, message);
+            // Encoding a giant message only to drop it would stall the thread each time that it is sent again.
+            let kept = (!self.uploads.is_empty()).then(topic).flatten();
+            let kept = kept.and_then(|topic| self.uploads.announcement(node, shard, &topic));
+            if let Some(announcement) = kept.filter(|_| wire::size(message) > longest) {
+                self.send_one(node, lane, shard, &Message::Paging(announcement));
+                continue;
             }
-            self.send_pieces(node, lane, &piece);
+            if piece.is_empty() && long.is_none() {
+                wire::append_piece(&mut piece, shard, message);
+                long = (piece.len() > longest).then(|| Bytes::from(std::mem::take(&mut piece)));
+            }
+            match &long {
+                Some(_) if is_object && !self.uploads.has_room_for(node) => {}
+                Some(long) => self.announce(node, lane, shard, topic(), long),
+                None => self.append(node, lane, &piece),
+            }
         }
         self.piece = piece;
     }
 
+    /// Messages that are encoded already.
     pub fn send_pieces(&mut self, node: NodeId, lane: Lane, pieces: &[u8]) {
+        if pieces.len() <= self.limits.message_bytes {
+            return self.append(node, lane, pieces);
+        }
+        for (shard, piece) in wire::split(pieces).flatten() {
+            if piece.len() <= self.limits.message_bytes {
+                self.append(node, lane, piece);
+            } else {
+                self.announce(node, lane, shard, None, &Bytes::copy_from_slice(piece));
+            }
+        }
+    }
+
+    fn announce(&mut self, node: NodeId, lane: Lane, shard: ShardId, topic: Option<Topic>, piece: &Bytes) {
+        let topic = topic.unwrap_or_else(|| Topic::Other(xxh3_64(piece)));
+        let announcement = self.uploads.begin(node, shard, &topic, piece);
+        self.send_one(node, lane, shard, &Message::Paging(announcement));
+    }
+
+    fn send_one(&mut self, node: NodeId, lane: Lane, shard: ShardId, message: &Message) {
+        let mut piece = Vec::new();
+        wire::append_piece(&mut piece, shard, message);
+        self.append(node, lane, &piece);
+    }
+
+    fn append(&mut self, node: NodeId, lane: Lane, pieces: &[u8]) {
         let gated = if lane == Lane::Live { &mut self.live } else { &mut self.open };
         let frames = &mut gated.frames;
         let at = frames.iter().rposition(|frame| (frame.0, frame.1) == (node, lane));
-        let at = at.filter(|at| frames[*at].2.len() < FULL_FRAME).unwrap_or_else(|| {
-            frames.push((node, lane, Vec::with_capacity(4096)));
-            frames.len() - 1
-        });
+        let at = at
+            .filter(|at| frames[*at].2.len() + pieces.len() <= self.limits.frame_bytes)
+            .unwrap_or_else(|| {
+                frames.push((node, lane, Vec::with_capacity(4096)));
+                frames.len() - 1
+            });
         frames[at].2.extend_from_slice(pieces);
         gated.bytes += pieces.len();
     }
@@ -134,8 +201,9 @@ impl Outbox {
         self.waiting_bytes + self.batch.len() + self.open.bytes
     }
 
-    /// Gives up on answers that a stalled disk has kept too long.
+    /// Gives up on answers that a stalled disk has kept too long, and on long messages that nobody takes.
     pub fn expire(&mut self, now: Duration) {
+        self.uploads.expire(now);
         for (_, gated) in &mut self.waiting {
             let late = gated.answers.extract_if(.., |(.., deadline)| *deadline <= now);
             self.ready.answers.extend(late.map(|(ticket, ..)| (ticket, Answer::Unknown)));

@@ -20,6 +20,12 @@ const TRUSTED_FOR: Duration = Duration::from_millis(300);
 /// A frame this small may hold nothing else, and probes must not keep each other going.
 const ONLY_PROBES: usize = 48;
 
+/// How long after the last poll to ask again whether an answer is lost, when it has been awaited for `waited`.
+/// The longer that is, the likelier that it only queues, and polls would add to the queue.
+pub fn poll_after(waited: Duration, round_trip: Duration) -> Duration {
+    round_trip + (waited / 2).clamp(Duration::from_millis(200), Duration::from_secs(2))
+}
+
 #[derive(Default)]
 pub struct Queues(BTreeMap<(NodeId, Lane), Gauge>);
 
@@ -70,7 +76,12 @@ impl Queues {
             let is_jammed = gauge.wait(now, link.round_trip) > JAMMED;
             gauge.jammed_since = is_jammed.then(|| gauge.jammed_since.unwrap_or(now));
             let is_busy = gauge.bytes_since_probe >= enough || gauge.is_untried;
-            if (is_busy || is_jammed && gauge.awaited.is_some()) && now >= gauge.last_probe + PROBE_EVERY {
+            // No request waits for the bulk lane's figure, and on a narrow link probes would take the pages' room.
+            let pause = match lane {
+                Lane::Bulk => (gauge.wait(now, link.round_trip) / 2).clamp(PROBE_EVERY, LASTING),
+                Lane::Order | Lane::Live => PROBE_EVERY,
+            };
+            if (is_busy || is_jammed && gauge.awaited.is_some()) && now >= gauge.last_probe + pause {
                 if is_busy {
                     let oldest = gauge.awaited.take().map_or(now, |sent| *sent.start());
                     (gauge.bytes_since_probe, gauge.awaited) = (0, Some(oldest..=now));

@@ -43,10 +43,24 @@ pub struct Limits {
     pub checkpoint_slice: usize,
     /// Origins of ended lives that an object keeps before it retires them.
     pub dead_origins: usize,
-    /// Objects named in one page of a catch-up.
+    /// A frame takes no more messages once they would make it longer than this.
+    pub frame_bytes: usize,
+    /// A longer message is sent in pages.
+    pub message_bytes: usize,
+    /// One of those pages. A fetched object of more than two is paged as well, since hundreds are asked for at once.
+    pub page_bytes: usize,
+    /// Objects kept for one peer to take in pages.
+    pub upload_bytes: usize,
+    /// How long a listing or a paged message is kept after its peer last spoke of it.
+    pub transfer_life: Duration,
+    /// One page of a listing.
+    pub listing_bytes: usize,
+    /// What is read from the store for one page of a listing.
+    pub scan_bytes: usize,
+    /// Objects that a catch-up lists ahead of its fetches.
     pub listed_objects: usize,
     /// Outcomes sent in one message.
-    pub fetched_outcomes: usize,
+    pub history_bytes: usize,
     /// The least and the most objects that a catch-up has in flight.
     pub bulk_window: (usize, usize),
     /// A lane that carries less than this is not probed.
@@ -68,8 +82,15 @@ impl Default for Limits {
             dead_origins: 3,
             bid_bytes: 32 << 10,
             checkpoint_slice: 256,
-            listed_objects: 4096,
-            fetched_outcomes: 20_000,
+            frame_bytes: 256 << 10,
+            message_bytes: 512 << 10,
+            page_bytes: 64 << 10,
+            upload_bytes: 16 << 20,
+            transfer_life: Duration::from_secs(60),
+            listing_bytes: 64 << 10,
+            scan_bytes: 4 << 20,
+            listed_objects: 32_768,
+            history_bytes: 1 << 20,
             bulk_window: (256, 4096),
             bytes_between_probes: 4096,
             edit_id_life: Duration::from_secs(65),
@@ -78,6 +99,11 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// No frame that a host sends is longer.
+    pub fn longest_frame(&self) -> usize {
+        self.frame_bytes.max(self.message_bytes)
+    }
+
     /// So small that rare paths become common in a simulation.
     pub fn tiny() -> Self {
         Self {
@@ -88,8 +114,15 @@ impl Limits {
             dead_origins: 0,
             bid_bytes: 300,
             checkpoint_slice: 1,
-            listed_objects: 2,
-            fetched_outcomes: 24,
+            frame_bytes: 1000,
+            message_bytes: 2000,
+            page_bytes: 600,
+            upload_bytes: 1,
+            transfer_life: Duration::from_secs(4),
+            listing_bytes: 60,
+            scan_bytes: 600,
+            listed_objects: 4,
+            history_bytes: 1500,
             bulk_window: (1, 2),
             bytes_between_probes: 100,
             ..Self::default()

@@ -1,5 +1,7 @@
 //! What a host says of itself.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use trellis_lattice::Origin;
 
@@ -51,12 +53,20 @@ counters! {
     probes_of_jams,
     /// Catch-ups begun.
     catch_ups,
-    /// Catch-ups given up, to be resumed later.
+    /// Catch-ups that left their source, to go on from another listing.
     catch_ups_abandoned,
+    /// Pages of listings that catch-ups have taken in.
+    pages_listed,
+    /// Objects that a catch-up asked for again, because the answer was lost or out of date.
+    objects_asked_again,
+    /// Messages that were too long for one frame, and came in pages.
+    paged_messages,
     /// Objects fetched by catch-ups.
     objects_pulled,
     /// Pages of the store scanned for a peer that was catching up.
     store_scans,
+    /// Scans that were skipped, because their peer had stopped waiting.
+    scans_cancelled,
     /// Ordered operations answered after one round trip.
     ordered_fast,
     /// Offers made on top of another that was not yet decided.
@@ -117,6 +127,9 @@ pub struct Status {
     pub cached_objects: usize,
     pub cached_bytes: usize,
     pub unsynced_bytes: usize,
+    /// Of long messages: those kept for peers to take, and what has yet to come of theirs.
+    pub upload_bytes: usize,
+    pub download_bytes: u64,
     /// The shards that this host holds, in a seat or as a guest.
     pub shards: Vec<ShardStatus>,
 }
@@ -150,6 +163,10 @@ pub struct ShardStatus {
     /// Edits that peers in reach have and this replica lacks, if it is catching up.
     pub edits_behind: u64,
     pub catching_up: bool,
+    /// Objects that its catch-up has had listed, and has yet to copy.
+    pub objects_to_copy: usize,
+    /// How long it has been catching up without a page or an object coming.
+    pub catch_up_stalled_for: Duration,
     /// Objects that wait to be folded or to retire origins, and the seats that hold that back.
     pub unfolded: usize,
     pub collection_waits_for: Seats,

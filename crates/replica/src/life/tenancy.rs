@@ -258,7 +258,9 @@ impl<O: Object> Shard<O> {
             && replica.has_handed_over()
         {
             replica.tenancy.presence = Presence::Erasing;
-            replica.pull = None;
+            replica.break_off_catch_up(cx);
+            // A scan that is queued would find the store erased.
+            replica.listings.clear();
             let tombstone =
                 Base::tombstone(replica.id, replica.checkpoints.generation + 1, cx.expiry.horizon());
             cx.outbox.run(Job { shard: replica.id, work: Work::Erase(wire::encode(&tombstone)) });

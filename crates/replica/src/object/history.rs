@@ -38,6 +38,7 @@ pub struct Kept {
 pub struct History {
     /// By position. All that are above `stored_through` are here.
     pub recent: Vec<Kept>,
+    /// Every unexpired outcome up to here is in the store, whether or not it is here too.
     pub stored_through: u64,
     /// No outcome that is only in the store has a higher id.
     stored_newest_id: u64,
@@ -56,7 +57,7 @@ impl History {
         }
     }
 
-    /// Says that the outcomes up to `position` that are not in memory are in the store.
+    /// Says that all the outcomes up to `position` are in the store.
     pub fn note_stored(&mut self, position: u64, newest_id: u64) {
         self.stored_through = self.stored_through.max(position);
         self.stored_newest_id = self.stored_newest_id.max(newest_id);

@@ -14,6 +14,7 @@ use crate::order::ask::Ask;
 use crate::order::lead::Desk;
 use crate::order::offer::Attempt;
 use crate::spread::fetch::Fetching;
+use crate::spread::history::HistoryJobs;
 use crate::spread::read::Reader;
 use crate::spread::stream::Delayed;
 use crate::{BatchId, Frontier, RequestId, wire};
@@ -103,37 +104,57 @@ pub struct Busy {
     pub asks: VecDeque<Ask>,
     pub desk: Option<Desk>,
     pub fetching: Fetching,
+    pub history_jobs: HistoryJobs,
     pub lookups: Lookups,
 }
 
 impl Busy {
-    pub fn is_idle(&self, now: Duration) -> bool {
-        self.delayed.is_empty()
-            && self.salvaging_since.is_none()
-            && self.readers.is_empty()
-            && self.asks.is_empty()
-            && self.desk.is_none()
-            && self.fetching.is_idle(now)
+    pub fn is_idle(&self) -> bool {
+        !self.has_waiters() && !self.fetching.is_about_to_ask() && self.history_jobs.is_idle()
+    }
+
+    /// Whether a request or a change waits on the object.
+    pub fn has_waiters(&self) -> bool {
+        !self.delayed.is_empty()
+            || self.salvaging_since.is_some()
+            || !self.readers.is_empty()
+            || !self.asks.is_empty()
+            || self.desk.is_some()
     }
 }
 
 /// The start of a stored object, which a scan can read without knowing the object's type.
 pub fn decode_row(row: &[u8]) -> Result<((Head, Seen), &[u8]), Malformed> {
-    wire::decode_front(row)
+    split_row(row).map(|(front, _, object)| (front, object))
+}
+
+/// What [`decode_row`] leaves out: the dots that the object has retired, as far as the shard did not cover them.
+pub fn decode_unspoken(row: &[u8]) -> Result<Option<Box<Seen>>, Malformed> {
+    split_row(row).map(|(_, unspoken, _)| unspoken)
+}
+
+/// What comes before the object's own bytes.
+pub fn encode_row_front(head: &Head, seen: &Seen, unspoken: Option<&Seen>, out: &mut Vec<u8>) {
+    wire::append(out, &(head, seen, unspoken));
+}
+
+type RowParts<'a> = ((Head, Seen), Option<Box<Seen>>, &'a [u8]);
+
+fn split_row(row: &[u8]) -> Result<RowParts<'_>, Malformed> {
+    wire::decode_front(row).map(|((head, seen, unspoken), object)| ((head, seen), unspoken, object))
 }
 
 impl<O: Object> Slot<O> {
     pub fn new(key: Key, row: Option<&[u8]>, ids: EditIds) -> Result<Self, Malformed> {
-        let (head, mut unspoken, object) = match row {
+        let (head, unspoken, object) = match row {
             Some(row) => {
-                let ((head, merged), object) = decode_row(row)?;
-                (head, merged, O::decode(&key, object)?)
+                let ((head, _), unspoken, object) = split_row(row)?;
+                (head, unspoken, O::decode(&key, object)?)
             }
-            None => (Head::default(), Seen::default(), O::empty(&key)),
+            None => (Head::default(), None, O::empty(&key)),
         };
-        unspoken.retain(|dot| !object.seen(Point::Merged).has(dot));
         Ok(Self {
-            unspoken: (!unspoken.is_empty()).then(|| Box::new(unspoken)),
+            unspoken,
             key,
             history: History::stored(&head),
             heard_after: head.turn,
@@ -154,8 +175,7 @@ impl<O: Object> Slot<O> {
     }
 
     pub fn encode_row(&self, out: &mut Vec<u8>) {
-        let with_unspoken = self.unspoken.as_ref().map(|it| it.iter().chain(self.seen().iter()).collect());
-        wire::append(out, &(&self.head, with_unspoken.as_ref().unwrap_or(self.seen())));
+        encode_row_front(&self.head, self.seen(), self.unspoken.as_deref(), out);
         self.object.encode(out);
     }
 

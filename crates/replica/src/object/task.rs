@@ -5,13 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_mesh::NodeId;
 
-use super::history::Kept;
 use crate::host::context::REQUEST_LIFE;
 use crate::message::Confirmed;
 use crate::order::entry::Entry;
 use crate::order::offer::{Offer, Report, Verdict};
-use crate::spread::catch_up::Summary;
 use crate::spread::fetch::{Fetch, Fetched};
+use crate::spread::history::Run;
 use crate::{Action, Frontier, Outcome, RequestId, Seat, Ticket};
 
 #[derive(Debug)]
@@ -22,17 +21,17 @@ pub enum Task {
     Change(Bytes),
     Touch,
     Serve(NodeId, Box<Fetch>),
-    /// `Serve` again, now that the store has given the outcomes up to a position.
-    ServeWith(NodeId, Box<Fetch>, Vec<Kept>, u64),
+    /// The store has given these outcomes for this peer's fetch.
+    HistoryRead(NodeId, Run),
     Fetched {
         from: NodeId,
         fetched: Box<Fetched>,
         salvaging: bool,
     },
     /// A page of fetched outcomes, up to this position, is in the store.
-    Staged(NodeId, u64, bool),
+    Staged(NodeId, u64),
     /// Listed by the catch-up with this id.
-    Pull(u64, Summary),
+    Pull(u64),
     /// Fetches the object from every peer in reach, unless it has come this far.
     Seek(Frontier),
 

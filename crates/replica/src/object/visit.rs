@@ -28,11 +28,11 @@ impl<O: Object> Visit<'_, O> {
 
             Task::Change(encoded) => self.on_parked_change(&encoded),
             Task::Touch => self.touch(),
-            Task::Serve(to, fetch) => self.serve(to, fetch, Vec::new(), 0),
-            Task::ServeWith(to, fetch, stored, through) => self.serve(to, fetch, stored, through),
+            Task::Serve(to, fetch) => self.serve(to, fetch, None),
+            Task::HistoryRead(to, run) => self.on_history_read(to, run),
             Task::Fetched { from, fetched, salvaging } => self.on_fetched(from, fetched, salvaging),
-            Task::Staged(from, through, bulk) => self.on_staged(from, through, bulk),
-            Task::Pull(id, summary) => self.pull(id, &summary),
+            Task::Staged(from, through) => self.on_staged(from, through),
+            Task::Pull(id) => self.pull(id),
             Task::Seek(frontier) if self.covers(&frontier) => {}
             Task::Seek(_) => _ = self.hear_from(self.replica.peers_in_reach(self.cx), self.cx.now()),
 
@@ -81,7 +81,7 @@ impl<O: Object> Visit<'_, O> {
             self.send_fetches();
             let now = self.cx.now();
             self.slot.busy().lookups.expire(now);
-            self.slot.busy.take_if(|busy| busy.is_idle(now));
+            self.slot.busy.take_if(|busy| busy.is_idle());
         }
     }
 
@@ -92,7 +92,7 @@ impl<O: Object> Visit<'_, O> {
         let only_orders = busy.delayed.is_empty()
             && busy.salvaging_since.is_none()
             && busy.readers.is_empty()
-            && busy.fetching.is_idle(self.cx.now());
+            && !busy.fetching.is_about_to_ask();
         if !only_orders {
             return Duration::ZERO;
         }

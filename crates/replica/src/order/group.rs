@@ -9,7 +9,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{Config, ProgressState, Raft, RawNode, SnapshotStatus, StateRole, Storage};
 use serde::{Deserialize, Serialize};
 use trellis_lattice::prefetch;
-use trellis_mesh::NodeId;
+use trellis_mesh::{Lane, NodeId};
 
 use super::entry::Command;
 use super::raft_log::{Hard, LogEnd, Logged, RaftLog, raft_entry};
@@ -37,6 +37,8 @@ const KINDS: [MessageType; 10] = [
 ];
 
 const MOST_DEFERRED: usize = 16;
+/// So many times the usual entries are kept for a seat that is about to need them.
+const KEPT_FOR_CATCH_UP: u64 = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RaftMessage {
@@ -361,6 +363,7 @@ impl Replica {
         if !cx.reaches(self.tenancy.node(to)) {
             return self.group.node.report_unreachable(message.to);
         }
+        let is_acknowledgement = message.msg_type == MessageType::MsgAppendResponse;
         let message = RaftMessage {
             kind: kind as u8,
             term: message.term,
@@ -370,7 +373,13 @@ impl Replica {
             era,
             entries: message.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect(),
         };
-        self.tell_one(cx, to, &Message::Raft(self.lives.digest(), message));
+        let message = Message::Raft(self.lives.digest(), message);
+        if is_acknowledgement {
+            // A giant entry is a backlog by itself. Were its acknowledgement dropped for that, it would cross again.
+            cx.outbox.send([self.tenancy.node(to)].into_iter(), Lane::Order, self.id, &message);
+        } else {
+            self.tell_one(cx, to, &message);
+        }
     }
 
     /// Hands the newly committed entries to their objects, and lets go of the holds that they end.
@@ -407,7 +416,13 @@ impl Replica {
                 Some(source) if cx.since(source.heard) > resend::KEEP_FOR => 0,
                 _ => most / 8,
             };
-            source.map_or(0, |source| source.progress.copied).max(applied.saturating_sub(kept))
+            let needed = source.map_or(0, |source| source.progress.copied).max(applied.saturating_sub(kept));
+            // If a long, busy list takes more entries while it is copied than are kept, it is copied for ever.
+            let copying_to =
+                source.filter(|_| cx.reaches(node)).and_then(|source| source.progress.copying_to);
+            copying_to
+                .filter(|index| applied.saturating_sub(*index) <= KEPT_FOR_CATCH_UP * most)
+                .map_or(needed, |index| index.min(needed))
         };
         let through = self.tenancy.others().iter().map(needed_by).fold(applied, u64::min);
         self.group.log_mut().trim(through);

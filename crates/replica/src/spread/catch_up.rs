@@ -1,27 +1,24 @@
 //! Catching up: ask one peer which objects it has anything new for, and fetch each once.
 //!
-//! Dots are numbered across the shard, so an object's own version vector says whether it changed since the
-//! asker fell behind. No queue or index of changes is kept for an absent peer. The same path serves a
-//! lost frame, a healed region, a restart, an empty disk, a Raft snapshot and a shard that moves.
-//! An interrupted catch-up lists again, and skips the objects that it already has.
+//! No queue or index of changes is kept for an absent peer. The same path serves a lost frame, a healed region,
+//! a restart, an empty disk, a Raft snapshot and a shard that moves. The peer's side is [`listing`](super::listing),
+//! and the account of one catch-up is a [`Pull`]. Here is when to begin one, from whom, and when to change sources.
 //!
-//! Objects that are edited here too come first. They are few, and they are the ones on which a claim made here
-//! would meet an edit that it lacks, and need a second round trip.
+//! No timeout ever throws work away, since some link or disk is slower than any timeout. A source is left only for
+//! another, which goes on from the first unfinished key, and is given twice as long.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
-use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Object, Origin, Seen};
+use trellis_lattice::{Dot, Key, Object};
 use trellis_mesh::{Health, Lane, NodeId};
 
-use crate::Frontier;
-use crate::disk::job::{Job, Work};
+use super::listing::{KeyRange, Mark, Query, Reply};
+use super::pull::{Broken, Goal, Kind, Need, Pull};
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
-use crate::object::slot::Head;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
@@ -29,163 +26,182 @@ use crate::shard::Shard;
 
 /// What a peer has may still be on its way here.
 const GRACE: Duration = Duration::from_millis(300);
-const STALLED: Duration = Duration::from_secs(2);
-/// A scan of the store may queue behind others.
-const LISTING_STALLED: Duration = Duration::from_secs(5);
+/// For a source that answers no poll, or that ails and brings nothing.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a well one that says that its store is at work. Other sources' scans probably queue as long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A queue makes for more patience, but beyond this another peer is worth a try.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
+const MAX_DOUBLINGS: u32 = 10;
 
-/// The objects that a catch-up is after, and what it will have achieved.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Span {
-    pub from: Mark,
-    pub to: Mark,
-    /// The life of the replica that lists. Another life may have an older disk.
-    pub server: Origin,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Mark {
-    pub have: Seen,
-    pub index: u64,
-}
-
-impl Span {
-    pub fn includes(&self, seen: &Seen, index: u64) -> bool {
-        let behind_on = |origin| self.to.have.get(origin) > self.from.have.get(origin);
-        // An object that has retired an origin no longer shows that it has that origin's edits.
-        (self.to.index > self.from.index || seen.retirements() > 0) && index > self.from.index
-            || seen.iter().any(|dot| !self.from.have.has(dot) && behind_on(dot.origin))
-    }
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum ListChanged {
-    Begin { pull: u64, from: Mark },
-    Continue { pull: u64, span: Span, from_key: Vec<u8> },
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Listed {
-    pub pull: u64,
-    pub span: Span,
-    pub objects: Vec<Summary>,
-    /// Where in the store to go on, if this is not all.
-    pub next_key: Option<Vec<u8>>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Summary {
-    pub key: Key,
-    frontier: Frontier,
-    index: u64,
-    /// It has edit ids that still count, which must travel even if the edits have.
-    fresh_ids: bool,
-}
-
-impl Summary {
-    pub fn new(key: Key, head: &Head, seen: Seen, fresh_ids: bool) -> Self {
-        Self { key, frontier: Frontier { turn: head.turn, seen }, index: head.index, fresh_ids }
-    }
-}
-
-pub struct Pull {
-    id: u64,
-    from: NodeId,
-    span: Option<Span>,
-    listing: Listing,
-    /// By [`Need`].
-    queues: [VecDeque<Summary>; 2],
-    in_flight: BTreeSet<Key>,
+#[derive(Default)]
+pub struct CatchUp {
+    active: Option<Pull>,
+    /// Its source is out of reach.
+    paused: Option<Pull>,
+    /// What is left of one that was broken off.
+    rest: Option<Goal>,
+    /// Key ranges to copy in full, each from one peer.
+    ranges: VecDeque<(NodeId, KeyRange)>,
+    /// Those that have ended, and whether they were copied.
+    ended_ranges: Vec<(KeyRange, bool)>,
+    /// One is needed, and may be waiting for its turn.
+    is_wanted: bool,
+    /// Counts catch-ups, so that each tries another source first.
+    attempts: usize,
+    /// The last source that was left, and how many have been since a catch-up last ended.
+    left: Option<(NodeId, u32)>,
+    began: Duration,
+    /// When the last page or object came, or nothing was needed.
     moved: Duration,
-    /// When the first page came. Only a fetch sent since then is sure to get all that was listed.
-    listed: Duration,
 }
 
-#[derive(Clone, Copy)]
-pub enum Need {
-    Soon,
-    Someday,
-}
-
-enum Listing {
-    Asked,
-    More(Vec<u8>),
-    Done,
-}
-
-impl Pull {
-    pub fn in_flight(&self) -> usize {
-        self.in_flight.len()
+impl CatchUp {
+    pub fn pull(&self) -> Option<&Pull> {
+        self.active.as_ref()
     }
 
-    pub fn queued(&self) -> usize {
-        self.queues.iter().map(VecDeque::len).sum()
+    /// Objects that are listed and not yet copied.
+    pub fn objects_left(&self) -> usize {
+        self.active.iter().chain(&self.paused).map(|pull| pull.queued() + pull.in_flight()).sum()
     }
 
-    pub fn awaits_listing(&self) -> bool {
-        matches!(self.listing, Listing::Asked)
+    /// The Raft index that it will have copied, and so the entry from which it will want the log.
+    pub fn target_index(&self) -> Option<u64> {
+        self.active.as_ref()?.reached().map(|mark| mark.index)
     }
 
-    pub fn note_progress(&mut self, now: Duration) {
-        self.moved = now;
+    /// The ranges asked of [`Replica::copy_range`] that have ended since the last call, each with whether this
+    /// replica now covers every object that the peer had in it.
+    #[allow(dead_code)]
+    pub fn take_ended_ranges(&mut self) -> Vec<(KeyRange, bool)> {
+        std::mem::take(&mut self.ended_ranges)
+    }
+
+    fn note_progress(&mut self, cx: &mut Context) {
+        self.moved = cx.now();
+        cx.window.note_progress(self.moved);
     }
 }
 
 impl Replica {
     pub fn is_catching_up(&self) -> bool {
-        self.pull.is_some() || self.sources.wants_pull
+        self.catch_up.active.is_some() || self.catch_up.is_wanted
+    }
+
+    /// How long a catch-up has been needed without a page or an object coming.
+    pub fn catch_up_stalled_for(&self, cx: &Context) -> Duration {
+        if self.is_catching_up() { cx.since(self.catch_up.moved) } else { Duration::ZERO }
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { have: self.streams.have(), index: self.copied() }
+    }
+
+    /// Fetches whatever a peer has in these keys and this replica lacks, whatever their progress says.
+    #[allow(dead_code)]
+    pub fn copy_range(&mut self, from: NodeId, keys: KeyRange) {
+        self.catch_up.ranges.push_back((from, keys));
+        self.catch_up.is_wanted = true;
     }
 
     pub fn tick_catch_up(&mut self, cx: &mut Context, admitted: bool) {
-        let is_outdone = self.pull.as_ref().is_some_and(|pull| self.has_better_source(cx, pull.from));
-        if let Some(pull) = &mut self.pull {
-            let patience = if pull.in_flight.is_empty() { LISTING_STALLED } else { STALLED };
-            let patience = patience + cx.queueing(pull.from, Lane::Bulk).min(LONGEST_QUEUE);
-            if pull.in_flight.is_empty() && !pull.awaits_listing() {
-                pull.moved = cx.now(); // It only waits for its share of the window.
-            }
-            if is_outdone || !cx.reaches(pull.from) || cx.since(pull.moved) > patience {
-                cx.counters.catch_ups_abandoned += 1;
-                self.pull = None;
-            }
-            return self.finish_pull(cx);
+        self.listings.expire(cx);
+        let pages_came = cx.downloads.last_progress(self.id).filter(|_| self.catch_up.active.is_some());
+        if !self.is_catching_up() {
+            self.catch_up.left = None;
         }
-        self.ask_for_resends(cx);
-        let source = self.choose_source(cx);
-        self.sources.wants_pull = source.is_some();
-        // A shard that needs this replica's vote does not wait its turn.
-        let urgent =
-            self.group.awaited_snapshot().is_some() && self.voters(cx, Health::Well).len() <= self.majority();
-        if let Some(from) =
-            source.filter(|_| (admitted || urgent) && cx.can_write() && self.checkpoints.replaying == 0)
-        {
-            cx.counters.catch_ups += 1;
-            self.sources.attempts += 1;
-            let (id, now) = (cx.rng.random(), cx.now());
-            let (queues, in_flight) = Default::default();
-            self.pull = Some(Pull {
-                id,
-                from,
-                span: None,
-                listing: Listing::Asked,
-                queues,
-                in_flight,
-                moved: now,
-                listed: now,
-            });
-            let mark = Mark { have: self.streams.have(), index: self.copied() };
-            self.send(
-                cx,
-                from,
-                Lane::Bulk,
-                &Message::ListChanged(ListChanged::Begin { pull: id, from: mark }),
-            );
+        if !self.is_catching_up() || pages_came > Some(self.catch_up.moved) {
+            self.catch_up.moved = pages_came.unwrap_or(cx.now());
+            cx.window.note_progress(pages_came.unwrap_or_default());
+        }
+        // Waiting for a turn is no stall while the shards ahead of it move.
+        let has_turn = |pull: &Pull| pull.awaits_page() || pull.in_flight() > 0;
+        if !self.catch_up.active.as_ref().map_or(admitted, has_turn) {
+            self.catch_up.moved = self.catch_up.moved.max(cx.window.last_progress());
+        }
+        if self.catch_up.active.is_some() {
+            self.watch_source(cx);
+        } else {
+            self.begin_catch_up(cx, admitted);
         }
     }
 
-    /// A peer in reach that has something which will not come by itself.
-    fn choose_source(&mut self, cx: &Context) -> Option<NodeId> {
+    fn watch_source(&mut self, cx: &mut Context) {
+        let Some(source) = self.catch_up.active.as_ref().map(Pull::source) else { return };
+        if !cx.reaches(source) {
+            return self.pause_catch_up();
+        }
+        let is_late = self.is_source_late(cx) && self.useful_sources(cx).iter().any(|other| *other != source);
+        if is_late || self.has_better_source(cx, source) {
+            let doublings = self.catch_up.left.map_or(0, |(_, count)| count);
+            self.catch_up.left = Some((source, (doublings + 1).min(MAX_DOUBLINGS)));
+            return self.break_off_catch_up(cx);
+        }
+        let round_trip =
+            cx.peers.link(source).round_trip + cx.queueing(source, Lane::Bulk).min(LONGEST_QUEUE);
+        let pull = self.catch_up.active.as_mut().expect("just seen");
+        if let Some(poll) = pull.poll(cx.now(), round_trip, cx.settings.limits.transfer_life / 4) {
+            self.query(cx, poll);
+        }
+    }
+
+    fn is_source_late(&self, cx: &Context) -> bool {
+        let CatchUp { active: Some(pull), left, began, moved, .. } = &self.catch_up else { return false };
+        let Some(asked) = pull.waiting_since() else { return false };
+        let queue = cx.queueing(pull.source(), Lane::Bulk).min(LONGEST_QUEUE);
+        let scaled = |timeout: Duration| timeout * (1 << left.map_or(0, |(_, count)| count)) + queue;
+        let stalled = cx.since(asked.max(*began).max(*moved));
+        let is_well = cx.health(pull.source()) == Health::Well;
+        stalled.min(pull.silence(cx.now())) > scaled(SILENCE_TIMEOUT)
+            || stalled > scaled(if is_well { PROGRESS_TIMEOUT } else { SILENCE_TIMEOUT })
+    }
+
+    fn begin_catch_up(&mut self, cx: &mut Context, admitted: bool) {
+        self.ask_for_resends(cx);
+        let useful = self.useful_sources(cx);
+        self.forget_overtaken_catch_up();
+        self.catch_up.is_wanted = !useful.is_empty() || !self.catch_up.ranges.is_empty();
+        // A shard that needs this replica's vote does not wait its turn.
+        let urgent =
+            self.group.awaited_snapshot().is_some() && self.voters(cx, Health::Well).len() <= self.majority();
+        let may_begin = (admitted || urgent) && cx.can_write() && self.checkpoints.replaying == 0;
+        if !self.catch_up.is_wanted || !may_begin {
+            return;
+        }
+        let (mark, catch_up) = (self.mark(), &mut self.catch_up);
+        catch_up.began = cx.now();
+        catch_up.active = catch_up.paused.take_if(|pull| useful.contains(&pull.source()));
+        if catch_up.active.is_none() {
+            let (source, goal) = if let Some((source, keys)) = catch_up.ranges.pop_front() {
+                (source, Goal { keys, kind: Kind::Everything })
+            } else {
+                // Shards take different peers, so that no one region serves a whole healed one.
+                let turn = self.id.0 as usize / cx.settings.hosts + catch_up.attempts;
+                let mut in_turn = useful.iter().cycle().skip(turn % useful.len()).take(useful.len());
+                let source = in_turn.find(|node| catch_up.left.is_none_or(|(left, _)| left != **node));
+                let rest = catch_up.paused.take().map(|pull| pull.rest()).or(catch_up.rest.take());
+                (*source.unwrap_or(&useful[0]), rest.unwrap_or_else(Goal::whole_shard))
+            };
+            cx.counters.catch_ups += 1;
+            catch_up.attempts += 1;
+            catch_up.active = Some(Pull::new(cx.rng.random(), source, goal, mark, cx.now()));
+        }
+        self.ask_for_page(cx);
+    }
+
+    /// The streams may have brought all that an interrupted catch-up was after.
+    fn forget_overtaken_catch_up(&mut self) {
+        if self.catch_up.paused.is_none() && self.catch_up.rest.is_none() {
+            return;
+        }
+        let mark = self.mark();
+        self.catch_up.paused.take_if(|pull| pull.reached().is_none_or(|to| mark.covers(&to)));
+        self.catch_up.rest.take_if(|goal| matches!(&goal.kind, Kind::Changes(Some(to)) if mark.covers(to)));
+    }
+
+    /// The peers in reach that have something which will not come by itself.
+    fn useful_sources(&mut self, cx: &Context) -> Vec<NodeId> {
         let (now, snapshot) = (cx.now(), self.group.awaited_snapshot());
         let arriving = self.tenancy.is_successor(cx.settings.node) && !self.sources.has_copy;
         let wants_edits = self.tenancy.seat.is_some() || self.tenancy.is_successor(cx.settings.node);
@@ -196,14 +212,12 @@ impl Replica {
                 || snapshot.is_some_and(|index| source.progress.copied >= index)
                 || arriving && source.progress.rejoined
             {
-                useful.push((cx.health(source.node), source.node));
+                useful.push(source.node);
             }
         }
-        useful.retain(|(_, node)| !self.has_better_source(cx, *node));
-        useful.sort_unstable();
-        // Shards take different peers, so that no one region serves a whole healed one.
-        let turn = self.id.0 as usize / cx.settings.hosts + self.sources.attempts;
-        useful.get(turn % useful.len().max(1)).map(|(_, node)| *node)
+        useful.retain(|node| !self.has_better_source(cx, *node));
+        useful.sort_unstable_by_key(|node| (cx.health(*node), *node));
+        useful
     }
 
     /// Claims may be waiting for a snapshot, so it is not taken from an ailing peer if a well one has it.
@@ -215,52 +229,78 @@ impl Replica {
         })
     }
 
-    /// Starts on as many objects as the window allows.
-    pub fn pull_more(&mut self, cx: &mut Context, need: Need) {
-        let Some(pull) = &mut self.pull else { return };
-        let queue = &mut pull.queues[need as usize];
-        while cx.window.has_room() && queue.front().is_some_and(|next| !pull.in_flight.contains(&next.key)) {
-            let summary = queue.pop_front().expect("just seen");
-            cx.window.take();
-            pull.in_flight.insert(summary.key.clone());
-            self.tasks.push_back((summary.key.clone(), Task::Pull(pull.id, summary)));
+    fn pause_catch_up(&mut self) {
+        let Some(mut pull) = self.catch_up.active.take() else { return };
+        if pull.goal().kind == Kind::Everything {
+            return self.catch_up.ended_ranges.push((pull.goal().keys.clone(), false));
         }
-        if pull.queued() < cx.settings.limits.listed_objects
-            && let (Listing::More(from_key), Some(span)) = (&mut pull.listing, &pull.span)
+        pull.pause();
+        self.catch_up.paused = Some(pull);
+    }
+
+    /// Leaves the source, which then drops whatever it has yet to read for this replica.
+    pub fn break_off_catch_up(&mut self, cx: &mut Context) {
+        self.query(cx, Query::End);
+        let Some(pull) = self.catch_up.active.take() else { return };
+        cx.counters.catch_ups_abandoned += 1;
+        match pull.goal().kind {
+            Kind::Changes(_) => self.catch_up.rest = Some(pull.rest()),
+            Kind::Everything => self.catch_up.ended_ranges.push((pull.goal().keys.clone(), false)),
+        }
+    }
+
+    /// Starts on as many objects and pages as the window allows.
+    pub fn pull_more(&mut self, cx: &mut Context, need: Need) {
+        let Some(pull) = &mut self.catch_up.active else { return };
+        while cx.window.has_room()
+            && let Some(key) = pull.start(need)
         {
-            let query = ListChanged::Continue {
-                pull: pull.id,
-                span: span.clone(),
-                from_key: std::mem::take(from_key),
-            };
-            (pull.listing, pull.moved) = (Listing::Asked, cx.now());
-            let from = pull.from;
-            self.send(cx, from, Lane::Bulk, &Message::ListChanged(query));
+            cx.window.take();
+            self.tasks.push_back((key, Task::Pull(pull.id())));
+        }
+        let wants_page = !pull.is_listed() && !pull.awaits_page();
+        if wants_page
+            && pull.queued() < cx.settings.limits.listed_objects
+            && cx.window.admits_page(pull.queued())
+        {
+            cx.window.take_page();
+            self.ask_for_page(cx);
+        }
+    }
+
+    fn ask_for_page(&mut self, cx: &mut Context) {
+        if let Some(query) = self.catch_up.active.as_mut().and_then(|pull| pull.ask_for_page(cx.now())) {
+            self.query(cx, query);
+        }
+    }
+
+    fn query(&self, cx: &mut Context, query: Query) {
+        if let Some(pull) = &self.catch_up.active {
+            self.send(cx, pull.source(), Lane::Bulk, &Message::List(pull.id(), query));
         }
     }
 
     fn finish_pull(&mut self, cx: &mut Context) {
-        let done = |pull: &mut Pull| {
-            matches!(pull.listing, Listing::Done) && pull.queued() == 0 && pull.in_flight.is_empty()
+        let Some(pull) = self.catch_up.active.take_if(|pull| pull.is_done()) else { return };
+        self.catch_up.left = None;
+        let Some(reached) = pull.reached() else {
+            return self.catch_up.ended_ranges.push((pull.goal().keys.clone(), true));
         };
-        if let Some(Pull { span: Some(span), from, .. }) = self.pull.take_if(done) {
-            self.write(cx, &Record::CaughtUp(span.to.clone()));
-            self.caught_up(&span.to);
+        self.write(cx, &Record::CaughtUp(reached.clone()));
+        self.caught_up(&reached);
+        // If an earlier source was behind this one, the keys that came from there need another round.
+        if pull.target() == Some(&reached) {
             self.sources.has_copy = true;
-            if let Some(source) = self.sources.known.iter_mut().find(|source| source.node == from) {
+            if let Some(source) = self.sources.known.iter_mut().find(|source| source.node == pull.source()) {
                 source.ahead = None;
             }
-            self.forget_met_snapshot();
         }
+        self.forget_met_snapshot();
     }
 
     pub fn caught_up(&mut self, to: &Mark) {
         self.sources.copied = self.sources.copied.max(to.index);
         self.resume_streams(&to.have);
-    }
-
-    pub fn send_listed(&self, cx: &mut Context, to: NodeId, listed: Listed) {
-        self.send(cx, to, Lane::Bulk, &Message::Listed(listed));
     }
 }
 
@@ -271,88 +311,108 @@ impl<O: Object> Shard<O> {
         self.cache.get(key).is_some_and(|slot| slot.seen().iter().any(is_own))
     }
 
-    pub fn on_listed(&mut self, cx: &mut Context, listed: Listed) {
-        let Some(mut pull) = self.replica.pull.take_if(|pull| pull.id == listed.pull) else { return };
-        pull.moved = cx.now();
-        if pull.span.replace(listed.span).is_none() {
-            pull.listed = cx.now();
+    pub fn on_listed(&mut self, cx: &mut Context, from: NodeId, id: u64, reply: Reply) {
+        let is_ours = |pull: &mut Pull| (pull.id(), pull.source()) == (id, from);
+        let Some(mut pull) = self.replica.catch_up.active.take_if(is_ours) else { return };
+        let taken = self.take_reply(cx, &mut pull, reply);
+        let (replica, is_listed) = (&mut self.replica, pull.is_listed());
+        replica.catch_up.active = Some(pull);
+        match taken {
+            Ok(false) => {}
+            Ok(true) => {
+                cx.counters.pages_listed += 1;
+                replica.catch_up.note_progress(cx);
+                if is_listed {
+                    replica.query(cx, Query::End);
+                }
+                replica.finish_pull(cx);
+            }
+            Err(Broken) => replica.break_off_catch_up(cx),
         }
-        for summary in listed.objects {
-            let need = if self.is_in_use(cx, &summary.key) { Need::Soon } else { Need::Someday };
-            pull.queues[need as usize].push_back(summary);
-        }
-        pull.listing = listed.next_key.map_or(Listing::Done, Listing::More);
-        self.replica.pull = Some(pull);
-        self.replica.finish_pull(cx);
     }
 
-    /// The first page names the objects in memory. The store is scanned only if it can hold others.
-    pub fn list_changed(&mut self, cx: &mut Context, to: NodeId, query: ListChanged) {
-        let replica = &self.replica;
-        match query {
-            // Until the log is replayed, objects lack some of what the streams say that they have.
-            _ if replica.checkpoints.replaying > 0 => {}
-            ListChanged::Begin { pull, from } => {
-                let to_mark = Mark { have: replica.streams.have(), index: replica.copied() };
-                let span = Span { from, to: to_mark, server: replica.origin };
-                let changed =
-                    self.cache.slots.values().filter(|slot| span.includes(slot.seen(), slot.head.index));
-                let objects = changed
-                    .map(|slot| {
-                        Summary::new(slot.key.clone(), &slot.head, slot.seen().clone(), slot.ids.is_fresh(cx))
-                    })
-                    .collect();
-                let restored = &replica.checkpoints.restored;
-                let in_store = span.includes(&self.cache.evicted.seen, self.cache.evicted.index)
-                    || span.includes(&restored.seen, restored.index);
-                replica.send_listed(
-                    cx,
-                    to,
-                    Listed { pull, span, objects, next_key: in_store.then(Vec::new) },
-                );
+    /// Says whether it brought the next page.
+    fn take_reply(&mut self, cx: &mut Context, pull: &mut Pull, reply: Reply) -> Result<bool, Broken> {
+        match reply {
+            Reply::Page(page) => {
+                let need = |key: &Key| if self.is_in_use(cx, key) { Need::Soon } else { Need::Someday };
+                pull.take_page(cx.now(), page, need)
             }
-            ListChanged::Continue { pull, span, from_key } if span.server == replica.origin => {
-                cx.counters.store_scans += 1;
-                let work = Work::Scan { to, pull, span, from_key, most: cx.settings.limits.listed_objects };
-                cx.outbox.run(Job { shard: replica.id, work });
+            Reply::Polled { server, sent, reads_page, reads_objects } => {
+                pull.note_poll(cx.now(), server)?;
+                if !reads_page {
+                    pull.page_lost_before(sent);
+                }
+                if !reads_objects {
+                    let lost =
+                        pull.objects_lost_before(sent, |key| cx.downloads.is_taking(self.replica.id, key));
+                    cx.counters.objects_asked_again += lost.len() as u64;
+                    self.replica.tasks.extend(lost.into_iter().map(|key| (key, Task::Pull(pull.id()))));
+                }
+                Ok(false)
             }
-            ListChanged::Continue { .. } => {}
+            Reply::Declined => Err(Broken),
         }
     }
 }
 
 impl<O: Object> Visit<'_, O> {
-    /// The object may have been read in for so long that another catch-up is under way, which wants more of it.
-    pub fn pull(&mut self, id: u64, summary: &Summary) {
-        let has_it = self.covers(&summary.frontier) && self.slot.head.index >= summary.index;
-        let is_wanted = |pull: &&mut Pull| pull.id == id && pull.in_flight.contains(&summary.key);
-        let Some(pull) = self.replica.pull.as_mut().filter(is_wanted) else { return };
-        pull.moved = self.cx.now();
-        if has_it && !summary.fresh_ids {
-            pull.in_flight.remove(&summary.key);
-            self.replica.finish_pull(self.cx);
-        } else {
-            let (from, fetch) = (pull.from, self.fetch(true, Lane::Bulk));
-            self.replica.send(self.cx, from, Lane::Bulk, &fetch);
+    /// Fetches an object that the catch-up `id` has in hand, unless it is here already.
+    pub fn pull(&mut self, id: u64) {
+        let pull = self.replica.catch_up.active.as_ref();
+        let Some(source) = pull.filter(|pull| pull.id() == id && self.is_being_pulled()).map(Pull::source)
+        else {
+            return;
+        };
+        if self.finish_pulling(false) {
+            return;
+        }
+        let pull = self.replica.catch_up.active.as_mut().expect("just seen");
+        pull.note_asked(&self.slot.key, self.cx.now());
+        if !self.is_storing_history() {
+            let fetch = self.fetch(true, Lane::Bulk);
+            self.replica.send(self.cx, source, Lane::Bulk, &fetch);
         }
     }
 
-    /// The answer to a catch-up's fetch, sent at `sent`, has been merged.
-    pub fn pulled(&mut self, from: NodeId, server: Origin, sent: Duration) {
-        let ours = |pull: &&mut Pull| {
-            pull.from == from
-                && sent >= pull.listed
-                && pull.span.as_ref().is_some_and(|span| span.server == server)
-        };
-        let Some(pull) = self.replica.pull.as_mut().filter(ours) else { return };
-        if pull.in_flight.remove(&self.slot.key) {
-            pull.moved = self.cx.now();
-            self.cx.counters.objects_pulled += 1;
+    pub fn is_being_pulled(&self) -> bool {
+        self.replica.catch_up.active.as_ref().is_some_and(|pull| pull.wanted(&self.slot.key).is_some())
+    }
+
+    /// A page of its history is stored, so the catch-up can ask for what follows.
+    pub fn pull_further(&mut self) {
+        if let Some(id) = self.replica.catch_up.active.as_ref().map(Pull::id) {
+            self.replica.catch_up.note_progress(self.cx);
+            self.pull(id);
+        }
+    }
+
+    /// A fetch that was sent at `sent` has been answered and merged. It counts whoever asked, and whenever.
+    pub fn pulled(&mut self, from: NodeId, sent: Duration, bulk: bool) {
+        if let Some(pull) = self.replica.catch_up.active.as_mut().filter(|pull| bulk && pull.source() == from)
+        {
+            pull.note_answer(self.cx.now());
             // A link may share its room out evenly among the lanes, and then the busiest suffers first.
             let others = self.cx.queueing(from, Lane::Order).max(self.cx.queueing(from, Lane::Live));
             let own = self.cx.since(sent).saturating_sub(self.cx.peers.link(from).round_trip);
             self.cx.window.answered(own, others);
+        }
+        self.cx.counters.objects_pulled += u64::from(self.finish_pulling(bulk));
+    }
+
+    /// Ticks the object off, if it has all that was listed.
+    fn finish_pulling(&mut self, has_ids: bool) -> bool {
+        let wanted = self.replica.catch_up.active.as_ref().and_then(|pull| pull.wanted(&self.slot.key));
+        let has_it = wanted.is_some_and(|wanted| {
+            self.covers(&wanted.frontier)
+                && self.slot.head.index >= wanted.index
+                && (has_ids || !wanted.fresh_ids)
+        });
+        if let Some(pull) = self.replica.catch_up.active.as_mut().filter(|_| has_it) {
+            pull.note_done(&self.slot.key);
+            self.replica.catch_up.note_progress(self.cx);
             self.replica.finish_pull(self.cx);
         }
+        has_it
     }
 }

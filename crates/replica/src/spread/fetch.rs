@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Malformed, Object, Origin, Point, Seen};
 use trellis_mesh::{Lane, NodeId};
 
-use crate::disk::job::{Job, Work};
+use super::history::Run;
 use crate::disk::record::Record;
+use crate::host::paging::Topic;
 use crate::message::Message;
 use crate::object::edit_ids::EditId;
 use crate::object::history::Kept;
@@ -22,10 +23,6 @@ use crate::{Frontier, Seat, Seats};
 /// However many requests wait on an object, it is fetched at most this often.
 const PACE: Duration = Duration::from_millis(20);
 const ASK_AGAIN: Duration = Duration::from_millis(250);
-/// How long the pages of a long history are remembered while the next is on its way.
-const PAGING: Duration = Duration::from_secs(3);
-/// An answer of this size would hold up claims on their lane.
-const LARGE: usize = 128 << 10;
 /// Edit ids sent outside a catch-up, which will bring the rest.
 const IDS_IN_HASTE: usize = 256;
 
@@ -43,7 +40,7 @@ pub struct Fetch {
     pub frontier: Frontier,
     /// The asker has the outcomes up to here.
     pub position: u64,
-    /// For the answer, unless it is large.
+    /// For the answer, or for its announcement if it comes in pages.
     pub lane: Lane,
 }
 
@@ -72,7 +69,7 @@ pub enum Body {
         outcomes: Vec<Kept>,
     },
     /// The first of more outcomes than fit. Store them, and ask again.
-    Outcomes(Vec<Kept>),
+    Outcomes(Run),
 }
 
 /// Who has been asked for one object. Times are those at which the question was sent.
@@ -86,17 +83,11 @@ pub struct Fetching {
     /// An ordered operation or a session waits for one of those.
     is_urgent: bool,
     last_sent: Option<Duration>,
-    /// Outcomes up to this position were stored ahead of the object, at this time.
-    staged: Option<(u64, Duration)>,
 }
 
 impl Fetching {
     pub fn is_about_to_ask(&self) -> bool {
         !self.wanted.is_empty()
-    }
-
-    pub fn is_idle(&self, now: Duration) -> bool {
-        self.wanted.is_empty() && self.staged.is_none_or(|(_, at)| now > at + PAGING)
     }
 }
 
@@ -127,9 +118,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn send_fetches(&mut self) {
-        let now = self.cx.now();
+        let (now, is_storing) = (self.cx.now(), self.is_storing_history());
         let fetching = &mut self.slot.busy().fetching;
-        if fetching.wanted.is_empty() || fetching.last_sent.is_some_and(|at| now < at + PACE) {
+        if is_storing || fetching.wanted.is_empty() || fetching.last_sent.is_some_and(|at| now < at + PACE) {
             return;
         }
         let seats = std::mem::take(&mut fetching.wanted);
@@ -146,56 +137,40 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn fetch(&self, bulk: bool, lane: Lane) -> Message<'static> {
-        let staged =
-            self.slot.busy.as_ref().and_then(|busy| busy.fetching.staged).map_or(0, |(through, _)| through);
         Message::Fetch(Fetch {
             key: self.slot.key.clone(),
             echo: Echo { asker: self.replica.origin, sent: self.cx.now(), bulk },
             frontier: self.slot.frontier(Point::Merged),
-            position: self.slot.head.position.max(staged),
+            position: self.slot.head.position.max(self.replica.stored_ahead.through(&self.slot.key)),
             lane,
         })
     }
 
-    /// `stored` holds the outcomes that the store has after the asker's position, up to `through`.
-    pub fn serve(&mut self, to: NodeId, fetch: Box<Fetch>, stored: Vec<Kept>, through: u64) {
-        let (slot, page) = (&*self.slot, self.cx.settings.limits.fetched_outcomes);
-        let body = if slot.head.turn <= fetch.frontier.turn {
-            if fetch.frontier.seen.covers(slot.seen()) {
-                Body::Nothing
+    /// `stored` is what the store has been read for, if it has.
+    pub fn serve(&mut self, to: NodeId, fetch: Box<Fetch>, stored: Option<Run>) {
+        let is_ahead = self.slot.head.turn > fetch.frontier.turn;
+        let has_news = is_ahead || !fetch.frontier.seen.covers(self.slot.seen());
+        if has_news && self.is_still_sending(to, fetch.lane) {
+            return;
+        }
+        let body = if is_ahead {
+            let Some(run) = self.outcomes_after(fetch.position, stored) else {
+                return self.read_history(to, fetch);
+            };
+            if run.through < self.slot.head.position {
+                Body::Outcomes(run)
+            } else if self.would_be_turned_away(to) {
+                return;
             } else {
-                Body::Delta(self.cx.bytes(|out| slot.object.unagreed(out)))
+                let object = self.cx.bytes(|out| self.slot.object.encode(out));
+                Body::Whole { head: self.slot.head.clone(), object, after: run.after, outcomes: run.outcomes }
             }
-        } else if stored.len() >= page {
-            Body::Outcomes(stored)
-        } else if slot.history.needs_store_beyond(fetch.position.max(through), self.cx.expiry.horizon()) {
-            let work = Work::History { to, fetch, through: slot.history.stored_through, most: page };
-            return self.cx.outbox.run(Job { shard: self.replica.id, work });
+        } else if has_news {
+            Body::Delta(self.cx.bytes(|out| self.slot.object.unagreed(out)))
         } else {
-            let mut outcomes = stored;
-            let known = outcomes.last().map_or(fetch.position, |kept| kept.outcome.position);
-            outcomes.extend(
-                slot.history
-                    .recent
-                    .iter()
-                    .filter(|kept| kept.outcome.position > known)
-                    .take(page + 1)
-                    .cloned(),
-            );
-            if outcomes.len() > page {
-                outcomes.truncate(page);
-                Body::Outcomes(outcomes)
-            } else {
-                let object = self.cx.bytes(|out| slot.object.encode(out));
-                Body::Whole { head: slot.head.clone(), object, after: fetch.position, outcomes }
-            }
+            Body::Nothing
         };
-        let large = match &body {
-            Body::Nothing => false,
-            Body::Delta(delta) => delta.len() > LARGE,
-            Body::Whole { object, outcomes, .. } => object.len() + outcomes.len() * 64 > LARGE,
-            Body::Outcomes(_) => true,
-        };
+        let slot = &*self.slot;
         let mut seen = if matches!(body, Body::Whole { .. }) { self.retired() } else { Seen::default() };
         seen.join(slot.seen());
         let fetched = Fetched {
@@ -208,25 +183,38 @@ impl<O: Object> Visit<'_, O> {
             ids: slot.ids.newest(self.cx, if fetch.echo.bulk { usize::MAX } else { IDS_IN_HASTE }, u32::MAX),
             body,
         };
-        let lane = if large { Lane::Bulk } else { fetch.lane };
         let salvaging = self.awaits_salvage();
-        self.replica.send(self.cx, to, lane, &Message::Fetched { fetched: Box::new(fetched), salvaging });
+        self.replica.send(
+            self.cx,
+            to,
+            fetch.lane,
+            &Message::Fetched { fetched: Box::new(fetched), salvaging },
+        );
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>, salvaging: bool) {
+    /// Whether this peer has yet to take the pages of an earlier answer. If so, reminds it of them.
+    fn is_still_sending(&mut self, to: NodeId, lane: Lane) -> bool {
+        let (uploads, topic) = (&self.cx.outbox.uploads, || Topic::Object(self.slot.key.clone()));
+        let kept =
+            (!uploads.is_empty()).then(|| uploads.announcement(to, self.replica.id, &topic())).flatten();
+        kept.map(|announcement| self.replica.send(self.cx, to, lane, &Message::Paging(announcement)))
+            .is_some()
+    }
+
+    /// Whether it is surely too long to go unpaged, while this peer has enough to take already. It will ask again.
+    fn would_be_turned_away(&self, to: NodeId) -> bool {
+        self.slot.object.heap_bytes() > self.cx.settings.limits.upload_bytes.max(1 << 20)
+            && !self.cx.outbox.uploads.has_room_for(to)
+    }
+
+    pub fn on_fetched(&mut self, from: NodeId, fetched: Box<Fetched>, salvaging: bool) {
         let (echo, server) = (fetched.echo, fetched.server);
-        if let Body::Outcomes(outcomes) = &mut fetched.body {
-            self.cx.counters.history_pages += 1;
-            let work =
-                Work::Stage { key: fetched.key, from, bulk: echo.bulk, outcomes: std::mem::take(outcomes) };
-            return self.cx.outbox.run(Job { shard: self.replica.id, work });
+        if let Body::Outcomes(run) = fetched.body {
+            return self.store_history(from, run);
         }
         if matches!(&fetched.body, Body::Whole { outcomes, .. } if !echo.bulk && self.expects_step_among(outcomes))
         {
-            if let Some(seat) = self.replica.tenancy.seat_of(from) {
-                self.slot.busy().fetching.asked[seat.index()] = None;
-            }
-            return;
+            return self.ask_again_at_once(from);
         }
         let Ok(changed) = self.merge_fetched(&fetched) else { return };
         if let Some(seat) = self.replica.tenancy.seat_of(from).filter(|_| self.slot.busy.is_some()) {
@@ -240,21 +228,13 @@ impl<O: Object> Visit<'_, O> {
         if changed {
             self.replica.write(self.cx, &Record::Fetched(fetched));
         }
-        if echo.bulk {
-            self.pulled(from, server, echo.sent);
-        }
+        self.pulled(from, echo.sent, echo.bulk);
     }
 
-    pub fn on_staged(&mut self, from: NodeId, through: u64, bulk: bool) {
-        let now = self.cx.now();
-        let staged = &mut self.slot.busy().fetching.staged;
-        if staged.is_none_or(|(known, _)| known < through) {
-            *staged = Some((through, now));
-            if let Some(pull) = self.replica.pull.as_mut().filter(|_| bulk) {
-                pull.note_progress(now);
-            }
-            let fetch = self.fetch(bulk, if bulk { Lane::Bulk } else { Lane::Order });
-            self.replica.send(self.cx, from, Lane::Order, &fetch);
+    /// Whoever waits for this peer's answer need not wait for the last question to time out.
+    pub fn ask_again_at_once(&mut self, peer: NodeId) {
+        if let (Some(seat), Some(busy)) = (self.replica.tenancy.seat_of(peer), &mut self.slot.busy) {
+            busy.fetching.asked[seat.index()] = None;
         }
     }
 
@@ -290,6 +270,7 @@ impl<O: Object> Visit<'_, O> {
 
     fn adopt(&mut self, head: &Head, object: O, after: u64, outcomes: &[Kept], horizon: u64) {
         self.cx.counters.objects_adopted += 1;
+        self.replica.stored_ahead.forget_through(&self.slot.key, head.position);
         let slot = &mut *self.slot;
         if after > slot.head.position {
             slot.history.note_stored(after.min(head.position), head.newest_id);

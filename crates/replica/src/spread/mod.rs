@@ -2,14 +2,18 @@
 //!
 //! An [`edit`] is logged, and goes to the peers in its origin's [`stream`]. Replicas compare their
 //! [`progress`] once a second, and one that has fallen behind asks for a [`resend`], or will [`catch_up`]
-//! by asking any peer which objects changed. Objects move by [`fetch`], which also serves a [`read`] whose token is ahead.
+//! by asking any peer for a [`listing`] of the objects that changed. Objects move by [`fetch`], which also serves a
+//! [`read`] whose token is ahead. A long [`history`] goes ahead of its object.
 //! What a fetch brings ahead of every stream is passed on as [`strays`]. What no replica has any more is [`lost`].
 
 pub mod catch_up;
 pub mod edit;
 pub mod fetch;
+pub mod history;
+pub mod listing;
 pub mod lost;
 pub mod progress;
+pub mod pull;
 pub mod read;
 pub mod resend;
 pub mod strays;

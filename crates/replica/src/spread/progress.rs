@@ -21,6 +21,8 @@ pub struct Progress {
     pub have: Seen,
     /// Its objects include every Raft entry up to here.
     pub copied: u64,
+    /// It gets this far by catching up, and needs the entries that follow.
+    pub copying_to: Option<u64>,
     /// The oldest of its own changes that it can send again.
     pub resends_from: Option<Dot>,
     pub lives: Digest,
@@ -50,10 +52,6 @@ pub struct Sources {
     pub copied: u64,
     /// A catch-up has finished since this start.
     pub has_copy: bool,
-    /// A catch-up is needed, and waits for its turn.
-    pub wants_pull: bool,
-    /// Counts catch-ups, so that each tries another source first.
-    pub attempts: usize,
     next_round: Duration,
 }
 
@@ -77,9 +75,11 @@ impl Replica {
     }
 
     pub fn progress(&self) -> Progress {
+        let is_ahead_of_log = self.sources.copied >= self.group.applied().max(1);
         Progress {
             have: self.streams.have(),
             copied: self.copied(),
+            copying_to: self.catch_up.target_index().or(is_ahead_of_log.then_some(self.sources.copied)),
             resends_from: self.sent.oldest(self.origin),
             lives: self.lives.digest(),
             seated: self.tenancy.seat.is_some(),
@@ -138,7 +138,8 @@ impl Replica {
                 self.send(cx, node, Lane::Live, &Message::Progress(Progress { wants_reply, ..mine.clone() }));
             }
         }
-        self.streams.forget_old(cx.now(), self.pull.is_some());
+        self.streams.forget_old(cx.now(), self.catch_up.pull().is_some());
+        self.stored_ahead.forget_old(cx.now());
         self.sent.forget_old(cx.now());
         self.tick_strays(cx);
         self.tick_salvage(cx);

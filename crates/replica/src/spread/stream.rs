@@ -274,6 +274,10 @@ impl<O: Object> Visit<'_, O> {
             self.replica.write(self.cx, &Record::Change(change.clone()));
             self.merge_change(change);
             remove_rare(&mut self.replica.streams.unmerged, &change.dot);
+            // An earlier change of this stream still waits. If that is never merged, no progress will name this one.
+            if change.dot.number > self.replica.streams.have_of(change.dot.origin) {
+                self.note_strays();
+            }
         } else {
             self.cx.counters.changes_delayed += 1;
             self.replica.streams.unmerged.insert(change.dot);

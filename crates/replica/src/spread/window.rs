@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::catch_up::Pull;
+use super::pull::Pull;
 use crate::host::queues::JAMMED;
 
 /// Queueing beyond this would be felt by live requests.
@@ -32,6 +32,7 @@ pub struct Window {
     taken_in_turn: usize,
     listed_in_tick: usize,
     extras_in_tick: usize,
+    last_progress: Duration,
 }
 
 impl Window {
@@ -45,6 +46,7 @@ impl Window {
             taken_in_turn: 0,
             listed_in_tick: 0,
             extras_in_tick: 0,
+            last_progress: Duration::ZERO,
         }
     }
 
@@ -57,7 +59,7 @@ impl Window {
         for pull in pulls {
             self.in_flight += pull.in_flight();
             self.queued += pull.queued();
-            self.listings += usize::from(pull.awaits_listing());
+            self.listings += usize::from(pull.awaits_page());
         }
     }
 
@@ -82,10 +84,26 @@ impl Window {
 
     /// Whether to begin on another shard, with `pulling` under way.
     pub fn admits_another(&self, pulling: usize) -> bool {
-        pulling < MOST_SHARDS
-            && self.queued <= WINDOWS_AHEAD * self.bounds.1
+        pulling < MOST_SHARDS && self.admits_page(usize::MAX) && self.listed_in_tick < LISTED_IN_A_TICK
+    }
+
+    /// Whether a shard with this many objects `queued` may have more listed.
+    pub fn admits_page(&self, queued: usize) -> bool {
+        (queued == 0 || self.queued <= WINDOWS_AHEAD * self.bounds.1)
             && self.listings * OBJECTS_FOR_A_LISTING < self.size as usize
-            && self.listed_in_tick < LISTED_IN_A_TICK
+    }
+
+    pub fn take_page(&mut self) {
+        self.listings += 1;
+    }
+
+    /// When a page or an object last came, for any shard.
+    pub fn last_progress(&self) -> Duration {
+        self.last_progress
+    }
+
+    pub fn note_progress(&mut self, at: Duration) {
+        self.last_progress = self.last_progress.max(at);
     }
 
     /// A shard has begun. Its peer is taken to have as many objects in memory as it has itself.

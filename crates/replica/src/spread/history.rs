@@ -1,0 +1,160 @@
+//! Moving an object's outcomes.
+//!
+//! A replica that lacks an outcome would run a retried operation again. So an object is adopted only with every
+//! outcome up to its position, and outcomes travel in [`Run`]s that say which positions they cover. If they are too
+//! many for one message, the asker stores each run ahead of the object, and then asks for what follows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Object};
+use trellis_mesh::{Lane, NodeId};
+
+use super::fetch::Fetch;
+use crate::disk::job::{Job, Work};
+use crate::object::history::Kept;
+use crate::object::visit::Visit;
+use crate::wire;
+
+/// By then the object has come some other way, or nobody wants it.
+const FORGET_AFTER: Duration = Duration::from_secs(3600);
+
+/// Every unexpired outcome of an object after one position and through another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub after: u64,
+    pub through: u64,
+    pub outcomes: Vec<Kept>,
+}
+
+/// How far outcomes have been stored ahead of their objects, and when. It is kept by the shard, so that a long
+/// history goes on where it stopped, whichever peer serves it and though its object leaves memory in between.
+#[derive(Default)]
+pub struct StoredAhead(BTreeMap<Key, (u64, Duration)>);
+
+impl StoredAhead {
+    pub fn through(&self, key: &Key) -> u64 {
+        self.0.get(key).map_or(0, |(through, _)| *through)
+    }
+
+    pub fn forget_through(&mut self, key: &Key, position: u64) {
+        if self.0.get(key).is_some_and(|(through, _)| *through <= position) {
+            self.0.remove(key);
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Duration) {
+        self.0.retain(|_, (_, at)| now < *at + FORGET_AFTER);
+    }
+}
+
+/// The store's work on one object's outcomes. It keeps the object in memory, and its shard from being erased.
+#[derive(Default)]
+pub struct HistoryJobs {
+    /// The latest fetch of each peer for which a read is under way. A slow store gets no second one.
+    reads: Vec<(NodeId, Box<Fetch>)>,
+    /// A run through this position is being written.
+    write: Option<u64>,
+}
+
+impl HistoryJobs {
+    pub fn is_idle(&self) -> bool {
+        !self.is_reading() && self.write.is_none()
+    }
+
+    pub fn is_reading(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
+    pub fn reads_for(&self, peer: NodeId) -> bool {
+        self.reads.iter().any(|(to, _)| *to == peer)
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    /// As many of the outcomes after `position` as fit in a message. None if the store must be read first.
+    pub fn outcomes_after(&self, position: u64, stored: Option<Run>) -> Option<Run> {
+        let (history, most) = (&self.slot.history, self.cx.settings.limits.history_bytes);
+        let stored = stored.filter(|run| (run.after..run.through).contains(&position));
+        let mut run = stored.unwrap_or(Run { after: position, through: position, outcomes: Vec::new() });
+        run.after = position;
+        run.outcomes.retain(|kept| kept.outcome.position > position);
+        if history.needs_store_beyond(run.through, self.cx.expiry.horizon()) {
+            return (run.through > position).then_some(run);
+        }
+        let mut bytes: usize = run.outcomes.iter().map(wire::size).sum();
+        for kept in
+            &history.recent[history.recent.partition_point(|kept| kept.outcome.position <= run.through)..]
+        {
+            if bytes >= most {
+                return Some(run);
+            }
+            (bytes, run.through) = (bytes + wire::size(kept), kept.outcome.position);
+            run.outcomes.push(kept.clone());
+        }
+        Some(Run { through: run.through.max(self.slot.head.position), ..run })
+    }
+
+    pub fn read_history(&mut self, to: NodeId, fetch: Box<Fetch>) {
+        let (key, after, through) = (self.slot.key.clone(), fetch.position, self.slot.history.stored_through);
+        let reads = &mut self.slot.busy().history_jobs.reads;
+        if let Some((_, earlier)) = reads.iter_mut().find(|(peer, _)| *peer == to) {
+            // A catch-up must still get an answer that it knows for its own.
+            let bulk = earlier.echo.bulk && earlier.echo.asker == fetch.echo.asker;
+            *earlier = fetch;
+            earlier.echo.bulk |= bulk;
+            return;
+        }
+        reads.push((to, fetch));
+        let work =
+            Work::History { key, to, after, through, most_bytes: self.cx.settings.limits.history_bytes };
+        self.cx.outbox.run(Job { shard: self.replica.id, work });
+    }
+
+    pub fn on_history_read(&mut self, to: NodeId, run: Run) {
+        let reads = &mut self.slot.busy().history_jobs.reads;
+        if let Some(at) = reads.iter().position(|(peer, _)| *peer == to) {
+            let (_, fetch) = reads.swap_remove(at);
+            self.serve(to, fetch, Some(run));
+        }
+    }
+
+    /// Whether asking now would only bring the run that is being stored.
+    pub fn is_storing_history(&self) -> bool {
+        self.slot.busy.as_ref().is_some_and(|busy| busy.history_jobs.write > Some(self.slot.head.position))
+    }
+
+    /// Takes a run that answers this replica's own fetch, so it begins where the outcomes here ended.
+    pub fn store_history(&mut self, from: NodeId, run: Run) {
+        let stored = self.replica.stored_ahead.through(&self.slot.key).max(self.slot.history.stored_through);
+        if run.through <= stored.max(self.slot.head.position) || self.slot.busy().history_jobs.write.is_some()
+        {
+            return;
+        }
+        self.cx.counters.history_pages += 1;
+        self.slot.busy().history_jobs.write = Some(run.through);
+        // The adopted object will say that the store has everything before its last run. So the outcomes that are
+        // only in memory must go there too, or a peer that is served from the store would never get them.
+        let own = self.slot.history.recent.iter().filter(|kept| kept.outcome.position > stored).cloned();
+        let theirs = run.outcomes.into_iter().filter(|kept| kept.outcome.position > self.slot.head.position);
+        let (key, outcomes) = (self.slot.key.clone(), own.chain(theirs).collect());
+        let work = Work::Stage { key, from, through: run.through, outcomes };
+        self.cx.outbox.run(Job { shard: self.replica.id, work });
+    }
+
+    /// Goes on only for a catch-up or a request that still waits. Whoever wants the object next begins from here.
+    pub fn on_staged(&mut self, from: NodeId, through: u64) {
+        self.slot.busy().history_jobs.write = None;
+        if through > self.slot.head.position {
+            self.replica.stored_ahead.0.insert(self.slot.key.clone(), (through, self.cx.now()));
+        }
+        if self.is_being_pulled() {
+            self.pull_further();
+        }
+        if self.slot.busy().has_waiters() {
+            let fetch = self.fetch(false, Lane::Order);
+            self.replica.send(self.cx, from, Lane::Order, &fetch);
+        }
+    }
+}

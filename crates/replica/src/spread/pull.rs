@@ -1,0 +1,352 @@
+//! One catch-up's account of what is listed, what is asked for, and what is done.
+//!
+//! It concludes only from pages that follow each other without a gap to the end of one listing, and only once this
+//! replica covers every object on them. Nothing here expires: an answer counts however late it comes, and a
+//! question is put again only when a later one has come back before it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use trellis_lattice::{Key, Origin};
+use trellis_mesh::NodeId;
+
+use super::listing::{Cursor, Heading, KeyRange, ListingId, Mark, Page, Pass, Query, Scope, Summary};
+use crate::host::queues::poll_after;
+
+/// What a catch-up is to copy, or what is left of one that was broken off.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Goal {
+    pub keys: KeyRange,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// What has changed. The objects before `keys` have been brought up to this mark by earlier sources.
+    Changes(Option<Mark>),
+    /// Every object, whatever this replica is believed to have.
+    Everything,
+}
+
+impl Goal {
+    pub fn whole_shard() -> Self {
+        Self { keys: KeyRange::default(), kind: Kind::Changes(None) }
+    }
+}
+
+/// Objects that are edited here too come first. They are few, and they are the ones on which a claim made here
+/// would meet an edit that it lacks, and need a second round trip.
+#[derive(Clone, Copy)]
+pub enum Need {
+    Soon,
+    Someday,
+}
+
+pub struct Pull {
+    id: u64,
+    source: NodeId,
+    goal: Goal,
+    since: Mark,
+    listing: Option<(ListingId, Heading)>,
+    /// Every object before this has been named. None once all have.
+    next_page: Option<Cursor>,
+    page_asked: Option<Duration>,
+    /// By [`Need`].
+    queues: [VecDeque<Summary>; 2],
+    in_flight: BTreeMap<Key, InFlight>,
+    polled: Duration,
+    heard: Duration,
+}
+
+struct InFlight {
+    summary: Summary,
+    /// None while it waits for this replica's own store.
+    asked: Option<Duration>,
+}
+
+/// The source has started again, or forgotten the listing. What is left must come from another listing.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Broken;
+
+impl Pull {
+    /// `since` is how far this replica has come.
+    pub fn new(id: u64, source: NodeId, goal: Goal, since: Mark, now: Duration) -> Self {
+        Self {
+            id,
+            source,
+            since,
+            listing: None,
+            next_page: Some(Cursor { pass: Pass::Memory, key: goal.keys.start.clone() }),
+            page_asked: None,
+            queues: Default::default(),
+            in_flight: BTreeMap::new(),
+            polled: now,
+            heard: now,
+            goal,
+        }
+    }
+
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn source(&self) -> NodeId {
+        self.source
+    }
+
+    pub fn goal(&self) -> &Goal {
+        &self.goal
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    pub fn queued(&self) -> usize {
+        self.queues.iter().map(VecDeque::len).sum()
+    }
+
+    pub fn awaits_page(&self) -> bool {
+        self.page_asked.is_some()
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.next_page.is_none()
+    }
+
+    /// How far its source had come, once the first page has said.
+    pub fn target(&self) -> Option<&Mark> {
+        self.listing.as_ref().map(|(_, heading)| &heading.to)
+    }
+
+    /// The question for the next page, unless that is on its way.
+    pub fn ask_for_page(&mut self, now: Duration) -> Option<Query> {
+        let next = self.next_page.clone().filter(|_| self.page_asked.is_none())?;
+        self.page_asked = Some(now);
+        if self.listing.is_some() {
+            return Some(Query::Page(next));
+        }
+        let since = matches!(self.goal.kind, Kind::Changes(_)).then(|| self.since.clone());
+        Some(Query::Begin(Scope { keys: self.goal.keys.clone(), since }))
+    }
+
+    /// Says whether it was the next page.
+    pub fn take_page(
+        &mut self,
+        now: Duration,
+        page: Page,
+        need: impl Fn(&Key) -> Need,
+    ) -> Result<bool, Broken> {
+        self.heard = now;
+        if self.next_page.as_ref() != Some(&page.from) {
+            return Ok(false);
+        }
+        self.listing = self.listing.take().or(page.heading.map(|heading| (page.listing, heading)));
+        let is_ours = self.listing.as_ref().is_some_and(|(listing, _)| *listing == page.listing);
+        if !is_ours || page.next.as_ref().is_some_and(|next| *next <= page.from) {
+            return Err(Broken);
+        }
+        for summary in page.objects {
+            self.queues[need(&summary.key) as usize].push_back(summary);
+        }
+        (self.next_page, self.page_asked) = (page.next, None);
+        Ok(true)
+    }
+
+    /// Takes the next object in hand.
+    pub fn start(&mut self, need: Need) -> Option<Key> {
+        let queue = &mut self.queues[need as usize];
+        let key =
+            queue.front().map(|next| next.key.clone()).filter(|key| !self.in_flight.contains_key(key))?;
+        self.in_flight.insert(key.clone(), InFlight { summary: queue.pop_front()?, asked: None });
+        Some(key)
+    }
+
+    /// What an object that is in hand must cover.
+    pub fn wanted(&self, key: &Key) -> Option<&Summary> {
+        self.in_flight.get(key).map(|it| &it.summary)
+    }
+
+    pub fn note_asked(&mut self, key: &Key, now: Duration) {
+        self.in_flight.get_mut(key).into_iter().for_each(|it| it.asked = Some(now));
+    }
+
+    pub fn note_answer(&mut self, now: Duration) {
+        self.heard = now;
+    }
+
+    /// This replica now covers the object's summary.
+    pub fn note_done(&mut self, key: &Key) {
+        self.in_flight.remove(key);
+    }
+
+    /// When the oldest question was put that has no answer yet.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.in_flight.values().filter_map(|it| it.asked).chain(self.page_asked).min()
+    }
+
+    /// How long the source has said nothing at all, though it was asked.
+    pub fn silence(&self, now: Duration) -> Duration {
+        self.waiting_since().map_or(Duration::ZERO, |since| now - since.max(self.heard))
+    }
+
+    /// A poll, if an answer is overdue, or the source has not been told for `keep_alive` that more pages are wanted.
+    pub fn poll(&mut self, now: Duration, round_trip: Duration, keep_alive: Duration) -> Option<Query> {
+        let due = match self.waiting_since() {
+            Some(since) => self.polled.max(since) + poll_after(now - since, round_trip),
+            None => self.next_page.as_ref().map(|_| self.polled + keep_alive)?,
+        };
+        (now >= due).then(|| {
+            self.polled = now;
+            Query::Poll(now)
+        })
+    }
+
+    /// Checks that a poll was answered by the incarnation that lists. Another may have an older disk.
+    pub fn note_poll(&mut self, now: Duration, server: Origin) -> Result<(), Broken> {
+        self.heard = now;
+        if self.listing.as_ref().is_none_or(|(listing, _)| listing.server == server) {
+            Ok(())
+        } else {
+            Err(Broken)
+        }
+    }
+
+    /// The page that was asked for before this time will not come.
+    pub fn page_lost_before(&mut self, time: Duration) {
+        self.page_asked.take_if(|asked| *asked < time);
+    }
+
+    /// The objects that were asked for before this time will not come, unless they are `arriving` in pages.
+    pub fn objects_lost_before(&mut self, time: Duration, arriving: impl Fn(&Key) -> bool) -> Vec<Key> {
+        let lost = self.in_flight.iter_mut().filter_map(|(key, it)| {
+            it.asked.take_if(|asked| *asked < time && !arriving(key)).map(|_| key.clone())
+        });
+        lost.collect()
+    }
+
+    /// Puts back whatever is in hand, to go on when the source is in reach again.
+    pub fn pause(&mut self) {
+        for (_, it) in std::mem::take(&mut self.in_flight).into_iter().rev() {
+            self.queues[Need::Soon as usize].push_front(it.summary);
+        }
+        self.page_asked = None;
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.is_listed() && self.queued() == 0 && self.in_flight.is_empty()
+    }
+
+    /// What the objects have that lie before everything that is still to do. For a finished one, that is all of them.
+    pub fn reached(&self) -> Option<Mark> {
+        let (Kind::Changes(earlier), Some(to)) = (&self.goal.kind, self.target()) else { return None };
+        Some(earlier.as_ref().map_or_else(|| to.clone(), |earlier| earlier.meet(to)))
+    }
+
+    /// What another source would have to add. The keys before the first unfinished one are not listed again.
+    pub fn rest(&self) -> Goal {
+        let Some((_, heading)) = &self.listing else { return self.goal.clone() };
+        let unlisted = self.next_page.as_ref().map(|next| match next.pass == heading.last_pass {
+            true => &next.key[..],
+            false => &self.goal.keys.start[..],
+        });
+        let named = self.queues.iter().flatten().chain(self.in_flight.values().map(|it| &it.summary));
+        let first = named.map(|summary| summary.key.as_bytes()).chain(unlisted).min();
+        let Some(start) = first.filter(|first| **first > *self.goal.keys.start) else {
+            return self.goal.clone();
+        };
+        let kind = self.reached().map_or(Kind::Everything, |reached| Kind::Changes(Some(reached)));
+        Goal { keys: KeyRange { start: start.to_vec(), end: self.goal.keys.end.clone() }, kind }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Frontier;
+
+    const LISTING: ListingId = ListingId { server: Origin(7), number: 1 };
+    const NOW: Duration = Duration::from_secs(1);
+
+    fn key(name: &str) -> Key {
+        Key::from_bytes(name.as_bytes()).expect("it is text")
+    }
+
+    fn at(pass: Pass, key: &str) -> Cursor {
+        Cursor { pass, key: key.into() }
+    }
+
+    fn page(from: Cursor, names: &[&str], next: Option<Cursor>) -> Page {
+        let summary =
+            |name| Summary { key: key(name), frontier: Frontier::default(), index: 0, fresh_ids: false };
+        let heading = Some(Heading { to: Mark { index: 9, ..Mark::default() }, last_pass: Pass::Store });
+        Page { listing: LISTING, heading, from, next, objects: names.iter().copied().map(summary).collect() }
+    }
+
+    fn take(pull: &mut Pull, page: Page) -> Result<bool, Broken> {
+        pull.take_page(NOW, page, |_| Need::Soon)
+    }
+
+    /// Has had the first pass, which named "m", and the store's objects before "d", which are "a" and "c".
+    fn halfway(goal: Goal) -> Pull {
+        let mut pull = Pull::new(1, NodeId(1), goal, Mark::default(), Duration::ZERO);
+        assert_eq!(take(&mut pull, page(at(Pass::Memory, ""), &["m"], Some(at(Pass::Store, "")))), Ok(true));
+        assert_eq!(
+            take(&mut pull, page(at(Pass::Store, ""), &["a", "c"], Some(at(Pass::Store, "d")))),
+            Ok(true)
+        );
+        pull
+    }
+
+    fn finish_objects(pull: &mut Pull, count: usize) {
+        for _ in 0..count {
+            let key = pull.start(Need::Soon).expect("one is queued");
+            pull.note_done(&key);
+        }
+    }
+
+    #[test]
+    fn a_last_page_after_a_gap_concludes_nothing() {
+        let mut pull = halfway(Goal::whole_shard());
+        finish_objects(&mut pull, 3);
+        assert_eq!(take(&mut pull, page(at(Pass::Store, "x"), &[], None)), Ok(false));
+        assert!(!pull.is_done());
+        assert_eq!(take(&mut pull, page(at(Pass::Store, "d"), &[], None)), Ok(true));
+        assert!(pull.is_done());
+    }
+
+    #[test]
+    fn a_page_or_a_poll_from_another_incarnation_breaks_it() {
+        let listing = ListingId { server: Origin(8), ..LISTING };
+        let mut pull = halfway(Goal::whole_shard());
+        assert_eq!(take(&mut pull, Page { listing, ..page(at(Pass::Store, "d"), &[], None) }), Err(Broken));
+        assert_eq!((pull.note_poll(NOW, Origin(8)), pull.is_listed()), (Err(Broken), false));
+    }
+
+    #[test]
+    fn another_source_goes_on_from_the_first_unfinished_key_and_only_what_both_had_is_concluded() {
+        let mut pull = halfway(Goal { kind: Kind::Changes(Some(Mark::default())), ..Goal::whole_shard() });
+        finish_objects(&mut pull, 2);
+        assert_eq!(pull.rest().keys.start, b"c");
+        finish_objects(&mut pull, 1);
+        let keys = KeyRange { start: "d".into(), end: None };
+        assert_eq!(pull.rest(), Goal { keys, kind: Kind::Changes(Some(Mark::default())) });
+    }
+
+    #[test]
+    fn the_first_of_two_passes_covers_no_key() {
+        let mut pull = Pull::new(1, NodeId(1), Goal::whole_shard(), Mark::default(), Duration::ZERO);
+        assert_eq!(take(&mut pull, page(at(Pass::Memory, ""), &[], Some(at(Pass::Memory, "q")))), Ok(true));
+        assert_eq!(pull.rest(), Goal::whole_shard());
+    }
+
+    #[test]
+    fn only_what_was_asked_before_a_poll_is_lost_by_its_echo() {
+        let mut pull = halfway(Goal::whole_shard());
+        for asked in [NOW, NOW, 3 * NOW] {
+            let key = pull.start(Need::Soon).expect("one is queued");
+            pull.note_asked(&key, asked);
+        }
+        assert_eq!(pull.objects_lost_before(2 * NOW, |arriving| *arriving == key("m")), [key("a")]);
+    }
+}
