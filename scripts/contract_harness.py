@@ -28,8 +28,8 @@ def trellis(*words):
 def alone(name, *flags, before=lambda flags: None):
     """A cluster of one node. Gives its HTTP address."""
     port = random.randrange(20_000, 30_000)
-    addresses = ",".join(f"127.0.0.1:{port + n}" for n in range(3))
-    flags = [f"--cluster={name}", f"--data={FOLDER / name}", "--name=one", f"--member=one,here,{addresses}", *flags]
+    addresses = [f"--listen-{kind}=127.0.0.1:{port + n}" for n, kind in enumerate(["http", "grpc", "peer"])]
+    flags = [f"--cluster={name}", f"--data={FOLDER / name}", "--name=one", *addresses, *flags]
     before(flags)
     running = subprocess.Popen([TRELLIS, "serve", *flags], stderr=subprocess.DEVNULL)
     try:

@@ -1,5 +1,6 @@
 """A cluster of one node with TLS and credentials, set up as an operator would."""
 
+import pathlib
 import socket
 import ssl
 import subprocess
@@ -26,7 +27,9 @@ class SecuredNode:
         """
         command = [BUILT / "trellis", "serve", *flags.split()]
         self._process = subprocess.Popen(command, cwd=self._folder.name, env={"TRELLIS_LOG": "error"})
-        eventually("the secured node is ready", self._is_ready)
+        eventually("the secured node is live", lambda: self._passes("/livez"))
+        (pathlib.Path(self._folder.name) / "admin").write_text(self.credential("admin"))
+        self._run("init", "--nodes", grpc, "--ca", "certs/ca.crt", "--credential-file", "admin")
 
     def credential(self, *words):
         return self._run("credential", *words, "--secret-file", "certs/secret")
@@ -36,12 +39,12 @@ class SecuredNode:
         self._process.wait()
         self._folder.cleanup()
 
-    def _is_ready(self):
+    def _passes(self, probe):
         assert self._process.poll() is None, "the secured node has ended"
         tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.ca_file))
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
         try:
-            opener.open(f"https://{self.member['http']}/readyz/ordered", timeout=PATIENCE).close()
+            opener.open(f"https://{self.member['http']}{probe}", timeout=PATIENCE).close()
         except OSError:
             return False
         return True

@@ -48,6 +48,7 @@ impl Cluster {
                 index: 0,
                 hosts: 1,
                 regions,
+                founder: true,
                 seed: node as u64,
                 cache_bytes: 1 << 20,
                 checkpoint_every: Duration::from_secs(1),

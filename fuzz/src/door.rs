@@ -11,7 +11,7 @@ use crate::render::Renderer;
 use crate::token::Seal;
 
 pub fn seal() -> Seal {
-    Seal::new(&[1; 16])
+    Seal::new(&[1; 16], &Default::default())
 }
 
 pub fn check(request: &request::Call) -> Option<Call> {

@@ -24,7 +24,7 @@ use trellis_replica::store::Row;
 use crate::Progress;
 use crate::stream::{self, Contents, Destination};
 
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
 const SUMS: &str = "SHA256SUMS";
 const SHARDS: &str = "shards";
@@ -36,6 +36,10 @@ const MOST_SMALL_FILE_BYTES: u64 = 64 << 20;
 pub struct Manifest {
     pub format: u32,
     pub cluster: String,
+    #[serde(default)]
+    pub cluster_id: String,
+    #[serde(default)]
+    pub founders: Vec<String>,
     pub shards: u32,
     /// It holds all that was acknowledged before this, except perhaps by the regions in `unheard`.
     pub began_unix_seconds: u32,
@@ -82,6 +86,13 @@ impl Archive {
         &self.manifest
     }
 
+    /// The same for every copy of this backup, and for no other.
+    pub fn digest(&self) -> u128 {
+        let sums: String = self.sums.values().map(String::as_str).collect();
+        let digest = digest::digest(&SHA256, sums.as_bytes());
+        u128::from_le_bytes(*digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+
     /// Reads every shard just as a restore would.
     pub fn verify(&self, progress: Progress) -> Result<()> {
         let verify = |shard| self.read(ShardId(shard), 1, |_| Ok(())).inspect(progress);
@@ -102,7 +113,7 @@ impl Archive {
     ) -> Result<Contents> {
         let name = file_of(shard);
         let path = self.folder.join(&name);
-        // If nodes are restored from different backups by mistake, those with the later one are simply ahead.
+        // Any index above zero would do, so long as every node that restores this backup takes the same.
         let index = u64::from(self.manifest.began_unix_seconds) + 1;
         let to = Destination { shard, shards: self.manifest.shards, regions, index };
         let mut failed_store = None;

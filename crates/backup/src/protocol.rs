@@ -16,6 +16,8 @@ pub const LACKS_HEADER: &str = "trellis-lacks";
 #[derive(Serialize, Deserialize)]
 pub struct Survey {
     pub cluster: String,
+    pub cluster_id: String,
+    pub founders: Vec<String>,
     pub node: NodeId,
     pub shards: u32,
     /// Their names and regions. The map that the backup goes by may be too old to name them all.

@@ -59,7 +59,10 @@ struct Copier<'a> {
 pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manifest> {
     let began_unix_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
     let (nodes, mut unheard) = survey_all(source)?;
-    let (cluster, shards) = (nodes[0].survey.cluster.clone(), nodes[0].survey.shards);
+    let first = &nodes[0].survey;
+    let (cluster, cluster_id, founders) =
+        (first.cluster.clone(), first.cluster_id.clone(), first.founders.clone());
+    let shards = first.shards;
     let http = Http::new(source.access, COPY_PATIENCE)?;
     let copier = Copier { source, http, nodes, draft: Draft::create(folder)? };
     let copy = |shard| {
@@ -73,7 +76,16 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
     let lacking = copier.nodes.iter().filter(|node| lacking.contains(&node.survey.node));
     unheard.extend(lacking.map(|node| node.member.region.clone()));
     let contents = copies.iter().map(|copied| copied.contents).sum();
-    let manifest = Manifest { format: FORMAT, cluster, shards, began_unix_seconds, unheard, contents };
+    let manifest = Manifest {
+        format: FORMAT,
+        cluster,
+        cluster_id,
+        founders,
+        shards,
+        began_unix_seconds,
+        unheard,
+        contents,
+    };
     copier.draft.finish(&manifest, copies.into_iter().map(|copied| copied.sum))?;
     Ok(manifest)
 }
@@ -116,7 +128,12 @@ fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<St
     let first = &nodes.first().ok_or(failure).context("no node of the cluster could be surveyed")?.survey;
     let names: BTreeSet<_> = source.members.iter().map(|member| &member.name).collect();
     for Surveyed { member, survey, .. } in &nodes {
-        ensure!(survey.cluster == first.cluster, "{} is of another cluster, {}", member.http, survey.cluster);
+        ensure!(
+            survey.cluster_id == first.cluster_id,
+            "{} is of another cluster than {}; stop it",
+            member.http,
+            nodes[0].member.http
+        );
         let unasked = survey.neighbours.iter().filter(|(name, _)| !names.contains(name));
         unheard.extend(unasked.map(|(_, region)| region.clone()));
         let away = survey.awaited.iter().filter(|(away, _)| nodes.iter().all(|it| it.survey.node != *away));

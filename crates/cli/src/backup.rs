@@ -72,7 +72,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     showing("restoring", restore.shards.len(), |progress| restore.write(progress))?;
     println!("{} has its {} shards of {}", config.name, restore.shards.len(), describe(archive.manifest()));
     if config.members.len() > 1 {
-        println!("Restore the other founders too, then start them all.");
+        println!("Restore the other founders too, then start them all. They need no `trellis init`.");
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 
 mod admin;
 mod backup;
+mod init;
 mod members;
 mod security;
 mod status;
@@ -32,6 +33,8 @@ enum Command {
     Demo(trellis_demo::DemoArgs),
     /// Run one node
     Serve(Box<trellis_node::ServeArgs>),
+    /// Found a cluster of the configured members, once, when all of them are running
+    Init(init::InitArgs),
     #[command(flatten)]
     Verb(verbs::Verb),
     /// Show how each node is doing
@@ -59,6 +62,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(args) => trellis_demo::demo(args)?,
         Command::Serve(args) => trellis_node::serve(*args)?,
+        Command::Init(args) => init::run(args)?,
         Command::Verb(verb) => return verb.run(),
         Command::Status(args) => return status::run(args),
         Command::Node(command) => members::run(command)?,

@@ -42,7 +42,7 @@ pub use error::Error;
 pub use operation::Operation;
 pub use options::{Attempt, Observer, Options};
 pub use pipeline::{Finished, Pipeline, Submission};
-pub use routing::{Route, fetch_map};
+pub use routing::{Route, fetch_map, init};
 pub use session::Session;
 pub use tokens::{Sent, Tokens};
 pub use trellis_api as api;

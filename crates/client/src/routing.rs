@@ -59,6 +59,12 @@ pub async fn fetch_map(addresses: &[impl AsRef<str>], access: &Access) -> Result
     })
 }
 
+/// Founds the cluster of the node at this gRPC address. If it fails with `unknown`, call it again.
+pub async fn init(address: &str, access: &Access) -> Result<trellis_api::Founded, trellis_api::Error> {
+    let mut cluster = ClusterClient::new(dial(address, access).await?);
+    Ok(cluster.init(trellis_api::InitRequest {}).await?.into_inner())
+}
+
 async fn ask_for_map(channel: Channel) -> Result<Map, tonic::Status> {
     let answer = tokio::time::timeout(MAP_TIMEOUT, ClusterClient::new(channel).get_map(MapRequest {})).await;
     Ok(answer.map_err(|_| tonic::Status::unavailable("no node answered in time"))??.into_inner())

@@ -12,8 +12,15 @@ use crate::{BadName, ClusterMap, Member, Standing};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// A new member, or new addresses for the member of this name.
+    /// A new member. Under the name of one that was removed it only gets a number, and stays out until readmitted.
     Join(Member),
+    /// An empty disk at another address takes a member's name, under a number of its own. The old disk may still
+    /// exist, with edits that no other has, so its node is renamed and dismissed, and hands over if it returns.
+    Replace { node: NodeId, by: Member },
+    /// A node, removed or not, is now at the addresses of `at`.
+    Readdress { node: NodeId, at: Member },
+    /// A number outside the cluster, with which a second copy of a node can hand over its edits.
+    Retire(Member),
     /// Takes back a node that is leaving or was removed.
     Readmit(NodeId),
     /// Removes a node that is there to hand over.
@@ -48,7 +55,7 @@ pub enum Refusal {
         "{0} is still being replaced; wait until `trellis status` no longer lists it, or choose another name"
     )]
     BeingReplaced(String),
-    #[error("the disk of {0} was declared destroyed; join with an empty data folder instead")]
+    #[error("the disk of {0} was declared destroyed; start it on an empty data folder first")]
     Destroyed(String),
     #[error(
         "{name} is the last active node in {region}, and every list needs a replica there; add another first"
@@ -66,6 +73,9 @@ impl ClusterMap {
     pub fn apply(&mut self, change: &Change) -> Result<bool, Refusal> {
         let node = match *change {
             Change::Join(ref member) => return self.join(member),
+            Change::Replace { node, ref by } => return self.replace(node, by),
+            Change::Readdress { node, ref at } => return self.readdress(node, at),
+            Change::Retire(ref member) => return self.retire(member),
             Change::Readmit(node) | Change::Leave(node) | Change::Lose(node) | Change::Return(node) => node,
             Change::Dismiss { node, .. } => node,
         };
@@ -82,10 +92,11 @@ impl ClusterMap {
                 Standing::Active
             }
             (Change::Readmit(_), _) | (Change::Return(_), Standing::Lost) => Standing::Active,
-            (_, Standing::Removed | Standing::Dismissed) | (Change::Return(_) | Change::Join(_), _) => before,
+            (_, Standing::Removed | Standing::Dismissed) => before,
             (Change::Leave(_), _) => Standing::Leaving,
             (Change::Dismiss { .. }, _) | (Change::Lose(_), Standing::Leaving) => Standing::Dismissed,
             (Change::Lose(_), _) => Standing::Lost,
+            _ => before,
         };
         let seat = self.seat_of(node).ok_or(Refusal::NoSuchNode)?;
         if after != Standing::Active && self.active(seat) == [node] {
@@ -119,28 +130,82 @@ impl ClusterMap {
     }
 
     fn join(&mut self, member: &Member) -> Result<bool, Refusal> {
+        let seat = self.seat_for(member)?;
+        if self.number_at_address(member).is_some_and(|node| self.seat_of(node) == Some(seat)) {
+            return Ok(false);
+        }
+        self.check_vacant(member, None)?;
+        let was_removed = self.node_once_named(&member.name).is_some();
+        let node = self.new_number()?;
+        if was_removed {
+            self.former.push((node, member.clone()));
+        } else {
+            self.members.insert(node, member.clone());
+            self.plan(seat);
+        }
+        Ok(true)
+    }
+
+    fn replace(&mut self, old: NodeId, member: &Member) -> Result<bool, Refusal> {
+        let seat = self.seat_for(member)?;
+        if self.node_named(&member.name) != Some(old) {
+            return Ok(false);
+        }
+        self.check_vacant(member, Some(old).filter(|&old| self.seat_of(old) == Some(seat)))?;
+        // An operator has removed the name, and no new machine may undo that.
+        if matches!(self.standing(old), Standing::Leaving | Standing::Dismissed) {
+            return Err(Refusal::BeingReplaced(member.name.clone()));
+        }
+        let node = self.new_number()?;
+        self.members.entry(old).and_modify(|it| it.name = it.name_with(&format!("old-{}", old.0)));
+        self.members.insert(node, member.clone());
+        self.set_standing(old, seat, Standing::Dismissed);
+        Ok(true)
+    }
+
+    /// Two nodes may have swapped addresses, so one that is taken is no obstacle.
+    fn readdress(&mut self, node: NodeId, at: &Member) -> Result<bool, Refusal> {
+        at.validate()?;
+        let former = self.former.iter_mut().find(|(id, _)| *id == node).map(|(_, member)| member);
+        let member = self.members.get_mut(&node).or(former).ok_or(Refusal::NoSuchNode)?;
+        let moved = Member { name: member.name.clone(), region: member.region.clone(), ..at.clone() };
+        Ok(std::mem::replace(member, moved.clone()) != moved)
+    }
+
+    fn retire(&mut self, member: &Member) -> Result<bool, Refusal> {
+        self.seat_for(member)?;
+        if self.node_once_named(&member.name).is_some() {
+            return Ok(false);
+        }
+        let node = self.new_number()?;
+        self.former.push((node, member.clone()));
+        Ok(true)
+    }
+
+    fn seat_for(&self, member: &Member) -> Result<Seat, Refusal> {
         member.validate()?;
-        let seat = self.seat_named(&member.region).ok_or_else(|| Refusal::NoSuchRegion {
+        self.seat_named(&member.region).ok_or_else(|| Refusal::NoSuchRegion {
             region: member.region.clone(),
             known: self.regions.join(", "),
-        })?;
-        let namesake = self.node_named(&member.name).filter(|&node| self.seat_of(node) == Some(seat));
-        self.check_vacant(member, namesake)?;
-        match namesake {
-            Some(node) if self.standing(node) == Standing::Dismissed => {
-                Err(Refusal::BeingReplaced(member.name.clone()))
-            }
-            Some(node) => Ok(self.members.insert(node, member.clone()).as_ref() != Some(member)),
-            // A new tenant learns what was decided from the other seats, and here there are none.
-            None if self.regions.len() == 1 => Err(Refusal::OneRegion),
-            None => {
-                let node = NodeId(self.next_id);
-                self.next_id = self.next_id.checked_add(1).ok_or(Refusal::OutOfNumbers)?;
-                self.members.insert(node, member.clone());
-                self.plan(seat);
-                Ok(true)
-            }
+        })
+    }
+
+    fn new_number(&mut self) -> Result<NodeId, Refusal> {
+        // A new tenant learns what was decided from the other seats, and here there are none.
+        if self.regions.len() == 1 {
+            return Err(Refusal::OneRegion);
         }
+        let node = NodeId(self.next_id);
+        self.next_id = self.next_id.checked_add(1).ok_or(Refusal::OutOfNumbers)?;
+        Ok(node)
+    }
+
+    /// What makes the map agree with a node that is running as `me`, if anything should.
+    pub fn correction(&self, node: NodeId, me: &Member) -> Option<Change> {
+        if !self.member(node)?.has_addresses_of(me) {
+            return Some(Change::Readdress { node, at: me.clone() });
+        }
+        (self.standing(node) == Standing::Lost).then_some(Change::Return(node))
     }
 
     fn check_vacant(&self, member: &Member, except: Option<NodeId>) -> Result<(), Refusal> {

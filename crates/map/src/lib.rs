@@ -1,25 +1,36 @@
 //! The cluster map: who the members are, who holds each shard's seat in each region, and how that changes.
 //!
-//! Everything here is a pure function from one map to the next. Storing a map, handing it on and deciding who
-//! is dead are the node's business.
+//! Nothing here does I/O. Storing a map, handing it on and asking who is there are the node's business.
 //!
 //! | File | Its idea |
 //! |---|---|
 //! | `map` | The map itself, and its bytes |
+//! | `founding` | A cluster's id, and when one may be drawn |
+//! | `folder` | Whether a node may start on a data folder, and how an empty one gets its number |
+//! | `introduction` | What processes tell each other of who they are |
 //! | `member` | A member, and how it stands |
 //! | `change` | Joins and removals, and why one may be refused |
 //! | `plan` | Where a region's shards ought to be |
 //! | `moves` | Getting them there, a step at a time |
+//! | `silence` | When a silent node is given up |
 //! | `routes` | Whom a node watches, tells of a new map, and passes requests to |
 
 mod change;
+mod folder;
+mod founding;
+mod introduction;
 mod map;
 mod member;
 mod moves;
 mod plan;
 mod routes;
+mod silence;
 
 pub use change::{Change, Refusal};
+pub use folder::{Entry, Folder, History, Intent, Place, Unfit, Way};
+pub use founding::{BackupId, Charter, ClusterId, DiskId, Obstacle, Shape};
+pub use introduction::{Introduction, Role, prevailing_cluster};
 pub use map::{ClusterMap, MalformedMap};
 pub use member::{BadName, Member, Standing, check_name};
 pub use moves::{Progress, Share};
+pub use silence::Silences;

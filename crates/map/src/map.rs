@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
 use trellis_replica::{Seat, Seats, ShardId, Tenant};
 
-use crate::{Member, Standing};
+use crate::{Charter, Member, Shape, Standing};
 
 /// Far more than 65,536 shards on as many nodes would take.
 const MOST_BYTES: u64 = 64 << 20;
@@ -14,6 +14,7 @@ const COMPRESSION_LEVEL: i32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
+    pub charter: Charter,
     pub epoch: u64,
     /// In the order of the seats.
     pub regions: Vec<String>,
@@ -40,7 +41,7 @@ pub struct ClusterMap {
 pub struct MalformedMap;
 
 impl ClusterMap {
-    /// The first map. The nodes of a region take consecutive ranges of shards, so that each shares its shards
+    /// The first map, but for its id: see [`Self::found_by_survey`]. The nodes of a region take consecutive ranges of shards, so that each shares its shards
     /// with only one or two nodes of every other region.
     pub fn found(founders: &[Member], shards: u32) -> Self {
         let members: BTreeMap<_, _> = (0..u16::MAX).map(NodeId).zip(founders.iter().cloned()).collect();
@@ -57,6 +58,7 @@ impl ClusterMap {
         let wanted: Vec<Vec<NodeId>> = regions.iter().map(|(_, nodes)| ranges(nodes)).collect();
         let tenants = |shard: usize| wanted.iter().map(|region| Tenant::founder(region[shard])).collect();
         Self {
+            charter: Charter { shape: Shape::of(founders, shards as u32), ..Charter::default() },
             epoch: 0,
             shards: (0..shards).map(tenants).collect(),
             regions: regions.into_iter().map(|(region, _)| region).collect(),
@@ -100,9 +102,11 @@ impl ClusterMap {
             && self.members.values().all(|member| self.regions.contains(&member.region))
     }
 
-    /// What can never change in a cluster's life, since every record and frame depends on it.
-    pub fn shape(&self) -> String {
-        format!("{} shards in {}", self.shards.len(), self.regions.join(", "))
+    /// Whether a node that goes by `old` should go by this instead.
+    pub fn succeeds(&self, old: &Self) -> bool {
+        self.epoch > old.epoch
+            && (&self.charter, &self.regions, self.shards.len())
+                == (&old.charter, &old.regions, old.shards.len())
     }
 
     /// A member, or one that was removed lately.
@@ -139,6 +143,13 @@ impl ClusterMap {
     pub fn node_once_named(&self, name: &str) -> Option<NodeId> {
         let former = || self.former.iter().rfind(|(_, member)| member.name == name).map(|(node, _)| *node);
         self.node_named(name).or_else(former)
+    }
+
+    /// The number that an empty disk takes with no change of the map: that of the node which had its name at its
+    /// address, and whose disk it therefore replaces.
+    pub fn number_at_address(&self, member: &Member) -> Option<NodeId> {
+        let is_vacant = |node: &NodeId| self.member(*node).is_some_and(|it| it.peer == member.peer);
+        self.node_once_named(&member.name).filter(is_vacant).filter(|node| !self.destroyed.contains(node))
     }
 
     /// The active members of a region, oldest first.

@@ -62,6 +62,16 @@ impl Member {
         }
         Ok(())
     }
+
+    pub fn has_addresses_of(&self, other: &Self) -> bool {
+        (&self.http, &self.grpc, &self.peer) == (&other.http, &other.grpc, &other.peer)
+    }
+
+    /// Its name, cut short if need be, a dot, and `suffix`.
+    pub fn name_with(&self, suffix: &str) -> String {
+        let kept: String = self.name.chars().take(LONGEST_NAME - 1 - suffix.len()).collect();
+        format!("{kept}.{suffix}")
+    }
 }
 
 /// These names go into headers and metrics' labels as they are.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_api::{Error, Sync, request};
+use trellis_api::{Error, ErrorCode, Sync, request};
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{Key, MAX_AMOUNT, Numbered, counter};
 use trellis_mesh::NodeId;
@@ -11,7 +11,7 @@ use trellis_replica::{Action, EditBytes, Frontier, RequestId, SyncLevel};
 use uuid::{Uuid, Variant, Version};
 
 use crate::errors::invalid;
-use crate::token::Seal;
+use crate::token::{BadToken, Seal};
 
 /// An id from further ahead would have to be remembered for that much longer.
 const FURTHEST_AHEAD_MILLIS: u64 = 24 * 60 * 60 * 1000;
@@ -149,10 +149,14 @@ impl Rules<'_> {
     }
 
     fn call(&self, key: Key, token: &str, action: Action) -> Result<Call, Error> {
-        let session = self.seal.open(&key, token).ok_or_else(|| {
-            invalid(
+        let session = self.seal.open(&key, token).map_err(|bad| match bad {
+            BadToken::Invalid => invalid(
                 "the token is damaged, or about another list or cluster; send this list's latest, or none",
-            )
+            ),
+            BadToken::OtherHistory => Error::new(
+                ErrorCode::SessionLost,
+                "the token is from before a restore or a new secret; drop the token",
+            ),
         })?;
         Ok(Call { key, session, action, awaits_change: false, tried: SmallVec::new() })
     }
@@ -239,14 +243,14 @@ fn amount(field: &str, amount: i64, least: i64) -> Result<i64, Error> {
 
 #[cfg(test)]
 mod tests {
-    use trellis_api::{AddRequest, ChangeRequest, ErrorCode};
+    use trellis_api::{AddRequest, ChangeRequest};
 
     use super::*;
 
     const NOW: u64 = 1_800_000_000_000;
 
     fn check(request: request::Call) -> Result<Call, ErrorCode> {
-        Rules { seal: &Seal::new(&[1; 16]), now_unix_millis: NOW }
+        Rules { seal: &Seal::new(&[1; 16], &Default::default()), now_unix_millis: NOW }
             .check(&request)
             .map_err(|error| error.code())
     }

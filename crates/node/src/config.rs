@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
-use trellis_map::{Member, check_name};
+use trellis_map::{Intent, Member, Way, check_name};
 use trellis_replica::Seat;
 use trellis_security::{Access, Grant, Rights, Secret, Signer};
 
@@ -33,10 +33,10 @@ pub struct ServeArgs {
     /// A file of at least 16 random bytes, the same on every node
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
-    /// A founding member. Give the same ones, in the same order, to every node
+    /// A founding member. Give the same ones, in the same order, to every node, and then run `trellis init`
     #[arg(long = "member", value_name = "NAME,REGION,HTTP,GRPC,PEER")]
     pub members: Vec<Member>,
-    /// Join a running cluster, through the HTTP address of any member. A later start does not use the address
+    /// Join a running cluster, through the HTTP address of any member. A later start needs no answer there
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
     pub join: Vec<String>,
     /// The region of a node that joins
@@ -105,6 +105,12 @@ pub struct Config {
     pub listen: Listen,
     /// The founders. Once loaded, a node that joins or runs alone has only itself here.
     pub members: Vec<Member>,
+    /// The founders, of a node that joins. They only say where else to look for the cluster.
+    #[serde(skip)]
+    pub others: Vec<Member>,
+    /// It was given no `members`, `join` or `region`.
+    #[serde(skip)]
+    pub is_alone: bool,
     pub join: Vec<String>,
     pub region: Option<String>,
     pub advertise: Option<String>,
@@ -137,6 +143,8 @@ impl Default for Config {
             insecure: false,
             listen: Listen::default(),
             members: Vec::new(),
+            others: Vec::new(),
+            is_alone: false,
             join: Vec::new(),
             region: None,
             advertise: None,
@@ -178,6 +186,8 @@ impl Config {
                 peer: args.listen_peer.or(file.listen.peer),
             },
             members: if args.members.is_empty() { file.members } else { args.members },
+            others: Vec::new(),
+            is_alone: false,
             join: if args.join.is_empty() { file.join } else { args.join },
             region: args.region.or(file.region),
             advertise: args.advertise.or(file.advertise),
@@ -214,7 +224,17 @@ impl Config {
         self.members.iter().find(|member| member.name == self.name).expect("that was checked on loading")
     }
 
+    pub fn intent(&self) -> Intent {
+        let way = match (self.is_alone, self.join.is_empty()) {
+            (true, _) => Way::Alone,
+            (_, true) => Way::Founder,
+            _ => Way::Joiner,
+        };
+        Intent { me: self.me().clone(), members: self.members.clone(), shards: self.shards, way }
+    }
+
     fn run_alone(&mut self) {
+        self.is_alone = self.region.is_none();
         if self.name.is_empty() {
             self.name = "local-1".into();
         }
@@ -234,7 +254,7 @@ impl Config {
                 .all(|it| !it.starts_with("0.0.0.0:") && !it.starts_with("[::]:")),
             "say by which host others reach this node, with `advertise` or --advertise"
         );
-        self.members = vec![me];
+        self.others = std::mem::replace(&mut self.members, vec![me]);
         Ok(())
     }
 
@@ -267,12 +287,19 @@ impl Config {
             self.tls.is_none() || self.secret_file.is_some(),
             "with [tls], name the `secret_file` that signs credentials; `trellis cert init` makes one"
         );
-        let (mut names, mut regions) = (HashSet::new(), HashSet::new());
+        let (mut names, mut regions, mut peers) = (HashSet::new(), HashSet::new(), HashSet::new());
         for member in &self.members {
             member.validate()?;
             ensure!(names.insert(&member.name), "two members are named {}; rename one", member.name);
+            ensure!(peers.insert(&member.peer), "two members have the address {}; change one", member.peer);
             regions.insert(&member.region);
         }
+        // A node that takes a shard over learns what was decided from the other regions.
+        ensure!(
+            regions.len() > 1 || self.members.len() == 1,
+            "a cluster of one region has one copy of each list, and can have only one node; \
+             put the members in three or five regions, which may be racks or zones"
+        );
         ensure!(regions.len() <= Seat::MOST, "a cluster has at most {} regions", Seat::MOST);
         ensure!(!self.name.is_empty(), "say which member this node is, with `name` or --name");
         ensure!(names.contains(&self.name), "{} is not among the members; check `name`", self.name);
@@ -325,5 +352,7 @@ mod tests {
         assert!(complaint("a", &[a, a]).contains("two members are named a"));
         assert!(complaint("a", &["a,west,h,h:2,h:3"]).contains("HOST:PORT"));
         assert!(complaint("a", &[a, b]).contains("secret_file"));
+        assert!(complaint("a", &[a, "b,east,i:1,i:2,h:3"]).contains("two members have the address h:3"));
+        assert!(complaint("a", &[a, "b,west,i:1,i:2,i:3"]).contains("only one node"));
     }
 }

@@ -50,7 +50,11 @@ impl<'a> Door<'a> {
     }
 
     pub fn check(&self, request: &request::Call) -> Result<Call, Error> {
-        let checked = if self.is_closed { Err(errors::stopping()) } else { self.rules.check(request) };
+        let checked = match (self.is_closed, self.node.membership.is_astray()) {
+            (true, _) => Err(errors::stopping()),
+            (_, true) => Err(errors::astray()),
+            _ => self.rules.check(request),
+        };
         let call = checked.map_err(|error| self.refuse(error))?;
         if self.node.signer.is_some() {
             guard::judge(self.grant, &call, self.rules.now_unix_millis)

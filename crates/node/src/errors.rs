@@ -39,6 +39,10 @@ pub fn stopping() -> Error {
     Error::new(ErrorCode::NoReplica, "this node is stopping; ask another")
 }
 
+pub fn astray() -> Error {
+    Error::new(ErrorCode::NoReplica, "this node has the data folder of another cluster; ask another")
+}
+
 pub fn refused(refusal: Refusal) -> Error {
     let (code, message) = match refusal {
         Refusal::NotHere => (

@@ -14,7 +14,7 @@ use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use trellis_api::{Error, ErrorCode};
-use trellis_security::{Grant, Rights};
+use trellis_security::{Grant, Rights, Signer};
 
 use crate::call::Call;
 use crate::door::Door;
@@ -61,13 +61,14 @@ async fn guard(
     mut request: Request,
     next: Next,
 ) -> Response {
-    match admit(&node, &mut request) {
+    let signer = node.signer.as_ref().expect("only a secured node has a guard");
+    match admit(signer, node.clock().wall_micros / 1000, &mut request) {
         Ok(()) => next.run(request).await,
         Err(error) => refusal(node.door().refuse(error)),
     }
 }
 
-fn admit(node: &Node, request: &mut Request) -> Result<(), Error> {
+pub fn admit(signer: &Signer, now_unix_millis: u64, request: &mut Request) -> Result<(), Error> {
     let audience = audience(request.uri().path());
     if audience == Audience::Anyone {
         return Ok(());
@@ -76,10 +77,10 @@ fn admit(node: &Node, request: &mut Request) -> Result<(), Error> {
     let bearer =
         header.and_then(|text| text.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
     let (_, credential) = bearer.ok_or_else(missing)?;
-    let grant = node.signer.as_ref().and_then(|signer| signer.open(credential.trim())).ok_or_else(|| {
+    let grant = signer.open(credential.trim()).ok_or_else(|| {
         unauthenticated("the credential is damaged, or not signed for this cluster; get a new one")
     })?;
-    if audience != Audience::Operations && grant.has_expired(node.clock().wall_micros / 1000) {
+    if audience != Audience::Operations && grant.has_expired(now_unix_millis) {
         return Err(expired());
     }
     if let Audience::Holders(rights) = audience

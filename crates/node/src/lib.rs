@@ -19,6 +19,7 @@ mod frames;
 mod grpc;
 mod guard;
 mod http;
+mod lobby;
 mod map;
 mod membership;
 mod node;

@@ -13,13 +13,21 @@ use trellis_replica::Tenant;
 
 pub type SharedMap = watch::Sender<Arc<ClusterMap>>;
 
+fn member(member: &Member) -> trellis_api::Member {
+    let Member { name, region, http, grpc, .. } = member.clone();
+    trellis_api::Member { name, region, grpc, http }
+}
+
+pub fn founded(map: &ClusterMap) -> trellis_api::Founded {
+    trellis_api::Founded {
+        id: map.charter.id.to_string(),
+        members: map.members.values().map(member).collect(),
+    }
+}
+
 pub fn for_clients(map: &ClusterMap, me: NodeId) -> trellis_api::Map {
     let nodes: Vec<NodeId> = map.members.keys().copied().collect();
     let index = |node: NodeId| nodes.binary_search(&node).ok().map(|index| index as u32);
-    let member = |member: &Member| {
-        let Member { name, region, http, grpc, .. } = member.clone();
-        trellis_api::Member { name, region, grpc, http }
-    };
     let shard = |tenants: &Vec<Tenant>| trellis_api::Shard {
         replicas: tenants.iter().filter_map(|tenant| index(tenant.node)).collect(),
     };

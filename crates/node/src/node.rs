@@ -6,18 +6,19 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use tokio::sync::{Semaphore, watch};
+use trellis_map::{Place, Standing};
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
 use trellis_replica::{Limits, Settings};
 use trellis_security::Signer;
-use trellis_storage::{DataFolder, Identity};
+use trellis_storage::DataFolder;
 use trellis_transport::{Frame, Shell, Transport};
 
 use crate::disk::Disk;
 use crate::map::{ClusterMap, SharedMap};
-use crate::membership::{self, JoinKey, Membership};
+use crate::membership::{self, Membership, Reception};
 use crate::observe::{ErrorCounts, MalformedFrames, ReachLog};
 use crate::outlet::Budget;
-use crate::secret::{self, Secret};
+use crate::secret::Secret;
 use crate::tls::Tls;
 use crate::token::Seal;
 use crate::watch::MOST_WATCHES;
@@ -72,27 +73,29 @@ impl Memory {
     }
 }
 
+/// What a process has once its folder has a place in a cluster.
+pub struct Admitted {
+    pub folder: Arc<DataFolder>,
+    pub secret: Secret,
+    pub tls: Option<Tls>,
+    pub reception: Arc<Reception>,
+    pub place: Place,
+}
+
 impl Node {
     /// Recovers what the data folder holds, and starts every thread but those that face clients.
-    pub fn start(config: &Config, peer_listener: TcpListener) -> Result<Arc<Self>> {
-        let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
-        let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
-        let folder = Arc::new(DataFolder::open(&config.data, &identity)?);
-        crate::backup::refuse_unfinished(&config.data)?;
-        let secret = shared_secret.map_or_else(|| secret::own(&folder), Ok)?;
-        let join_key = JoinKey::new(&secret, &config.cluster);
-        let (id, map) = membership::first_map(config, &folder, &join_key)?;
-        let (membership, mailbox) = Membership::new(config, &map, join_key, folder.clone());
-
-        let tls = config.tls.as_ref().map(|files| Tls::load(files, &config.me().peer)).transpose()?;
+    pub fn start(config: &Config, admitted: Admitted, peer_listener: TcpListener) -> Result<Arc<Self>> {
+        let Admitted { folder, secret, tls, reception, place } = admitted;
+        let (membership, mailbox) = Membership::new(reception, &place, folder.clone());
         let memory = Memory::of(config);
-        let mut hosts: Vec<_> = (0..config.threads).map(|index| new_host(config, &map, id, index)).collect();
+        let mut hosts: Vec<_> = (0..config.threads).map(|index| new_host(config, &place, index)).collect();
+        let Place { node: id, map, .. } = place;
         let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32));
         let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
 
         let listener = Arc::new(PeerListener::default());
         let transport = trellis_transport::Config {
-            cluster: format!("{} {}", config.cluster, map.shape()),
+            cluster: format!("{} {} {}", config.cluster, map.charter.id, map.charter.shape.digest()),
             node: id,
             name: config.name.clone(),
             region: Region(map.seat_named(&config.me().region).map_or(0, |seat| seat.0)),
@@ -109,7 +112,7 @@ impl Node {
             map: SharedMap::new(Arc::new(map.clone())),
             membership,
             phase: watch::Sender::new(Phase::Serving),
-            seal: Seal::new(&secret.derive("tokens", &config.cluster)),
+            seal: Seal::new(&secret.derive("tokens", ""), &map.charter),
             signer: tls.is_some().then(|| Signer::new(&secret)),
             tls,
             inboxes,
@@ -132,6 +135,7 @@ impl Node {
     /// Makes `map` the one that the transport, the workers and clients go by.
     pub fn adopt(&self, map: ClusterMap) {
         self.transport.set_addresses(map.peer_addresses());
+        self.transport.set_opens_all_lanes(!map.members.contains_key(&self.id));
         self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
         self.map.send_replace(Arc::new(map));
         self.inboxes.tell_all(|| Event::Look);
@@ -139,12 +143,15 @@ impl Node {
 
     /// A partition does not change this.
     pub fn takes_edits(&self) -> bool {
-        *self.phase.borrow() == Phase::Serving && !self.disk.is_full() && !self.is_removed()
+        *self.phase.borrow() == Phase::Serving
+            && !self.disk.is_full()
+            && !self.is_removed()
+            && !self.membership.is_astray()
     }
 
     /// It still passes requests on, for the sake of clients with old maps.
     pub fn is_removed(&self) -> bool {
-        !self.map.borrow().members.contains_key(&self.id)
+        matches!(self.map.borrow().standing(self.id), Standing::Dismissed | Standing::Removed)
     }
 
     pub fn clock(&self) -> Clock {
@@ -152,9 +159,10 @@ impl Node {
     }
 }
 
-fn new_host(config: &Config, map: &ClusterMap, node: NodeId, index: usize) -> Host {
+fn new_host(config: &Config, Place { node, is_founding, map }: &Place, index: usize) -> Host {
     let settings = Settings {
-        node,
+        node: *node,
+        founder: *is_founding,
         index,
         hosts: config.threads,
         regions: map.regions.len(),
@@ -187,6 +195,10 @@ impl Shell for PeerListener {
             Ok(Some(refusals)) => _ = node.transport.send(frame.from, frame.lane, frames::ANSWERS, refusals),
             Err(_) => node.malformed_frames.note(frame.from),
         }
+    }
+
+    fn answer(&self, question: &[u8]) -> Vec<u8> {
+        membership::answer(self.node.wait(), question).unwrap_or_default()
     }
 
     fn before_waiting(&self) {

@@ -5,18 +5,27 @@
 
 use std::io::IsTerminal;
 use std::net::{TcpListener, ToSocketAddrs};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
+use trellis_map::History;
+use trellis_security::Signer;
+use trellis_storage::{DataFolder, Identity};
 
 use crate::door_threads::DoorThreads;
-use crate::node::{Node, Phase};
+use crate::lobby::{self, Ports};
+use crate::membership::{self, Reception};
+use crate::node::{Admitted, Node, Phase};
+use crate::secret::{self, Secret};
+use crate::tls::Tls;
 use crate::worker::uptime;
 use crate::{Config, ServeArgs, grpc, http, observe};
 
@@ -39,13 +48,54 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     }
     stop_on_panic();
     allow_many_files();
-    let node = Node::start(&config, peer)?;
+    let (ports, began) = (Ports { http, grpc, peer }, uptime());
+    let admitted = find_place(&config, &ports)?;
+    let (Ports { http, grpc, peer }, waited) = (ports, uptime() - began);
+    let node = Node::start(&config, admitted, peer)?;
     tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let served = runtime.block_on(face_clients(node, http, grpc));
+    let served = runtime.block_on(face_clients(node, http, grpc, waited));
     runtime.shutdown_background();
     served
+}
+
+/// If this refuses a folder, the folder's lists and its record of whose they are stay as they were.
+fn find_place(config: &Config, ports: &Ports) -> Result<Admitted> {
+    let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
+    let tls = config.tls.as_ref().map(|files| Tls::load(files, &config.me().peer)).transpose()?;
+    let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
+    let data = Arc::new(DataFolder::open(&config.data, &identity)?);
+    crate::backup::refuse_unfinished(&config.data)?;
+    let (folder, intent) = (membership::disk::load(&data)?, config.intent());
+    folder.check(&intent).map_err(|unfit| anyhow!("the data folder {} {unfit}", config.data.display()))?;
+    let secret = match (shared_secret, &folder.history) {
+        (Some(secret), _) => secret,
+        (None, History::Member(place)) if place.map.regions.len() > 1 => {
+            bail!(
+                "the data folder {} is of a cluster of several nodes; name their `secret_file`",
+                config.data.display()
+            )
+        }
+        (None, _) => secret::own(&data)?,
+    };
+    let for_peers = tls.as_ref().map(|tls| &tls.for_peers);
+    let reception =
+        Arc::new(Reception::new(config, &secret, for_peers, (folder.disk, folder.role(&intent)))?);
+    let security = tls.as_ref().map(|tls| (tls, Signer::new(&secret)));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let place = runtime.block_on(lobby::wait(&reception, (&data, folder), ports, security));
+    runtime.shutdown_background();
+    Ok(Admitted { folder: data, secret, tls, reception, place: place? })
+}
+
+/// Runs the same command in place of this process. Whatever was answered is on disk.
+pub fn start_again() -> ! {
+    let program = std::env::current_exe();
+    let error =
+        program.map_or_else(|error| error, |it| Command::new(it).args(std::env::args_os().skip(1)).exec());
+    tracing::error!("stopping, since the node cannot start itself again: {error}");
+    std::process::exit(1)
 }
 
 fn listen(config: &Config, what: &str, address: &str) -> Result<TcpListener> {
@@ -63,8 +113,8 @@ fn listen(config: &Config, what: &str, address: &str) -> Result<TcpListener> {
     Ok(listener)
 }
 
-async fn face_clients(node: Arc<Node>, http: TcpListener, grpc: TcpListener) -> Result<()> {
-    crate::membership::await_news(&node).await;
+async fn face_clients(node: Arc<Node>, http: TcpListener, grpc: TcpListener, waited: Duration) -> Result<()> {
+    membership::await_news(&node, waited).await;
     let threads = DoorThreads::start(&node)?;
     let http = tokio::spawn(http::serve(node.clone(), threads.clone(), http.try_into()?));
     let grpc = tokio::spawn(grpc::serve(node.clone(), threads, grpc.try_into()?));

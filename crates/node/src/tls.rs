@@ -18,8 +18,6 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::door_threads::Dealt;
-
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// Beyond this, new connections wait in the kernel's backlog.
 const MOST_HANDSHAKES: usize = 4096;
@@ -79,7 +77,7 @@ impl Tls {
         Ok(Self { for_peers: pem, expires_unix_seconds, for_clients: Arc::new(server).into() })
     }
 
-    pub fn listen(&self, socket: Dealt) -> TlsListener {
+    pub fn listen<L>(&self, socket: L) -> TlsListener<L> {
         TlsListener { socket, acceptor: self.for_clients.clone(), handshakes: JoinSet::new() }
     }
 }
@@ -89,13 +87,13 @@ fn read(path: &Path) -> Result<Vec<u8>> {
 }
 
 /// Handshakes run side by side, so a client that stalls in one holds up nobody.
-pub struct TlsListener {
-    socket: Dealt,
+pub struct TlsListener<L> {
+    socket: L,
     acceptor: TlsAcceptor,
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, SocketAddr)>>,
 }
 
-impl Listener for TlsListener {
+impl<L: Listener<Io = TcpStream, Addr = SocketAddr>> Listener for TlsListener<L> {
     type Io = TlsStream<TcpStream>;
     type Addr = SocketAddr;
 

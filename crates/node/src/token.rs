@@ -1,8 +1,12 @@
 //! A token is a session's [`Frontier`] on one object, sealed so that no client can make one up.
 //!
-//! In URL-safe base64: a version byte, the frontier, and a 64-bit SipHash of those and the object's key under
-//! the cluster's secret. A forged frontier would name edits that never come, and an edit made under it would
-//! remove them in advance.
+//! In URL-safe base64: a version byte, marks of the secret and the cluster, the frontier, a 64-bit SipHash of those and the object's name
+//! under the key, and a short checksum. A forged frontier would name edits that never come, and an edit made under it
+//! would remove them in advance.
+//!
+//! The key comes from the secret and the cluster's id, so a restore or a new secret ends every token. Their holders
+//! have done nothing wrong, and must be told to drop them. The marks and the checksum, which needs no key, tell such a
+//! token from a damaged one and from a stranger's. They only ever choose between two refusals.
 
 use std::hash::Hasher;
 
@@ -11,9 +15,13 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use siphasher::sip::SipHasher24;
 use smallvec::SmallVec;
 use trellis_lattice::Key;
+use trellis_map::{Charter, ClusterId};
 use trellis_replica::Frontier;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+const HEAD_BYTES: usize = 1 + 2 * size_of::<Mark>();
+const CHECKSUM_BYTES: usize = 3;
 const MAC_BYTES: usize = 8;
 /// For the turn with the count of origins, and for each origin with its number.
 const MOST_BYTES_EACH: usize = 20;
@@ -21,56 +29,92 @@ const MOST_BYTES_EACH: usize = 20;
 /// Enough for a frontier of five origins, so that no common token touches the heap.
 type Scratch = SmallVec<[u8; 128]>;
 
+type Mark = [u8; 2];
+
 #[derive(Clone)]
-pub struct Seal(SipHasher24);
+pub struct Seal {
+    hasher: SipHasher24,
+    head: [u8; HEAD_BYTES],
+    /// Of this cluster, and of the one that it was restored from.
+    clusters: [Mark; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadToken {
+    /// Damaged, forged, or about another object or an unrelated cluster.
+    Invalid,
+    /// From before a restore, a new founding or a new secret.
+    OtherHistory,
+}
 
 /// A token before base64.
 pub struct Token(Scratch);
 
 impl Seal {
-    pub fn new(key: &[u8; 16]) -> Self {
-        Self(SipHasher24::new_with_key(key))
+    pub fn new(secret: &[u8; 16], charter: &Charter) -> Self {
+        let derive = |purpose: &[u8], id: ClusterId| {
+            SipHasher24::new_with_key(secret).hash(&[purpose, &id.0.to_le_bytes()].concat())
+        };
+        let hasher = SipHasher24::new_with_keys(derive(b"first", charter.id), derive(b"second", charter.id));
+        let parent = charter.backup.map_or(charter.id, |backup| backup.cluster);
+        let clusters = [charter.id, parent].map(|id| (id.0 as u16).to_le_bytes());
+        let ([a, b], [c, d]) = ((derive(b"mark", ClusterId(0)) as u16).to_le_bytes(), clusters[0]);
+        Self { hasher, head: [VERSION, a, b, c, d], clusters }
     }
 
     pub fn token(&self, key: &Key, frontier: &Frontier) -> Token {
-        let mut bytes = Scratch::from_elem(VERSION, 1 + MOST_BYTES_EACH * (1 + frontier.seen.iter().len()));
-        let written = postcard::to_slice(frontier, &mut bytes[1..]).expect("there is room").len();
-        bytes.truncate(1 + written);
-        let mac = self.mac(key, &bytes);
-        bytes.extend_from_slice(&mac.to_le_bytes());
+        let mut bytes =
+            Scratch::from_elem(0, HEAD_BYTES + MOST_BYTES_EACH * (1 + frontier.seen.iter().len()));
+        bytes[..HEAD_BYTES].copy_from_slice(&self.head);
+        let written = postcard::to_slice(frontier, &mut bytes[HEAD_BYTES..]).expect("there is room").len();
+        bytes.truncate(HEAD_BYTES + written);
+        bytes.extend_from_slice(&self.mac(key, &bytes).to_le_bytes());
+        bytes.extend_from_slice(&checksum(key, &bytes));
         Token(bytes)
     }
 
     /// The join of any number of tokens with commas between them, if all are ours and about this object.
-    pub fn open(&self, key: &Key, tokens: &str) -> Option<Frontier> {
+    pub fn open(&self, key: &Key, tokens: &str) -> Result<Frontier, BadToken> {
         if tokens.is_empty() {
-            return Some(Frontier::default());
+            return Ok(Frontier::default());
         }
         let mut frontiers = tokens.split(',').map(|token| self.open_one(key, token));
-        let mut joined = frontiers.next()??;
+        let mut joined = frontiers.next().ok_or(BadToken::Invalid)??;
         for frontier in frontiers {
             joined.join(&frontier?);
         }
-        Some(joined)
+        Ok(joined)
     }
 
-    fn open_one(&self, key: &Key, token: &str) -> Option<Frontier> {
+    fn open_one(&self, key: &Key, token: &str) -> Result<Frontier, BadToken> {
         let mut bytes = Scratch::from_elem(0, base64::decoded_len_estimate(token.len()));
-        let length = URL_SAFE_NO_PAD.decode_slice(token, &mut bytes).ok()?;
-        let (sealed, mac) = bytes[..length].split_last_chunk::<MAC_BYTES>()?;
-        if u64::from_le_bytes(*mac) != self.mac(key, sealed) {
-            return None;
+        let length = URL_SAFE_NO_PAD.decode_slice(token, &mut bytes).map_err(|_| BadToken::Invalid)?;
+        let whole = bytes[..length].split_last_chunk().filter(|(rest, sum)| **sum == checksum(key, rest));
+        let (sealed, mac) =
+            whole.and_then(|it| it.0.split_last_chunk::<MAC_BYTES>()).ok_or(BadToken::Invalid)?;
+        let (head @ &[_, a, b, c, d], frontier) = sealed.split_first_chunk().ok_or(BadToken::Invalid)?;
+        if *head != self.head {
+            let is_related = [a, b] == self.head[1..3] || self.clusters.contains(&[c, d]);
+            return Err(if is_related { BadToken::OtherHistory } else { BadToken::Invalid });
         }
-        postcard::from_bytes(sealed.strip_prefix(&[VERSION])?).ok()
+        if u64::from_le_bytes(*mac) != self.mac(key, sealed) {
+            return Err(BadToken::Invalid);
+        }
+        postcard::from_bytes(frontier).map_err(|_| BadToken::Invalid)
     }
 
     fn mac(&self, key: &Key, sealed: &[u8]) -> u64 {
-        let mut hasher = self.0;
+        let mut hasher = self.hasher;
         hasher.write(&(key.as_bytes().len() as u64).to_le_bytes());
         hasher.write(key.as_bytes());
         hasher.write(sealed);
         hasher.finish()
     }
+}
+
+fn checksum(key: &Key, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let [a, b, c, ..] = xxh3_64_with_seed(bytes, xxh3_64(key.as_bytes())).to_le_bytes();
+    [a, b, c]
 }
 
 impl Token {
@@ -89,6 +133,7 @@ impl Token {
 mod tests {
     use proptest::prelude::*;
     use trellis_lattice::{Dot, Origin};
+    use trellis_map::BackupId;
 
     use super::*;
 
@@ -96,6 +141,23 @@ mod tests {
         let mut text = Vec::new();
         seal.token(key, frontier).write_text(&mut text);
         String::from_utf8(text).unwrap()
+    }
+
+    fn seal_of(secret: u8, id: u128, restored_from: Option<u128>) -> Seal {
+        let backup = restored_from.map(|id| BackupId { cluster: ClusterId(id), digest: 0 });
+        Seal::new(&[secret; 16], &Charter { id: ClusterId(id), backup, ..Charter::default() })
+    }
+
+    #[test]
+    fn only_a_token_from_this_clusters_past_is_to_be_dropped() {
+        let key = Key::new('l', "home");
+        let token = text(&seal_of(1, 1, None), &key, &Frontier::default());
+        for later in
+            [seal_of(2, 1, None), seal_of(1, 2, None), seal_of(1, 2, Some(1)), seal_of(2, 2, Some(1))]
+        {
+            assert_eq!(later.open(&key, &token), Err(BadToken::OtherHistory));
+        }
+        assert_eq!(seal_of(2, 2, Some(3)).open(&key, &token), Err(BadToken::Invalid));
     }
 
     fn frontiers() -> impl Strategy<Value = Frontier> {
@@ -107,24 +169,25 @@ mod tests {
     proptest! {
         #[test]
         fn tokens_open_to_their_join(mut a in frontiers(), b in frontiers()) {
-            let (seal, key) = (Seal::new(&[1; 16]), Key::new('l', "home"));
+            let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
             let both = format!("{},{}", text(&seal, &key, &a), text(&seal, &key, &b));
             a.join(&b);
-            prop_assert_eq!(seal.open(&key, &both), Some(a));
+            prop_assert_eq!(seal.open(&key, &both), Ok(a));
         }
 
         #[test]
         fn a_token_that_is_damaged_forged_or_about_another_list_does_not_open(
             frontier in frontiers(), at in any::<prop::sample::Index>(), other in any::<char>(),
         ) {
-            let (seal, key) = (Seal::new(&[1; 16]), Key::new('l', "home"));
+            let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
             let token = text(&seal, &key, &frontier);
             let at = at.index(token.len());
             let changed = format!("{}{other}{}", &token[..at], &token[at + 1..]);
-            prop_assert!(changed == token || seal.open(&key, &changed).is_none());
-            prop_assert!(seal.open(&key, &token[..at.max(1)]).is_none());
-            prop_assert!(seal.open(&Key::new('l', "work"), &token).is_none());
-            prop_assert!(Seal::new(&[2; 16]).open(&key, &token).is_none());
+            prop_assert!(changed == token || seal.open(&key, &changed) == Err(BadToken::Invalid));
+            prop_assert_eq!(seal.open(&key, &token[..at.max(1)]), Err(BadToken::Invalid));
+            prop_assert_eq!(seal.open(&Key::new('l', "work"), &token), Err(BadToken::Invalid));
+            let forger = Seal { head: seal.head, ..seal_of(2, 1, None) };
+            prop_assert_eq!(seal.open(&key, &text(&forger, &key, &frontier)), Err(BadToken::Invalid));
         }
     }
 }

@@ -24,7 +24,7 @@ use crate::log::{Log, LogError, LogOptions, Reading, Recovery};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOCK: &str = "lock";
 const LOG: &str = "log";
@@ -46,6 +46,11 @@ pub enum FolderError {
     OtherNode { path: PathBuf, found: String, wanted: String },
     #[error("the data folder {path} has format {found}, newer than this build's {FORMAT}; upgrade trellis")]
     NewerFormat { path: PathBuf, found: u32 },
+    #[error(
+        "the data folder {path} has format {found}, which this build, of format {FORMAT}, cannot read; \
+         run the build that wrote it, or choose an empty folder"
+    )]
+    OlderFormat { path: PathBuf, found: u32 },
     #[error("{path} holds {file:?} and is no data folder of Trellis; choose an empty or a new folder")]
     Unrelated { path: PathBuf, file: OsString },
     #[error("cannot tell whose data is in {0}; empty the folder, and the node will refill it from its peers")]
@@ -114,6 +119,35 @@ impl DataFolder {
         small_file::replace(&self.state_path(name), contents).map_err(|cause| self.failed(cause))
     }
 
+    /// Reads what [`Self::replace_mirrored`] last wrote under this name, or after a crash perhaps the time before.
+    pub fn read_mirrored(&self, name: &str) -> Result<Option<Vec<u8>>, FolderError> {
+        let copy = format!("{name}.copy");
+        match [name, &copy].map(|name| self.read_file(name)) {
+            [Ok(Some(contents)), _] | [_, Ok(Some(contents))] => Ok(Some(contents)),
+            [Ok(None), Ok(None)] => Ok(None),
+            [Err(error), _] | [_, Err(error)] => {
+                small_file::piece_together(&[name, &copy].map(|name| self.state_path(name)))
+                    .map(Some)
+                    .ok_or(error)
+            }
+        }
+    }
+
+    /// For a file without which the folder is of no use.
+    pub fn replace_mirrored(&self, name: &str, contents: &[u8]) -> Result<(), FolderError> {
+        self.replace_file(name, contents)?;
+        self.replace_file(&format!("{name}.copy"), contents)
+    }
+
+    /// Whether a log or a store has ever been opened here.
+    pub fn has_data(&self) -> bool {
+        Self::has_data_at(&self.path)
+    }
+
+    pub fn has_data_at(path: &Path) -> bool {
+        path.join(LOG).exists() || path.join(STORE).exists()
+    }
+
     /// Opens the object store, or an empty one if there is none. Call this before [`Self::open_log`].
     pub fn open_store(&self, options: StoreOptions) -> Result<ObjectStore, FolderError> {
         let mut log = self.log_disk()?;
@@ -149,7 +183,7 @@ impl DataFolder {
         }
         let text = match intact.or_else(|| small_file::piece_together(&copies)) {
             Some(text) => text,
-            None if self.path.join(LOG).exists() || self.path.join(STORE).exists() => {
+            None if self.has_data() => {
                 return Err(FolderError::Unidentified(self.path.clone()));
             }
             None => {
@@ -173,6 +207,9 @@ impl DataFolder {
         let found = field("format")?.parse().map_err(|_| unidentified())?;
         if found > FORMAT {
             return Err(FolderError::NewerFormat { path, found });
+        }
+        if found < FORMAT {
+            return Err(FolderError::OlderFormat { path, found });
         }
         let (found, cluster) = (field("cluster")?.to_owned(), format!("{:?}", wanted.cluster));
         if found != cluster {

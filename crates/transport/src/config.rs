@@ -9,6 +9,7 @@ use crate::Frame;
 /// Not `Debug`, so that the secret stays out of logs.
 #[derive(Clone)]
 pub struct Config {
+    /// Only nodes that give the same text shake hands, so it must name the cluster's id.
     pub cluster: String,
     pub node: NodeId,
     /// How this node names itself to the proxy.
@@ -40,6 +41,11 @@ pub trait Shell: Send + Sync + 'static {
     /// A thread that reads order and live frames has run out of them. The one exception to the rule: sleeping here
     /// for a millisecond or two lets it read more with each wake-up.
     fn before_waiting(&self) {}
+
+    /// Replies to [`Inquirer::ask`](crate::Inquirer::ask). Anyone may have sent the question.
+    fn answer(&self, _question: &[u8]) -> Vec<u8> {
+        Vec::new()
+    }
 
     fn peers_changed(&self, peers: &Arc<Peers>);
 

@@ -12,8 +12,6 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, timeout};
 
-use crate::Config;
-
 const ATTEMPT_EVERY: Duration = Duration::from_millis(200);
 /// The first attempt lasts this long, for the sake of slow links and busy machines.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -21,14 +19,14 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const HASTE: Duration = Duration::from_millis(550);
 const LONGEST_PROXY_ANSWER: usize = 4096;
 
-pub(crate) async fn connect(config: &Config, address: &str) -> io::Result<TcpStream> {
-    timeout(PATIENCE, race(config, address)).await?
+pub(crate) async fn connect(name: &str, proxy: Option<&str>, address: &str) -> io::Result<TcpStream> {
+    timeout(PATIENCE, race(name, proxy, address)).await?
 }
 
-async fn race(config: &Config, address: &str) -> io::Result<TcpStream> {
-    let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\nFrom: {}\r\n\r\n", config.name);
-    let request = config.proxy.is_some().then_some(request);
-    let doors: Vec<_> = tokio::net::lookup_host(config.proxy.as_deref().unwrap_or(address)).await?.collect();
+async fn race(name: &str, proxy: Option<&str>, address: &str) -> io::Result<TcpStream> {
+    let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\nFrom: {name}\r\n\r\n");
+    let request = proxy.is_some().then_some(request);
+    let doors: Vec<_> = tokio::net::lookup_host(proxy.unwrap_or(address)).await?.collect();
     let mut attempts = JoinSet::new();
     attempts.spawn(timeout(PATIENCE, attempt(doors.clone(), request.clone())));
     let mut next = interval_at(Instant::now() + ATTEMPT_EVERY, ATTEMPT_EVERY);

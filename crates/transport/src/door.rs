@@ -13,12 +13,12 @@ use tokio::time::{sleep, timeout};
 use trellis_mesh::{Lane, NodeId};
 
 use crate::connection::{Connection, Established};
-use crate::dial;
-use crate::handshake::Introduction;
+use crate::handshake::{Introduction, receive};
 use crate::hub::Hub;
 use crate::line::Track;
 use crate::peer::Peer;
 use crate::tls::{Binding, Session};
+use crate::{dial, inquiry};
 
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
 const MOST_HANDSHAKES: usize = 1024;
@@ -64,14 +64,15 @@ pub(crate) async fn accept(hub: Arc<Hub>, listener: TcpListener) {
 /// Dials once, and again for as long as new frames wait.
 pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>, track: Track) {
     loop {
-        let address = hub.addresses.load().get(&peer.node).cloned();
+        let address = hub.addresses.lock().next(peer.node);
         let attempt = async {
             let address = address.as_deref().ok_or_else(|| io::Error::other("its address is unknown"))?;
-            let socket = dial::connect(&hub.config, address).await?;
+            let socket = dial::connect(&hub.config.name, hub.config.proxy.as_deref(), address).await?;
             establish(&hub, socket, Some(Wanted { address, node: peer.node, track })).await
         };
         peer.dial_begins();
         let Err(error) = attempt.await else { return };
+        address.iter().for_each(|address| hub.addresses.lock().note_failure(peer.node, address));
         let is_mismatch = error.kind() == io::ErrorKind::InvalidData;
         if peer.dial_fails(is_mismatch) {
             tracing::warn!(node = peer.node.0, address, "cannot connect to a peer: {error}");
@@ -107,6 +108,7 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
         Ok((socket, Some(session), peer))
     };
     let (socket, session, peer) = timeout(HANDSHAKE_WITHIN, handshake).await??;
+    let Some(peer) = peer else { return Ok(()) };
     let dialled_by_lower = wanted.is_some() == (hub.config.node < peer.node);
     tune(&socket, peer.track)?;
     // A socket wakes the runtime that it was registered with.
@@ -119,10 +121,10 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
     let Introduction { node, life, track } = peer;
     let peer = hub.peer(node);
     if peer.namesakes.lock().revealed_by(life) {
-        let address = hub.addresses.load().get(&node).cloned();
+        let address = hub.addresses.lock().next(node);
         tracing::error!(
             address,
-            "another process has the `name` of the peer at this address; stop or rename it"
+            "two processes run as one peer; the one that is not at this address will step aside"
         );
     }
     let connection = peer.adopt(track, Established { writer, session, peer_life: life, dialled_by_lower });
@@ -144,15 +146,19 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
     Ok(())
 }
 
+/// `None` if it was only an inquiry.
 async fn greet(
     hub: &Hub,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     binding: &Binding,
     wanted: Option<Wanted<'_>>,
-) -> io::Result<Introduction> {
-    match wanted {
-        Some(wanted) => hub.identity.introduce(stream, binding, (wanted.node, wanted.track)).await,
-        None => hub.identity.admit(stream, binding).await,
+) -> io::Result<Option<Introduction>> {
+    if let Some(wanted) = wanted {
+        return hub.identity.introduce(stream, binding, (wanted.node, wanted.track)).await.map(Some);
+    }
+    match receive(stream).await? {
+        inquiry::MAGIC => inquiry::answer(stream, |question| hub.shell.answer(question)).await.map(|()| None),
+        opening => hub.identity.admit(stream, binding, opening).await.map(Some),
     }
 }
 

@@ -22,9 +22,12 @@ use crate::Config;
 use crate::line::Track;
 use crate::tls::Binding;
 
-const MAGIC: [u8; 4] = *b"TRLS";
+/// The first bytes on a connection, which say what it is for.
+pub(crate) type Opening = [u8; 4];
+
+const MAGIC: Opening = *b"TRLS";
 /// Of the handshake, the frames and the heartbeats. A later version must keep the greeting's length.
-const VERSION: u8 = 2;
+pub(crate) const VERSION: u8 = 3;
 const GREETING: usize = 42;
 const PROOF: usize = 32;
 const DIALLER: &[u8] = b"trellis peer dialler ";
@@ -45,7 +48,7 @@ pub(crate) struct Identity {
 }
 
 /// The other end is there but is not who it should be. Dialling again will not help; an operator might.
-fn mismatch(reason: impl Into<String>) -> io::Error {
+pub(crate) fn mismatch(reason: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason.into())
 }
 
@@ -86,8 +89,9 @@ impl Identity {
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         binding: &Binding,
+        opening: Opening,
     ) -> io::Result<Introduction> {
-        let theirs = receive::<GREETING>(stream).await?;
+        let theirs = receive::<GREETING>(&mut AsyncReadExt::chain(&opening[..], &mut *stream)).await?;
         let peer = match self.read_greeting(&theirs) {
             Ok((peer, to)) if to == self.node && peer.node != self.node => peer,
             wrong => {
@@ -141,12 +145,12 @@ impl Identity {
     }
 }
 
-async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+pub(crate) async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
 }
 
-async fn receive<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<[u8; N]> {
+pub(crate) async fn receive<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     stream.read_exact(&mut bytes).await?;
     Ok(bytes)
@@ -154,13 +158,22 @@ async fn receive<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::R
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::duplex;
+    use tokio::io::{DuplexStream, duplex};
 
     use super::*;
 
     fn identity(node: u16, cluster: u8, secret: &[u8]) -> Identity {
         let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
         Identity { node: NodeId(node), life: node.into(), cluster: [cluster; 8], key }
+    }
+
+    async fn admit(
+        acceptor: &Identity,
+        stream: &mut DuplexStream,
+        binding: &Binding,
+    ) -> io::Result<Introduction> {
+        let opening = receive(stream).await?;
+        acceptor.admit(stream, binding, opening).await
     }
 
     /// What node 0 says of dialling node 1 and finding `acceptor`, and whether that lets it in.
@@ -170,7 +183,7 @@ mod tests {
             identity(0, 0, b"secret").introduce(&mut one, &[0; 32], (NodeId(1), Track::Heartbeats)).await
         };
         let (dialled, admitted) =
-            tokio::join!(dial, async move { acceptor.admit(&mut other, &binding).await });
+            tokio::join!(dial, async move { admit(&acceptor, &mut other, &binding).await });
         (dialled.map(|peer| peer.life).map_err(|error| error.to_string()), admitted.is_ok())
     }
 
@@ -193,7 +206,7 @@ mod tests {
             send(&mut one, &answer[GREETING..]).await
         };
         let acceptor = identity(1, 0, b"secret");
-        let (sent, admitted) = tokio::join!(stranger, acceptor.admit(&mut other, &[0; 32]));
+        let (sent, admitted) = tokio::join!(stranger, admit(&acceptor, &mut other, &[0; 32]));
         assert!(sent.is_ok() && admitted.is_err());
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Instant, SystemTime};
 
 use arc_swap::ArcSwap;
@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use trellis_mesh::{ClockRule, Lane, Mesh, NodeId, Now, Peers, Settings};
 
+use crate::addresses::Addresses;
 use crate::connection::Writes;
 use crate::frame::Envelope;
 use crate::handshake::Identity;
@@ -32,7 +33,9 @@ pub(crate) struct Hub {
     pub runtimes: Runtimes,
     started: Instant,
 
-    pub addresses: ArcSwap<HashMap<NodeId, String>>,
+    pub addresses: Mutex<Addresses>,
+    /// Others may have no way to dial this node, so it opens every lane itself.
+    pub opens_all_lanes: AtomicBool,
     /// The nodes that share shards with this one. Frames for them are dropped while they are `Down`.
     pub chosen: ArcSwap<BTreeSet<NodeId>>,
     /// Every node that there has been traffic with.
@@ -66,7 +69,8 @@ impl Hub {
             shell,
             runtimes,
             started,
-            addresses: ArcSwap::default(),
+            addresses: Mutex::default(),
+            opens_all_lanes: AtomicBool::new(false),
             chosen: ArcSwap::default(),
             known: ArcSwap::default(),
             routes: ArcSwap::default(),

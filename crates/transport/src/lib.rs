@@ -8,9 +8,12 @@
 //! lane, and the line's `connection`, and normally writes it there and then, on the caller's thread (`outbox`).
 //! At the other end a reader thread hands it to the [`Shell`], or on to the next hop.
 //!
+//! Processes that cannot shake hands yet, since they do not know each other, can still make an `inquiry`.
+//!
 //! Each kind of work has its own thread, so that none can hold up a more urgent one: heartbeats and the mesh
 //! (`pacemaker`), dials and handshakes (`door`), reading the order and live lanes, and reading bulk.
 
+mod addresses;
 mod config;
 mod connection;
 mod dial;
@@ -18,6 +21,7 @@ mod door;
 mod frame;
 mod handshake;
 mod hub;
+mod inquiry;
 mod line;
 mod namesakes;
 mod outbox;
@@ -30,5 +34,6 @@ mod transport;
 pub use config::{Config, Shell, StartError, Tls};
 pub use connection::Writes;
 pub use frame::{Channel, Frame, MAX_FRAME};
+pub use inquiry::Inquirer;
 pub use peer::Traffic;
 pub use transport::Transport;

@@ -142,8 +142,12 @@ impl Pacemaker {
         }
         heartbeats.cancel_dial();
         // The first claim should not have to wait for a dial. One end's doing it is enough.
-        for track in [Lane::Order, Lane::Live].map(Track::Lane) {
-            if hub.config.node < node && peer.line(track).opened().is_none() {
+        let opens_all = hub.opens_all_lanes.load(Relaxed);
+        for lane in [Lane::Order, Lane::Live, Lane::Bulk] {
+            let track = Track::Lane(lane);
+            if (opens_all || hub.config.node < node && lane != Lane::Bulk)
+                && peer.line(track).opened().is_none()
+            {
                 peer.line(track).start_dial(|| hub.spawn_dial(&peer, track));
             }
         }

@@ -44,7 +44,18 @@ impl Transport {
     /// Replaces the book of every member's `host:port`. A node that is not in it can still dial in, and be
     /// answered over that connection.
     pub fn set_addresses(&self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
-        self.hub.addresses.store(Arc::new(addresses.into_iter().collect()));
+        let addresses = addresses.into_iter().collect();
+        self.hub.addresses.lock().list(addresses);
+    }
+
+    /// Says where `node` has been found. If the book has another address, dials alternate between the two.
+    pub fn note_address(&self, node: NodeId, address: &str) {
+        self.hub.addresses.lock().note_found(node, address);
+    }
+
+    /// For a node that others may be unable to dial: it keeps every lane to its neighbours open from its own end.
+    pub fn set_opens_all_lanes(&self, opens: bool) {
+        self.hub.opens_all_lanes.store(opens, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Names the nodes that share shards with this one. They are watched, kept connected, and relayed to.

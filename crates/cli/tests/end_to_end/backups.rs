@@ -106,7 +106,7 @@ fn a_backup_under_load_holds_all_that_was_acknowledged_before_it() {
     }
     concurrently(&won[..wins], |won| won.is_kept_by(&cluster, "b-1"));
     let stale = format!("?token={}", won[0].claim.token());
-    List::new(&cluster, won[0].list.clone()).get("a-1", &stale).expect_error("invalid");
+    List::new(&cluster, won[0].list.clone()).get("a-1", &stale).expect_error("session_lost");
 }
 
 #[test]
@@ -232,7 +232,6 @@ fn a_damaged_partial_or_unsuitable_backup_is_refused_before_anything_is_written(
         fs::write(&path, good).unwrap();
     }
     let line = format!("restore saved --config {}", node.config.display());
-    trellis(folder, &format!("{line} --cluster demo")).fails_in_one_line(1, "another name");
     trellis(folder, &format!("{line} --shards 64")).fails_in_one_line(1, "`shards` to 32");
     assert!(!node.data.exists());
 

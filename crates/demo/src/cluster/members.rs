@@ -19,6 +19,22 @@ impl LocalCluster {
         &self.nodes[self.founders().len()..]
     }
 
+    /// Founds the cluster, once its founders answer.
+    pub fn init(&self) -> Result<()> {
+        self.founders().iter().try_for_each(|node| self.wait_until_live(&node.name))?;
+        let client = Http::new(&self.access, 2 * STOP_GRACE)?;
+        let (first, deadline) = (self.nodes[0].http.to_string(), Instant::now() + self.config.ready_timeout);
+        loop {
+            match Http::body(client.post(&first, "/v1/admin/init").send_empty()?) {
+                // On a busy machine, some may be slow to answer.
+                Err(refused) if refused.status.is_server_error() && Instant::now() < deadline => {}
+                // An earlier run may have founded it, and have been stopped before any node had data.
+                Err(_) if self.members_view().is_some() => return Ok(()),
+                answer => return answer.map(drop).context("cannot found the cluster"),
+            }
+        }
+    }
+
     /// Starts a spare, and waits until it is a member. Its shards follow.
     pub fn join(&self, name: &str) -> Result<()> {
         self.start(name)?;
@@ -39,7 +55,14 @@ impl LocalCluster {
         let client = Http::new(&self.access, PROBE_TIMEOUT).ok()?;
         let view = |node: &Node| -> Option<Value> {
             self.pid(&node.name).ok()??;
-            client.get(&node.http.to_string(), "/v1/cluster").call().ok()?.body_mut().read_json().ok()
+            client
+                .get(&node.http.to_string(), "/v1/cluster")
+                .call()
+                .ok()
+                .map(Http::body)?
+                .ok()?
+                .read_json()
+                .ok()
         };
         let views = self.nodes.iter().rev().filter_map(|node| Some((node, view(node)?)));
         views.max_by_key(|(_, view)| view["epoch"].as_u64())

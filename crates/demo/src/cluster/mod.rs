@@ -177,8 +177,11 @@ impl LocalCluster {
         process.spawn(command).with_context(|| format!("cannot run {}", self.config.binary.display()))
     }
 
+    /// Starts the founders, and founds the cluster if none of them has any data.
     pub fn start_all(&self) -> Result<()> {
-        self.founders().iter().try_for_each(|node| self.start(&node.name))
+        let is_new = self.founders().iter().all(|node| !node.data.join("store").exists());
+        self.founders().iter().try_for_each(|node| self.start(&node.name))?;
+        if is_new { self.init() } else { Ok(()) }
     }
 
     /// SIGKILL. Returns once the process is gone. What it had sent into a cut never arrives.

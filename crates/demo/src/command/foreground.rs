@@ -72,10 +72,10 @@ async fn serve(demo: Arc<Demo>, mut layout: Layout, dir: &Path) -> Result<()> {
     let listener = TcpListener::bind(control).await.with_context(|| format!("cannot listen on {control}"))?;
     let verb = if layout.has_samples { "Resuming" } else { "Starting" };
     say(format_args!("{verb} {} nodes in five regions, in {}", demo.cluster.nodes().len(), dir.display()));
-    demo.cluster.start_all()?;
     let starting = demo.clone();
     tokio::task::spawn_blocking(move || {
         let cluster = &starting.cluster;
+        cluster.start_all()?;
         cluster.wait_until_ready()?;
         if !std::mem::replace(&mut layout.has_samples, true) {
             samples::load(&cluster.nodes()[0])?;

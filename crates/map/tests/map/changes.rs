@@ -53,11 +53,14 @@ fn a_lost_node_that_returns_in_time_keeps_its_shards() {
 fn the_name_of_a_destroyed_node_comes_back_under_a_new_number() {
     let mut cluster = Cluster::found(&REGIONS.repeat(2), 64);
     cluster.apply(Change::Dismiss { node: NodeId(0), destroyed: true }).unwrap();
-    assert!(matches!(cluster.apply(Change::Join(member(0, "west"))), Err(Refusal::BeingReplaced(_))));
+    let replace = Change::Replace { node: NodeId(0), by: member(0, "west") };
+    assert!(matches!(cluster.apply(replace), Err(Refusal::BeingReplaced(_))));
     cluster.come_to_rest();
     assert_eq!(cluster.map.standing(NodeId(0)), Standing::Removed);
     assert!(matches!(cluster.apply(Change::Readmit(NodeId(0))), Err(Refusal::Destroyed(_))));
     cluster.apply(Change::Join(member(0, "west"))).unwrap();
+    assert_eq!(cluster.map.node_named("n0"), None, "only an operator takes a removed name back");
+    cluster.apply(Change::Readmit(NodeId(10))).unwrap();
     assert_eq!((cluster.map.node_named("n0"), &*cluster.map.destroyed), (Some(NodeId(10)), &[NodeId(0)][..]));
 }
 

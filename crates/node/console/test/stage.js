@@ -42,7 +42,8 @@ export function startSecuredNode() {
   run("cert node alone 127.0.0.1");
   const port = 9000 + 3 * Math.floor(300 * Math.random());
   const addresses = [0, 1, 2].map((offset) => `127.0.0.1:${port + offset}`);
-  const flags = `--name alone --member alone,west,${addresses} --shards 8 --threads 1 --secret-file certs/secret
+  const flags = `--name alone --shards 8 --threads 1 --secret-file certs/secret
+    --listen-http ${addresses[0]} --listen-grpc ${addresses[1]} --listen-peer ${addresses[2]}
     --tls-authority certs/ca.crt --tls-certificate certs/alone.crt --tls-key certs/alone.key`;
   const node = spawn(BINARY, ["serve", ...flags.split(/\s+/)], { cwd, stdio: "ignore" });
   const ended = once(node, "close").then(() => rmSync(cwd, { recursive: true }));

@@ -37,7 +37,7 @@ const QUEUED_CHUNKS: usize = 8;
 /// Each takes a thread, and about a core while its reader keeps up.
 static COPIES: Semaphore = Semaphore::const_new(2);
 
-async fn on_host<T: Send + 'static>(
+pub async fn on_host<T: Send + 'static>(
     node: &Node,
     worker: usize,
     work: impl FnOnce(&mut Host) -> T + Send + 'static,
@@ -67,6 +67,8 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
     let awaited = map.awaited().into_keys().filter_map(|away| Some((away, map.member(away)?.region.clone())));
     Ok(Survey {
         cluster: node.cluster.clone(),
+        cluster_id: map.charter.id.to_string(),
+        founders: map.charter.shape.founders.iter().map(|(name, _)| name.clone()).collect(),
         node: node.id,
         shards: map.shards.len() as u32,
         neighbours: neighbours.map(|member| (member.name.clone(), member.region.clone())).collect(),

@@ -3,4 +3,5 @@
 pub mod copy;
 mod restore;
 
+pub use self::copy::on_host;
 pub use self::restore::{Restore, refuse_unfinished};

@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use trellis_backup::{Archive, Progress};
+use trellis_map::{BackupId, DiskId, Folder, History, Shape};
 use trellis_replica::ShardId;
 use trellis_replica::store::Store;
 use trellis_storage::{DataFolder, Identity, ObjectStore, StoreOptions};
 
 use crate::Config;
 use crate::map::ClusterMap;
+use crate::membership::disk;
 
 /// While a file of this name is in a data folder, some of its shards may be missing.
 const UNFINISHED: &str = "restoring";
@@ -23,6 +25,8 @@ pub struct Restore<'a> {
     data: PathBuf,
     identity: Identity,
     regions: usize,
+    shape: Shape,
+    backup: BackupId,
     pub shards: Vec<ShardId>,
 }
 
@@ -34,20 +38,10 @@ impl<'a> Restore<'a> {
             config.join.is_empty(),
             "restore the founders only; a node that joins is filled by its peers"
         );
-        // The old cluster's tokens may name edits that came after the backup, and its nodes may still be running.
-        ensure!(
-            config.cluster != manifest.cluster,
-            "a restore makes a new cluster; set `cluster` to another name than {}, on every node",
-            manifest.cluster
-        );
         ensure!(config.shards == manifest.shards, "set `shards` to {}, as in the backup", manifest.shards);
-        // An empty file system has a `lost+found`.
-        let is_in_use = fs::read_dir(&config.data).is_ok_and(|mut entries| {
-            entries.any(|entry| entry.is_ok_and(|it| it.file_name() != "lost+found"))
-        });
         ensure!(
-            !is_in_use,
-            "the data folder {} is not empty; empty it, or choose another",
+            !DataFolder::has_data_at(&config.data),
+            "the data folder {} is not empty; stop the node, and empty it or choose another",
             config.data.display()
         );
         let map = ClusterMap::found(&config.members, config.shards);
@@ -57,17 +51,34 @@ impl<'a> Restore<'a> {
             data: config.data.clone(),
             identity: Identity { cluster: config.cluster.clone(), node: config.name.clone() },
             regions: map.regions.len(),
+            backup: BackupId {
+                cluster: manifest
+                    .cluster_id
+                    .parse()
+                    .context("the backup does not say which cluster it is of")?,
+                digest: archive.digest(),
+            },
+            shape: map.charter.shape.clone(),
             shards: map.shard_ids().filter(|shard| map.is_seated(me, *shard)).collect(),
         })
     }
 
     pub fn write(&self, progress: Progress) -> Result<()> {
         let folder = DataFolder::open(&self.data, &self.identity)?;
+        // A node may have waited on it for `init`, which leaves no history.
+        ensure!(
+            disk::load(&folder)?.history == History::Blank,
+            "the data folder {} has been part of a cluster; empty it, or choose another",
+            self.data.display()
+        );
         let (unfinished, sync_names) = (self.data.join(UNFINISHED), || File::open(&self.data)?.sync_all());
         File::create(&unfinished).and_then(|_| sync_names())?;
         let store = folder.open_store(StoreOptions { memory_bytes: STORE_MEMORY_BYTES })?;
         store.stop_waiting();
         self.shards.par_iter().try_for_each(|&shard| self.write_shard(&store, shard, progress))?;
+        let history = History::Restored { backup: self.backup, shape: self.shape.clone() };
+        // Under a new id, so that a founding which saw the folder empty cannot take it for empty.
+        disk::save(&folder, &Folder { disk: DiskId(rand::random()), history }.encode())?;
         Ok(fs::remove_file(&unfinished).and_then(|()| sync_names())?)
     }
 

@@ -62,6 +62,7 @@ pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener)
         .route("/trellis.v1.Counters/GetOutcome", single(Call::CounterOutcome))
         .route("/trellis.v1.Counters/Join", single(Call::CounterJoin))
         .route("/trellis.v1.Cluster/GetMap", post(get_map))
+        .route("/trellis.v1.Cluster/Init", post(init))
         .merge(standard::routes(node.clone())?)
         .fallback(async || {
             Status::unimplemented("this node has no such method").into_http::<axum::body::Body>()
@@ -125,7 +126,22 @@ async fn answer_single(
 
 async fn get_map(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
     let map = node.map.borrow().clone();
-    let serve = |_| std::future::ready(Ok(Response::new(whole(&crate::map::for_clients(&map, node.id)))));
+    // A client would follow the map of a stray folder into another cluster.
+    let map = (!node.membership.is_astray()).then(|| crate::map::for_clients(&map, node.id));
+    answer(map.ok_or_else(crate::errors::astray), request).await
+}
+
+async fn init(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
+    answer(crate::membership::init_again(&node).await, request).await
+}
+
+/// For a method whose request says nothing.
+pub async fn answer(
+    answer: Result<impl Message, trellis_api::Error>,
+    request: HttpRequest,
+) -> impl IntoResponse {
+    let answer = answer.map(|message| whole(&message));
+    let serve = move |_| std::future::ready(answer.clone().map(Response::new).map_err(Status::from));
     grpc().unary(service_fn(serve), request).await
 }
 

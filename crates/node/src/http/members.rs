@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
+use trellis_api::{Error, ErrorCode};
 
 use super::Failure;
 use crate::digests::Digests;
@@ -19,6 +20,7 @@ pub fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/v1/cluster", get(cluster))
         .route("/v1/join", post(join))
+        .route("/v1/admin/init", post(init))
         .route("/v1/admin/members", post(command))
         .route("/v1/admin/digests", post(digests))
 }
@@ -28,8 +30,13 @@ async fn cluster(State(node): Shared) -> Json<ClusterStatus> {
     Json(ClusterStatus::of(&map))
 }
 
-async fn join(State(node): Shared, body: Bytes) -> Result<Bytes, Failure> {
-    Ok(membership::admit(&node, &body).await?)
+async fn join(State(node): Shared, body: Bytes) -> Result<Vec<u8>, Failure> {
+    let message = "that is not this cluster's secret or name; only a node that joins asks here";
+    Ok(membership::answer(&node, &body).ok_or_else(|| Error::new(ErrorCode::Forbidden, message))?)
+}
+
+async fn init(State(node): Shared) -> Result<Json<serde_json::Value>, Failure> {
+    Ok(Json(serde_json::json!({"id": membership::init_again(&node).await?.id})))
 }
 
 async fn command(State(node): Shared, body: Bytes) -> Result<Json<ClusterStatus>, Failure> {

@@ -33,7 +33,8 @@ pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
         .with_state(node.clone());
     let router = guard::protect(router, node.clone(), |error| Failure(error).into_response());
-    let router = router.layer(from_fn_with_state(node.clone(), label));
+    let clock = node.clone();
+    let router = labelled(router, Arc::new(move || clock.clock().wall_micros / 1000));
     let router = router.layer(console::for_members_pages(node.clone()));
     threads.serve(listener, |dealt| serve_dealt(node.clone(), router.clone(), dealt)).await
 }
@@ -45,18 +46,25 @@ async fn serve_dealt(node: Arc<Node>, router: Router, dealt: Dealt) -> anyhow::R
     }
 }
 
+/// Gives the time in Unix milliseconds.
+type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
+pub fn labelled(router: Router, clock: WallClock) -> Router {
+    router.layer(from_fn_with_state(clock, label))
+}
+
 /// Adds the headers that every answer has, the guard's refusals included.
 ///
 /// Whatever stands between a client and its node can give an error of its own, or an old or a stranger's answer.
 /// Only an answer that repeats the request's label is known to be none of these.
-async fn label(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+async fn label(State(clock): State<WallClock>, request: Request, next: Next) -> Response {
     let label = request.headers().get(REQUEST_HEADER).cloned();
     let mut response = next.run(request).await;
     let headers = response.headers_mut();
     if let Some(label) = label {
         headers.insert(REQUEST_HEADER, label);
     }
-    headers.insert(TIME_HEADER, (node.clock().wall_micros / 1000).into());
+    headers.insert(TIME_HEADER, clock().into());
     // A list from a cache could lack what its reader has since been told.
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
@@ -73,7 +81,7 @@ fn json(text: String) -> Response {
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], text).into_response()
 }
 
-struct Failure(Error);
+pub struct Failure(Error);
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {

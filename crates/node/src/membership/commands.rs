@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
-use trellis_api::{Error, ErrorCode};
-use trellis_map::{Change, Refusal, Standing};
+use trellis_api::{Error, ErrorCode, Founded};
+use trellis_map::{Change, Obstacle, Refusal, Standing};
 use trellis_mesh::NodeId;
 
 use super::message::{Message, probe};
@@ -35,6 +35,8 @@ pub enum MemberCommand {
 /// The body of `GET /v1/cluster`: what this node's map says of each member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
+    /// No other history has the same, not even one that was restored from this.
+    pub id: String,
     pub epoch: u64,
     /// Every shard is where it ought to be.
     pub at_rest: bool,
@@ -67,7 +69,13 @@ impl ClusterStatus {
         });
         let awaited =
             map.awaited().into_keys().filter_map(|node| Some(map.member(node)?.name.clone())).collect();
-        Self { epoch: map.epoch, at_rest: map.is_at_rest(), members: members.collect(), awaited }
+        Self {
+            id: map.charter.id.to_string(),
+            epoch: map.epoch,
+            at_rest: map.is_at_rest(),
+            members: members.collect(),
+            awaited,
+        }
     }
 }
 
@@ -114,6 +122,19 @@ impl MemberCommand {
     }
 }
 
+/// `trellis init`, at a node that has its cluster. That is no mistake while the founding is unfinished.
+pub async fn init_again(node: &Node) -> Result<Founded, Error> {
+    let membership = &node.membership;
+    if membership.is_founding.load(std::sync::atomic::Ordering::Relaxed) && !super::has_founded(node).await {
+        return Ok(crate::map::founded(&current(node)));
+    }
+    Err(already_founded(&membership.reception.config().name, &current(node)))
+}
+
+pub fn already_founded(name: &str, map: &ClusterMap) -> Error {
+    invalid(Obstacle::Founded { name: name.into(), id: map.charter.id }.to_string())
+}
+
 /// An operator may know of a change sooner than gossip brings it here. Without a majority, this node's map must do.
 async fn latest(node: &Node) -> Arc<ClusterMap> {
     if let Ok((_, bytes)) = register::read(node).await
@@ -125,7 +146,7 @@ async fn latest(node: &Node) -> Arc<ClusterMap> {
     current(node)
 }
 
-pub fn refused(refusal: Refusal) -> Error {
+fn refused(refusal: Refusal) -> Error {
     let code = match refusal {
         Refusal::NoSuchNode => ErrorCode::NotFound,
         Refusal::Majority { .. } => ErrorCode::NoMajority,
@@ -136,7 +157,7 @@ pub fn refused(refusal: Refusal) -> Error {
 }
 
 /// Asks the stewards for a change until this node's own map shows it.
-pub async fn bring_about(node: &Node, change: Change) -> Result<(), Error> {
+async fn bring_about(node: &Node, change: Change) -> Result<(), Error> {
     let (mut maps, deadline) = (node.map.subscribe(), Instant::now() + PATIENCE);
     maps.mark_changed();
     while Instant::now() < deadline {

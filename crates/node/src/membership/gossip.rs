@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 use trellis_mesh::{Health, NodeId};
 
 use super::message::Message;
-use super::{Mailbox, current, disk, lock};
+use super::{Mailbox, current, lock};
 use crate::map::ClusterMap;
 use crate::node::Node;
 use crate::worker::uptime;
@@ -64,7 +64,7 @@ fn take_in(node: &Node, from: NodeId, message: Message) -> bool {
             Message::Epoch { epoch: own, wants_reply: false }.send(node, [from]);
         }
         Message::Epoch { .. } => {}
-        Message::Fetch => Message::Map(lock(&membership.encoded).clone()).send(node, [from]),
+        Message::Fetch => Message::Map(membership.reception.encoded_map()).send(node, [from]),
         Message::Map(bytes) => {
             match ClusterMap::decode(&bytes) {
                 Ok(map) => adopt(node, map, bytes),
@@ -81,10 +81,10 @@ fn take_in(node: &Node, from: NodeId, message: Message) -> bool {
 /// Goes by `map` from now on, if it is newer, and says so to others. Only the membership thread calls this.
 pub fn adopt(node: &Node, map: ClusterMap, encoded: Bytes) {
     let old = current(node);
-    if map.epoch <= old.epoch || map.shape() != old.shape() {
+    if !map.succeeds(&old) {
         return;
     }
-    if let Err(error) = disk::save(&node.membership.folder, node.id, &encoded) {
+    if let Err(error) = node.membership.save(node.id, &encoded) {
         tracing::warn!(%error, "cannot save the cluster map; a restart will have to fetch it");
     }
     let standing = map.standing(node.id);
@@ -94,15 +94,18 @@ pub fn adopt(node: &Node, map: ClusterMap, encoded: Bytes) {
     // Those whom the new map lets go are told too.
     let told = &contacts(&map, node.id) | &contacts(&old, node.id);
     let news = Message::Epoch { epoch: map.epoch, wants_reply: false };
-    *lock(&node.membership.encoded) = encoded;
+    node.membership.reception.set_map(encoded);
+    node.membership.introduce(node.id, &map);
     node.adopt(map);
     news.send(node, told);
 }
 
 /// A node may have lost seats while it was down, or its map with its disk. Edits that it took for those shards
 /// would merge, but claims would not wait for them. So it hears of the map before it opens its doors, if it can.
-pub async fn await_news(node: &Node) {
-    let (map, deadline) = (current(node), Instant::now() + NEWS_PATIENCE);
+/// It has `waited` already, on arrival.
+pub async fn await_news(node: &Node, waited: Duration) {
+    let patience = NEWS_PATIENCE.saturating_sub(waited).max(NEWS_PATIENCE / 3);
+    let (map, deadline) = (current(node), Instant::now() + patience);
     let contacts = contacts(&map, node.id);
     let is_current =
         || lock(&node.membership.latest_heard_of).is_some_and(|epoch| epoch <= current(node).epoch);

@@ -5,55 +5,60 @@
 //! them, and whichever leads that shard writes the next map (`steward`). Two that both believe they lead do no
 //! harm: one compare-and-set fails. A new map then spreads by `gossip`, and each node keeps it on `disk`.
 //!
-//! A node first learns the map when it `join`s, and an operator's `commands` become wishes like any other.
+//! A node gets its first map on `arrival`, by asking at other nodes' `reception`, and its `scout` goes on asking there.
+//! An operator's `commands` become wishes like any other.
 
+mod arrival;
 mod commands;
-mod disk;
+pub mod disk;
 mod gossip;
-mod join;
 mod message;
 mod pace;
+mod reception;
 mod register;
 mod report;
+mod scout;
 mod steward;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::mpsc;
 use trellis_lattice::Malformed;
-use trellis_map::Member;
+use trellis_map::{Folder, Place, Role};
 use trellis_mesh::NodeId;
 use trellis_storage::DataFolder;
 
-pub use self::commands::{ClusterStatus, MemberCommand, MemberStatus};
-pub use self::disk::first_map;
+pub use self::arrival::{Arrival, init};
+pub use self::commands::{ClusterStatus, MemberCommand, MemberStatus, already_founded, init_again};
 pub use self::gossip::await_news;
-pub use self::join::{JoinKey, admit};
 use self::message::Message;
+pub use self::reception::Reception;
 pub use self::register::ANSWER_FIELD;
 use self::steward::Desk;
-use crate::Config;
 use crate::map::ClusterMap;
 use crate::node::Node;
 
 /// Whatever is dropped for lack of room is said again.
 const QUEUED_MESSAGES: usize = 4096;
+const LOOK_FOR_FOUNDING_EVERY: Duration = Duration::from_millis(100);
+
+pub const ASTRAY: &str = "the nodes that this one's config names are of another cluster than its data folder, so it \
+                          takes no requests; stop it, and give it its own folder or an empty one";
 
 pub type Mailbox = mpsc::Receiver<(NodeId, Message)>;
 
 pub struct Membership {
-    /// This node as its config describes it, which the map is made to follow.
-    me: Member,
+    reception: Arc<Reception>,
     replace_after: Option<Duration>,
-    moves_per_s: u32,
-    join_key: JoinKey,
     folder: Arc<DataFolder>,
+    /// As in [`Place`].
+    is_founding: AtomicBool,
+    /// See [`ASTRAY`].
+    is_astray: AtomicBool,
     mailbox: mpsc::Sender<(NodeId, Message)>,
-    /// The bytes of the current map.
-    encoded: Mutex<Bytes>,
     /// The uptime at which each node last said anything here.
     heard_at: Mutex<BTreeMap<NodeId, Duration>>,
     /// The highest epoch that any other node has named.
@@ -62,26 +67,36 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub fn new(
-        config: &Config,
-        map: &ClusterMap,
-        join_key: JoinKey,
-        folder: Arc<DataFolder>,
-    ) -> (Self, Mailbox) {
+    pub fn new(reception: Arc<Reception>, place: &Place, folder: Arc<DataFolder>) -> (Self, Mailbox) {
         let (sender, mailbox) = mpsc::channel(QUEUED_MESSAGES);
+        let replace_after = Duration::from_secs(reception.config().replace_after_s);
         let membership = Self {
-            me: config.me().clone(),
-            replace_after: Some(Duration::from_secs(config.replace_after_s)).filter(|after| !after.is_zero()),
-            moves_per_s: config.moves_per_s,
-            join_key,
+            reception,
+            replace_after: Some(replace_after).filter(|after| !after.is_zero()),
             folder,
+            is_founding: AtomicBool::new(place.is_founding),
+            is_astray: AtomicBool::new(false),
             mailbox: sender,
-            encoded: Mutex::new(map.encode().into()),
             heard_at: Mutex::default(),
             latest_heard_of: Mutex::default(),
             desk: Desk::default(),
         };
         (membership, mailbox)
+    }
+
+    pub fn is_astray(&self) -> bool {
+        self.is_astray.load(Relaxed)
+    }
+
+    /// Only the membership thread calls this.
+    fn save(&self, node: NodeId, encoded_map: &[u8]) -> Result<(), trellis_storage::FolderError> {
+        let (disk, is_founding) = (self.reception.introduction().disk, self.is_founding.load(Relaxed));
+        disk::save(&self.folder, &Folder::encode_member(disk, node, is_founding, encoded_map))
+    }
+
+    fn introduce(&self, node: NodeId, map: &ClusterMap) {
+        let aside = Role::Aside { cluster: map.charter.id };
+        self.reception.set_role(if self.is_astray() { aside } else { map.role_of(node) });
     }
 
     /// Takes a frame from the transport.
@@ -93,16 +108,46 @@ impl Membership {
 
 /// On a thread of its own, since planning and saving a map take milliseconds.
 pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let work = async move {
         tokio::join!(
             gossip::run(&node, mailbox),
             report::run(&node),
+            scout::run(&node),
+            end_founding(&node),
             steward::run(&node),
             steward::hold_inquests(&node)
         )
     };
     std::thread::Builder::new().name("membership".into()).spawn(move || runtime.block_on(work)).map(drop)
+}
+
+/// Replies to an inquiry. `None` if the asker lacks the secret.
+pub fn answer(node: &Node, question: &[u8]) -> Option<Vec<u8>> {
+    let (answer, asker, change) = node.membership.reception.answer(question)?;
+    scout::note_address(node, &asker);
+    change.into_iter().for_each(|change| Message::Wish(change).send_to_stewards(node));
+    Some(answer)
+}
+
+/// A folder that kept its right to found shards could found them again, after losing its log and its store.
+async fn end_founding(node: &Node) {
+    let membership = &node.membership;
+    if !membership.is_founding.load(Relaxed) {
+        return;
+    }
+    while !has_founded(node).await {
+        tokio::time::sleep(LOOK_FOR_FOUNDING_EVERY).await;
+    }
+    membership.is_founding.store(false, Relaxed);
+    while membership.save(node.id, &membership.reception.encoded_map()).is_err() {
+        tokio::time::sleep(10 * LOOK_FOR_FOUNDING_EVERY).await;
+    }
+}
+
+async fn has_founded(node: &Node) -> bool {
+    let ask = |worker| crate::backup::on_host(node, worker, |host| host.has_founded());
+    futures_util::future::join_all((0..node.inboxes.all().len()).map(ask)).await.into_iter().all(|has| has)
 }
 
 fn current(node: &Node) -> Arc<ClusterMap> {

@@ -21,7 +21,7 @@ pub async fn run(node: &Node) {
     let mut maps = node.map.subscribe();
     maps.mark_changed();
     let (mut neighbours, mut is_moving) = (BTreeSet::new(), false);
-    let mut silences = Silences::default();
+    let mut silences = OutOfReach::default();
     loop {
         let pause = if is_moving { EVERY_WHILE_MOVING } else { EVERY };
         let is_new = tokio::time::timeout(pause, maps.changed()).await.is_ok();
@@ -41,8 +41,11 @@ pub async fn run(node: &Node) {
         if progress != Progress::default() || !silent.is_empty() {
             Message::Report { progress, silent }.send_to_stewards(node);
         }
-        if let Some(correction) = correction(node, &map) {
-            Message::Wish(correction).send_to_stewards(node);
+        // New addresses are the scout's to ask for.
+        if let Some(wish @ Change::Return(_)) =
+            map.correction(node.id, node.membership.reception.config().me())
+        {
+            Message::Wish(wish).send_to_stewards(node);
         }
     }
 }
@@ -62,24 +65,15 @@ fn keep_in_touch(node: &Node, map: &ClusterMap, neighbours: &BTreeSet<NodeId>, h
     !hosts.is_empty() || share.arriving + share.departing > 0 || map.standing(node.id) == Standing::Leaving
 }
 
-fn correction(node: &Node, map: &ClusterMap) -> Option<Change> {
-    let me = &node.membership.me;
-    match map.standing(node.id) {
-        Standing::Lost | Standing::Active | Standing::Leaving if map.members.get(&node.id) != Some(me) => {
-            Some(Change::Join(me.clone()))
-        }
-        Standing::Lost => Some(Change::Return(node.id)),
-        _ => None,
-    }
-}
-
 /// The neighbours that are out of reach, and the uptime since which they have been.
 #[derive(Default)]
-struct Silences(BTreeMap<NodeId, Duration>);
+struct OutOfReach(BTreeMap<NodeId, Duration>);
 
-impl Silences {
+impl OutOfReach {
     fn too_long(&mut self, node: &Node, map: &ClusterMap, neighbours: &BTreeSet<NodeId>) -> Vec<NodeId> {
-        let Some(limit) = node.membership.replace_after else { return Vec::new() };
+        let Some(limit) = node.membership.replace_after.map(trellis_map::Silences::report_after) else {
+            return Vec::new();
+        };
         let (peers, now) = (node.transport.peers(), uptime());
         let silent = neighbours.iter().filter(|&&other| peers.link(other).health == Health::Down);
         self.0 = silent.map(|other| (*other, self.0.get(other).copied().unwrap_or(now))).collect();

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use trellis_api::Error;
-use trellis_map::{Change, Progress};
+use trellis_map::{Change, Progress, Silences};
 use trellis_mesh::NodeId;
 
 use super::message::probe;
@@ -86,7 +86,12 @@ async fn if_in_office(node: &Node) -> Option<Vec<Report>> {
 
 pub async fn run(node: &Node) {
     let (desk, mut maps) = (&node.membership.desk, node.map.subscribe());
-    let mut steward = Steward { node, lead: 0, crowd: None, pace: Pace::new(node.membership.moves_per_s) };
+    let mut steward = Steward {
+        node,
+        lead: 0,
+        crowd: None,
+        pace: Pace::new(node.membership.reception.config().moves_per_s),
+    };
     loop {
         let map = maps.borrow_and_update().clone();
         if !map.is_seated(node.id, register::shard(&map)) || map.is_finished() {
@@ -154,6 +159,9 @@ fn log(map: &ClusterMap, change: &Change) {
     let name = |node: &NodeId| map.member(*node).map_or("", |member| &member.name);
     let (node, what) = match change {
         Change::Join(member) => (&*member.name, "has joined"),
+        Change::Replace { by, .. } => (&*by.name, "is now another machine, with an empty disk"),
+        Change::Readdress { node, .. } => (name(node), "has new addresses"),
+        Change::Retire(copy) => (&*copy.name, "is a second copy of a member, and only hands over its edits"),
         Change::Readmit(node) | Change::Return(node) => (name(node), "is back"),
         Change::Leave(node) => (name(node), "is leaving"),
         Change::Dismiss { node, .. } => (name(node), "is removed in its absence"),
@@ -162,29 +170,26 @@ fn log(map: &ClusterMap, change: &Change) {
     tracing::info!(node, epoch = map.epoch, "a node {what}");
 }
 
-/// A node that its neighbours miss is given up only if it does not answer here either, while others of its
-/// region do. When a whole region is cut off, there is nobody to replace its nodes with.
+/// Probes the nodes that their neighbours miss, and others of their regions. Every steward keeps its own record, so
+/// that a change of leader does not start the count again.
 pub async fn hold_inquests(node: &Node) {
+    let Some(mut silences) = node.membership.replace_after.map(Silences::new) else { return };
     let desk = &node.membership.desk;
     loop {
         desk.has_silent.notified().await;
         let silent = std::mem::take(&mut *lock(&desk.silent));
         let silent: BTreeSet<NodeId> =
             silent.into_iter().filter(|(_, at)| is_fresh(*at)).map(|(id, _)| id).collect();
-        if if_in_office(node).await.is_some() {
-            let map = current(node);
-            let sample = |seat| {
-                let others = map.active(seat).into_iter().filter(|other| !silent.contains(other));
-                others.choose_multiple(&mut rand::rng(), WITNESSES_AT_HOME)
-            };
-            let regions: BTreeSet<_> = silent.iter().filter_map(|&missed| map.seat_of(missed)).collect();
-            let asked = regions.into_iter().flat_map(sample).chain(silent.iter().copied()).collect();
-            let answering = probe(node, asked).await;
-            let in_reach: BTreeSet<_> = answering.iter().map(|&other| map.seat_of(other)).collect();
-            for &dead in silent.difference(&answering).filter(|&&dead| in_reach.contains(&map.seat_of(dead)))
-            {
-                desk.file_wish(Change::Lose(dead));
-            }
+        let map = current(node);
+        let sample = |seat| {
+            let others = map.active(seat).into_iter().filter(|other| !silent.contains(other));
+            others.choose_multiple(&mut rand::rng(), WITNESSES_AT_HOME)
+        };
+        let regions: BTreeSet<_> = silent.iter().filter_map(|&missed| map.seat_of(missed)).collect();
+        let asked = regions.into_iter().flat_map(sample).chain(silent.iter().copied()).collect();
+        let answering = probe(node, asked).await;
+        for dead in silences.probed(&map, uptime(), &silent, &answering) {
+            desk.file_wish(Change::Lose(dead));
         }
         sleep(LULL).await;
     }

@@ -303,7 +303,7 @@ mod tests {
         let (key, action, tried) = (key.clone(), Action::Outcome { id }, Default::default());
         let call = Call { key, session: Frontier::default(), action, awaits_change: false, tried };
         let map = ClusterMap::found(&["a,west,h:1,h:2,h:3".parse().unwrap()], 1);
-        Renderer { seal: &Seal::new(&[1; 16]), map: &map, call: &call }
+        Renderer { seal: &Seal::new(&[1; 16], &Default::default()), map: &map, call: &call }
             .answer(&mut out, tag, &answer)
             .unwrap();
         assert_eq!(take_response(&mut &*out).unwrap().0, tag);

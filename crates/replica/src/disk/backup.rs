@@ -180,7 +180,7 @@ impl Founding {
                     copied: self.index,
                     strays: Vec::new(),
                     lives: Lives::new(self.regions).all().to_vec(),
-                    // So every seat must answer before the first election, which only the latest backup can win.
+                    // So every seat must answer before the first election, which only a restored one can win.
                     disk: DiskState { founded: false, filled: true },
                     raft,
                     holds: Vec::new(),

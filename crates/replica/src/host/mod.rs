@@ -55,6 +55,8 @@ pub struct Host<O> {
     released: Option<BatchId>,
     /// The senders of paged messages that could not be read, until the caller next hands in frames.
     malformed: Vec<NodeId>,
+    /// The batch by which every shard had been founded.
+    founded_by: Option<BatchId>,
 }
 
 impl<O: Object> Host<O> {
@@ -72,6 +74,7 @@ impl<O: Object> Host<O> {
             batch_times: VecDeque::new(),
             released: None,
             malformed: Vec::new(),
+            founded_by: None,
         }
     }
 
@@ -136,6 +139,18 @@ impl<O: Object> Host<O> {
     /// Nodes whose disks are known to be gone for good.
     pub fn set_destroyed(&mut self, nodes: &[NodeId]) {
         self.cx.destroyed = nodes.to_vec();
+    }
+
+    /// Whether the disk has it that all the shards in which this host sits are founded. From then on, the node must
+    /// start without [`Settings::founder`].
+    pub fn has_founded(&mut self) -> bool {
+        let mut replicas = self.shards.iter().flatten().map(|shard| &shard.replica);
+        if replicas.all(|it| {
+            it.is_open() && (it.standing.disk.founded || it.tenancy.seat.is_none()) || it.tenancy.is_gone()
+        }) {
+            self.founded_by.get_or_insert(self.cx.outbox.newest());
+        }
+        self.founded_by.is_some_and(|batch| self.cx.outbox.is_synced(batch))
     }
 
     /// An operator says that this disk is not an old one, so it need not wait for three peers.

@@ -11,6 +11,8 @@ pub struct Settings {
     pub index: usize,
     pub hosts: usize,
     pub regions: usize,
+    /// The cluster was founded on this very disk, and [`Host::has_founded`](crate::Host::has_founded) is yet to hold.
+    pub founder: bool,
     /// Must be fresh at every start: origins are drawn from it.
     pub seed: u64,
     pub cache_bytes: usize,

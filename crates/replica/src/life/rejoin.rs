@@ -6,7 +6,8 @@
 //! count. This allows for one forgetful disk in a shard at a time.
 //!
 //! A disk that has never been part of the shard says so, and its answer counts only if all have answered.
-//! That is how a cluster is founded, and why empty disks cannot found a second one behind a cut.
+//! That is how a shard is founded, and why empty disks cannot found a second one behind a cut. Nor can they when all
+//! have been emptied: see [`Replica::has_history_to_continue`].
 
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ pub struct Rejoined {
     lives: Vec<Life>,
     /// It knows what its seat has promised: from its own disk, or from having rejoined.
     founded: bool,
+    founder: bool,
     term: u64,
     log: LogEnd,
     holds: Vec<Offer>,
@@ -162,6 +164,7 @@ impl Replica {
             founded: self.standing.disk.founded || self.is_rejoined(),
             term: self.group.term(),
             log: if self.standing.disk.founded { self.own_log() } else { self.promised_log() },
+            founder: self.is_founder(cx),
             holds: self.holds.to_vec(),
             progress: self.progress(),
         };
@@ -201,7 +204,7 @@ impl Replica {
         logs.sort_unstable();
         // Any three will do, so the lowest three: or else the death of the best log would bar every vote.
         let everyone = || {
-            (answers.len() == seats - 1)
+            (answers.len() == seats - 1 && self.has_history_to_continue(cx))
                 .then(|| answers.iter().map(|(_, it)| it.log).max().unwrap_or_default())
         };
         let Some(bar) = logs.get(enough - 1).copied().or_else(everyone) else { return };
@@ -225,6 +228,22 @@ impl Replica {
         }
         self.standing.bar = Some(bar);
         self.rejoin(cx, term);
+    }
+
+    fn is_founder(&self, cx: &Context) -> bool {
+        cx.settings.founder && self.tenancy.seat.is_some_and(|seat| self.tenancy.since(seat) == 0)
+    }
+
+    /// Disks that have all been emptied look just like new ones, and a shard begun on them would give every item a
+    /// second winner. So some seat must have the shard's history or a restored copy of it, or else a majority must be
+    /// the disks on which an operator founded the cluster, which shows that nothing has been decided yet.
+    fn has_history_to_continue(&self, cx: &Context) -> bool {
+        let answers = || self.standing.answers.iter().map(|(_, answer)| answer);
+        let founders = answers().filter(|it| it.founder).count() + usize::from(self.is_founder(cx));
+        self.standing.disk.founded
+            || self.group.log().end().index > 0
+            || answers().any(|it| it.founded || it.log.index > 0)
+            || founders >= self.majority()
     }
 
     /// The offers that an earlier life may have held, by the same answers as the bar. None if it takes one more.

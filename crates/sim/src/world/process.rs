@@ -76,6 +76,7 @@ impl Process {
             index,
             hosts: shape.hosts,
             regions,
+            founder: true,
             seed: dice.number(),
             cache_bytes: shape.cache_bytes,
             checkpoint_every: shape.checkpoint_every,

@@ -1,0 +1,167 @@
+//! A node's ports while it has no place in a cluster. It answers other nodes' inquiries and `trellis init`, and gives
+//! every client `no_replica`.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tonic::Status;
+use trellis_api::{Error, ErrorCode, Founded};
+use trellis_map::{Folder, Obstacle, Place, Way};
+use trellis_security::Signer;
+use trellis_storage::DataFolder;
+
+use crate::errors::invalid;
+use crate::http::Failure;
+use crate::membership::{self, Arrival, Reception};
+use crate::tls::Tls;
+use crate::{grpc, guard};
+
+/// For the first founder's own survey, and for this node to hear of the result.
+const FOUNDING_PATIENCE: Duration = Duration::from_secs(10);
+/// Another `init` may be about to succeed.
+const RIVAL_PATIENCE: Duration = Duration::from_millis(500);
+/// For the answer to `init` to leave.
+const LINGER: Duration = Duration::from_millis(250);
+
+pub struct Ports {
+    pub http: TcpListener,
+    pub grpc: TcpListener,
+    pub peer: TcpListener,
+}
+
+#[derive(Clone)]
+struct Lobby {
+    reception: Arc<Reception>,
+    signer: Option<Arc<Signer>>,
+    obstacle: watch::Receiver<Option<String>>,
+    has_arrived: watch::Receiver<bool>,
+}
+
+/// Returns once the folder has a place. Connections that come after that wait for the node proper.
+pub async fn wait(
+    reception: &Arc<Reception>,
+    (data, folder): (&DataFolder, Folder),
+    ports: &Ports,
+    security: Option<(&Tls, Signer)>,
+) -> Result<Place> {
+    let (tls, signer) = security.map(|(tls, signer)| (tls, Arc::new(signer))).unzip();
+    let intent = reception.config().intent();
+    let (way, has_arrived) = (intent.way, watch::Sender::new(false));
+    let arrival = Arrival { reception, data, intent, obstacle: watch::Sender::new(None) };
+    let (obstacle, answerer) = (arrival.obstacle.subscribe(), reception.clone());
+    let lobby =
+        Lobby { reception: reception.clone(), signer, obstacle, has_arrived: has_arrived.subscribe() };
+    let reply = move |question: &[u8]| answerer.answer(question).map(|it| it.0).unwrap_or_default();
+
+    let mut servers = JoinSet::new();
+    let open_doors = async {
+        // A node that finds its place at once has turned nobody away. One that joins is live only once it has joined.
+        let _ = lobby.obstacle.clone().wait_for(|it| it.is_some() && way != Way::Joiner).await;
+        for (port, router) in [(&ports.http, http_routes(&lobby)), (&ports.grpc, grpc_routes(&lobby))] {
+            let (socket, mut has_arrived) = (port.try_clone()?.try_into()?, has_arrived.subscribe());
+            let is_over = async move { drop(has_arrived.wait_for(|it| *it).await) };
+            match tls {
+                Some(tls) => {
+                    let socket = tls.listen::<tokio::net::TcpListener>(socket);
+                    servers.spawn(axum::serve(socket, router).with_graceful_shutdown(is_over).into_future())
+                }
+                None => {
+                    servers.spawn(axum::serve(socket, router).with_graceful_shutdown(is_over).into_future())
+                }
+            };
+        }
+        std::future::pending().await
+    };
+    let place = tokio::select! {
+        place = arrival.run(folder) => place?,
+        failed = open_doors => return failed,
+        () = reception.inquirer.clone().serve(ports.peer.try_clone()?.try_into()?, reply) => unreachable!(),
+    };
+    has_arrived.send_replace(true);
+    let _ = timeout(LINGER, servers.join_all()).await;
+    Ok(place)
+}
+
+fn http_routes(lobby: &Lobby) -> Router {
+    let unready = get(async |State(lobby): State<Lobby>| {
+        (StatusCode::SERVICE_UNAVAILABLE, lobby.refusal().message + "\n")
+    });
+    let init = async |State(lobby): State<Lobby>, mut request: Request| {
+        let founded = lobby.admit(&mut request).map(|()| lobby.init())?.await?;
+        Ok::<_, Failure>(axum::Json(serde_json::json!({"id": founded.id})))
+    };
+    let router = Router::new()
+        .route("/livez", get(async || "ok\n"))
+        .route("/readyz", unready.clone())
+        .route("/readyz/ordered", unready)
+        .route("/v1/admin/init", post(init))
+        .fallback(async |State(lobby): State<Lobby>| Failure::from(lobby.refusal()))
+        .with_state(lobby.clone());
+    crate::http::labelled(router, Arc::new(unix_millis))
+}
+
+fn unix_millis() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+fn grpc_routes(lobby: &Lobby) -> Router {
+    let refuse = |error: Error| -> Response { Status::from(error).into_http() };
+    let init = move |State(lobby): State<Lobby>, mut request: Request| async move {
+        match lobby.admit(&mut request) {
+            Ok(()) => grpc::answer(lobby.init().await, request).await.into_response(),
+            Err(error) => refuse(error),
+        }
+    };
+    Router::new()
+        .route("/trellis.v1.Cluster/Init", post(init))
+        .fallback(move |State(lobby): State<Lobby>| async move { refuse(lobby.refusal()) })
+        .with_state(lobby.clone())
+}
+
+impl Lobby {
+    fn refusal(&self) -> Error {
+        // An obstacle may name nodes and addresses, and this is said to anyone.
+        let obstacle = self.obstacle.borrow().clone().filter(|_| self.signer.is_none());
+        let usual = "this node has no place in a cluster yet; ask another. Its log says why, and `trellis init` founds a new one";
+        Error::new(ErrorCode::NoReplica, obstacle.unwrap_or(usual.into()))
+    }
+
+    fn admit(&self, request: &mut Request) -> Result<(), Error> {
+        self.signer.as_ref().map_or(Ok(()), |signer| guard::admit(signer, unix_millis(), request))
+    }
+
+    async fn init(&self) -> Result<Founded, Error> {
+        let (began, disk) = (membership::init(self.reception.clone()), self.reception.introduction().disk);
+        let mut has_arrived = self.has_arrived.clone();
+        let verdict = tokio::select! {
+            verdict = began => verdict,
+            _ = has_arrived.wait_for(|it| *it) => Ok(()),
+        };
+        let patience = if verdict.is_ok() { FOUNDING_PATIENCE } else { RIVAL_PATIENCE };
+        let _ = timeout(patience, has_arrived.wait_for(|it| *it)).await;
+        let map = crate::map::ClusterMap::decode(&self.reception.encoded_map())
+            .ok()
+            .filter(|_| *has_arrived.borrow());
+        match (map, verdict) {
+            (Some(map), _) if map.charter.disks.contains(&disk) => Ok(crate::map::founded(&map)),
+            (Some(map), _) => Err(membership::already_founded(&self.reception.config().name, &map)),
+            (None, Err(obstacle @ Obstacle::Silent { .. })) => {
+                Err(Error::new(ErrorCode::NotAllHeard, obstacle.to_string()))
+            }
+            (None, Err(obstacle)) => Err(invalid(obstacle.to_string())),
+            (None, Ok(())) => {
+                Err(Error::new(ErrorCode::Unknown, "the founding did not finish; run `trellis init` again"))
+            }
+        }
+    }
+}

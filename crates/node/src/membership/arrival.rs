@@ -1,0 +1,330 @@
+//! From a data folder to a place in a cluster, before the log is opened or a frame is sent.
+//!
+//! A folder with a history only makes sure that it is where it belongs, and that no copy of it is running; if nobody
+//! answers, it starts. One without a history waits until it meets its cluster, or until an operator founds one.
+//! The decisions are `trellis_map`'s. This asks the questions, and saves the result.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use futures_util::StreamExt;
+use rand::seq::IteratorRandom;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use trellis_map::{
+    BackupId, Change, ClusterId, Entry, Folder, History, Intent, Introduction, Member, Obstacle, Place,
+    Refusal, Role, Unfit, Way, prevailing_cluster,
+};
+use trellis_mesh::NodeId;
+use trellis_storage::DataFolder;
+
+use super::disk;
+use super::reception::{Answer, Contact, NoAnswer, Plea, Reception};
+use crate::Config;
+use crate::map::ClusterMap;
+
+/// Enough for a dial, TLS and an answer across the world. A start behind a cut takes this long.
+pub const ASK_PATIENCE: Duration = Duration::from_secs(1);
+/// For those who can do nothing without an answer.
+const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
+const JOIN_PATIENCE: Duration = Duration::from_secs(120);
+const BETWEEN_ROUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+const MAX_CONTACTS: usize = 8;
+
+const AWAITING_INIT: &str =
+    "this node has yet to meet its cluster; if that is a new one, found it with `trellis init`";
+const AWAITING_FOUNDERS: &str =
+    "this node is restored, and waits for the other founders; `trellis init` tells what is lacking";
+
+pub struct Arrival<'a> {
+    pub reception: &'a Reception,
+    pub data: &'a DataFolder,
+    pub intent: Intent,
+    /// Why it is still waiting, once it has had to.
+    pub obstacle: watch::Sender<Option<String>>,
+}
+
+/// One round's outcome.
+enum Step {
+    Arrive(Box<Place>),
+    Wait(String),
+}
+
+impl Arrival<'_> {
+    pub async fn run(&self, folder: Folder) -> Result<Place> {
+        let place = match folder.history {
+            History::Member(place) => self.resume(*place).await?,
+            _ => self.acquire_history(&folder).await?,
+        };
+        let encoded = place.map.encode();
+        let record = Folder::encode_member(folder.disk, place.node, place.is_founding, &encoded);
+        // Writing it also mends a damaged copy. A full disk must not stop a node whose folder already says as much.
+        if let Err(error) = disk::save(self.data, &record) {
+            let is_same =
+                |saved: &Folder| matches!(&saved.history, History::Member(it) if it.node == place.node);
+            if !disk::load(self.data).is_ok_and(|saved| is_same(&saved)) {
+                return Err(error.into());
+            }
+        }
+        self.reception.set_map(encoded.into());
+        self.reception.set_role(place.map.role_of(place.node));
+        Ok(place)
+    }
+
+    fn unfit(&self, unfit: Unfit) -> anyhow::Error {
+        anyhow!("the data folder {} {unfit}", self.data.path().display())
+    }
+
+    fn wait_because(&self, obstacle: String) {
+        if self.obstacle.borrow().as_ref() != Some(&obstacle) {
+            tracing::info!("waiting: {obstacle}");
+            self.obstacle.send_replace(Some(obstacle));
+        }
+    }
+
+    async fn resume(&self, mut place: Place) -> Result<Place> {
+        if place.map.regions.len() == 1 {
+            // Nobody else has a say in it.
+            let mut moved = place.map.draft();
+            if moved.apply(&Change::Readdress { node: place.node, at: self.intent.me.clone() }) == Ok(true) {
+                place.map = moved;
+            }
+            return Ok(place);
+        }
+        self.reception.set_map(place.map.encode().into());
+        let (own, configured) = (place.map.charter.id, configured_contacts(self.reception.config()));
+        let contacts = with_neighbours(&configured, &place.map, place.node);
+        let (mut asked, mut answers) = (self.reception.ask_all(&contacts, ASK_PATIENCE), Vec::new());
+        let (mut votes, mut is_twin_found) = (Vec::new(), false);
+        let twin = async { is_twin_found = find_twin(self.reception, &place.map, place.node).await };
+        let poll = async {
+            while let Some((at, answer)) = asked.next().await {
+                let Ok(answer) = answer else { continue };
+                votes.extend((at < configured.len()).then(|| answer.from.clone()));
+                answers.push(answer);
+                // A dead machine must not hold up every start.
+                if 2 * votes.iter().filter(|it| it.cluster() == Some(own)).count() >= configured.len().max(1)
+                {
+                    break;
+                }
+            }
+        };
+        tokio::join!(twin, poll);
+        if let Some(theirs) = rival_cluster(&self.intent, own, &votes) {
+            return Err(self.unfit(Unfit::OtherCluster { found: own, theirs }));
+        }
+        if let Some(map) = latest_map(&answers, own).filter(|map| map.succeeds(&place.map)) {
+            if map.member(place.node) != place.map.member(place.node) {
+                is_twin_found = find_twin(self.reception, &map, place.node).await;
+            }
+            place.map = map;
+        }
+        if is_twin_found { Ok(self.retire(place).await) } else { Ok(place) }
+    }
+
+    /// This folder may have edits that the other copy lacks. Under a number of its own it hands them over, as any
+    /// removed node does.
+    async fn retire(&self, Place { mut map, node, .. }: Place) -> Place {
+        let (cluster, me) = (map.charter.id, &self.intent.me);
+        let name = me.name_with(&format!("copy-{:06x}", self.reception.process >> 40));
+        tracing::warn!(name, "another process runs as this node; this one will only hand over its edits");
+        self.reception.set_role(Role::Aside { cluster });
+        self.wait_because(format!("another process runs as {}; ask that one", me.name));
+        let plea = Plea::Change(Change::Retire(Member { name: name.clone(), ..me.clone() }));
+        loop {
+            let contacts = with_neighbours(&configured_contacts(self.reception.config()), &map, node);
+            for contact in &contacts {
+                let answer = self.reception.ask(contact, Some(plea.clone()), ASK_PATIENCE).await.ok();
+                map = answer.and_then(|it| it.map()).filter(|latest| latest.succeeds(&map)).unwrap_or(map);
+                if let Some(node) = map.node_once_named(&name) {
+                    return Place { node, is_founding: false, map };
+                }
+                tokio::time::sleep(BETWEEN_ROUNDS.0).await;
+            }
+        }
+    }
+
+    async fn acquire_history(&self, folder: &Folder) -> Result<Place> {
+        let (deadline, mut pause) = (Instant::now() + JOIN_PATIENCE, BETWEEN_ROUNDS.0);
+        loop {
+            let obstacle = match self.round(folder).await? {
+                Step::Arrive(place) => return Ok(*place),
+                Step::Wait(obstacle) => obstacle,
+            };
+            if self.intent.way == Way::Joiner && Instant::now() >= deadline {
+                bail!(obstacle);
+            }
+            self.wait_because(obstacle);
+            let _ = timeout(pause, self.reception.has_news.notified()).await;
+            pause = (pause * 5 / 4).min(BETWEEN_ROUNDS.1);
+        }
+    }
+
+    async fn round(&self, folder: &Folder) -> Result<Step> {
+        let Intent { me, members, way, .. } = &self.intent;
+        let backup = if let History::Restored { backup, .. } = folder.history { Some(backup) } else { None };
+        let mut obstacle = if backup.is_some() { AWAITING_FOUNDERS } else { AWAITING_INIT }.to_owned();
+        // A restore is an operator's word as much as `init` is.
+        let plea = self.reception.take_plea_to_found().filter(|_| backup.is_none());
+        let plea = plea.or((backup.is_some() || *way == Way::Alone).then_some(backup));
+        if let Some(backup) = plea.filter(|_| *way != Way::Joiner && members[0] == *me) {
+            match self.found(backup).await {
+                Ok(Some(map)) => return self.enter(folder, &map, &[]).await,
+                Ok(None) | Err(Obstacle::Founded { .. }) => {}
+                Err(other) => obstacle = other.to_string(),
+            }
+        } else if backup.is_some() {
+            let first = Contact::Peer(members[0].peer.clone());
+            let _ = self.reception.ask(&first, Some(Plea::Found(backup)), ASK_PATIENCE).await;
+        }
+
+        let mut contacts = configured_contacts(self.reception.config());
+        contacts.extend(self.reception.take_visitor().map(Contact::Peer));
+        let (mut asked, mut answers) = (self.reception.ask_all(&contacts, SURVEY_PATIENCE), Vec::new());
+        let (mut met, mut until) = (Vec::new(), Instant::now() + SURVEY_PATIENCE);
+        while let Ok(Some((at, answer))) = tokio::time::timeout_at(until.into(), asked.next()).await {
+            match (answer, &contacts[at]) {
+                (Ok(answer), contact) if answer.from.cluster().is_some() => {
+                    // The others get a moment to outvote it, or to bring a later map.
+                    until = until.min(Instant::now() + ASK_PATIENCE / 3);
+                    met.push(contact.clone());
+                    answers.push(answer);
+                }
+                (Err(error @ NoAnswer::OtherSecret), Contact::Http(address)) => {
+                    bail!("cannot join through {address}: {error}")
+                }
+                (Err(error), Contact::Http(address)) => {
+                    obstacle = format!("cannot join through {address}: {error}")
+                }
+                (Err(error @ NoAnswer::OtherSecret), Contact::Peer(_)) => {
+                    obstacle = format!("a member turns this node away: {error}")
+                }
+                _ => {}
+            }
+        }
+        let Some(cluster) = prevailing_cluster(None, answers.iter().map(|it| &it.from)) else {
+            return Ok(Step::Wait(obstacle));
+        };
+        let mut is_of_it = answers.iter().map(|it| it.from.cluster() == Some(cluster));
+        met.retain(|_| is_of_it.next() == Some(true));
+        match latest_map(&answers, cluster) {
+            Some(map) => self.enter(folder, &map, &met).await,
+            None => Ok(Step::Wait(obstacle)),
+        }
+    }
+
+    /// `None` if the folders no longer are what the plea was about.
+    async fn found(&self, backup: Option<BackupId>) -> Result<Option<ClusterMap>, Obstacle> {
+        let map = survey(self.reception).await.0?;
+        if map.charter.backup != backup {
+            return Ok(None);
+        }
+        tracing::info!(id = %map.charter.id, restored = backup.is_some(), "founding the cluster");
+        Ok(Some(map))
+    }
+
+    async fn enter(&self, folder: &Folder, map: &ClusterMap, members: &[Contact]) -> Result<Step> {
+        let (entry, me) = (folder.enter(&self.intent, map), &self.intent.me);
+        let namesake = match &entry {
+            Ok(Entry::Take(place)) if map.regions.len() > 1 && !members.is_empty() => Some(place.node),
+            Ok(Entry::Ask(Change::Replace { node, .. })) => Some(*node),
+            _ => None,
+        };
+        if let Some(node) = namesake
+            && find_twin(self.reception, map, node).await
+        {
+            let (name, region) = (me.name.clone(), me.region.clone());
+            bail!("{}, or stop the one that is running", Refusal::NameTaken { name, region });
+        }
+        match entry {
+            Ok(Entry::Take(place)) => Ok(Step::Arrive(place)),
+            Ok(Entry::Ask(change)) => {
+                if let Some(member) = members.iter().choose(&mut rand::rng()) {
+                    let _ = self.reception.ask(member, Some(Plea::Change(change)), SURVEY_PATIENCE).await;
+                }
+                Ok(Step::Wait(
+                    "the cluster's map has yet to name this node, which takes a majority of the regions"
+                        .into(),
+                ))
+            }
+            Err(Unfit::Refused(passing @ Refusal::BeingReplaced(_))) => Ok(Step::Wait(passing.to_string())),
+            Err(Unfit::Refused(refusal)) => bail!("cannot join: {refusal}"),
+            Err(unfit) => Err(self.unfit(unfit)),
+        }
+    }
+}
+
+/// Asks every founder. Gives the map that they could found, and the answers of those that are in a cluster already.
+async fn survey(reception: &Reception) -> (Result<ClusterMap, Obstacle>, Vec<Answer>) {
+    let Config { members, shards, name, .. } = reception.config();
+    let others = members.iter().enumerate().filter(|(_, member)| member.name != *name);
+    let (ranks, contacts): (Vec<_>, Vec<_>) =
+        others.map(|(at, it)| (at, Contact::Peer(it.peer.clone()))).unzip();
+    let (mut survey, mut founded) = (vec![Ok(reception.introduction()); members.len()], Vec::new());
+    let mut asked = reception.ask_all(&contacts, SURVEY_PATIENCE);
+    while let Some((at, answer)) = asked.next().await {
+        survey[ranks[at]] = answer.as_ref().map(|it| it.from.clone()).map_err(|error| error.to_string());
+        founded.extend(answer.ok().filter(|it| it.from.cluster().is_some()));
+    }
+    (ClusterMap::found_by_survey(ClusterId(rand::random()), members, *shards, &survey), founded)
+}
+
+/// `trellis init`, at a node that is waiting. Success only says that the node should now meet its cluster.
+pub async fn init(reception: Arc<Reception>) -> Result<(), Obstacle> {
+    let (me, first) = (reception.introduction(), &reception.config().members[0]);
+    let map = match survey(&reception).await {
+        (Ok(map), _) => map,
+        // An earlier `init` surveyed this very folder, and was interrupted or is still under way.
+        (Err(_), founded)
+            if founded.iter().filter_map(Answer::map).any(|it| it.charter.disks.contains(&me.disk)) =>
+        {
+            reception.has_news.notify_one();
+            return Ok(());
+        }
+        (Err(obstacle), _) => return Err(obstacle),
+    };
+    let plea = Plea::Found(map.charter.backup);
+    if first.name == me.member.name {
+        reception.plead_to_found(map.charter.backup);
+        return Ok(());
+    }
+    let asked = reception.ask(&Contact::Peer(first.peer.clone()), Some(plea), SURVEY_PATIENCE).await;
+    let (name, address) = (first.name.clone(), first.peer.clone());
+    asked.map(drop).map_err(|error| Obstacle::Silent { name, address, reason: error.to_string() })
+}
+
+/// Some of the addresses at which the operator says that the cluster is.
+pub fn configured_contacts(config: &Config) -> Vec<Contact> {
+    let peers = config.members.iter().chain(&config.others).filter(|member| member.name != config.name);
+    let peers = peers.map(|member| Contact::Peer(member.peer.clone()));
+    let joins =
+        config.join.iter().filter(|address| **address != config.me().http).cloned().map(Contact::Http);
+    let mut contacts = joins.choose_multiple(&mut rand::rng(), MAX_CONTACTS / 2);
+    contacts.extend(peers.choose_multiple(&mut rand::rng(), MAX_CONTACTS - contacts.len()));
+    contacts
+}
+
+/// The `configured` contacts, and then some of the node's neighbours.
+pub fn with_neighbours(configured: &[Contact], map: &ClusterMap, node: NodeId) -> Vec<Contact> {
+    let neighbours = map.neighbours(node).into_iter().filter_map(|other| map.member(other));
+    let others = neighbours.map(|it| Contact::Peer(it.peer.clone())).filter(|it| !configured.contains(it));
+    configured.iter().cloned().chain(others.choose_multiple(&mut rand::rng(), MAX_CONTACTS / 2)).collect()
+}
+
+/// The cluster that the config leads to, if that is not the folder's `own`.
+pub fn rival_cluster(intent: &Intent, own: ClusterId, votes: &[Introduction]) -> Option<ClusterId> {
+    prevailing_cluster(Some(own).filter(|_| intent.way != Way::Joiner), votes).filter(|theirs| *theirs != own)
+}
+
+pub fn latest_map(answers: &[Answer], cluster: ClusterId) -> Option<ClusterMap> {
+    let maps = answers.iter().filter_map(Answer::map).filter(|map| map.charter.id == cluster);
+    maps.max_by_key(|map| map.epoch)
+}
+
+/// Whether another process answers as `node`, at the address that the map has for it.
+pub async fn find_twin(reception: &Reception, map: &ClusterMap, node: NodeId) -> bool {
+    let Some(listed) = map.member(node) else { return false };
+    let answer = reception.ask(&Contact::Peer(listed.peer.clone()), None, ASK_PATIENCE).await;
+    answer.is_ok_and(|it| it.from.is_twin_of(reception.process, map.charter.id, node))
+}

@@ -1,0 +1,254 @@
+//! Asking who is at an address, and answering that. It is how nodes find each other before they share a transport:
+//! when one has no number yet, when addresses have changed, and when one may be of another cluster.
+//!
+//! Questions go to peer ports, or to the HTTP ports that `join` names. Both ends sign with the cluster's secret, and an
+//! answer's signature covers the question's, so an old answer cannot be played back.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt};
+use ring::hmac;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use trellis_map::{BackupId, Change, DiskId, Introduction, Role};
+use trellis_mesh::NodeId;
+use trellis_security::Http;
+use trellis_transport::Inquirer;
+
+use super::lock;
+use crate::Config;
+use crate::map::ClusterMap;
+use crate::secret::Secret;
+
+const TAG_BYTES: usize = 32;
+const ASKED_AT_ONCE: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Contact {
+    Peer(String),
+    Http(String),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NoAnswer {
+    #[error(
+        "that is not this cluster's secret or name; give every node the same `secret_file` and `cluster`"
+    )]
+    OtherSecret,
+    #[error("{0}")]
+    Silent(String),
+}
+
+/// What an asker wants done, beyond being answered. It asks again until it sees the result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Plea {
+    /// Of the first founder: found the cluster, from this backup or as an empty one.
+    Found(Option<BackupId>),
+    /// Of any member: take this to the map's stewards.
+    Change(Change),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Question {
+    from: Introduction,
+    plea: Option<Plea>,
+    nonce: u128,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Answer {
+    pub from: Introduction,
+    /// If the asker has none, or an older one of the same cluster.
+    map: Option<Bytes>,
+    /// Where the answerer has found other nodes of its cluster.
+    pub found: Vec<(NodeId, String)>,
+}
+
+impl Answer {
+    pub fn map(&self) -> Option<ClusterMap> {
+        let map = ClusterMap::decode(self.map.as_ref()?).ok()?;
+        (self.from.cluster() == Some(map.charter.id)).then_some(map)
+    }
+}
+
+pub struct Reception {
+    config: Config,
+    key: hmac::Key,
+    pub inquirer: Arc<Inquirer>,
+    pub process: u64,
+    disk: DiskId,
+    state: Mutex<State>,
+    /// Notified when a member or a plea has come to a node that is waiting for a history.
+    pub has_news: Notify,
+}
+
+struct State {
+    role: Role,
+    encoded_map: Bytes,
+    /// Peer addresses, as each node of this cluster has given its own.
+    found: BTreeMap<NodeId, String>,
+    /// The peer address of the last member of any cluster that asked.
+    visitor: Option<String>,
+    asked_to_found: Option<Option<BackupId>>,
+}
+
+impl Reception {
+    pub fn new(
+        config: &Config,
+        secret: &Secret,
+        tls: Option<&trellis_transport::Tls>,
+        (disk, role): (DiskId, Role),
+    ) -> Result<Self> {
+        let (encoded_map, found) = Default::default();
+        Ok(Self {
+            config: config.clone(),
+            key: hmac::Key::new(hmac::HMAC_SHA256, &secret.derive("inquiries", &config.cluster)),
+            inquirer: Arc::new(Inquirer::new(&config.name, config.peer_proxy.as_deref(), tls)?),
+            process: rand::random(),
+            disk,
+            state: Mutex::new(State { role, encoded_map, found, visitor: None, asked_to_found: None }),
+            has_news: Notify::new(),
+        })
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn introduction(&self) -> Introduction {
+        let (member, role) = (self.config.me().clone(), lock(&self.state).role);
+        Introduction { member, process: self.process, disk: self.disk, role }
+    }
+
+    pub fn set_role(&self, role: Role) {
+        lock(&self.state).role = role;
+    }
+
+    pub fn set_map(&self, encoded: Bytes) {
+        lock(&self.state).encoded_map = encoded;
+    }
+
+    pub fn encoded_map(&self) -> Bytes {
+        lock(&self.state).encoded_map.clone()
+    }
+
+    pub fn found(&self) -> Vec<(NodeId, String)> {
+        lock(&self.state).found.clone().into_iter().collect()
+    }
+
+    pub fn take_visitor(&self) -> Option<String> {
+        lock(&self.state).visitor.take()
+    }
+
+    pub fn plead_to_found(&self, backup: Option<BackupId>) {
+        lock(&self.state).asked_to_found = Some(backup);
+        self.has_news.notify_one();
+    }
+
+    pub fn take_plea_to_found(&self) -> Option<Option<BackupId>> {
+        lock(&self.state).asked_to_found.take()
+    }
+
+    /// The answer, who asked, and any change that it wants. `None` if the asker lacks the secret.
+    pub fn answer(&self, bytes: &[u8]) -> Option<(Vec<u8>, Introduction, Option<Change>)> {
+        let (tag, question) = bytes.split_at_checked(TAG_BYTES)?;
+        hmac::verify(&self.key, &[b"question", question].concat(), tag).ok()?;
+        let Question { from: asker, plea, .. } = postcard::from_bytes(question).ok()?;
+        self.note(&asker);
+        let (from, mut state) = (self.introduction(), lock(&self.state));
+        let (lacks_map, is_ours) = match (from.role, asker.role) {
+            (Role::Member { cluster, epoch, .. }, Role::Member { cluster: its, epoch: had, .. }) => {
+                (its == cluster && had < epoch, its == cluster)
+            }
+            (Role::Member { cluster, .. }, Role::Aside { cluster: its }) => (its == cluster, its == cluster),
+            (Role::Member { .. }, _) => (true, true),
+            _ => (false, false),
+        };
+        if asker.cluster().is_some() && from.cluster().is_none() {
+            state.visitor = Some(asker.member.peer.clone());
+            self.has_news.notify_one();
+        }
+        let change = match plea {
+            Some(Plea::Found(backup)) => {
+                state.asked_to_found = Some(backup);
+                self.has_news.notify_one();
+                None
+            }
+            Some(Plea::Change(change)) if is_ours => Some(change),
+            _ => None,
+        };
+        let found = if is_ours { state.found.clone().into_iter().collect() } else { Vec::new() };
+        let answer = encode(&Answer { from, map: lacks_map.then(|| state.encoded_map.clone()), found });
+        drop(state);
+        let signature = hmac::sign(&self.key, &[b"answer", tag, &answer].concat());
+        Some(([signature.as_ref(), &answer].concat(), asker, change))
+    }
+
+    fn note(&self, other: &Introduction) {
+        let mut state = lock(&self.state);
+        if let (Role::Member { cluster, .. }, Role::Member { cluster: its, node, .. }) =
+            (state.role, other.role)
+            && cluster == its
+        {
+            state.found.insert(node, other.member.peer.clone());
+        }
+    }
+
+    pub async fn ask(
+        &self,
+        contact: &Contact,
+        plea: Option<Plea>,
+        patience: Duration,
+    ) -> Result<Answer, NoAnswer> {
+        let question = encode(&Question { from: self.introduction(), plea, nonce: rand::random() });
+        let tag = hmac::sign(&self.key, &[b"question", &question[..]].concat());
+        let signed = [tag.as_ref(), &question].concat();
+        let bytes = match contact {
+            Contact::Peer(address) => {
+                let asked = tokio::time::timeout(patience, self.inquirer.ask(address, &signed)).await;
+                asked.map_err(|_| silent("it took too long"))?.map_err(silent)?
+            }
+            Contact::Http(address) => self.post(address.clone(), signed, patience).await?,
+        };
+        let is_signed = |(signature, answer): &(&[u8], &[u8])| {
+            hmac::verify(&self.key, &[b"answer", tag.as_ref(), answer].concat(), signature).is_ok()
+        };
+        let (_, answer) = bytes.split_at_checked(TAG_BYTES).filter(is_signed).ok_or(NoAnswer::OtherSecret)?;
+        let answer: Answer = postcard::from_bytes(answer).map_err(|_| silent("it runs another build"))?;
+        self.note(&answer.from);
+        Ok(answer)
+    }
+
+    /// The answers as they come, each with the index of its contact.
+    pub fn ask_all<'a>(
+        &'a self,
+        contacts: &'a [Contact],
+        patience: Duration,
+    ) -> impl Stream<Item = (usize, Result<Answer, NoAnswer>)> + Unpin + 'a {
+        let ask = move |at: usize| async move { (at, self.ask(&contacts[at], None, patience).await) };
+        futures_util::stream::iter(0..contacts.len()).map(ask).buffer_unordered(ASKED_AT_ONCE)
+    }
+
+    async fn post(&self, address: String, body: Vec<u8>, patience: Duration) -> Result<Vec<u8>, NoAnswer> {
+        let http = self.config.access().and_then(|access| Http::new(&access, patience)).map_err(silent)?;
+        let post = move || match http.post(&address, "/v1/join").send(&body).map(Http::body) {
+            Ok(Ok(mut answer)) => answer.read_to_vec().map_err(silent),
+            Ok(Err(refused)) if matches!(refused.status.as_u16(), 401 | 403) => Err(NoAnswer::OtherSecret),
+            Ok(Err(refused)) => Err(silent(refused.message)),
+            Err(error) => Err(silent(format!("{error}; is that the HTTP address of a running member?"))),
+        };
+        tokio::task::spawn_blocking(post).await.map_err(silent)?
+    }
+}
+
+fn silent(reason: impl ToString) -> NoAnswer {
+    NoAnswer::Silent(reason.to_string())
+}
+
+fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("it can be written to memory")
+}

@@ -1,0 +1,95 @@
+//! What a running node keeps asking of the addresses around it: where its lost neighbours are now, whether it has
+//! been started among another cluster's nodes, and whether a copy of it is running. At its start nobody may have been
+//! there to say.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use tokio::time::sleep;
+use trellis_map::{Change, Introduction, Role};
+use trellis_mesh::{Health, NodeId};
+
+use super::arrival::{ASK_PATIENCE, configured_contacts, find_twin, rival_cluster, with_neighbours};
+use super::message::Message;
+use super::reception::Contact;
+use super::{current, gossip};
+use crate::map::ClusterMap;
+use crate::node::Node;
+use crate::worker::uptime;
+
+/// Addresses change when nodes start, so the rounds begin fast.
+const BETWEEN_ROUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
+
+pub async fn run(node: &Node) {
+    let reception = &node.membership.reception;
+    reception.found().iter().for_each(|(other, address)| node.transport.note_address(*other, address));
+    while current(node).regions.len() > 1 {
+        let map = current(node);
+        let correction = map.correction(node.id, reception.config().me());
+        let readdress = correction.filter(|change| matches!(change, Change::Readdress { .. }));
+        if find_twin(reception, &map, node.id).await {
+            tracing::warn!("another process runs as this node; starting again, to step aside");
+            crate::serve::start_again();
+        }
+        // Only now, or a copy would take the address from the node that is serving.
+        if let Some(readdress) = &readdress {
+            Message::Wish(readdress.clone()).send_to_stewards(node);
+        }
+        let neighbours = map.neighbours(node.id);
+        let lost = neighbours.iter().filter(|&&other| is_lost(node, other)).count();
+        if lost > 0 || readdress.is_some() || node.membership.is_astray.load(Relaxed) {
+            look_around(node, &map, 2 * lost > neighbours.len()).await;
+        }
+        let age = if readdress.is_some() { Duration::ZERO } else { uptime() / 10 };
+        sleep(age.clamp(BETWEEN_ROUNDS.0, BETWEEN_ROUNDS.1)).await;
+    }
+}
+
+fn is_lost(node: &Node, other: NodeId) -> bool {
+    node.transport.peers().link(other).health == Health::Down
+}
+
+async fn look_around(node: &Node, map: &ClusterMap, is_mostly_alone: bool) {
+    let (reception, own) = (&node.membership.reception, map.charter.id);
+    let configured = configured_contacts(reception.config());
+    let contacts = with_neighbours(&configured, map, node.id);
+    let (mut asked, mut votes) = (reception.ask_all(&contacts, ASK_PATIENCE), Vec::new());
+    while let Some((at, answer)) = asked.next().await {
+        let Ok(answer) = answer else { continue };
+        votes.extend((at < configured.len()).then(|| answer.from.clone()));
+        if answer.from.cluster() != Some(own) {
+            continue;
+        }
+        for (other, address) in answer.found.iter().filter(|(other, _)| is_lost(node, *other)) {
+            node.transport.note_address(*other, address);
+        }
+        note_address(node, &answer.from);
+        // A way that frames do not take says nothing of whether this node is cut off.
+        if let (Contact::Peer(_), Some(map)) = (&contacts[at], answer.map()) {
+            let encoded = map.encode().into();
+            gossip::adopt(node, map, encoded);
+        }
+    }
+    let rival = rival_cluster(&reception.config().intent(), own, &votes).filter(|_| is_mostly_alone);
+    // Silence changes nothing: edits taken here would still never reach the cluster that clients mean.
+    if rival.is_none() && is_mostly_alone && votes.iter().all(|it| it.cluster() != Some(own)) {
+        return;
+    }
+    if node.membership.is_astray.swap(rival.is_some(), Relaxed) != rival.is_some() {
+        match rival {
+            Some(theirs) => tracing::error!(%own, %theirs, "{}", super::ASTRAY),
+            None => tracing::info!("this node has found its own cluster again"),
+        }
+        node.membership.introduce(node.id, &current(node));
+    }
+}
+
+pub fn note_address(node: &Node, other: &Introduction) {
+    if let Role::Member { cluster, node: number, .. } = other.role
+        && cluster == node.map.borrow().charter.id
+        && number != node.id
+    {
+        node.transport.note_address(number, &other.member.peer);
+    }
+}
