@@ -36,6 +36,15 @@ groups:
             If its CPU is busy, raise `threads` or add a node to its region. If trellis_cache_misses_total rises
             fast, raise `memory_mib`. If trellis_unsynced_bytes is high, its disk is too slow.
 
+      - alert: TrellisPeerBreaksProtocol
+        expr: increase(trellis_messages_rejected_total[10m]) + increase(trellis_entries_out_of_turn_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} was sent something that no sound peer sends, and has set it aside."
+          action: >-
+            No crash or cut causes this. Check that all nodes run compatible builds, run `trellis status --verify`,
+            keep the logs, and report it as a defect.
+
       - alert: TrellisNodeDown
         expr: up{job="trellis"} == 0
         for: 2m

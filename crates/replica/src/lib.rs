@@ -43,6 +43,9 @@ pub use request::{
 pub use trellis_lattice::Origin;
 pub use wire::{describe_batch, describe_frame, is_message_name, message_name, split};
 
+/// No term, index or count of starts gets this far, so counting on from one below it cannot overflow.
+const MAX_COUNT: u64 = 1 << 62;
+
 /// Seeded by the host, so that a simulated run repeats exactly and a client cannot aim at a bucket.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 

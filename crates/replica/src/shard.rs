@@ -114,6 +114,7 @@ impl<O: Object> Shard<O> {
             (Message::Offer(offer), Some(_)) if offer.is_well_formed(replica.tenancy.seats()) => {
                 self.run(cx, &offer.key.clone(), Task::Offer(Box::new(offer)));
             }
+            (Message::Offer(_), Some(_)) => cx.counters.messages_rejected += 1,
             (Message::Report(key, report), Some(seat)) => self.run(cx, &key, Task::Report(seat, report)),
             (Message::Confirmed(key, confirmed, heard_after), _) => {
                 self.run(cx, &key, Task::Confirmed(confirmed, heard_after))

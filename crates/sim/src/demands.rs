@@ -145,6 +145,7 @@ impl World {
     }
 
     pub fn demand_a_good_end(&mut self) -> Checked {
+        self.demand_no_alarms()?;
         let is_over = |world: &World| world.clients.describe_open_requests().is_none();
         let answered = self.run_until(LOOK_EVERY, ms(9000), is_over)?;
         demand!(answered, "a request was never answered", "{:?}", self.clients.describe_open_requests());
@@ -181,6 +182,7 @@ impl World {
         if self.shape.has(Feature::Incarnations) {
             self.demand_a_small_heirloom()?;
         }
+        self.demand_no_alarms()?;
         self.demand_a_clean_history()
     }
 

@@ -65,6 +65,7 @@ pub struct Interceptor {
     /// In the order of their arrival. Each is a frame by itself.
     held: Vec<(Envelope, Vec<u8>)>,
     arrivals: BTreeMap<Envelope, u64>,
+    has_forged: bool,
 }
 
 impl Interceptor {
@@ -110,6 +111,22 @@ impl Interceptor {
 
     pub fn holds(&self, pattern: &Pattern) -> bool {
         self.held.iter().any(|(envelope, _)| pattern.matches(envelope))
+    }
+
+    /// In the held messages that match, replaces some bytes with as many others.
+    pub fn forge(&mut self, pattern: &Pattern, old: &[u8], new: &[u8]) {
+        self.has_forged = true;
+        for (_, piece) in self.held.iter_mut().filter(|(envelope, _)| pattern.matches(envelope)) {
+            for at in 0..piece.len() {
+                if piece[at..].starts_with(old) {
+                    piece[at..][..old.len()].copy_from_slice(new);
+                }
+            }
+        }
+    }
+
+    pub fn has_forged(&self) -> bool {
+        self.has_forged
     }
 
     /// Takes out up to `most` of the held messages that match, the oldest first.

@@ -15,6 +15,7 @@ mod dice;
 mod failure;
 mod feature;
 mod intercept;
+mod lies;
 mod run;
 mod shape;
 mod storm;
@@ -25,6 +26,7 @@ mod world;
 
 pub use failure::Failure;
 pub use feature::Feature;
+pub use lies::lie;
 pub use run::{Run, run};
 pub use story::tell;
 pub use sweep::{Sweep, sweep};

@@ -28,6 +28,7 @@ impl Sweep {
         let zeros = self.counts.iter().filter(|(_, count)| *count == 0);
         zeros
             .filter_map(|(name, _)| name.strip_prefix("replica: ").or(name.strip_prefix("store: ")))
+            .filter(|name| !trellis_replica::Counters::ALARMS.contains(name))
             .collect()
     }
 }

@@ -55,6 +55,10 @@ impl Counts {
         self.0.iter().map(|(name, count)| (name.as_str(), *count))
     }
 
+    pub fn get(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
     pub(crate) fn add(&mut self, name: &str, count: u64) {
         match self.0.get_mut(name) {
             Some(sum) => *sum += count,

@@ -86,7 +86,7 @@ impl<O: Object> Shard<O> {
                 replica.caught_up(&mark);
             }
             Record::Hold(offer) if offer.bid.is_none() => return Err(Malformed),
-            Record::Hold(offer) => replica.holds.insert(offer, true, cx.now()),
+            Record::Hold(offer) => _ = replica.holds.insert(offer, true, cx.now()),
             Record::Confirmed { key, confirmed, after } => {
                 for entry in replica
                     .confirmed_entries(&key, confirmed, after, confirmed.turn)
@@ -117,7 +117,10 @@ impl<O: Object> Visit<'_, O> {
         match replay {
             Replay::Change(encoded) => self.on_replayed_change(&Change::from_bytes(&encoded)),
             Replay::Fetched(fetched) => drop(self.merge_fetched(&fetched)),
-            Replay::Entry(entry) => self.take_entry(&entry),
+            Replay::Entry(entry) => {
+                self.take_early_entries();
+                self.take_entry(&entry);
+            }
         }
         self.replica.checkpoints.replaying -= 1;
     }

@@ -190,6 +190,7 @@ impl Outbox {
     }
 
     pub fn synced(&mut self, batch: BatchId) {
+        assert!(batch <= self.sealed, "invariant: a batch is on disk only after it was handed to the log");
         self.synced = self.synced.max(batch);
     }
 

@@ -107,6 +107,10 @@ counters! {
     handovers,
     /// Votes refused because the candidate's log was behind what a restarted replica had heard of.
     votes_barred,
+    /// Well-formed messages that no sound peer could have sent, and that were ignored. It should stay at zero.
+    messages_rejected,
+    /// Committed entries that came before their turn, and waited for a fetch of their object. It should stay at zero.
+    entries_out_of_turn,
     /// Raft snapshots installed.
     snapshots,
     /// Objects read from the store.
@@ -119,6 +123,11 @@ counters! {
     checkpoints,
     /// Objects written by checkpoints.
     objects_written,
+}
+
+impl Counters {
+    /// The names of those that no crash, cut or delay moves: only a defect does, or a peer that lies.
+    pub const ALARMS: [&str; 2] = ["messages_rejected", "entries_out_of_turn"];
 }
 
 #[derive(Clone, Debug, Default, Serialize)]

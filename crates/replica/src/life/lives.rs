@@ -18,7 +18,7 @@ use crate::host::context::Context;
 use crate::message::Message;
 use crate::order::group::raft_id;
 use crate::replica::{Replica, node_of};
-use crate::{Seat, wire};
+use crate::{MAX_COUNT, Seat, wire};
 
 const COMPARE_EVERY: Duration = Duration::from_millis(50);
 
@@ -104,6 +104,9 @@ impl Replica {
     }
 
     pub fn learn_lives(&mut self, cx: &mut Context, lives: &[Life]) {
+        if lives.iter().any(|life| life.count >= MAX_COUNT) {
+            return cx.counters.messages_rejected += 1;
+        }
         let mut learnt = false;
         for (seat, &life) in self.tenancy.seats().iter().zip(lives) {
             if life.node().is_some() && life > self.lives.of(seat) {

@@ -23,7 +23,7 @@ use crate::order::offer::Offer;
 use crate::order::raft_log::LogEnd;
 use crate::replica::Replica;
 use crate::spread::progress::Progress;
-use crate::{Seat, Seats};
+use crate::{MAX_COUNT, Seat, Seats};
 
 const ASK_AGAIN: Duration = Duration::from_millis(150);
 
@@ -171,7 +171,10 @@ impl Replica {
         self.send(cx, from, Lane::Order, &Message::Rejoined(Box::new(answer)));
     }
 
-    pub fn on_rejoined(&mut self, cx: &mut Context, from: NodeId, mut answer: Rejoined) {
+    pub fn on_rejoined(&mut self, cx: &mut Context, from: NodeId, answer: Rejoined) {
+        if answer.term >= MAX_COUNT || !answer.holds.iter().all(|it| it.can_be_held(self.tenancy.seats())) {
+            return cx.counters.messages_rejected += 1;
+        }
         self.learn_lives(cx, &answer.lives);
         let (Some(me), Some(seat)) = (self.tenancy.seat, self.tenancy.seat_of(from)) else { return };
         let knows = |seat: Seat| answer.lives.get(seat.index()) == Some(&self.lives.of(seat));
@@ -189,7 +192,6 @@ impl Replica {
         }
         standing.answers.retain(|(other, earlier)| *other != seat || earlier.founded);
         if standing.answers.iter().all(|(other, _)| *other != seat) {
-            answer.holds.retain(|offer| offer.bid.is_some());
             standing.answers.push((seat, answer));
             self.weigh_answers(cx);
         }

@@ -11,6 +11,7 @@ use super::edit_ids::EditIds;
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
 use crate::host::context::Context;
 use crate::order::ask::Ask;
+use crate::order::entry::EarlyEntries;
 use crate::order::lead::Desk;
 use crate::order::offer::Attempt;
 use crate::spread::fetch::Fetching;
@@ -103,6 +104,7 @@ pub struct Busy {
     pub readers: Vec<Reader>,
     pub asks: VecDeque<Ask>,
     pub desk: Option<Desk>,
+    pub early: EarlyEntries,
     pub fetching: Fetching,
     pub history_jobs: HistoryJobs,
     pub lookups: Lookups,
@@ -120,6 +122,7 @@ impl Busy {
             || !self.readers.is_empty()
             || !self.asks.is_empty()
             || self.desk.is_some()
+            || !self.early.is_empty()
     }
 }
 

@@ -41,7 +41,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Confirmed(confirmed, heard_after) => self.on_confirmed(confirmed, heard_after),
             Task::Verdict(verdict) => self.on_verdict(*verdict),
             Task::Stale(seat, turn) => self.on_stale(seat, turn),
-            Task::Apply(index, entry) => self.on_committed(index, &entry),
+            Task::Apply(index, entry) => self.on_committed(index, entry),
             Task::Recover(term, offers) => self.recover(term, offers),
             Task::Fold => self.start_fold(),
             Task::Found(id, through, outcome) => self.slot.busy().lookups.found(id, through, outcome),
@@ -73,6 +73,7 @@ impl<O: Object> Visit<'_, O> {
     /// Looks again at everything that waits on the object.
     pub fn advance(&mut self) {
         if self.slot.busy.is_some() {
+            self.take_early_entries();
             self.advance_delayed();
             self.advance_salvage();
             self.advance_readers();
@@ -92,6 +93,7 @@ impl<O: Object> Visit<'_, O> {
         let only_orders = busy.delayed.is_empty()
             && busy.salvaging_since.is_none()
             && busy.readers.is_empty()
+            && busy.early.is_empty()
             && !busy.fetching.is_about_to_ask();
         if !only_orders {
             return Duration::ZERO;

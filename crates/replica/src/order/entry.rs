@@ -3,6 +3,9 @@
 //! An entry names its turn, so taking it twice does nothing. That is what lets an object run ahead of the
 //! Raft log, by a confirmed offer or by a fetch, and lets checkpoints ignore the log's position.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -14,6 +17,8 @@ use crate::object::edit_ids::{EditId, fingerprint};
 use crate::object::history::{Kept, rank};
 use crate::object::visit::Visit;
 use crate::{Outcome, RequestId, Seat, Seats};
+
+const SEEK_TURN_EVERY: Duration = Duration::from_secs(1);
 
 /// The content of a Raft entry.
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,6 +59,35 @@ pub struct Operation {
     pub expires_before: u64,
 }
 
+/// Committed entries that wait because the object lacks a turn before them.
+///
+/// No sound log skips a turn. But the log comes from a peer, and a stop would repeat at every start and take all the
+/// node's shards with it. So only this object waits, until a fetch brings the turn that it lacks.
+#[derive(Default)]
+pub struct EarlyEntries {
+    /// With their indexes, in the order of the log.
+    entries: VecDeque<(u64, Box<Entry>)>,
+    asked: Option<Duration>,
+}
+
+impl EarlyEntries {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// The first of them, if an object at `turn` can take it or is past it.
+    fn pop(&mut self, turn: u64) -> Option<(u64, Box<Entry>)> {
+        let (_, first) = self.entries.front()?;
+        if first.skips_from(turn) { None } else { self.entries.pop_front() }
+    }
+}
+
+impl Entry {
+    fn skips_from(&self, turn: u64) -> bool {
+        self.turn.saturating_sub(turn) > 1
+    }
+}
+
 impl<O: Object> Visit<'_, O> {
     /// The delta and the ids for an entry made here.
     pub fn unagreed(&mut self) -> (Bytes, Vec<EditId>) {
@@ -65,7 +99,36 @@ impl<O: Object> Visit<'_, O> {
         (self.cx.bytes(|out| object.unagreed(out)), ids)
     }
 
-    pub fn on_committed(&mut self, index: u64, entry: &Entry) {
+    pub fn on_committed(&mut self, index: u64, entry: Box<Entry>) {
+        if entry.skips_from(self.slot.head.turn) || self.lacks_a_turn() {
+            self.cx.counters.entries_out_of_turn += 1;
+            self.slot.busy().early.entries.push_back((index, entry));
+        } else {
+            self.apply(index, &entry);
+        }
+    }
+
+    /// If so, its next turn is already given away, and it must not be given again.
+    pub fn lacks_a_turn(&self) -> bool {
+        self.slot.busy.as_ref().is_some_and(|busy| !busy.early.is_empty())
+    }
+
+    /// Takes those whose turn has come, and asks the peers for the object if any are left.
+    pub fn take_early_entries(&mut self) {
+        while self.lacks_a_turn() {
+            let (turn, now) = (self.slot.head.turn, self.cx.now());
+            let early = &mut self.slot.busy().early;
+            let Some((index, entry)) = early.pop(turn) else {
+                early.asked.take_if(|asked| now >= *asked + SEEK_TURN_EVERY);
+                let since = *early.asked.get_or_insert(now);
+                self.hear_from(self.replica.peers_in_reach(self.cx), since);
+                return;
+            };
+            self.apply(index, &entry);
+        }
+    }
+
+    fn apply(&mut self, index: u64, entry: &Entry) {
         self.take_entry(entry);
         self.slot.changed |= index > self.slot.head.index;
         self.slot.head.index = self.slot.head.index.max(index);
@@ -76,7 +139,11 @@ impl<O: Object> Visit<'_, O> {
         if entry.turn <= self.slot.head.turn {
             return;
         }
-        assert_eq!(entry.turn, self.slot.head.turn + 1, "an entry skips a turn of {:?}", entry.key);
+        assert!(
+            !entry.skips_from(self.slot.head.turn),
+            "invariant: {:?} takes every turn, in order",
+            entry.key
+        );
         // Bytes that are malformed are so at every replica, and change nothing at any.
         let _ = self.slot.object.agree(&entry.delta);
         self.slot.ids.note_all(self.cx, &entry.ids);

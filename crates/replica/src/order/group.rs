@@ -20,7 +20,7 @@ use crate::message::Message;
 use crate::object::task::Task;
 use crate::replica::Replica;
 use crate::spread::resend;
-use crate::{Seat, wire};
+use crate::{MAX_COUNT, Seat, wire};
 
 /// The kinds of message that cross the wire. Proposals and the library's local messages never do.
 const KINDS: [MessageType; 10] = [
@@ -57,6 +57,23 @@ impl RaftMessage {
     /// The names of its kinds, such as `Raft.Append`.
     pub fn names() -> impl Iterator<Item = String> {
         KINDS.iter().map(|kind| format!("{kind:?}").replacen("Msg", "Raft.", 1))
+    }
+
+    /// Whether a sound peer could have sent it. The library stops the process on some messages that none could.
+    fn is_possible(&self, kind: MessageType) -> bool {
+        let LogEnd { term, index } = self.at;
+        let is_countable = (1..MAX_COUNT).contains(&self.term) && index < MAX_COUNT;
+        // The library takes term 0 for the term of every index that it lacks.
+        let names_an_entry = term <= self.term && (term > 0 || index == 0);
+        is_countable
+            && match kind {
+                MessageType::MsgAppend => {
+                    let terms = self.entries.iter().map(|(term, _)| *term);
+                    names_an_entry && [term.max(1)].into_iter().chain(terms).chain([self.term]).is_sorted()
+                }
+                MessageType::MsgSnapshot => names_an_entry && self.era <= self.term,
+                _ => true,
+            }
     }
 
     pub fn name(&self) -> String {
@@ -212,6 +229,7 @@ fn start(log: RaftLog, seat: Seat, applied: u64) -> RawNode<RaftLog> {
 
 impl Replica {
     pub fn propose(&mut self, cx: &mut Context, command: &Command, urgency: Urgency) {
+        assert!(self.group.leading_term().is_some(), "invariant: only a leader proposes");
         let (term, data) = (self.group.term(), wire::encode(command).into());
         if self.group.deferred.0 != term {
             self.group.deferred = (term, Vec::new());
@@ -240,7 +258,10 @@ impl Replica {
 
     pub fn on_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
         let Some(seat) = self.current_seat(cx, from, lives).filter(|_| self.is_rejoined()) else { return };
-        let Some(&kind) = KINDS.get(usize::from(message.kind)).filter(|_| message.term > 0) else { return };
+        let Some(&kind) = KINDS.get(usize::from(message.kind)).filter(|kind| message.is_possible(**kind))
+        else {
+            return cx.counters.messages_rejected += 1;
+        };
         self.standing.rejoined = self.standing.rejoined.with(seat);
         let RaftMessage { term, at, commit, reject, era, entries, .. } = message;
         let mut message = eraftpb::Message {
@@ -269,6 +290,15 @@ impl Replica {
             // The library would count a late grant for the present term towards the next.
             MessageType::MsgRequestPreVoteResponse if reject.is_none() && term <= self.group.term() => return,
             MessageType::MsgRequestPreVoteResponse if reject.is_none() => self.note_pre_vote(seat, term),
+            // The library stops if it comes to lead with entries that it has yet to hand over for writing.
+            MessageType::MsgRequestVoteResponse => self.drive_raft(cx),
+            // No follower has more of a term's log than its leader. It would count towards entries yet to come.
+            MessageType::MsgAppendResponse
+                if self.group.leading_term() == Some(term)
+                    && at.index > self.group.raft().raft_log.last_index() =>
+            {
+                return cx.counters.messages_rejected += 1;
+            }
             MessageType::MsgTimeoutNow if !self.may_lead() => return,
             // The library stops on a commit beyond its log.
             MessageType::MsgHeartbeat if commit > self.group.raft().raft_log.last_index() => {
@@ -316,6 +346,7 @@ impl Replica {
             self.skip_to(start, era);
         }
         if let Some(first) = ready.entries().first().map(|entry| entry.index) {
+            assert!(first > self.group.log().hard.commit, "invariant: no committed entry is replaced");
             let entries: Vec<Logged> =
                 ready.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect();
             self.group.log_mut().append(first, entries.iter().cloned()).expect("Raft appends without gaps");
@@ -328,7 +359,12 @@ impl Replica {
         }
         let raft = self.group.raft();
         let hard = Hard { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed };
-        if std::mem::replace(&mut self.group.log_mut().hard, hard) != hard {
+        let before = std::mem::replace(&mut self.group.log_mut().hard, hard);
+        if before != hard {
+            assert!(
+                hard.may_follow(before),
+                "invariant: term, vote and commit never go back: {before:?}, {hard:?}"
+            );
             self.write(cx, &Record::Hard(hard));
             self.dispatch_committed();
         }
@@ -348,6 +384,7 @@ impl Replica {
     }
 
     fn send_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
+        assert!(self.is_rejoined(), "invariant: a replica has no say in Raft until it has rejoined");
         let (Some(to), Some(kind)) =
             (seat_of(message.to), KINDS.iter().position(|kind| *kind == message.msg_type))
         else {

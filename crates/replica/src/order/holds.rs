@@ -12,6 +12,7 @@ use trellis_mesh::Lane;
 use super::offer::{Attempt, Offer};
 use crate::host::context::Context;
 use crate::host::queues::JAMMED;
+use crate::life::lives::Digest;
 use crate::message::Message;
 use crate::object::slot::Head;
 use crate::object::task::Task;
@@ -29,6 +30,25 @@ pub struct Hold {
     since: Duration,
 }
 
+/// What a witness knows of its shard, as far as holding goes.
+#[derive(Clone, Copy)]
+pub struct WitnessView {
+    pub rejoined: bool,
+    pub term: u64,
+    pub lives: Digest,
+}
+
+/// Why a witness does not hold an offer.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Decline {
+    Rejoining,
+    OtherTerm,
+    OtherLives,
+    Taken,
+    Orphan,
+}
+
+#[derive(Default)]
 pub struct Holds(Map<Key, Vec<Hold>>);
 
 impl Holds {
@@ -53,11 +73,49 @@ impl Holds {
         self.0.values().flatten().map(|hold| hold.offer.clone()).collect()
     }
 
-    /// Holds an offer, in place of any rival.
-    pub fn insert(&mut self, offer: Offer, inherited: bool, since: Duration) {
+    /// A hold is a promise to back no rival for this turn in this term, and to tell any later leader of it.
+    pub fn check(&self, view: WitnessView, head: &Head, offer: &Offer) -> Result<(), Decline> {
+        // The disk may have lost an earlier promise.
+        if !view.rejoined {
+            return Err(Decline::Rejoining);
+        }
+        // A later term's leader may already have been told that nothing is held here.
+        if offer.term != view.term {
+            return Err(Decline::OtherTerm);
+        }
+        // Another witness may have restarted since it held this offer, and have been told here that there is none.
+        if offer.lives != view.lives {
+            return Err(Decline::OtherLives);
+        }
+        if offer.turn() <= head.turn || self.at(&offer.key, offer.term, offer.turn()).is_some() {
+            return Err(Decline::Taken);
+        }
+        self.check_parent(head, offer)
+    }
+
+    /// Whoever hears that an offer is decided takes its parent too, just as that was offered. So a hold on the
+    /// child must prove that the parent was, or will be, committed unchanged as far as this witness has a say.
+    fn check_parent(&self, head: &Head, offer: &Offer) -> Result<(), Decline> {
+        let Some(parent) = offer.parent() else { return Ok(()) };
+        let stands = if offer.turn() - 1 == head.turn {
+            // The leader may have given that turn to another, or amended the parent.
+            head.tip == Some(parent)
+        } else {
+            // A refusal of an inherited hold may be on its way to the leader, which may then amend the parent.
+            let hold = self.at(&offer.key, offer.term, offer.turn() - 1);
+            hold.is_some_and(|hold| hold.offer.attempt() == parent && !hold.inherited)
+        };
+        if stands { Ok(()) } else { Err(Decline::Orphan) }
+    }
+
+    /// Holds an offer, and returns the hold for the same term and turn that gave way to it.
+    pub fn insert(&mut self, offer: Offer, inherited: bool, since: Duration) -> Option<Hold> {
         let holds = self.0.entry(offer.key.clone()).or_insert_with(|| Vec::with_capacity(1));
-        holds.retain(|hold| (hold.offer.term, hold.offer.turn()) != (offer.term, offer.turn()));
+        let rival =
+            holds.iter().position(|hold| (hold.offer.term, hold.offer.turn()) == (offer.term, offer.turn()));
+        let rival = rival.map(|at| holds.remove(at));
         holds.push(Hold { offer, inherited, since });
+        rival
     }
 
     pub fn inherit_all(&mut self) {

@@ -100,7 +100,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// The leader holds only the very next turn, and none while others wait for one.
     pub fn is_next_at_desk(&mut self, offer: &Offer) -> bool {
-        if !self.replica.takes_bids() {
+        if !self.replica.takes_bids() || self.lacks_a_turn() {
             return false;
         }
         let tail = self.tail();
@@ -162,7 +162,7 @@ impl<O: Object> Visit<'_, O> {
             limit: (round_trip * 3 / 2).max(LEAST_PATIENCE),
             well: self.replica.seats_at_least(self.cx, Health::Well),
         };
-        let can_propose = self.replica.can_propose();
+        let can_propose = self.replica.can_propose() && !self.lacks_a_turn();
         if can_propose {
             self.propose_held(&mut desk, patience);
         }
@@ -279,6 +279,8 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn propose(&mut self, desk: &mut Desk, entry: Entry, urgency: Urgency) {
+        let last = desk.tail.0.max(self.slot.head.turn);
+        assert!(entry.turn.saturating_sub(last) <= 1, "invariant: a leader gives out turns without a gap");
         desk.in_flight.extend(entry.operations.iter().map(|operation| (entry.turn, operation.id)));
         if entry.fold.as_ref().is_some_and(|fold| fold.retirements() > self.slot.seen().retirements()) {
             desk.retiring = entry.turn;

@@ -76,6 +76,10 @@ impl Offer {
         seats.covers(self.witnesses) && named && (self.bid.is_none() || enough)
     }
 
+    pub fn can_be_held(&self, seats: Seats) -> bool {
+        self.bid.is_some() && self.is_well_formed(seats)
+    }
+
     /// Its operation, given which of all `seats` are known to have had no edit outside it.
     pub fn operation(&self, seats: Seats, heard: Seats) -> Operation {
         let unheard =

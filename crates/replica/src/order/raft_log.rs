@@ -22,6 +22,14 @@ pub struct Hard {
     pub commit: u64,
 }
 
+impl Hard {
+    /// Within a term a vote is cast once, and what is committed stays so.
+    pub fn may_follow(self, before: Self) -> bool {
+        let keeps_vote = self.term == before.term && [raft::INVALID_ID, self.vote].contains(&before.vote);
+        (self.term > before.term || keeps_vote) && self.commit >= before.commit
+    }
+}
+
 /// A term and a command.
 pub type Logged = (u64, Bytes);
 

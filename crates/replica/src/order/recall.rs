@@ -122,6 +122,7 @@ impl Replica {
         let own = (self.tenancy.seat.expect("a leader has a seat"), self.holds.to_vec());
         let answers: Vec<_> =
             answers.iter().chain([&own]).map(|(seat, offers)| (*seat, offers.as_slice())).collect();
+        assert!(answers.len() >= self.majority(), "invariant: recovery goes by a majority's holds");
         let mut offers = possibly_decided(&answers);
         offers.retain(|offer| offer.term == self.group.log().era);
         offers
@@ -149,13 +150,15 @@ impl Replica {
         from: NodeId,
         term: u64,
         lives: Digest,
-        mut holds: Vec<Offer>,
+        holds: Vec<Offer>,
     ) {
+        if !holds.iter().all(|offer| offer.can_be_held(self.tenancy.seats())) {
+            return cx.counters.messages_rejected += 1;
+        }
         let Some(seat) = self.current_seat(cx, from, lives).filter(|_| term == self.office.term) else {
             return;
         };
         if let Stage::Recalling { answers, .. } = &mut self.office.stage {
-            holds.retain(|offer| offer.bid.is_some());
             answers.retain(|(earlier, _)| *earlier != seat);
             answers.push((seat, holds));
         }

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use trellis_lattice::{Object, Seen};
 
 use super::entry::Entry;
+use super::holds::WitnessView;
 use super::offer::{Offer, Report};
 use crate::Seat;
 use crate::disk::record::Record;
@@ -27,7 +28,7 @@ impl<O: Object> Visit<'_, O> {
         let (me, leads, bids) =
             (offer.operation.asker, offer.operation.asker == offer.leader, offer.bid.is_some());
         let report = self.judge(me, offer);
-        assert!(leads || report.held == bids, "an asker bids only for what it can hold");
+        assert!(leads || report.held == bids, "invariant: an asker bids only for what it can hold");
         report
     }
 
@@ -38,7 +39,8 @@ impl<O: Object> Visit<'_, O> {
         let report = Report { attempt: offer.attempt(), held, unseen, heard_after: self.heard_after(&offer) };
         if held {
             self.replica.write(self.cx, &Record::Hold(offer.clone()));
-            self.replica.holds.insert(offer.clone(), false, self.cx.now());
+            let rival = self.replica.holds.insert(offer.clone(), false, self.cx.now());
+            assert!(rival.is_none(), "invariant: a witness backs one offer for each term and turn");
         }
         if leads {
             self.open_tally(me, offer, &report);
@@ -70,16 +72,13 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn can_hold(&self, offer: &Offer) -> bool {
-        let (replica, head, turn) = (&*self.replica, &self.slot.head, offer.turn());
-        let held = |turn| replica.holds.at(&offer.key, offer.term, turn);
-        replica.is_rejoined()
-            && (offer.term, offer.lives) == (replica.group.term(), replica.lives.digest())
-            && turn > head.turn
-            && held(turn).is_none()
-            && offer.parent().is_none_or(|parent| match turn - 1 == head.turn {
-                true => head.tip == Some(parent),
-                false => held(turn - 1).is_some_and(|hold| hold.offer.attempt() == parent && !hold.inherited),
-            })
+        let replica = &*self.replica;
+        let view = WitnessView {
+            rejoined: replica.is_rejoined(),
+            term: replica.group.term(),
+            lives: replica.lives.digest(),
+        };
+        replica.holds.check(view, &self.slot.head, offer).is_ok()
     }
 
     pub fn on_report(&mut self, witness: Seat, report: &Report) {

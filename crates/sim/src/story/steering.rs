@@ -19,6 +19,7 @@
 //! | `drop MESSAGES`, `pass MESSAGES` | from now on they are lost, or arrive; so do those that are held |
 //! | `deliver [first] MESSAGES` | awaits them, and hands over those held, or the oldest; later ones are still held |
 //! | `await MESSAGES` | lets time pass until one of each name, on each link named, is held or has newly come |
+//! | `forge OLD as NEW in MESSAGES` | in those held, replaces a word with another as long: their sender lies |
 //! | `expect no MESSAGES` | none is held |
 //! | `await NODE leads\|rejoined\|settled`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
 //! | `campaign NODE`, `elect NODE` | it stands for election now, whoever leads; and time passes until it has won |
@@ -52,6 +53,10 @@ impl Teller {
             ["deliver", ..] => self.deliver(&words[1..], usize::MAX),
             ["await", name, ..] if is_name(name) => self.await_messages(&words[1..]),
             ["await", node, state] => self.await_state(node, state, true, TIMEOUT),
+            ["forge", old, "as", new, "in", ..] if old.len() == new.len() => {
+                let pattern = self.pattern(&words[5..]);
+                pattern.map(|it| self.world.interceptor.forge(&it, old.as_bytes(), new.as_bytes()))
+            }
             ["expect", "no", ..] => self.expect_none(&words[2..]),
             ["expect", node, state] => self.await_state(node, state, true, Duration::ZERO),
             ["expect", node, "not", state] => self.await_state(node, state, false, Duration::ZERO),

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use trellis_lattice::{Key, Object, Point, Seen};
 use trellis_mesh::NodeId;
-use trellis_replica::{Frontier, Host, Seat, ShardId, ShardStatus, Status};
+use trellis_replica::{Counters, Frontier, Host, Seat, ShardId, ShardStatus, Status};
 
 use super::World;
 use super::troubles::MAX_NODES;
@@ -146,6 +146,23 @@ impl World {
             }
         }
         text
+    }
+
+    /// No node, in any of its lives, has had to reject what a peer sent.
+    pub fn demand_no_alarms(&self) -> Checked {
+        let mut counters = Counters::default();
+        self.shape.nodes().flat_map(|node| self.statuses(node)).for_each(|it| counters.add(&it.counters));
+        for (name, _, count) in
+            counters.all().into_iter().filter(|(name, ..)| Counters::ALARMS.contains(name))
+        {
+            let count = count + self.trace.counts.get(&format!("replica: {name}"));
+            demand!(
+                count == 0 || self.interceptor.has_forged(),
+                format!("replicas counted {name}"),
+                "{count} times"
+            );
+        }
+        Ok(())
     }
 
     pub(super) fn count_paths_of(&mut self, node: NodeId) {

@@ -1,0 +1,89 @@
+//! Peers that lie. Trellis does not promise right answers then, but no message may stop the node that gets it.
+
+use crate::dice::{Dice, ms};
+use crate::failure::Checked;
+use crate::intercept::{Fate, Pattern};
+use crate::shape::Shape;
+use crate::trace::{Counts, Detail};
+use crate::world::{Ailment, Input, Step, Trouble, World};
+
+/// Those of ordering and rejoining.
+const MESSAGES: [&str; 12] = [
+    "Offer",
+    "Report",
+    "Confirmed",
+    "Verdict",
+    "Stale",
+    "Released",
+    "Raft",
+    "Recall",
+    "Recalled",
+    "Rejoin",
+    "Rejoined",
+    "Lives",
+];
+const STEPS: usize = 300;
+/// Each may be answered, and the answer forged in turn, so without a bound they could multiply.
+const MAX_FORGERIES: usize = 40;
+/// A piece's length and shard, and the kind of its message.
+const HEADER: usize = 7;
+
+/// Runs a busy cluster in which some messages are preceded by a forgery of themselves. Panics if a node does.
+pub fn lie(seed: u64, detail: Detail) -> Counts {
+    let mut dice = Dice::new(seed);
+    let regions = dice.one_of(&[3, 5]);
+    let mut world = World::new(
+        Shape { regions, sessions_per_object: 6, tiny_limits: true, ..Shape::plain() },
+        dice,
+        detail,
+    );
+    // A lie that is believed soon breaks some promise, and that ends the run.
+    let _ = live_with_lies(&mut world);
+    world.finish_counts();
+    world.trace.counts
+}
+
+fn live_with_lies(world: &mut World) -> Checked {
+    world.boot()?;
+    world.demand_settling()?;
+    world.start_sessions();
+    let names = MESSAGES.map(String::from).into();
+    world.interceptor.rule(Pattern { names, ..Pattern::default() }, Fate::Hold);
+    // The common kinds would otherwise end every run before a rare one was forged.
+    let target = Pattern { names: vec![world.dice.one_of(&MESSAGES).into()], ..Pattern::default() };
+    let mut forged = 0;
+    for _ in 0..STEPS {
+        world.run_for(ms(10))?;
+        for (envelope, piece) in world.interceptor.take(&Pattern::default(), usize::MAX) {
+            let is_due = forged < MAX_FORGERIES && target.matches(&envelope);
+            let forgery = is_due.then(|| forge(&piece, &mut world.dice)).flatten();
+            forged += usize::from(forgery.is_some());
+            let frame = [forgery.unwrap_or_default(), piece].concat();
+            world.plan(envelope.to, ms(0), Step::Input(Input::Frame(envelope.from, frame)));
+        }
+        let node = world.dice.any(world.shape.nodes()).expect("there are nodes");
+        match world.dice.within(0..=150) {
+            0 => world.plan(node, ms(0), Step::Input(Input::Campaign)),
+            1 => world.begin(Trouble::Node(node, Ailment::Down)).and_then(|trouble| world.end(trouble))?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// The message with one byte changed, or turned into the greatest number. None if it no longer decodes.
+fn forge(piece: &[u8], dice: &mut Dice) -> Option<Vec<u8>> {
+    const GREATEST: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1];
+    let at = dice.within(HEADER..=piece.len() - 1);
+    let bytes = match dice.within(0..=4) {
+        0 => vec![0],
+        1 => vec![piece[at].wrapping_add(1)],
+        2 => vec![piece[at].wrapping_sub(1)],
+        3 => vec![dice.number() as u8],
+        _ => GREATEST.into(),
+    };
+    let mut forgery = [&piece[..at], &bytes, &piece[at + 1..]].concat();
+    let length = u32::from_le_bytes(*piece.first_chunk()?) + bytes.len() as u32 - 1;
+    forgery[..4].copy_from_slice(&length.to_le_bytes());
+    (!trellis_replica::message_name(&forgery).is_empty()).then_some(forgery)
+}
