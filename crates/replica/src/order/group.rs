@@ -62,7 +62,8 @@ impl RaftMessage {
     /// Whether a sound peer could have sent it. The library stops the process on some messages that none could.
     fn is_possible(&self, kind: MessageType) -> bool {
         let LogEnd { term, index } = self.at;
-        let is_countable = (1..MAX_COUNT).contains(&self.term) && index < MAX_COUNT;
+        let is_countable =
+            (1..MAX_COUNT).contains(&self.term) && index.max(self.reject.unwrap_or(0)) < MAX_COUNT;
         // The library takes term 0 for the term of every index that it lacks.
         let names_an_entry = term <= self.term && (term > 0 || index == 0);
         is_countable

@@ -154,7 +154,7 @@ fn id_from(text: &str) -> RequestId {
 }
 
 fn regions_from(seats: Seats) -> Vec<String> {
-    seats.iter().map(|seat| REGIONS[seat.index()].into()).collect()
+    seats.iter().map(|seat| REGIONS.get(seat.index()).map_or("nowhere", |name| name).into()).collect()
 }
 
 fn list_from(view: &View) -> Result<api::List, Malformed> {

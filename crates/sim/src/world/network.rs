@@ -30,7 +30,8 @@ pub struct Packet {
 
 impl World {
     pub(super) fn transmit(&mut self, from: NodeId, mut packet: Packet) {
-        let Some(to) = packet.hops.pop() else { return };
+        // A peer that lies may name a node that there never was.
+        let Some(to) = packet.hops.pop().filter(|to| usize::from(to.0) < self.machines.len()) else { return };
         if self.is_cut(from, to) {
             return;
         }
