@@ -32,7 +32,9 @@ pub struct Seen(SmallVec<[Dot; 2]>);
 
 impl Seen {
     pub fn get(&self, origin: Origin) -> u64 {
-        self.0.iter().find(|dot| dot.origin == origin).map_or(0, |dot| dot.number)
+        // An object's vector has a few origins. An old shard's has hundreds, and two are often compared.
+        let from = if self.0.len() > 16 { self.0.partition_point(|dot| dot.origin < origin) } else { 0 };
+        self.0[from..].iter().take(16).find(|dot| dot.origin == origin).map_or(0, |dot| dot.number)
     }
 
     pub fn has(&self, dot: Dot) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Origin};
+use trellis_lattice::{Dot, Key, Origin, Seen};
 use trellis_mesh::Lane;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,6 +13,7 @@ use crate::life::rejoin::Rejoined;
 use crate::life::succession::Promises;
 use crate::order::group::RaftMessage;
 use crate::order::offer::{Attempt, Offer, Report, Verdict};
+use crate::spread::baseline::BaselineId;
 use crate::spread::fetch::{Fetch, Fetched};
 use crate::spread::listing::{Query, Reply};
 use crate::spread::progress::Progress;
@@ -23,7 +24,11 @@ pub enum Message<'a> {
     Change(#[serde(borrow)] Change<'a>),
     /// Asks an origin for its changes from this one on.
     Resend(Dot),
-    Progress(Progress),
+    /// Its `have` leaves out what the baseline covers.
+    Progress(Progress, Option<BaselineId>),
+    Baseline(Seen),
+    /// A message was dropped, because it named a baseline that is not known here.
+    UnknownBaseline,
     Fetch(Fetch),
     Fetched {
         fetched: Box<Fetched>,
@@ -98,7 +103,7 @@ impl Message<'_> {
             | Self::Recalled { .. }
             | Self::Rejoined(_)
             | Self::Listed(..)
-            | Self::Progress(_) => Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes()))),
+            | Self::Progress(..) => Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes()))),
             _ => None,
         }
     }

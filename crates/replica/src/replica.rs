@@ -19,6 +19,7 @@ use crate::order::election::Election;
 use crate::order::group::Group;
 use crate::order::holds::Holds;
 use crate::order::recall::Office;
+use crate::spread::baseline::Baselines;
 use crate::spread::catch_up::CatchUp;
 use crate::spread::history::StoredAhead;
 use crate::spread::listing::Listings;
@@ -44,6 +45,7 @@ pub struct Replica {
     pub standing: Standing,
 
     pub streams: Streams,
+    pub baselines: Baselines,
     pub sent: Sent,
     pub sources: Sources,
     pub catch_up: CatchUp,
@@ -80,6 +82,7 @@ impl Replica {
             lives: Lives::new(cx.settings.regions),
             standing: Standing::default(),
             streams: Streams::default(),
+            baselines: Baselines::default(),
             sent: Sent::default(),
             sources: Sources::default(),
             catch_up: CatchUp::default(),

@@ -84,7 +84,9 @@ impl<O: Object> Shard<O> {
         match (message, replica.tenancy.seat_of(from)) {
             (Message::Change(change), _) => self.on_change(cx, &change),
             (Message::Resend(dot), _) => replica.on_resend(cx, from, dot),
-            (Message::Progress(progress), _) => replica.on_progress(cx, from, progress),
+            (Message::Progress(progress, baseline), _) => replica.on_progress(cx, from, progress, baseline),
+            (Message::Baseline(dots), _) => _ = replica.baselines.learn(dots),
+            (Message::UnknownBaseline, _) => replica.baselines.tell_again(from),
             (Message::Fetch(fetch), _) if cx.can_load() || self.cache.get(&fetch.key).is_some() => {
                 self.run(cx, &fetch.key.clone(), Task::Serve(from, Box::new(fetch)));
             }

@@ -110,7 +110,7 @@ pub fn export<S: Store>(
         let ((head, seen), object) = decode_row(row).expect(WRITTEN);
         if seen.retirements() > 0 {
             retired.join(&seen);
-            decode_unspoken(row).expect(WRITTEN).inspect(|unspoken| _ = retired.join(unspoken));
+            decode_unspoken(row).expect(WRITTEN).inspect(|unspoken| _ = retired.join(&unspoken.dots));
         }
         if head.position > 0 {
             positions.insert(key.clone(), head.position);
@@ -132,7 +132,9 @@ pub fn export<S: Store>(
     // A shard that moves away leaves a tombstone before it erases anything.
     let base = store.get(Table::Bases, &first)?.map(|row| wire::decode::<Base>(&row).expect(WRITTEN));
     if flow.is_continue() && !retired.is_empty() {
-        base.iter().flat_map(|base| &base.state).for_each(|state| _ = retired.join(&state.have));
+        for state in base.iter().flat_map(|base| &base.state) {
+            state.baselines.iter().chain([&state.have]).for_each(|dots| _ = retired.join(dots));
+        }
         flow = take(Item::Retired(retired));
     }
     if flow.is_continue() && base.as_ref().is_none_or(|base| base.state.is_some()) {
@@ -177,6 +179,7 @@ impl Founding {
                 raft.skip_to(LogEnd { term: 1, index: self.index }, 0);
                 let state = State {
                     have: self.have.iter().filter(Dot::is_edit).collect(),
+                    baselines: Vec::new(),
                     copied: self.index,
                     strays: Vec::new(),
                     lives: Lives::new(self.regions).all().to_vec(),

@@ -36,6 +36,8 @@ pub struct Base {
 #[derive(Serialize, Deserialize)]
 pub struct State {
     pub have: Seen,
+    /// Those that rows name.
+    pub baselines: Vec<Seen>,
     pub copied: u64,
     pub strays: Vec<(Key, Seen)>,
     pub lives: Vec<Life>,
@@ -202,6 +204,7 @@ impl<O: Object> Shard<O> {
 
         let state = State {
             have: replica.streams.have(),
+            baselines: replica.baselines.needed(),
             copied: replica.copied(),
             strays: replica.strays.to_vec(),
             lives: replica.lives.all().to_vec(),

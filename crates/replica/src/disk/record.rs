@@ -1,7 +1,7 @@
 //! One shard's records in the log. Each is written with the generation of the checkpoint that it follows.
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::Key;
+use trellis_lattice::{Key, Seen};
 
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
@@ -16,6 +16,8 @@ use crate::spread::stream::Change;
 pub enum Record<'a> {
     Change(#[serde(borrow)] Change<'a>),
     Fetched(Box<Fetched>),
+    /// The fetched objects of this generation may name it.
+    Baseline(Seen),
     CaughtUp(Mark),
 
     Hold(Offer),

@@ -34,6 +34,7 @@ impl Replica {
         self.resume_streams(&state.have);
         self.checkpoints.replays_onto = state.have;
         self.sources.copied = state.copied;
+        state.baselines.into_iter().for_each(|dots| self.baselines.restore(dots));
         for (key, seen) in state.strays {
             self.strays.insert(cx.now(), key, seen);
         }
@@ -79,6 +80,7 @@ impl<O: Object> Shard<O> {
                 replica.replay_on(change.key.clone(), Replay::Change(change.to_bytes()));
             }
             Record::Fetched(fetched) => replica.replay_on(fetched.key.clone(), Replay::Fetched(fetched)),
+            Record::Baseline(dots) => replica.baselines.restore(dots),
             Record::CaughtUp(mark) => {
                 let restored = &mut replica.checkpoints.restored;
                 restored.seen.join(&mark.have);

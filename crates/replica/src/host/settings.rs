@@ -45,6 +45,8 @@ pub struct Limits {
     pub checkpoint_slice: usize,
     /// Origins of ended lives that an object keeps before it retires them.
     pub dead_origins: usize,
+    /// Origins of a shard that a message names one by one. More are given by a baseline.
+    pub spelled_origins: usize,
     /// A frame takes no more messages once they would make it longer than this.
     pub frame_bytes: usize,
     /// A longer message is sent in pages.
@@ -84,6 +86,7 @@ impl Default for Limits {
             dead_origins: 3,
             bid_bytes: 32 << 10,
             checkpoint_slice: 256,
+            spelled_origins: 8,
             frame_bytes: 256 << 10,
             message_bytes: 512 << 10,
             page_bytes: 64 << 10,
@@ -116,6 +119,7 @@ impl Limits {
             dead_origins: 0,
             bid_bytes: 300,
             checkpoint_slice: 1,
+            spelled_origins: 5,
             frame_bytes: 1000,
             message_bytes: 2000,
             page_bytes: 600,

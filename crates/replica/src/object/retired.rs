@@ -4,24 +4,44 @@
 //! disk may still name that origin's dots. They must count as seen, or a session would wait for ever and
 //! removed items would come back. The shard's `have` remembers them: it says how much of each origin is
 //! merged into every object. What `have` does not cover yet is kept in the object's slot, and in its row.
+//! On a disk that is being filled, that is nearly all of a peer's `have`, so it is kept as a
+//! [`baseline`](crate::spread::baseline) that all its objects share.
 //!
 //! So a retired dot is always covered by one of the two, whatever the peers have or lose.
 
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use trellis_lattice::{Dot, Object, Origin, Seen};
 
 use super::slot::Slot;
 use super::visit::Visit;
 use crate::Frontier;
 use crate::replica::Replica;
+use crate::spread::baseline::BaselineId;
+
+/// Covers the dots that an object has retired and the shard's `have` lacks, and none that the object lacks.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Unspoken {
+    pub dots: Seen,
+    pub baselines: SmallVec<[BaselineId; 1]>,
+}
 
 impl Replica {
     /// While the log is being replayed, the streams are ahead of the objects.
-    fn merged_everywhere(&self, origin: Origin) -> u64 {
+    pub fn merged_everywhere(&self, origin: Origin) -> u64 {
         let checkpoints = &self.checkpoints;
         if checkpoints.replaying > 0 {
             checkpoints.replays_onto.get(origin)
         } else {
             self.streams.have_of(origin)
+        }
+    }
+
+    fn all_merged_everywhere(&self) -> Seen {
+        if self.checkpoints.replaying > 0 {
+            self.checkpoints.replays_onto.clone()
+        } else {
+            self.streams.have()
         }
     }
 }
@@ -31,23 +51,41 @@ impl<O: Object> Slot<O> {
         self.seen().retirements() > 0
     }
 
-    /// Whether the object has merged the dot, going by the slot alone.
-    pub fn has(&self, dot: Dot) -> bool {
-        self.seen().has(dot) || self.unspoken.as_ref().is_some_and(|unspoken| unspoken.has(dot))
-    }
-
-    /// Adds dots that the object has merged, and lets go of those that the shard now remembers.
-    pub fn remember(&mut self, replica: &Replica, dots: &Seen) {
-        let mut unspoken = self.unspoken.take().map_or_else(Seen::default, |unspoken| *unspoken);
-        unspoken.join(dots);
-        unspoken.retain(|dot| dot.is_edit() && dot.number > replica.merged_everywhere(dot.origin));
-        self.unspoken = (!unspoken.is_empty()).then(|| Box::new(unspoken.iter().collect()));
+    /// Adds dots and baselines that the object has merged, and lets go of those that the shard now remembers.
+    pub fn remember(&mut self, replica: &Replica, dots: &Seen, baselines: &[BaselineId]) {
+        let old = self.unspoken.take().unwrap_or_default();
+        let is_unspoken = |dot: &Dot| {
+            dot.is_edit() && !self.seen().has(*dot) && dot.number > replica.merged_everywhere(dot.origin)
+        };
+        let added = baselines.iter().filter(|id| !old.baselines.contains(id));
+        let new = Unspoken {
+            dots: old.dots.iter().chain(dots.iter()).filter(is_unspoken).collect(),
+            baselines: old
+                .baselines
+                .iter()
+                .chain(added)
+                .copied()
+                .filter(|id| replica.baselines.is_needed(*id))
+                .collect(),
+        };
+        self.unspoken = (!new.dots.is_empty() || !new.baselines.is_empty()).then(|| Box::new(new));
     }
 }
 
 impl<O: Object> Visit<'_, O> {
+    /// Whether the object has merged the dot, leaving aside what the shard's streams have counted.
+    pub fn has_merged(&self, dot: Dot) -> bool {
+        self.slot.seen().has(dot) || self.unspoken().any(|dots| dots.has(dot))
+    }
+
+    fn unspoken(&self) -> impl Iterator<Item = &Seen> {
+        self.slot.unspoken.iter().flat_map(|unspoken| {
+            unspoken.baselines.iter().filter_map(|id| self.replica.baselines.get(*id)).chain([&unspoken.dots])
+        })
+    }
+
     pub fn has(&self, dot: Dot) -> bool {
-        self.slot.has(dot)
+        self.has_merged(dot)
             || self.slot.has_retired() && dot.number <= self.replica.merged_everywhere(dot.origin)
     }
 
@@ -64,9 +102,26 @@ impl<O: Object> Visit<'_, O> {
         if !self.slot.has_retired() {
             return Seen::default();
         }
-        let merged = |dot: Dot| Dot { number: self.replica.merged_everywhere(dot.origin), ..dot };
-        let unspoken = self.slot.unspoken.iter().flat_map(|unspoken| unspoken.iter());
-        self.replica.streams.have().iter().map(merged).chain(unspoken).collect()
+        let mut retired = self.replica.all_merged_everywhere();
+        self.unspoken().for_each(|dots| _ = retired.join(dots));
+        retired
+    }
+
+    /// The same for a peer, in a few bytes.
+    pub fn retired_for_peer(&mut self) -> Unspoken {
+        if !self.slot.has_retired() {
+            return Unspoken::default();
+        }
+        let (have, most) = (self.replica.all_merged_everywhere(), self.cx.settings.limits.spelled_origins);
+        let (baseline, dots) = self.replica.baselines.abbreviate(have, most);
+        let mut retired = Unspoken { dots, baselines: baseline.into_iter().collect() };
+        if let Some(unspoken) = &self.slot.unspoken {
+            retired.dots.join(&unspoken.dots);
+            retired.baselines.extend(
+                unspoken.baselines.iter().copied().filter(|id| self.replica.baselines.is_needed(*id)),
+            );
+        }
+        retired
     }
 
     /// Replaces a session's retired dots by the turn and the retirement that stand for them.

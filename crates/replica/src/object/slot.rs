@@ -9,6 +9,7 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
 use super::edit_ids::EditIds;
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
+use super::retired::Unspoken;
 use crate::host::context::Context;
 use crate::order::ask::Ask;
 use crate::order::entry::EarlyEntries;
@@ -60,7 +61,7 @@ pub struct Slot<O> {
     pub head: Head,
     pub object: O,
     /// Covers the dots that it has retired and the shard's `have` lacks. Few objects have any.
-    pub unspoken: Option<Box<Seen>>,
+    pub unspoken: Option<Box<Unspoken>>,
     pub ids: EditIds,
     pub history: History,
     pub busy: Option<Box<Busy>>,
@@ -132,16 +133,16 @@ pub fn decode_row(row: &[u8]) -> Result<((Head, Seen), &[u8]), Malformed> {
 }
 
 /// What [`decode_row`] leaves out: the dots that the object has retired, as far as the shard did not cover them.
-pub fn decode_unspoken(row: &[u8]) -> Result<Option<Box<Seen>>, Malformed> {
+pub fn decode_unspoken(row: &[u8]) -> Result<Option<Box<Unspoken>>, Malformed> {
     split_row(row).map(|(_, unspoken, _)| unspoken)
 }
 
 /// What comes before the object's own bytes.
-pub fn encode_row_front(head: &Head, seen: &Seen, unspoken: Option<&Seen>, out: &mut Vec<u8>) {
+pub fn encode_row_front(head: &Head, seen: &Seen, unspoken: Option<&Unspoken>, out: &mut Vec<u8>) {
     wire::append(out, &(head, seen, unspoken));
 }
 
-type RowParts<'a> = ((Head, Seen), Option<Box<Seen>>, &'a [u8]);
+type RowParts<'a> = ((Head, Seen), Option<Box<Unspoken>>, &'a [u8]);
 
 fn split_row(row: &[u8]) -> Result<RowParts<'_>, Malformed> {
     wire::decode_front(row).map(|((head, seen, unspoken), object)| ((head, seen), unspoken, object))
@@ -198,7 +199,10 @@ impl<O: Object> Slot<O> {
     pub fn recount(&mut self, cx: &mut Context) {
         const MAP_ENTRY: usize = 56;
         let heap = self.object.heap_bytes() + self.ids.heap_bytes() + self.history.heap_bytes();
-        let unspoken = self.unspoken.as_ref().map_or(0, |it| it.iter().len() * size_of::<Dot>());
+        let unspoken = self
+            .unspoken
+            .as_ref()
+            .map_or(0, |it| size_of::<Unspoken>() + it.dots.iter().len() * size_of::<Dot>());
         let bytes = size_of::<Self>() + MAP_ENTRY + heap + unspoken;
         cx.cached_bytes = cx.cached_bytes + bytes - self.counted_bytes as usize;
         self.counted_bytes = bytes as u32;

@@ -113,7 +113,7 @@ impl<O: Object> Visit<'_, O> {
                 lists.dirty.push_back(slot.key.clone());
             }
             if slot.unspoken.is_some() {
-                slot.remember(replica, &Seen::default());
+                slot.remember(replica, &Seen::default(), &[]);
             }
             slot.recount(cx);
             if replica.watched.contains(&slot.key) {

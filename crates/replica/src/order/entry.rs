@@ -156,7 +156,7 @@ impl<O: Object> Visit<'_, O> {
             self.slot.object.fold(stable);
             if stable.retirements() > self.slot.seen().retirements() {
                 self.slot.object.retire(stable);
-                self.slot.remember(self.replica, stable);
+                self.slot.remember(self.replica, stable, &[]);
             }
         }
         for operation in &entry.operations {

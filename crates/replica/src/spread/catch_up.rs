@@ -26,9 +26,11 @@ use crate::shard::Shard;
 
 /// What a peer has may still be on its way here.
 const GRACE: Duration = Duration::from_millis(300);
-/// For a source that answers no poll, or that ails and brings nothing.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// For a well one that says that its store is at work. Other sources' scans probably queue as long.
+/// For a source that ails, and brings nothing.
+const AILING_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a well one that answers no poll. Its lane is more likely slow than dead, and the others' may be as slow.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// For one that says that its store is at work. Other sources' scans probably queue as long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A queue makes for more patience, but beyond this another peer is worth a try.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
@@ -154,7 +156,7 @@ impl Replica {
         let stalled = cx.since(asked.max(*began).max(*moved));
         let is_well = cx.health(pull.source()) == Health::Well;
         stalled.min(pull.silence(cx.now())) > scaled(SILENCE_TIMEOUT)
-            || stalled > scaled(if is_well { PROGRESS_TIMEOUT } else { SILENCE_TIMEOUT })
+            || stalled > scaled(if is_well { PROGRESS_TIMEOUT } else { AILING_TIMEOUT })
     }
 
     fn begin_catch_up(&mut self, cx: &mut Context, admitted: bool) {

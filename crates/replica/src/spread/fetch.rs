@@ -7,15 +7,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use trellis_lattice::{Key, Malformed, Object, Origin, Point, Seen};
 use trellis_mesh::{Lane, NodeId};
 
+use super::baseline::BaselineId;
 use super::history::Run;
 use crate::disk::record::Record;
 use crate::host::paging::Topic;
 use crate::message::Message;
 use crate::object::edit_ids::EditId;
 use crate::object::history::Kept;
+use crate::object::retired::Unspoken;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::{Frontier, Seat, Seats};
@@ -49,8 +52,9 @@ pub struct Fetched {
     pub key: Key,
     pub echo: Echo,
     pub server: Origin,
-    /// With a whole object, this also covers what the object has retired.
+    /// With a whole object, this and the baselines also cover what the object has retired.
     pub seen: Seen,
+    pub baselines: SmallVec<[BaselineId; 1]>,
     pub index: u64,
     pub horizon: u64,
     pub ids: Vec<EditId>,
@@ -170,14 +174,17 @@ impl<O: Object> Visit<'_, O> {
         } else {
             Body::Nothing
         };
+        let Unspoken { dots: mut seen, baselines } =
+            if matches!(body, Body::Whole { .. }) { self.retired_for_peer() } else { Unspoken::default() };
+        self.replica.tell_baselines(self.cx, (to, Some(fetch.echo.asker), fetch.lane), &baselines);
         let slot = &*self.slot;
-        let mut seen = if matches!(body, Body::Whole { .. }) { self.retired() } else { Seen::default() };
         seen.join(slot.seen());
         let fetched = Fetched {
             key: fetch.key,
             echo: fetch.echo,
             server: self.replica.origin,
             seen,
+            baselines,
             index: slot.head.index,
             horizon: self.cx.expiry.horizon(),
             ids: slot.ids.newest(self.cx, if fetch.echo.bulk { usize::MAX } else { IDS_IN_HASTE }, u32::MAX),
@@ -216,6 +223,9 @@ impl<O: Object> Visit<'_, O> {
         {
             return self.ask_again_at_once(from);
         }
+        if !self.replica.knows_baselines(self.cx, from, &fetched.baselines) {
+            return self.ask_again_at_once(from);
+        }
         let Ok(changed) = self.merge_fetched(&fetched) else { return };
         if let Some(seat) = self.replica.tenancy.seat_of(from).filter(|_| self.slot.busy.is_some()) {
             let fetching = &mut self.slot.busy().fetching;
@@ -226,6 +236,7 @@ impl<O: Object> Visit<'_, O> {
             self.note_for_fold(seat, echo.sent, &fetched.seen);
         }
         if changed {
+            self.replica.log_baselines(self.cx, &fetched.baselines);
             self.replica.write(self.cx, &Record::Fetched(fetched));
         }
         self.pulled(from, echo.sent, echo.bulk);
@@ -248,10 +259,17 @@ impl<O: Object> Visit<'_, O> {
                 let mut theirs = O::decode(&self.slot.key, object)?;
                 // `agreed` passes through the same states everywhere, so the later one simply wins.
                 if head.turn > self.slot.head.turn {
-                    theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &fetched.seen)?;
+                    let mut retired = fetched.seen.clone();
+                    for id in &fetched.baselines {
+                        let mut baseline = self.replica.baselines.get(*id).ok_or(Malformed)?.clone();
+                        baseline.join(&retired);
+                        retired = baseline;
+                    }
+                    theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &retired)?;
                     self.adopt(head, theirs, *after, outcomes, fetched.horizon);
                     if self.slot.has_retired() {
-                        self.slot.remember(self.replica, &fetched.seen);
+                        self.replica.keep_baselines(&fetched.baselines);
+                        self.slot.remember(self.replica, &fetched.seen, &fetched.baselines);
                     }
                 } else {
                     self.slot.object.merge(&self.cx.bytes(|out| theirs.unagreed(out)), &self.retired())?;

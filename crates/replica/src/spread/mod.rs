@@ -6,6 +6,7 @@
 //! [`read`] whose token is ahead. A long [`history`] goes ahead of its object.
 //! What a fetch brings ahead of every stream is passed on as [`strays`]. What no replica has any more is [`lost`].
 
+pub mod baseline;
 pub mod catch_up;
 pub mod edit;
 pub mod fetch;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Seen};
 use trellis_mesh::{Lane, NodeId};
 
+use super::baseline::BaselineId;
 use crate::Seats;
 use crate::host::context::Context;
 use crate::life::lives::Digest;
@@ -131,15 +132,22 @@ impl Replica {
             .known
             .retain(|source| tenancy.names(source.node) || cx.since(source.heard) < FORGET_AFTER);
         let mine = self.progress();
+        let (baseline, have) =
+            self.baselines.abbreviate(mine.have.clone(), cx.settings.limits.spelled_origins);
         for node in self.correspondents(cx) {
             let wants_reply = !self.agrees_with(node, &mine);
             let source = self.sources.known.iter_mut().find(|source| source.node == node);
             if source.is_some_and(|source| std::mem::take(&mut source.owed_reply)) || wants_reply {
-                self.send(cx, node, Lane::Live, &Message::Progress(Progress { wants_reply, ..mine.clone() }));
+                self.tell_baselines(cx, (node, None, Lane::Live), baseline.as_slice());
+                let progress = Progress { have: have.clone(), wants_reply, ..mine };
+                self.send(cx, node, Lane::Live, &Message::Progress(progress, baseline));
             }
         }
         self.streams.forget_old(cx.now(), self.catch_up.pull().is_some());
         self.stored_ahead.forget_old(cx.now());
+        if self.checkpoints.replaying == 0 {
+            self.baselines.release_covered(|dot| mine.have.has(dot));
+        }
         self.sent.forget_old(cx.now());
         self.tick_strays(cx);
         self.tick_salvage(cx);
@@ -147,7 +155,20 @@ impl Replica {
         self.trim_raft_log(cx);
     }
 
-    pub fn on_progress(&mut self, cx: &mut Context, from: NodeId, progress: Progress) {
+    pub fn on_progress(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        mut progress: Progress,
+        baseline: Option<BaselineId>,
+    ) {
+        if !self.knows_baselines(cx, from, baseline.as_slice()) {
+            return;
+        }
+        if let Some(mut have) = baseline.and_then(|id| self.baselines.get(id).cloned()) {
+            have.join(&progress.have);
+            progress.have = have;
+        }
         if progress.seated
             && cx.can_write()
             && let Some(seat) = self.current_seat(cx, from, progress.lives)

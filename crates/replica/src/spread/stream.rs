@@ -259,7 +259,7 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn on_parked_change(&mut self, encoded: &[u8]) {
         let change = Change::from_bytes(encoded);
-        if self.has(change.dot) && !self.slot.has(change.dot) {
+        if self.has(change.dot) && !self.has_merged(change.dot) {
             // A catch-up overtook it, and it has been retired since.
             self.slot.ids.note(self.cx, change.id);
             self.replica.streams.unmerged.remove(&change.dot);
@@ -291,7 +291,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn merge_change(&mut self, change: &Change) {
         self.slot.ids.note(self.cx, change.id);
         // The stream already counts it, so only the slot can tell.
-        if !self.slot.has(change.dot) {
+        if !self.has_merged(change.dot) {
             let (object, author) = (&mut self.slot.object, &change.author.seen);
             if object.apply(change.dot, change.id.hash, author, change.payload).is_err() {
                 // It is as malformed at every other replica, so all count it as empty.
