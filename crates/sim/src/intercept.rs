@@ -57,6 +57,13 @@ pub enum Fate {
     Drop,
 }
 
+#[derive(Clone, Copy)]
+pub enum Which {
+    All,
+    First,
+    Last,
+}
+
 /// Does nothing, and costs nothing, until it is given a rule.
 #[derive(Default)]
 pub struct Interceptor {
@@ -129,8 +136,14 @@ impl Interceptor {
         self.has_forged
     }
 
-    /// Takes out up to `most` of the held messages that match, the oldest first.
-    pub fn take(&mut self, pattern: &Pattern, most: usize) -> Vec<(Envelope, Vec<u8>)> {
-        self.held.extract_if(.., |(envelope, _)| pattern.matches(envelope)).take(most).collect()
+    /// Takes out held messages that match, the oldest first.
+    pub fn take(&mut self, pattern: &Pattern, which: Which) -> Vec<(Envelope, Vec<u8>)> {
+        let matches = |(envelope, _): &(Envelope, Vec<u8>)| pattern.matches(envelope);
+        let at = match which {
+            Which::All => return self.held.extract_if(.., |held| matches(held)).collect(),
+            Which::First => self.held.iter().position(matches),
+            Which::Last => self.held.iter().rposition(matches),
+        };
+        at.map(|at| self.held.remove(at)).into_iter().collect()
     }
 }

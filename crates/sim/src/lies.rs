@@ -2,7 +2,7 @@
 
 use crate::dice::{Dice, ms};
 use crate::failure::Checked;
-use crate::intercept::{Fate, Pattern};
+use crate::intercept::{Fate, Pattern, Which};
 use crate::shape::Shape;
 use crate::trace::{Counts, Detail};
 use crate::world::{Ailment, Input, Step, Trouble, World};
@@ -54,7 +54,7 @@ fn live_with_lies(world: &mut World) -> Checked {
     let mut forged = 0;
     for _ in 0..STEPS {
         world.run_for(ms(10))?;
-        for (envelope, piece) in world.interceptor.take(&Pattern::default(), usize::MAX) {
+        for (envelope, piece) in world.interceptor.take(&Pattern::default(), Which::All) {
             let is_due = forged < MAX_FORGERIES && target.matches(&envelope);
             let forgery = is_due.then(|| forge(&piece, &mut world.dice)).flatten();
             forged += usize::from(forgery.is_some());

@@ -32,7 +32,7 @@
 //! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
-//! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too.
+//! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too (or `none`).
 
 mod steering;
 
@@ -62,8 +62,12 @@ pub fn tell(story: &str) {
     for seed in 0..TELLINGS {
         let told = catch_unwind(|| tell_once(story, seed, Detail::Silent));
         if !matches!(told, Ok(Ok(()))) {
-            let in_full = std::env::var("TRACE").is_ok_and(|it| it == "messages");
-            let retold = tell_once(story, seed, if in_full { Detail::Messages } else { Detail::Events });
+            let detail = match std::env::var("TRACE").as_deref() {
+                Ok("messages") => Detail::Messages,
+                Ok("none") => Detail::Silent,
+                _ => Detail::Events,
+            };
+            let retold = tell_once(story, seed, detail);
             panic!("{}", retold.expect_err("a seed gives one telling"));
         }
     }

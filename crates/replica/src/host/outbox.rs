@@ -251,3 +251,96 @@ impl Outbox {
         out.changed.append(&mut self.ready.changed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::job::Work;
+
+    const SHARD: ShardId = ShardId(0);
+    const DEADLINE: Duration = Duration::from_secs(5);
+
+    fn outbox() -> Outbox {
+        Outbox::new(&Limits::default(), 0)
+    }
+
+    fn write(outbox: &mut Outbox) -> BatchId {
+        outbox.write(SHARD, 0, &Record::Lives(Vec::new()));
+        outbox.newest()
+    }
+
+    fn flush(outbox: &mut Outbox) -> Output {
+        let mut out = Output::default();
+        outbox.flush(Duration::ZERO, &mut out);
+        out
+    }
+
+    fn sync(outbox: &mut Outbox, batch: BatchId) -> Output {
+        outbox.synced(batch);
+        flush(outbox)
+    }
+
+    fn tickets(out: &Output) -> Vec<u64> {
+        out.answers.iter().map(|(ticket, _)| ticket.0).collect()
+    }
+
+    #[test]
+    fn a_frame_in_any_lane_waits_for_what_was_written_in_its_turn_even_after_it() {
+        for lane in [Lane::Order, Lane::Live, Lane::Bulk] {
+            let mut outbox = outbox();
+            outbox.send([NodeId(1)].into_iter(), lane, SHARD, &Message::Lives(Vec::new()));
+            let batch = write(&mut outbox);
+            assert!(flush(&mut outbox).frames.is_empty());
+            assert_eq!(sync(&mut outbox, batch).frames.len(), 1);
+        }
+    }
+
+    #[test]
+    fn a_write_to_the_store_waits_for_the_log_and_a_read_does_not() {
+        let kinds = |out: Output| out.jobs.iter().map(Job::kind).collect::<Vec<_>>();
+        let mut outbox = outbox();
+        let batch = write(&mut outbox);
+        flush(&mut outbox);
+        outbox.run(Job { shard: SHARD, work: Work::Erase(Vec::new()) });
+        outbox.run(Job { shard: SHARD, work: Work::Load(Vec::new()) });
+        assert_eq!(kinds(flush(&mut outbox)), [JobKind::Read]);
+        assert_eq!(kinds(sync(&mut outbox, batch)), [JobKind::Write]);
+    }
+
+    #[test]
+    fn an_answer_waits_for_its_own_batch_and_for_no_later_one() {
+        let mut outbox = outbox();
+        let batches = [(); 3].map(|()| (write(&mut outbox), flush(&mut outbox)).0);
+        outbox.answer_after(batches[1], DEADLINE, Ticket(7), Answer::Unknown);
+        flush(&mut outbox);
+        assert_eq!(tickets(&sync(&mut outbox, batches[0])), [0; 0]);
+        assert_eq!(tickets(&sync(&mut outbox, batches[1])), [7]);
+        outbox.answer_after(batches[1], DEADLINE, Ticket(8), Answer::Unknown);
+        assert_eq!(tickets(&flush(&mut outbox)), [8]);
+    }
+
+    #[test]
+    fn an_answer_that_a_stalled_log_keeps_past_its_deadline_becomes_unknown() {
+        let mut outbox = outbox();
+        let batch = write(&mut outbox);
+        outbox.answer_after(batch, DEADLINE, Ticket(7), Answer::Refused(crate::Refusal::NotFound));
+        flush(&mut outbox);
+        outbox.expire(DEADLINE / 2);
+        assert!(flush(&mut outbox).answers.is_empty());
+        outbox.expire(DEADLINE);
+        assert_eq!(flush(&mut outbox).answers, [(Ticket(7), Answer::Unknown)]);
+        assert!(sync(&mut outbox, batch).answers.is_empty());
+    }
+
+    #[test]
+    fn every_byte_behind_the_gate_is_counted_until_the_sync() {
+        let mut outbox = outbox();
+        let batch = write(&mut outbox);
+        outbox.send_pieces(NodeId(1), Lane::Order, &[0; 10]);
+        let before = outbox.unsynced_bytes();
+        let written = flush(&mut outbox).log[0].1.len();
+        assert_eq!((before, outbox.unsynced_bytes()), (written + 10, written + 10));
+        sync(&mut outbox, batch);
+        assert_eq!(outbox.unsynced_bytes(), 0);
+    }
+}

@@ -5,6 +5,7 @@
 //! takes a seat over from another is only one more new life; [`tenancy`] has the rest of a move, and
 //! [`succession`] keeps one from costing the shard its majority.
 
+pub mod adoption;
 pub mod lives;
 pub mod rejoin;
 pub mod succession;

@@ -14,11 +14,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_mesh::{Lane, NodeId};
 
+use super::adoption::{Adopter, Answer};
 use super::lives::Life;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
-use crate::order::holds::possibly_decided;
 use crate::order::offer::Offer;
 use crate::order::raft_log::LogEnd;
 use crate::replica::Replica;
@@ -210,8 +210,7 @@ impl Replica {
                 .then(|| answers.iter().map(|(_, it)| it.log).max().unwrap_or_default())
         };
         let Some(bar) = logs.get(enough - 1).copied().or_else(everyone) else { return };
-        let offers =
-            if self.is_rejoined() { Some(Vec::new()) } else { self.offers_to_adopt(logs.len() < enough) };
+        let offers = if self.is_rejoined() { Some(Vec::new()) } else { self.offers_to_adopt() };
         if let Some(offers) = offers {
             self.take_up_promises(cx, 0, bar, offers);
         }
@@ -249,30 +248,16 @@ impl Replica {
     }
 
     /// The offers that an earlier life may have held, by the same answers as the bar. None if it takes one more.
-    fn offers_to_adopt(&self, from_everyone: bool) -> Option<Vec<Offer>> {
-        let answers = &self.standing.answers;
-        let counted = answers.iter().filter(|(_, answer)| answer.founded || from_everyone);
-        let held: Vec<_> = counted.map(|(seat, answer)| (*seat, answer.holds.as_slice())).collect();
-        let me = self.tenancy.seat.expect("only a seat rejoins");
-        let is_refuted_twice = |own: &Offer| {
-            let lacks = |offers: &[Offer]| offers.iter().all(|offer| offer.attempt() != own.attempt());
-            held.iter().filter(|(seat, offers)| own.witnesses.has(*seat) && lacks(offers)).count() >= 2
+    fn offers_to_adopt(&self) -> Option<Vec<Offer>> {
+        let adopter = Adopter {
+            seat: self.tenancy.seat.expect("only a seat rejoins"),
+            holds: &self.holds,
+            peers: self.tenancy.others().len(),
+            answers_needed: self.answers_needed(),
         };
-        let mut adopted = Vec::new();
-        for offer in possibly_decided(&held).into_iter().filter(|offer| offer.witnesses.has(me)) {
-            match self.holds.at(&offer.key, offer.term, offer.turn()).map(|own| &own.offer) {
-                Some(own) if own.attempt() == offer.attempt() => {}
-                // The old disk may be that of the one witness which lacks this replica's own hold.
-                Some(own) if !is_refuted_twice(own) && answers.len() < self.tenancy.others().len() => {
-                    if own.lives != offer.lives {
-                        return None;
-                    }
-                    adopted.extend((!own.outlasts(&offer)).then_some(offer));
-                }
-                _ => adopted.push(offer),
-            }
-        }
-        Some(adopted)
+        let answers = self.standing.answers.iter();
+        let answers = answers.map(|(seat, it)| Answer { seat: *seat, founded: it.founded, holds: &it.holds });
+        adopter.offers_to_adopt(&answers.collect::<Vec<_>>())
     }
 
     fn rejoin(&mut self, cx: &mut Context, least_term: u64) {

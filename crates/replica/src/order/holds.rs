@@ -204,3 +204,97 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Seat;
+    use crate::order::samples::{offer, other_lives};
+
+    fn holding(offers: &[&Offer]) -> Holds {
+        let mut holds = Holds::default();
+        offers.iter().for_each(|offer| _ = holds.insert((*offer).clone(), false, Duration::ZERO));
+        holds
+    }
+
+    fn attempts<'a>(offers: impl IntoIterator<Item = &'a Offer>) -> Vec<u64> {
+        offers.into_iter().map(|offer| offer.attempt().0).collect()
+    }
+
+    fn view() -> WitnessView {
+        WitnessView { rejoined: true, term: 1, lives: Digest::default() }
+    }
+
+    fn after(taken: &Offer) -> Head {
+        Head { turn: taken.turn(), tip: Some(taken.attempt()), ..Head::default() }
+    }
+
+    #[test]
+    fn a_witness_holds_only_once_rejoined_and_under_its_own_term_and_lives() {
+        let check = |view, offer| Holds::default().check(view, &Head::default(), &offer);
+        assert_eq!(check(view(), offer(1)), Ok(()));
+        assert_eq!(check(WitnessView { rejoined: false, ..view() }, offer(1)), Err(Decline::Rejoining));
+        assert_eq!(check(WitnessView { term: 2, ..view() }, offer(1)), Err(Decline::OtherTerm));
+        assert_eq!(check(view(), offer(1).in_term(2)), Err(Decline::OtherTerm));
+        assert_eq!(check(view(), other_lives(offer(1))), Err(Decline::OtherLives));
+    }
+
+    #[test]
+    fn a_witness_holds_nothing_for_a_turn_that_is_taken_or_held() {
+        assert_eq!(Holds::default().check(view(), &after(&offer(1)), &offer(2)), Err(Decline::Taken));
+        assert_eq!(holding(&[&offer(1)]).check(view(), &Head::default(), &offer(2)), Err(Decline::Taken));
+        assert_eq!(holding(&[&offer(1).in_term(0)]).check(view(), &Head::default(), &offer(2)), Ok(()));
+    }
+
+    #[test]
+    fn a_child_is_held_only_on_its_very_parent() {
+        let (parent, rival) = (offer(1), offer(2));
+        let check = |holds: &Holds, head| holds.check(view(), &head, &offer(3).child_of(&parent));
+        assert_eq!(check(&holding(&[]), after(&parent)), Ok(()));
+        assert_eq!(check(&holding(&[&parent]), after(&rival)), Err(Decline::Orphan));
+        assert_eq!(check(&holding(&[]), Head::default()), Err(Decline::Orphan));
+        assert_eq!(check(&holding(&[&rival]), Head::default()), Err(Decline::Orphan));
+        let mut holds = holding(&[&parent]);
+        assert_eq!(check(&holds, Head::default()), Ok(()));
+        holds.inherit_all();
+        assert_eq!(check(&holds, Head::default()), Err(Decline::Orphan));
+    }
+
+    #[test]
+    fn a_release_ends_no_hold_beyond_its_term_and_turn() {
+        let key = offer(1).key;
+        let left = |release: &dyn Fn(&mut Holds)| {
+            let offers =
+                [offer(1), offer(2).for_turn(2), offer(3).in_term(2), offer(4).in_term(2).for_turn(2)];
+            let mut holds = holding(&offers.each_ref());
+            release(&mut holds);
+            assert_eq!(holds.len(), usize::from(!holds.on(&key).is_empty()));
+            attempts(&holds.to_vec())
+        };
+        assert_eq!(left(&|holds| holds.release_through(&key, 1, 1)), [2, 3, 4]);
+        assert_eq!(left(&|holds| holds.release_through(&key, 2, 2)), [0; 0]);
+        assert_eq!(left(&|holds| holds.release_before(2)), [3, 4]);
+        assert_eq!(left(&|holds| holds.release_before(3)), [0; 0]);
+        assert_eq!(left(&|holds| holds.release(&key, 1, [Attempt(4)].into_iter())), [2]);
+    }
+
+    #[test]
+    fn a_chain_is_all_that_this_term_holds_beyond_the_head_or_nothing() {
+        let first = offer(1);
+        let second = offer(2).child_of(&first);
+        let chain = |offers: &[&Offer], head| holding(offers).chain(&first.key, 1, &head).map(attempts);
+        assert_eq!(chain(&[&first, &second, &offer(3).in_term(0)], Head::default()), Some(vec![1, 2]));
+        assert_eq!(chain(&[&first, &second], after(&first)), Some(vec![2]));
+        assert_eq!(chain(&[&second], after(&offer(9))), None);
+        assert_eq!(chain(&[&offer(9), &second], Head::default()), None);
+        assert_eq!(chain(&[&second], Head::default()), None);
+    }
+
+    #[test]
+    fn only_a_witness_refutes_an_offer_by_lacking_it() {
+        let held = [offer(1).by([0, 1, 2, 3])];
+        let with =
+            |seat| attempts(&possibly_decided(&[(Seat(0), &held), (Seat(1), &held), (Seat(seat), &[])]));
+        assert_eq!((with(4), with(3)), (vec![1], vec![]));
+    }
+}

@@ -23,5 +23,7 @@ pub mod offer;
 pub mod panel;
 pub mod raft_log;
 pub mod recall;
+#[cfg(test)]
+pub mod samples;
 pub mod tidy;
 pub mod witness;

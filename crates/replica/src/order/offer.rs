@@ -38,7 +38,7 @@ pub struct Offer {
 }
 
 /// A complete entry for one turn.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bid {
     pub turn: u64,
     /// The undecided offer for the turn before, on which this one builds.

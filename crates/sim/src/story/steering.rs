@@ -17,7 +17,7 @@
 //! |---|---|
 //! | `hold MESSAGES` | from now on they wait at their receiver |
 //! | `drop MESSAGES`, `pass MESSAGES` | from now on they are lost, or arrive; so do those that are held |
-//! | `deliver [first] MESSAGES` | awaits them, and hands over those held, or the oldest; later ones are still held |
+//! | `deliver [first\|last] MESSAGES` | awaits them, and hands over those held, or one; later ones are still held |
 //! | `await MESSAGES` | lets time pass until one of each name, on each link named, is held or has newly come |
 //! | `forge OLD as NEW in MESSAGES` | in those held, replaces a word with another as long: their sender lies |
 //! | `expect no MESSAGES` | none is held |
@@ -35,7 +35,7 @@ use trellis_replica::ShardId;
 use super::{Teller, nonsense};
 use crate::dice::ms;
 use crate::failure::{Checked, demand};
-use crate::intercept::{Fate, Pattern};
+use crate::intercept::{Fate, Pattern, Which};
 use crate::world::{Ailment, Input, Step, Trouble, World};
 
 /// How long a story waits for something that it says will happen.
@@ -49,8 +49,9 @@ impl Teller {
             ["hold", ..] => self.rule(&words[1..], Fate::Hold),
             ["pass", ..] => self.rule(&words[1..], Fate::Pass),
             ["drop", name, ..] if is_name(name) => self.rule(&words[1..], Fate::Drop),
-            ["deliver", "first", ..] => self.deliver(&words[2..], 1),
-            ["deliver", ..] => self.deliver(&words[1..], usize::MAX),
+            ["deliver", "first", ..] => self.deliver(&words[2..], Which::First),
+            ["deliver", "last", ..] => self.deliver(&words[2..], Which::Last),
+            ["deliver", ..] => self.deliver(&words[1..], Which::All),
             ["await", name, ..] if is_name(name) => self.await_messages(&words[1..]),
             ["await", node, state] => self.await_state(node, state, true, TIMEOUT),
             ["forge", old, "as", new, "in", ..] if old.len() == new.len() => {
@@ -87,24 +88,24 @@ impl Teller {
         self.world.interceptor.rule(pattern.clone(), fate);
         match fate {
             Fate::Hold => {}
-            Fate::Drop => drop(self.world.interceptor.take(&pattern, usize::MAX)),
-            Fate::Pass => self.hand_over(&pattern, usize::MAX)?,
+            Fate::Drop => drop(self.world.interceptor.take(&pattern, Which::All)),
+            Fate::Pass => self.hand_over(&pattern, Which::All)?,
         }
         Ok(())
     }
 
-    fn deliver(&mut self, words: &[&str], most: usize) -> Checked {
+    fn deliver(&mut self, words: &[&str], which: Which) -> Checked {
         let pattern = self.pattern(words)?;
         let each = pattern.each();
         let all_held = |world: &World| each.iter().all(|one| world.interceptor.holds(one));
         let came = self.world.run_until(ms(1), TIMEOUT, all_held)?;
         demand!(came, "the story went otherwise", "there was no {} to deliver", words.join(" "));
-        self.hand_over(&pattern, most)
+        self.hand_over(&pattern, which)
     }
 
     /// The receivers have acted on them by the time that this returns.
-    fn hand_over(&mut self, pattern: &Pattern, most: usize) -> Checked {
-        let held = self.world.interceptor.take(pattern, most);
+    fn hand_over(&mut self, pattern: &Pattern, which: Which) -> Checked {
+        let held = self.world.interceptor.take(pattern, which);
         let wait = if held.is_empty() { Duration::ZERO } else { ms(1) };
         for (envelope, frame) in held {
             self.world.plan(envelope.to, Duration::ZERO, Step::Input(Input::Frame(envelope.from, frame)));

@@ -147,3 +147,38 @@ fn a_deposed_leader_does_not_release_a_hold_of_a_later_term() {
     ",
     );
 }
+
+#[test]
+fn claims_build_on_each_other_without_raft_and_a_new_leader_recovers_them_all() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        ann@east add eggs 6  -> ok
+        ann@east claim tea   -> absent
+        wait 1000
+        drop Raft from west
+        drop Confirmed
+        ann@east claim milk session   -> won 1
+        bob@south claim eggs session  -> won 6
+        cat@north claim milk session  -> lost to ann
+        crash west east
+        elect central
+        dan@central read ordered  -> eggs 6, milk 1, bob has eggs, ann has milk, unheard west east
+    ",
+    );
+}
+
+#[test]
+fn a_hold_that_nobody_comes_back_for_is_ended_by_using_up_its_turn() {
+    tell(
+        "
+        drop Offer from east to west
+        ann@east claim milk
+        await Offer from east to central north south
+        crash east
+        wait 100
+        mend east
+        rest
+    ",
+    );
+}

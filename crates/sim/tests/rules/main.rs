@@ -5,6 +5,7 @@
 //! the other three it leaves out east. Most stories drop Raft's messages and `Confirmed`, so that the witnesses'
 //! holds are the only trace of a claim that was answered.
 
+mod answering;
 mod holding;
 mod outbox;
 mod recovery;

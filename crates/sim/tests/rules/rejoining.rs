@@ -39,3 +39,57 @@ fn rivals_from_different_incarnations_are_told_apart_by_the_fourth_answer() {
     ",
     );
 }
+
+/// `rejoin-from-two`. The model shows what may follow, as `RejoinFromTwo`.
+#[test]
+fn a_replica_rejoins_on_three_answers_and_not_on_two() {
+    tell(
+        "
+        hold Rejoined
+        crash north
+        mend north
+        deliver Rejoined from west central to north
+        wait 1000
+        expect north not rejoined
+        deliver Rejoined from south to north
+        expect north rejoined
+    ",
+    );
+}
+
+/// `take-answers-to-earlier-lives`: north adopts nothing, so ann and bob both win.
+#[test]
+fn answers_to_an_earlier_incarnation_do_not_count_for_a_later_one() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        hold Rejoined
+        crash north
+        mend north
+        wait 2000                                # it asks several times, and gets only the last answers
+        deliver last Rejoined from west
+        deliver last Rejoined from central
+        deliver last Rejoined from south
+        expect north rejoined
+        wait 2000
+        copy north
+        drop Raft from west
+        drop Confirmed
+        ann@east claim milk session  -> won 1
+        crash north
+        rollback north                           # north forgets its hold
+        mend north
+        wait 500
+        deliver first Rejoined from west         # from before the claim
+        deliver first Rejoined from central
+        deliver first Rejoined from south
+        pass Rejoined
+        await north rejoined
+        crash west east
+        wait 1000
+        elect central
+        bob@central claim milk session  -> lost to ann
+    ",
+    );
+}

@@ -1,0 +1,50 @@
+//! What a claim is told, and what replicas that missed it are.
+
+use trellis_sim::tell;
+
+/// `repeat-as-if-all-were-heard`: the claim lacks cat's edit, and the repeat names no region unheard.
+#[test]
+fn a_repeat_that_the_leader_answers_still_names_the_region_that_the_claim_did_not_hear() {
+    tell(
+        "
+        ann@east add milk 1   -> ok
+        wait 500
+        cut south
+        cat@south add milk 5  -> ok
+        wait 3000
+        drop Any to east                         # east never learns of the claim
+        ann@west claim milk
+        wait 1500
+        reconnect
+        wait 3000
+        pass Verdict Report to east
+        ann@east again  -> won 1
+    ",
+    );
+}
+
+/// `store-no-late-index`: no peer lists the list as changed, so north stays a turn behind.
+#[test]
+fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_away() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 100
+        ann@east add milk 1  -> ok
+        ann@east claim tea   -> absent
+        wait 2000
+        crash north
+        wait 3000
+        hold Raft from west
+        ann@east claim milk session  -> won 1
+        wait 1200                                # each replica stores the list, with the index of the entry before
+        pass Raft
+        wait 20000                               # the log is trimmed, so north must go by the stores
+        mend north
+        settle
+        rest
+        drop Fetched to north
+        bob@north read  -> milk 1, ann has milk
+    ",
+    );
+}
