@@ -46,6 +46,7 @@ impl World {
             let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, moved_on)?;
             demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());
         }
+        self.is_founded = true;
         Ok(())
     }
 
@@ -176,9 +177,7 @@ impl World {
             self.demand_survival_of_power_loss(&views)?;
         }
         self.balance_books(&views)?;
-        if self.shape.has(Feature::SmallPages) {
-            self.demand_equal_outcomes()?;
-        }
+        self.demand_equal_outcomes()?;
         if self.shape.has(Feature::Incarnations) {
             self.demand_a_small_heirloom()?;
         }

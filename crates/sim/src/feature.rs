@@ -27,6 +27,12 @@ pub enum Feature {
     WrongDevices,
     /// Hundreds of restarts come before the storm.
     Incarnations,
+    /// A long, slow storm with the longest timers scaled down, so that ids expire and outcomes leave the store.
+    Ageing,
+    /// Single pages of the stores go bad, on all disks at once.
+    Rot,
+    /// Up to whole files of the stores go bad, on several disks at once, each in other shards.
+    Holes,
 }
 
 impl Feature {
@@ -35,14 +41,17 @@ impl Feature {
         match self {
             Self::Moves => 0.1,
             Self::LateReturns => 0.1,
-            Self::ColdLists => 0.0,
-            Self::SmallPages => 0.0,
+            Self::ColdLists => 0.15,
+            Self::SmallPages => 0.2,
             Self::SlowScans => 0.08,
             Self::NarrowLinks => 0.08,
             Self::SlowRefill => 0.0,
             Self::ClockLeaps => 0.0,
             Self::WrongDevices => 0.1,
             Self::Incarnations => 0.0,
+            Self::Ageing => 0.02,
+            Self::Rot => 0.0,
+            Self::Holes => 0.0,
         }
     }
 

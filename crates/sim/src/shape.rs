@@ -150,17 +150,16 @@ impl Shape {
             longest_fault: dice.span(ms(500), ms(8000)),
             aim: dice.one_of(&[0.0, 0.5, 0.9]),
         };
-        // Now and then a long, slow run, in which outcomes expire and leave the store.
-        if !shape.faults.is_empty() && dice.chance(0.02) {
-            (shape.storm, shape.outcome_life, shape.counters) = (ms(90_000), ms(12_000), 0);
-            (shape.rest, shape.fault_gap) = (shape.rest.max(ms(300)) * 6, shape.fault_gap * 4);
-        } else if regions > 1 && dice.chance(0.3) {
+        if regions > 1 && dice.chance(0.3) {
             shape.make_a_duel(dice);
         } else if regions > 1 && dice.chance(0.2) {
             shape.make_many_lives(dice);
         }
-        // A node alone has nobody to make up for any of these.
-        for feature in Feature::draw(dice, forced).into_iter().filter(|_| regions > 1) {
+        // A node alone has nobody to make up for most of these.
+        for feature in Feature::draw(dice, forced)
+            .into_iter()
+            .filter(|it| regions > 1 || matches!(it, Feature::Ageing | Feature::Rot))
+        {
             shape.widen(feature, dice);
         }
         shape
@@ -181,12 +180,27 @@ impl Shape {
                 self.nodes_per_region = 2;
                 self.stress(Kind::Replace);
             }
-            Feature::ColdLists => self.cold_lists = dice.within(24..=40),
-            Feature::SmallPages => self.tiny_limits = true,
+            // So many more jobs must still end within the time that a healed cluster is given.
+            Feature::ColdLists => {
+                (self.cold_lists, self.job_time) = (dice.within(24..=40), self.job_time.min(ms(30)))
+            }
+            Feature::SmallPages => (self.tiny_limits, self.job_time) = (true, self.job_time.min(ms(30))),
             Feature::SlowScans => self.stress(Kind::SlowScans),
             Feature::NarrowLinks => self.stress(Kind::NarrowLink),
             Feature::ClockLeaps => self.stress(Kind::ClockLeap),
             Feature::SlowRefill | Feature::WrongDevices => {}
+            Feature::Ageing => {
+                (self.storm, self.outcome_life, self.counters) = (ms(100_000), ms(12_000), 0);
+                (self.rest, self.fault_gap) = (self.rest.max(ms(300)) * 6, self.fault_gap.max(ms(1000)) * 4);
+                self.faults.push(Kind::Crash);
+            }
+            Feature::Rot => self.make_rotten(Kind::RottenPages, dice),
+            Feature::Holes => {
+                // Each shard may have one disk that forgets.
+                self.faults.retain(|kind| !kind.spoils_a_disk());
+                self.shards = self.shards.max(dice.one_of(&[1, 3, 5]));
+                self.make_rotten(Kind::RottenBursts, dice);
+            }
             Feature::Incarnations => {
                 // No incarnation lasts as long as an edit's id, nor do they all take long together.
                 (self.edit_id_life, self.checkpoint_every) = (ms(2000), dice.span(ms(150), ms(1000)));
@@ -194,6 +208,13 @@ impl Shape {
                 (self.lists, self.sessions_per_object) = (self.lists.max(2), self.sessions_per_object.min(3));
             }
         }
+    }
+
+    /// Rot shows only in what is written to the store and read back.
+    fn make_rotten(&mut self, kind: Kind, dice: &mut Dice) {
+        self.stress(kind);
+        self.checkpoint_every = self.checkpoint_every.min(dice.span(ms(150), ms(2000)));
+        self.cache_bytes = self.cache_bytes.min(dice.one_of(&[0, 2000, 1 << 24]));
     }
 
     /// Makes this a quarter of the faults or more.
@@ -234,7 +255,8 @@ impl Shape {
     pub fn limits(&self) -> Limits {
         let limits = if self.tiny_limits { Limits::tiny() } else { Limits::default() };
         let history_bytes = if self.has(Feature::SmallPages) { 150 } else { limits.history_bytes };
-        Limits { edit_id_life: self.edit_id_life, history_bytes, ..limits }
+        let salvage_timeout = if self.has(Feature::Ageing) { ms(20_000) } else { limits.salvage_timeout };
+        Limits { edit_id_life: self.edit_id_life, history_bytes, salvage_timeout, ..limits }
     }
 
     pub fn founders(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {

@@ -23,8 +23,6 @@ use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
 
 const OBJECTS_AT_ONCE: usize = 1024;
-/// Only the loss of several disks can lose a turn, but even that must not keep the log for ever.
-const TURN_PATIENCE: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Salvage {
@@ -120,7 +118,9 @@ impl<O: Object> Visit<'_, O> {
                 return false;
             }
             // A turn that was decided in one round trip may be in no peer's object yet, only among their holds.
-            if self.slot.head.turn < change.author.turn && self.cx.since(since) < TURN_PATIENCE {
+            if self.slot.head.turn < change.author.turn
+                && self.cx.since(since) < self.cx.settings.limits.salvage_timeout
+            {
                 return false;
             }
             self.cx.counters.unsalvageable_edits += 1;

@@ -71,6 +71,9 @@ pub struct Limits {
     pub bytes_between_probes: usize,
     /// How long an edit's id is remembered.
     pub edit_id_life: Duration,
+    /// How long an edit from behind damage in the log waits for an ordered operation that it saw. Only the loss of
+    /// several disks can lose one, but even that must not keep the log for ever.
+    pub salvage_timeout: Duration,
 }
 
 impl Default for Limits {
@@ -99,6 +102,7 @@ impl Default for Limits {
             bulk_window: (256, 4096),
             bytes_between_probes: 4096,
             edit_id_life: Duration::from_secs(65),
+            salvage_timeout: Duration::from_secs(600),
         }
     }
 }

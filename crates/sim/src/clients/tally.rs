@@ -111,7 +111,7 @@ impl Books {
         let (mut least, mut most) = (0, self.in_doubt);
         for (amount, by, sent, answered) in &self.acknowledged {
             let excuses = |fault: &Fault| {
-                matches!(fault, Fault::DiskLost { node, since_us, at_us }
+                matches!(fault, Fault::DiskLost { node, since_us, at_us } | Fault::DiskDamaged { node, since_us, at_us }
                     if node == by && answered.as_micros() >= (*since_us).into() && sent.as_micros() <= (*at_us).into())
             };
             least += if faults.iter().any(excuses) { 0 } else { *amount };

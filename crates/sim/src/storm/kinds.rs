@@ -41,6 +41,8 @@ pub enum Kind {
     SlowScans,
     NarrowLink,
     ClockLeap,
+    RottenPages,
+    RottenBursts,
 }
 
 impl Kind {
@@ -80,6 +82,11 @@ impl Kind {
         use Kind::*;
         [UnseenLoss, UnseenReorder, Partition, OneWayCut, PartialCut, Pause, Crash, OldDisk, EmptyDisk]
     };
+
+    pub fn spoils_a_disk(self) -> bool {
+        use Kind::*;
+        matches!(self, FlippedBit | LonelyFlippedBit | DroppedStore | OldDisk | EmptyDisk | Replace)
+    }
 
     /// A node alone has nobody to make up for what it forgets, or to correct its clock.
     pub fn suits_one_node(self) -> bool {
@@ -137,6 +144,14 @@ impl World {
                 let troubles = self.leap_clocks(victim);
                 return self.afflict_all(troubles);
             }
+            Kind::RottenPages => {
+                self.rot_pages(victim);
+                return Ok(());
+            }
+            Kind::RottenBursts => {
+                self.rot_bursts(victim);
+                return Ok(());
+            }
             Kind::Pause => ail(Ailment::Paused),
             Kind::SlowLog => ail(Ailment::SlowLog(self.dice.span(ms(20), ms(1000)))),
             Kind::SlowStore => ail(Ailment::SlowStore(self.dice.span(ms(20), ms(3000)))),
@@ -150,7 +165,11 @@ impl World {
                     .nodes()
                     .try_for_each(|node| self.afflict(Trouble::Node(node, Ailment::Down)));
             }
-            Kind::FlippedBit => return self.spoil_disk(victim, Forgetting::FlipBit),
+            Kind::FlippedBit => {
+                let how =
+                    self.dice.one_of(&[Forgetting::FlipBit, Forgetting::FlipBit, Forgetting::BadSector]);
+                return self.spoil_disk(victim, how);
+            }
             Kind::LonelyFlippedBit => return self.flip_bit_behind_cut(victim),
             Kind::DroppedStore => return self.spoil_disk(victim, Forgetting::DropStore),
             Kind::EmptyDisk => return self.spoil_disk(victim, Forgetting::Wipe),

@@ -3,6 +3,9 @@
 mod clocks;
 mod kinds;
 mod operator;
+mod rot;
+
+use std::collections::BTreeSet;
 
 pub use kinds::Kind;
 use trellis_mesh::NodeId;
@@ -35,6 +38,8 @@ pub struct Storm {
     spared: (Vec<NodeId>, Links),
     /// Whether faults never end by themselves, so that nothing can count on their ending.
     lasting: bool,
+    /// The files of each node's store that have had rot.
+    rotten: BTreeSet<(NodeId, String)>,
 }
 
 impl World {

@@ -82,6 +82,7 @@ impl World {
         }
         let is_new = !self.map.destroyed.contains(&node);
         if is_new
+            && self.is_founded
             && !self.is_running(node)
             && self.can_forget(node, Forgetting::Wipe)
             && self.dice.chance(0.5)

@@ -56,6 +56,8 @@ struct DiskImage {
 pub enum Forgetting {
     Wipe,
     FlipBit,
+    /// In the log, as the flipped bit is.
+    BadSector,
     /// As a node does with a store that it finds damaged. All of the log is then left to be salvaged.
     DropStore,
     /// Puts the copy made by `copy_disk` in the disk's place.
@@ -201,7 +203,9 @@ impl World {
         self.forgetful.is_none_or(|forgetful| forgetful == node)
             && !self.has_unsettled_heir_besides(node)
             && match how {
-                Forgetting::Wipe | Forgetting::FlipBit | Forgetting::DropStore => true,
+                Forgetting::Wipe | Forgetting::FlipBit | Forgetting::BadSector | Forgetting::DropStore => {
+                    true
+                }
                 Forgetting::RollBack => machine.copy.is_some(),
                 Forgetting::RollForward => machine.set_aside.is_some(),
             }
@@ -224,6 +228,7 @@ impl World {
                 machine.install(DiskImage { log, store, map: first_map, taken: now });
             }
             Forgetting::FlipBit => drop(machine.disk().flip_bit()),
+            Forgetting::BadSector => drop(machine.disk().spoil_sector()),
             Forgetting::DropStore => {
                 machine.store_disk = SharedSimulatedDisk::new(SimulatedDisk::new(seed));
                 Log::distrust(machine.disk()).expect("a stopped machine's disk takes a write");
@@ -243,7 +248,12 @@ impl World {
                 self.note_disk_returned(node, away_since, lost_since);
             }
         }
-        self.note_disk_lost(node, lost_since);
+        if matches!(how, Forgetting::FlipBit | Forgetting::BadSector | Forgetting::DropStore) {
+            let (since_us, at_us) = (self.spread_until.as_micros() as u64, now.as_micros() as u64);
+            self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
+        } else {
+            self.note_disk_lost(node, lost_since);
+        }
     }
 
     pub fn note_disk_lost(&mut self, node: NodeId, since: Duration) {

@@ -175,7 +175,7 @@ impl World {
     /// Only the register has the latest map, and whichever node next leads its shard will find it there.
     fn is_map_stranded(&self) -> bool {
         let has_it = |node: NodeId| self.machine(node).map.epoch == self.map.epoch && self.is_running(node);
-        self.troubles.all().is_empty() && !self.shape.nodes().any(has_it)
+        self.troubles.is_empty() && !self.shape.nodes().any(has_it)
     }
 
     fn send_map(&mut self, node: NodeId, map: Rc<ClusterMap>) {

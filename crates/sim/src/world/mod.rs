@@ -42,6 +42,8 @@ use crate::storm::{self, Storm};
 use crate::trace::{Detail, Trace};
 
 const REVIEW_EVERY: Duration = ms(100);
+/// For an edit, from the end of the last trouble or from its answer, to a second disk.
+const TIME_TO_SPREAD: Duration = ms(4000);
 /// Many times what any sound run takes.
 const MOST_EVENTS: u64 = 5_000_000;
 /// A node cannot start on a disk without room for an empty log.
@@ -81,6 +83,12 @@ pub struct World {
     /// The node with the last forgetful disk, until it is settled.
     pub forgetful: Option<NodeId>,
     pub last_frame_at: Duration,
+    /// Every shard has once been settled everywhere. Until then each founder is needed, with its number.
+    pub is_founded: bool,
+    /// Every edit that was acknowledged before this is on several disks.
+    pub spread_until: Duration,
+    /// Since when nothing has been wrong, and every replica settled.
+    calm_since: Duration,
     machines: Vec<Machine>,
     /// By link, then by connection: that of the heartbeats, and one for each lane.
     last_arrivals: Vec<[Duration; 4]>,
@@ -88,6 +96,7 @@ pub struct World {
     leaders: Leaders,
     reports: Reports,
     tenancies: Tenancies,
+    longest_frame: usize,
     relayed: u64,
     events: u64,
 }
@@ -114,11 +123,15 @@ impl World {
             map_delay: ms(100),
             forgetful: None,
             last_frame_at: Duration::ZERO,
+            is_founded: false,
+            spread_until: Duration::ZERO,
+            calm_since: Duration::ZERO,
             last_arrivals: vec![[Duration::ZERO; 4]; MAX_NODES.pow(2)],
             agreed_states: AgreedStates::default(),
             leaders: Leaders::default(),
             reports: Reports::default(),
             tenancies: Tenancies::default(),
+            longest_frame: shape.limits().longest_frame(),
             relayed: 0,
             events: 0,
             machines,
@@ -180,6 +193,7 @@ impl World {
             Event::Review => {
                 self.forgetful = self.forgetful.filter(|node| !self.is_settled_everywhere(*node));
                 self.compare_leaders()?;
+                self.review_calm();
                 self.review_heirs();
                 self.review_map();
                 self.agenda.after(REVIEW_EVERY, Event::Review);
@@ -190,8 +204,19 @@ impl World {
         Ok(())
     }
 
+    fn review_calm(&mut self) {
+        let is_calm =
+            self.troubles.is_empty() && self.forgetful.is_none() && self.map.is_finished() && self.is_founded;
+        if !is_calm {
+            self.calm_since = self.now();
+        } else if self.now() >= self.calm_since + TIME_TO_SPREAD {
+            self.spread_until = self.now() - TIME_TO_SPREAD;
+        }
+    }
+
     pub fn begin(&mut self, trouble: Trouble) -> Checked<TroubleId> {
         self.trace.event(self.now(), || format!("BEGIN {trouble:?}"));
+        self.calm_since = self.now();
         let id = self.troubles.insert(self.now(), trouble);
         self.feel(trouble)?;
         Ok(id)

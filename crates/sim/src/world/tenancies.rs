@@ -86,7 +86,9 @@ impl World {
         let mut all: Vec<_> = faults.clone().cloned().collect();
         for (name, other) in &self.tenancies.other_names {
             for mut fault in faults.clone().cloned() {
-                if let Fault::DiskLost { node, .. } | Fault::DiskAway { node, .. } = &mut fault
+                if let Fault::DiskLost { node, .. }
+                | Fault::DiskDamaged { node, .. }
+                | Fault::DiskAway { node, .. } = &mut fault
                     && node == name
                 {
                     *node = other.clone();

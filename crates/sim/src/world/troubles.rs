@@ -115,6 +115,10 @@ impl Troubles {
         self.active.remove(&id)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.active.is_empty()
+    }
+
     pub fn all(&self) -> Vec<(TroubleId, Trouble)> {
         self.active.iter().map(|(id, trouble)| (*id, *trouble)).collect()
     }

@@ -10,7 +10,7 @@ use super::process::Input;
 use super::store::store_failed;
 use super::{Ailment, Event, World};
 use crate::dice::ms;
-use crate::failure::Checked;
+use crate::failure::{Checked, demand};
 use crate::storm::Moment;
 
 /// No turn is free, so time passes even if a host keeps asking to be flushed.
@@ -141,6 +141,13 @@ impl World {
         }
         for (to, lane, bytes) in output.frames.drain(..) {
             self.trace.absorb(now, &bytes);
+            // The transport would drop it without a word.
+            demand!(
+                bytes.len() <= self.longest_frame,
+                "a frame is too long to send",
+                "{}",
+                trellis_replica::describe_frame(&bytes)
+            );
             let process = self.process(node);
             // A node that is no neighbour is simply dialled.
             let relays = process.mesh.route(to).or((!process.neighbours.contains(&to)).then_some(&[]));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::rngs::SmallRng;
@@ -96,6 +97,22 @@ impl SimulatedDisk {
     /// Makes reads of one sector fail until it is written again. Returns false if there is none to spoil.
     pub fn spoil_sector(&mut self) -> bool {
         self.any_byte().map(|(contents, at)| contents.bad_sectors.insert(at / SECTOR)).is_some()
+    }
+
+    /// The same for these bytes of this file, if it exists.
+    pub fn spoil_sectors(&mut self, name: &str, bytes: Range<u64>) {
+        if let Ok(contents) = self.named(name) {
+            contents.bad_sectors.extend(bytes.start as usize / SECTOR..(bytes.end as usize).div_ceil(SECTOR));
+        }
+    }
+
+    /// Replaces each of these bytes by what `change` makes of its offset and its value.
+    pub fn garble(&mut self, name: &str, bytes: Range<u64>, change: impl Fn(u64, u8) -> u8) {
+        let Ok(Contents { current, durable, .. }) = self.named(name) else { return };
+        for file in [current, durable] {
+            let found = bytes.clone().zip(file.iter_mut().skip(bytes.start as usize));
+            found.for_each(|(at, byte)| *byte = change(at, *byte));
+        }
     }
 
     fn any_byte(&mut self) -> Option<(&mut Contents, usize)> {

@@ -1,0 +1,95 @@
+//! Rot in the object stores, on several disks at once, under nodes that run and nodes that do not.
+//!
+//! One bad page in a file must cost nothing, even if every disk has one. Worse damage may cost the edits that no
+//! other disk had, and nothing else as long as each shard meets it in only one region.
+
+use std::ops::Range;
+
+use trellis_check::history::Fault;
+use trellis_mesh::NodeId;
+use trellis_storage::{Disk, SimulatedDisk};
+
+use crate::dice::Dice;
+use crate::world::World;
+
+/// The unit in which a simulated disk fails to read, and the smallest page that a store has.
+const SECTOR: u64 = 64;
+
+impl World {
+    /// Spoils one page of one file, on the victim's disk and perhaps on every other.
+    pub(super) fn rot_pages(&mut self, victim: NodeId) {
+        for node in self.victims_of_rot(victim) {
+            let is_whole = |name: &str| !self.storm.rotten.contains(&(node, name.to_owned()));
+            let Some((name, length)) = self.dice.any(self.files_of(node, is_whole)) else { continue };
+            let start = self.dice.number() % length / SECTOR * SECTOR;
+            self.rot(node, &name, start..length.min(start + SECTOR));
+            self.trace.counts.add("world: pages spoilt", 1);
+        }
+    }
+
+    /// Spoils up to a whole file. Each region has shards of its own for this.
+    pub(super) fn rot_bursts(&mut self, victim: NodeId) {
+        for node in self.victims_of_rot(victim) {
+            let (region, regions) = (self.shape.region_of(node), self.shape.regions);
+            let is_prone = |name: &str| {
+                let shard = name
+                    .strip_prefix("shard-")
+                    .and_then(|rest| rest.split('.').next()?.parse::<usize>().ok());
+                shard.is_some_and(|shard| (shard + self.shape.lists) % regions == region)
+            };
+            let Some((name, length)) = self.dice.any(self.files_of(node, is_prone)) else { continue };
+            let bytes = SECTOR << self.dice.within(1..=10);
+            // The end of a file has its newest rows, its manifest and the shard's base.
+            let start = if self.dice.chance(0.3) {
+                length.saturating_sub(bytes)
+            } else {
+                self.dice.number() % length
+            };
+            self.rot(node, &name, start..length.min(start + bytes));
+            self.trace.counts.add("world: bursts of damage", 1);
+            let (since_us, at_us) = (self.spread_until.as_micros() as u64, self.now().as_micros() as u64);
+            self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
+        }
+    }
+
+    fn victims_of_rot(&mut self, victim: NodeId) -> Vec<NodeId> {
+        let share = self.dice.one_of(&[0.0, 0.5, 1.0]);
+        self.shape.nodes().filter(|node| *node == victim || self.dice.chance(share)).collect()
+    }
+
+    fn files_of(&self, node: NodeId, is_wanted: impl Fn(&str) -> bool) -> Vec<(String, u64)> {
+        let files = self.machine(node).store_disk.lock().list().expect("a simulated disk can be listed");
+        files.into_iter().filter(|(name, length)| *length > 0 && is_wanted(name)).collect()
+    }
+
+    fn rot(&mut self, node: NodeId, name: &str, bytes: Range<u64>) {
+        let disk = self.machine(node).store_disk.clone();
+        let how = spoil(&mut disk.lock(), name, bytes.clone(), &mut self.dice);
+        self.trace.event(self.now(), || format!("n{}'s {name}: {how} in {bytes:?}", node.0));
+        self.storm.rotten.insert((node, name.to_owned()));
+    }
+}
+
+fn spoil(disk: &mut SimulatedDisk, name: &str, bytes: Range<u64>, dice: &mut Dice) -> &'static str {
+    let (noise, first) = (dice.number(), bytes.start);
+    match dice.within(0..=3) {
+        0 => {
+            disk.spoil_sectors(name, bytes);
+            "read errors"
+        }
+        1 => {
+            disk.garble(name, bytes, |_, _| 0);
+            "zeros"
+        }
+        2 => {
+            disk.garble(name, bytes, |at, byte| byte ^ (noise.rotate_left(at as u32) as u8 | 1));
+            "noise"
+        }
+        _ => {
+            disk.garble(name, bytes, |at, byte| {
+                byte ^ (u8::from((at - first) % SECTOR == noise % SECTOR) << (noise >> 61))
+            });
+            "a flipped bit a sector"
+        }
+    }
+}
