@@ -1,5 +1,6 @@
 //! What a cluster owes once enough of it is healthy: progress, convergence, rest, and a clean history.
 
+mod backups;
 mod scenes;
 mod stores;
 
@@ -32,8 +33,9 @@ const TIME_TO_DECIDE: Duration = ms(10_000);
 impl World {
     pub fn demand_settling(&mut self) -> Checked {
         let is_settled = |world: &World| {
-            let mut nodes = world.shape.nodes().filter(|node| !world.map.destroyed.contains(node));
+            let mut nodes = world.shape.nodes().filter(|node| !world.is_gone(*node));
             world.map.is_finished()
+                && world.newcomers.is_empty()
                 && nodes.all(|node| world.is_settled_everywhere(node) && !world.is_guest(node))
         };
         // Seats move one after another, so each step of the map has the whole time to itself.
@@ -41,9 +43,11 @@ impl World {
         while !is_settled(self) {
             let epoch = self.map.epoch;
             demand!(epoch < first_epoch + MAX_MAPS, "the map keeps changing", "{}", self.describe_nodes());
-            self.vouch_where_a_region_is_gone();
             let moved_on = |world: &World| world.map.epoch > epoch || is_settled(world);
-            let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, moved_on)?;
+            if !self.run_until(LOOK_EVERY, TIME_TO_NOTICE, moved_on)? {
+                self.vouch_where_a_region_is_gone();
+            }
+            let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER - TIME_TO_NOTICE, moved_on)?;
             demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());
         }
         self.is_founded = true;
@@ -53,9 +57,9 @@ impl World {
     /// A replica that has restarted must hear from enough others. Of three regions that is both, so once a disk
     /// there is destroyed only the operator's word for the other two can end the wait.
     fn vouch_where_a_region_is_gone(&mut self) {
-        let is_seated = |node: &NodeId| self.map.shard_ids().any(|shard| self.map.is_seated(*node, shard));
-        if self.shape.regions == 3 && self.map.destroyed.iter().any(is_seated) {
-            self.shape.nodes().for_each(|node| self.plan(node, TIME_TO_NOTICE, Step::Input(Input::Vouch)));
+        let mut tenants = self.map.shards.iter().flatten().map(|tenant| tenant.node);
+        if self.shape.regions == 3 && tenants.any(|node| self.is_gone(node)) {
+            self.shape.nodes().for_each(|node| self.plan(node, ms(0), Step::Input(Input::Vouch)));
         }
     }
 

@@ -33,6 +33,10 @@ pub enum Feature {
     Rot,
     /// Up to whole files of the stores go bad, on several disks at once, each in other shards.
     Holes,
+    /// Machines get new addresses and wrong configs, are replaced under their names, and are cloned.
+    Operator,
+    /// A backup is begun as the storm ends, and in the end another cluster is restored from it.
+    Backups,
 }
 
 impl Feature {
@@ -52,6 +56,8 @@ impl Feature {
             Self::Ageing => 0.02,
             Self::Rot => 0.0,
             Self::Holes => 0.0,
+            Self::Operator => 0.0,
+            Self::Backups => 0.0,
         }
     }
 

@@ -57,8 +57,10 @@ fn live(world: &mut World) -> Checked {
         world.demand_order_from_a_majority()?;
     }
     world.end_storm()?;
+    let backup = if world.shape.has(Feature::Backups) { world.back_up()? } else { None };
     let aftermath = world.dice.up_to(ms(1000));
     world.run_for(aftermath)?;
     world.stop_sessions();
-    world.demand_a_good_end()
+    world.demand_a_good_end()?;
+    backup.map_or(Ok(()), |backup| world.demand_a_restore(backup))
 }

@@ -39,6 +39,8 @@ pub struct Shape {
     /// The log is kept this long, so only a short one lets a run free any of it.
     pub edit_id_life: Duration,
     pub outcome_life: Duration,
+    /// How long a node may be silent before it is replaced unasked.
+    pub replace_after: Option<Duration>,
 
     pub round_trips_ms: [[u64; 5]; 5],
     /// The most that each of these takes while nothing is wrong.
@@ -85,6 +87,7 @@ impl Shape {
             checkpoint_every: ms(30_000),
             edit_id_life: ms(65_000),
             outcome_life: ms(3_600_000),
+            replace_after: None,
             round_trips_ms: REAL_ROUND_TRIPS_MS,
             jitter: Duration::ZERO,
             sync_time: ms(1),
@@ -130,6 +133,7 @@ impl Shape {
             checkpoint_every: dice.span(ms(150), ms(30_000)),
             edit_id_life: dice.one_of(&[ms(65_000), ms(2000)]),
             outcome_life: ms(3_600_000),
+            replace_after: None,
             round_trips_ms: draw_round_trips(dice),
             jitter: dice.one_of(&[ms(0), ms(1), ms(3)]),
             sync_time: dice.one_of(&[ms(1), ms(3), ms(8)]),
@@ -177,7 +181,7 @@ impl Shape {
                 self.stress(Kind::Move);
             }
             Feature::LateReturns => {
-                self.nodes_per_region = 2;
+                (self.nodes_per_region, self.replace_after) = (2, Some(dice.span(ms(300), ms(4000))));
                 self.stress(Kind::Replace);
             }
             // So many more jobs must still end within the time that a healed cluster is given.
@@ -188,7 +192,6 @@ impl Shape {
             Feature::SlowScans => self.stress(Kind::SlowScans),
             Feature::NarrowLinks => self.stress(Kind::NarrowLink),
             Feature::ClockLeaps => self.stress(Kind::ClockLeap),
-            Feature::SlowRefill | Feature::WrongDevices => {}
             Feature::Ageing => {
                 (self.storm, self.outcome_life, self.counters) = (ms(100_000), ms(12_000), 0);
                 (self.rest, self.fault_gap) = (self.rest.max(ms(300)) * 6, self.fault_gap.max(ms(1000)) * 4);
@@ -196,10 +199,14 @@ impl Shape {
             }
             Feature::Rot => self.make_rotten(Kind::RottenPages, dice),
             Feature::Holes => {
-                // Each shard may have one disk that forgets.
-                self.faults.retain(|kind| !kind.spoils_a_disk());
                 self.shards = self.shards.max(dice.one_of(&[1, 3, 5]));
                 self.make_rotten(Kind::RottenBursts, dice);
+            }
+            Feature::SlowRefill | Feature::WrongDevices | Feature::Backups => {}
+            Feature::Operator => {
+                let kinds = [Kind::NewAddress, Kind::WrongConfig, Kind::NewMachine, Kind::ClonedFolder];
+                self.stress(dice.one_of(&kinds));
+                self.faults.extend(kinds.into_iter().filter(|_| dice.chance(0.5)));
             }
             Feature::Incarnations => {
                 // No incarnation lasts as long as an edit's id, nor do they all take long together.

@@ -295,7 +295,10 @@ impl Teller {
                 }
             }
             "copy" => world.copy_disk(node),
-            "wipe" => world.forget(node, Forgetting::Wipe),
+            "wipe" => {
+                world.forget(node, Forgetting::Wipe);
+                world.meet_cluster(node)?;
+            }
             "flip" => world.forget(node, Forgetting::FlipBit),
             "unstore" => world.forget(node, Forgetting::DropStore),
             "rollback" => world.forget(node, Forgetting::RollBack),
@@ -314,7 +317,10 @@ impl Teller {
                 decree(world, Change::Leave(leaver))?;
                 world.hurry_moves(verb == "replace");
             }
-            "join" => drop(world.join(world.shape.region_of(node))?.ok_or_else(|| nonsense(verb))?),
+            "join" => {
+                world.start_newcomer(world.shape.region_of(node), None);
+                world.admit_newcomers(true)?;
+            }
             "lose" => decree(world, Change::Lose(node))?,
             "dismiss" => decree(world, Change::Dismiss { node, destroyed: false })?,
             "readmit" => decree(world, Change::Readmit(node))?,

@@ -16,7 +16,7 @@ pub enum Detail {
 }
 
 pub struct Trace {
-    detail: Detail,
+    pub detail: Detail,
     pub digest: u64,
     pub counts: Counts,
 }

@@ -47,6 +47,8 @@ pub struct Clients {
     pub shards: Vec<ShardId>,
     /// Every ordered operation whose outcome somebody was told.
     pub decided: BTreeSet<(Key, RequestId)>,
+    /// The last that each node gave for each object.
+    pub tokens: BTreeMap<(Key, NodeId), Frontier>,
     pub books: BTreeMap<Key, Books>,
     /// While set, any failure or unheard region ends the run.
     pub expect_perfection: bool,
@@ -121,6 +123,7 @@ impl Clients {
                 .map(|key| ShardId(trellis_api::shard_of(key.name(), shape.shards as u32)))
                 .collect(),
             decided: BTreeSet::new(),
+            tokens: BTreeMap::new(),
             clock_errors: sessions.iter().map(|_| dice.one_of(&errors)).collect(),
             keys,
             expect_perfection: false,
@@ -240,7 +243,9 @@ impl World {
     fn replica_in(&mut self, region: usize, key: &Key) -> NodeId {
         let asked = self.dice.any(self.shape.nodes_in(region)).expect("every region has a node");
         let map = if self.is_running(asked) { &self.machine(asked).map } else { &self.map };
-        map.tenants(self.shard_of(key))[region].node
+        let tenant = map.tenants(self.shard_of(key))[region].node;
+        let twin = self.shape.nodes().find(|node| self.machine(*node).twin_of == Some(tenant));
+        twin.filter(|_| self.dice.chance(0.5)).unwrap_or(tenant)
     }
 
     fn send_call(&mut self, node: NodeId, call: &Call, asker: Asker) -> Ticket {
@@ -314,6 +319,9 @@ impl World {
             "a token went back",
             "{request:?}: {answer:?}"
         );
+        if let Some(token) = token.filter(|_| self.shape.has(Feature::Backups)) {
+            self.clients.tokens.insert((request.key.clone(), node), token.clone());
+        }
         let is_acceptable = !self.clients.expect_perfection || is_perfect(&answer);
         demand!(is_acceptable, format!("a healthy cluster fell short: {kind}"), "{request:?}: {answer:?}");
         self.trace.counts.add(&format!("answer: {kind}"), 1);

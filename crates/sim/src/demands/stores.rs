@@ -12,7 +12,7 @@ use trellis_replica::{Outcome, RequestId, Seats, ShardId};
 
 use super::TIME_TO_RECOVER;
 use crate::dice::ms;
-use crate::failure::{Checked, Failure, demand};
+use crate::failure::{Checked, demand};
 use crate::world::{World, store_failed};
 
 /// About what an outcome takes besides its own bytes.
@@ -40,7 +40,10 @@ impl World {
             let stores = nodes.iter().map(|node| self.stored(*node, shard)).collect::<Checked<Vec<_>>>()?;
             let horizon = self.unix_micros() / 1000 - self.shape.outcome_life.as_millis() as u64;
             let answered = self.clients.decided.iter().filter(|(key, _)| self.shard_of(key) == shard);
-            let stored = stores.iter().flat_map(|stored| stored.outcomes.keys());
+            let stored = stores
+                .iter()
+                .flat_map(|stored| stored.outcomes.keys())
+                .filter(|(key, _)| self.clients.keys.contains(key));
             for name in answered.chain(stored).filter(|(_, id)| id.unix_millis() > horizon) {
                 let first = stores[0].outcomes.get(name);
                 for (node, stored) in nodes.iter().zip(&stores) {
@@ -59,17 +62,27 @@ impl World {
         Ok(())
     }
 
-    /// Has the node write the shard to its store, as a backup does, and reads it back.
-    pub(super) fn stored(&mut self, node: NodeId, shard: ShardId) -> Checked<Stored> {
-        let no_seat = || Failure::new("a tenant does not hold its shard", format!("n{}, {shard:?}", node.0));
-        let generation =
-            self.with_host(node, shard, |host| host.next_generation(shard)).flatten().ok_or_else(no_seat)?;
-        let deadline = self.now() + TIME_TO_RECOVER;
+    /// Has the node write the shard to its store, as a backup does. Says whether it kept its seat until then.
+    pub(super) fn checkpoint(&mut self, node: NodeId, shard: ShardId) -> Checked<bool> {
+        let next_generation =
+            |world: &mut Self| world.with_host(node, shard, |host| host.next_generation(shard)).flatten();
+        let (Some(generation), deadline) = (next_generation(self), self.now() + TIME_TO_RECOVER) else {
+            return Ok(false);
+        };
         while self.with_host(node, shard, |host| host.store_through(shard, generation)) != Some(true) {
+            if next_generation(self).is_none() {
+                return Ok(false);
+            }
             demand!(self.now() < deadline, "a checkpoint did not end", "{}", self.describe_nodes());
             self.run_for(ms(10))?;
         }
-        let (mut stored, process) = (Stored::default(), self.machine(node).process().ok_or_else(no_seat)?);
+        Ok(true)
+    }
+
+    pub(super) fn stored(&mut self, node: NodeId, shard: ShardId) -> Checked<Stored> {
+        demand!(self.checkpoint(node, shard)?, "a tenant does not hold its shard", "n{}, {shard:?}", node.0);
+        let process = self.machine(node).process().expect("it has just made a checkpoint");
+        let mut stored = Stored::default();
         let exported = export(&process.store, shard, |item| {
             match item {
                 Item::Object(key, _, bytes) => drop(stored.object_bytes.insert(key, bytes.len())),

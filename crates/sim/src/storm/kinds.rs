@@ -43,6 +43,10 @@ pub enum Kind {
     ClockLeap,
     RottenPages,
     RottenBursts,
+    NewAddress,
+    WrongConfig,
+    NewMachine,
+    ClonedFolder,
 }
 
 impl Kind {
@@ -82,11 +86,6 @@ impl Kind {
         use Kind::*;
         [UnseenLoss, UnseenReorder, Partition, OneWayCut, PartialCut, Pause, Crash, OldDisk, EmptyDisk]
     };
-
-    pub fn spoils_a_disk(self) -> bool {
-        use Kind::*;
-        matches!(self, FlippedBit | LonelyFlippedBit | DroppedStore | OldDisk | EmptyDisk | Replace)
-    }
 
     /// A node alone has nobody to make up for what it forgets, or to correct its clock.
     pub fn suits_one_node(self) -> bool {
@@ -176,12 +175,16 @@ impl World {
             Kind::OldDisk => return self.swap_disk(victim),
             Kind::Vouch => return self.vouch_for(victim),
             Kind::Move => return self.move_seats(victim),
-            Kind::Replace => return self.silence(victim),
+            Kind::Replace => return self.silence(victim, true),
+            Kind::NewAddress => return self.change_addresses(victim),
+            Kind::WrongConfig => return self.spoil_config(victim),
+            Kind::NewMachine => return self.replace_machine(victim),
+            Kind::ClonedFolder => return self.start_a_twin(victim),
         };
         self.afflict(trouble)
     }
 
-    fn afflict(&mut self, trouble: Trouble) -> Checked {
+    pub(super) fn afflict(&mut self, trouble: Trouble) -> Checked {
         let id = self.begin(trouble)?;
         let least = if matches!(trouble, Trouble::Node(_, Ailment::Down)) { ms(10) } else { ms(100) };
         let span = self.dice.span(least, self.shape.longest_fault);
@@ -210,10 +213,13 @@ impl World {
         self.afflict(Trouble::Node(node, Ailment::WrongClock { ahead_micros }))
     }
 
-    fn spoil_disk(&mut self, victim: NodeId, how: Forgetting) -> Checked {
-        if self.can_forget(victim, how) && !self.map.destroyed.contains(&victim) {
+    pub(super) fn spoil_disk(&mut self, victim: NodeId, how: Forgetting) -> Checked {
+        if self.can_forget(victim, how) {
             self.afflict(Trouble::Node(victim, Ailment::Down))?;
             self.forget(victim, how);
+            if how == Forgetting::Wipe && self.dice.chance(0.3) {
+                self.meet_cluster(victim)?;
+            }
         }
         Ok(())
     }

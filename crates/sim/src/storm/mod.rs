@@ -43,6 +43,11 @@ pub struct Storm {
 }
 
 impl World {
+    /// Whether every shard may meet with a disk that forgets at any moment, so that no other must.
+    pub fn is_rotting(&self) -> bool {
+        self.storm.raging && self.shape.faults.contains(&Kind::RottenBursts)
+    }
+
     pub fn begin_storm(&mut self) {
         self.storm = Storm { raging: !self.shape.faults.is_empty(), ..Storm::default() };
         self.map_delay = self.dice.span(ms(50), ms(4000));

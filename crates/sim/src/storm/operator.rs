@@ -10,7 +10,10 @@ use trellis_mesh::NodeId;
 use crate::dice::ms;
 use crate::failure::Checked;
 use crate::feature::Feature;
-use crate::world::{self, Ailment, Forgetting, Hazard, Links, Trouble, World};
+use crate::world::{self, Ailment, Forgetting, Hazard, Links, Slip, Trouble, World, member};
+
+/// Beyond this no fault adds one, since each watches most others.
+const MAX_MACHINES: usize = 14;
 
 impl World {
     /// Moves seats in the victim's region, and perhaps in others at the same moment.
@@ -34,9 +37,9 @@ impl World {
                 others.into_iter().filter(|node| self.answers(*node, controller)).collect();
             match self.dice.any(in_reach) {
                 Some(node) => self.command("nodes readmitted", Change::Readmit(node)),
-                None if self.shape.has(Feature::Moves) => {
-                    let joined = self.join(region)?;
-                    self.trace.counts.add("world: nodes joined", joined.iter().count() as u64);
+                None if self.shape.has(Feature::Moves) && self.has_room() => {
+                    self.start_newcomer(region, None);
+                    self.admit_newcomers(false)?;
                 }
                 None => {}
             }
@@ -56,13 +59,13 @@ impl World {
         }
         if answering.contains(&node) {
             self.command("nodes removed", Change::Leave(node));
-        } else if destroyed || self.shape.has(Feature::LateReturns) {
+        } else {
             self.command("nodes removed in their absence", Change::Dismiss { node, destroyed });
         }
     }
 
-    /// A node dies, or only seems to and carries on behind a cut. A little later it is given up.
-    pub(super) fn silence(&mut self, victim: NodeId) -> Checked {
+    /// A node dies, or only seems to and carries on behind a cut. The operator may give it up meanwhile.
+    pub(super) fn silence(&mut self, victim: NodeId, gives_up: bool) -> Checked {
         let everyone: Vec<_> = self.shape.nodes().collect();
         let trouble = if self.dice.chance(0.5) {
             Trouble::Node(victim, Ailment::Down)
@@ -71,7 +74,9 @@ impl World {
         };
         let id = self.begin(trouble)?;
         let (noticed, away) = (self.dice.span(ms(50), ms(3000)), self.dice.span(ms(500), ms(16_000)));
-        self.agenda.after(noticed, world::Event::Storm(super::Event::GiveUpOn(victim)));
+        if gives_up {
+            self.agenda.after(noticed, world::Event::Storm(super::Event::GiveUpOn(victim)));
+        }
         self.agenda.after(noticed + away, world::Event::Storm(super::Event::End(id)));
         Ok(())
     }
@@ -80,9 +85,7 @@ impl World {
         if self.map_controller().is_none_or(|controller| self.answers(node, controller)) {
             return;
         }
-        let is_new = !self.map.destroyed.contains(&node);
-        if is_new
-            && self.is_founded
+        if self.is_founded
             && !self.is_running(node)
             && self.can_forget(node, Forgetting::Wipe)
             && self.dice.chance(0.5)
@@ -94,9 +97,58 @@ impl World {
             }
         } else if self.dice.chance(0.3) {
             self.remove(node, false);
-        } else if self.shape.has(Feature::LateReturns) {
-            self.command("nodes lost", Change::Lose(node));
         }
+    }
+
+    /// Some machines start again at new addresses, as on a container platform, and one perhaps without its disk.
+    pub(super) fn change_addresses(&mut self, victim: NodeId) -> Checked {
+        let share = self.dice.one_of(&[0.0, 0.0, 1.0]);
+        for node in self.shape.nodes() {
+            if node == victim || self.dice.chance(share) {
+                self.afflict(Trouble::Node(node, Ailment::Down))?;
+                let name = self.machine(node).intent.me.name.clone();
+                self.machine_mut(node).intent.me = member(name, self.shape.region_of(node), &mut self.dice);
+            }
+        }
+        let is_active = self.map.standing(victim) == Standing::Active;
+        if is_active
+            && self.is_founded
+            && self.has_room()
+            && self.can_forget(victim, Forgetting::Wipe)
+            && self.dice.chance(0.4)
+        {
+            self.forget(victim, Forgetting::Wipe);
+        }
+        Ok(())
+    }
+
+    pub(super) fn spoil_config(&mut self, victim: NodeId) -> Checked {
+        let slip = self.dice.one_of(&Slip::ALL);
+        if self.dice.chance(0.4) {
+            self.spoil_disk(victim, Forgetting::Wipe)?;
+        }
+        self.afflict(Trouble::Node(victim, Ailment::WrongConfig(slip)))
+    }
+
+    /// A new machine takes the name of one that seems dead. That one comes back, with edits that no other has.
+    pub(super) fn replace_machine(&mut self, victim: NodeId) -> Checked {
+        if self.is_founded && self.has_room() && self.map.standing(victim) == Standing::Active {
+            self.silence(victim, false)?;
+            self.start_newcomer(
+                self.shape.region_of(victim),
+                Some(self.machine(victim).intent.me.name.clone()),
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_a_twin(&mut self, victim: NodeId) -> Checked {
+        let twin = if self.has_room() { self.clone_folder(victim)? } else { None };
+        twin.map_or(Ok(()), |twin| self.afflict(Trouble::Node(twin, Ailment::Twin(victim))))
+    }
+
+    fn has_room(&self) -> bool {
+        self.shape.nodes().count() + self.newcomers.len() < MAX_MACHINES
     }
 
     fn command(&mut self, name: &str, change: Change) {

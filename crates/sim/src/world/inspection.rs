@@ -96,7 +96,7 @@ impl World {
 
     /// What a running node says of a shard, if it has acted on the latest map's word on that shard.
     pub fn shard_status(&self, node: NodeId, shard: ShardId) -> Option<ShardStatus> {
-        let process = self.machine(node).process()?;
+        let process = self.machine(node).process().filter(|_| self.machine(node).twin_of.is_none())?;
         if process.map.tenants(shard) != self.map.tenants(shard) {
             return None;
         }

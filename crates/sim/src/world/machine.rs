@@ -7,11 +7,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use trellis_check::history::Fault;
-use trellis_map::ClusterMap;
+use trellis_map::{ClusterMap, Folder, Intent};
 use trellis_mesh::{NodeId, Now};
 use trellis_storage::{Log, SharedSimulatedDisk, SimulatedDisk};
 
-use super::map::founding_map;
+use super::folders::blank_folder;
 use super::process::{Input, Process};
 use super::{Ailment, Step, World};
 use crate::dice::ms;
@@ -22,6 +22,14 @@ pub const FIRST_UNIX_MICROS: u64 = 1_800_000_000_000_000;
 
 pub struct Machine {
     pub state: State,
+    /// Its config, as it should be.
+    pub intent: Intent,
+    pub folder: Folder,
+    /// No disk goes by this number: none has yet, or its machine came back empty and had to take another.
+    pub is_vacant: bool,
+    /// The node under whose number it runs, on a copy of that one's folder.
+    pub twin_of: Option<NodeId>,
+    pub has_been_a_twin: bool,
     pub store_disk: SharedSimulatedDisk,
     /// The latest that it has learnt, which it keeps on its disk.
     pub map: Rc<ClusterMap>,
@@ -35,9 +43,9 @@ pub struct Machine {
     /// A life that ended before all that it had sent was on the wire.
     pub muffled_life: Option<u64>,
     pub resumed_at: Duration,
-    copy: Option<DiskImage>,
+    pub copy: Option<DiskImage>,
     /// The disk that an old copy replaced, with the span of time that only it knows.
-    set_aside: Option<(DiskImage, Duration)>,
+    pub set_aside: Option<(DiskImage, Duration)>,
 }
 
 pub enum State {
@@ -45,7 +53,8 @@ pub enum State {
     Stopped(SimulatedDisk),
 }
 
-struct DiskImage {
+pub struct DiskImage {
+    folder: Folder,
     log: SimulatedDisk,
     store: SimulatedDisk,
     map: Rc<ClusterMap>,
@@ -67,8 +76,13 @@ pub enum Forgetting {
 }
 
 impl Machine {
-    pub fn new(seed: u64, map: Rc<ClusterMap>) -> Self {
+    pub fn new(seed: u64, intent: Intent, folder: Folder, map: Rc<ClusterMap>) -> Self {
         Self {
+            intent,
+            folder,
+            is_vacant: false,
+            twin_of: None,
+            has_been_a_twin: false,
             state: State::Stopped(SimulatedDisk::new(seed)),
             store_disk: SharedSimulatedDisk::new(SimulatedDisk::new(!seed)),
             map,
@@ -99,15 +113,15 @@ impl Machine {
         }
     }
 
-    fn image(&mut self, taken: Duration) -> DiskImage {
+    pub fn image(&mut self, taken: Duration) -> DiskImage {
         let (mut log, mut store) = (self.disk().clone(), self.store_disk.lock().clone());
         log.lose_power();
         store.lose_power();
-        DiskImage { log, store, map: self.map.clone(), taken }
+        DiskImage { folder: self.folder.clone(), log, store, map: self.map.clone(), taken }
     }
 
-    fn install(&mut self, image: DiskImage) {
-        (self.state, self.map) = (State::Stopped(image.log), image.map);
+    pub fn install(&mut self, image: DiskImage) {
+        (self.state, self.folder, self.map) = (State::Stopped(image.log), image.folder, image.map);
         self.store_disk = SharedSimulatedDisk::new(image.store);
     }
 }
@@ -135,10 +149,14 @@ impl World {
     }
 
     pub(super) fn start(&mut self, node: NodeId) -> Checked {
+        if !self.admit(node)? {
+            return Ok(());
+        }
         let clocks = (self.now(), self.clock_of(node));
         let machine = &mut self.machines[usize::from(node.0)];
+        let identity = (machine.twin_of.unwrap_or(node), machine.is_founding());
         let disk = (machine.disk().clone(), &machine.store_disk, &machine.map);
-        let (process, recovery) = Process::start(node, &self.shape, disk, clocks, &mut self.dice)?;
+        let (process, recovery) = Process::start(identity, &self.shape, disk, clocks, &mut self.dice)?;
         machine.state = State::Running(Box::new(process));
         machine.life += 1;
         machine.replayed_bytes = recovery.bytes;
@@ -201,6 +219,9 @@ impl World {
     pub fn can_forget(&self, node: NodeId, how: Forgetting) -> bool {
         let machine = self.machine(node);
         self.forgetful.is_none_or(|forgetful| forgetful == node)
+            && !self.is_gone(node)
+            && !machine.has_been_a_twin
+            && !self.is_rotting()
             && !self.has_unsettled_heir_besides(node)
             && match how {
                 Forgetting::Wipe | Forgetting::FlipBit | Forgetting::BadSector | Forgetting::DropStore => {
@@ -213,9 +234,7 @@ impl World {
 
     /// Spoils the disk of a node that is down.
     pub fn forget(&mut self, node: NodeId, how: Forgetting) {
-        let (now, seed) = (self.now(), self.dice.number());
-        let is_founder = self.shape.founders().any(|founder| founder == node);
-        let first_map = if is_founder { Rc::new(founding_map(&self.shape)) } else { self.map.clone() };
+        let (now, seed, folder) = (self.now(), self.dice.number(), blank_folder(&mut self.dice));
         self.trace.event(now, || format!("n{}'s disk: {how:?}", node.0));
         self.trace.counts.add(&format!("world: disks, {how:?}"), 1);
         self.forgetful = Some(node);
@@ -225,7 +244,7 @@ impl World {
         match how {
             Forgetting::Wipe => {
                 let (log, store) = (SimulatedDisk::new(seed), SimulatedDisk::new(!seed));
-                machine.install(DiskImage { log, store, map: first_map, taken: now });
+                machine.install(DiskImage { folder, log, store, map: machine.map.clone(), taken: now });
             }
             Forgetting::FlipBit => drop(machine.disk().flip_bit()),
             Forgetting::BadSector => drop(machine.disk().spoil_sector()),

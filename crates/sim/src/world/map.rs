@@ -8,32 +8,26 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use trellis_map::{Change, ClusterMap, Member, Progress, Refusal, Standing};
+use trellis_map::{Change, ClusterMap, Progress, Refusal, Silences};
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
 
-use super::machine::Machine;
 use super::process::Input;
-use super::troubles::MAX_NODES;
 use super::{Event, World};
 use crate::dice::ms;
-use crate::failure::Checked;
-use crate::shape::{REGIONS, Shape};
 
 const REPORT_LIFE: Duration = ms(2000);
 
-/// What each node last said of its moves, and when.
-pub type Reports = BTreeMap<NodeId, (Duration, Progress)>;
+const PROBE_EVERY: Duration = ms(300);
 
-pub fn founding_map(shape: &Shape) -> ClusterMap {
-    let founders: Vec<_> = shape.founders().map(|node| member(shape, node)).collect();
-    ClusterMap::found(&founders, shape.shards as u32)
-}
-
-fn member(shape: &Shape, node: NodeId) -> Member {
-    let (name, region) = (shape.name_of(node), REGIONS[shape.region_of(node)].into());
-    let [http, grpc, peer] = [1, 2, 3].map(|port| format!("{name}:{port}"));
-    Member { name, region, http, grpc, peer }
+/// What the node that writes the maps keeps in memory.
+#[derive(Default)]
+pub struct Controller {
+    /// What each node last said of its moves, and when.
+    reports: BTreeMap<NodeId, (Duration, Progress)>,
+    /// Whose record of silent nodes this is.
+    silences: Option<(NodeId, Silences)>,
+    next_probe: Duration,
 }
 
 impl World {
@@ -44,7 +38,7 @@ impl World {
         self.leader_of(shard).filter(|node| self.is_awake(*node)).filter(orders)
     }
 
-    fn is_awake(&self, node: NodeId) -> bool {
+    pub(super) fn is_awake(&self, node: NodeId) -> bool {
         self.is_running(node) && !self.troubles.is_paused(node)
     }
 
@@ -66,21 +60,6 @@ impl World {
         Ok(())
     }
 
-    /// Starts one more machine in this region, if there is room for it.
-    pub fn join(&mut self, region: usize) -> Checked<Option<NodeId>> {
-        if self.machines.len() == MAX_NODES || self.shape.regions == 1 {
-            return Ok(None);
-        }
-        let node = NodeId(self.machines.len() as u16);
-        self.shape.joined.push(region);
-        self.machines.push(Machine::new(self.dice.number(), self.map.clone()));
-        self.change_map(&Change::Join(member(&self.shape, node))).expect("its name and address are new");
-        self.machine_mut(node).map = self.map.clone();
-        self.history.setup.no_replica_excused = true;
-        self.start(node)?;
-        Ok(Some(node))
-    }
-
     /// Names the successors that the plan wants. With `seat_them`, acts as if each had said that it has its copy,
     /// and had lost that since. Every running node hears of it, even behind a cut.
     pub fn hurry_moves(&mut self, seat_them: bool) {
@@ -99,21 +78,62 @@ impl World {
 
     /// One round of the nodes' reports, the controller's work and gossip.
     pub(super) fn review_map(&mut self) {
-        let is_lost = |node: &NodeId| self.map.standing(*node) == Standing::Lost;
-        let lost: Vec<_> = self.shape.nodes().filter(is_lost).collect();
-        if (!self.map.is_finished() || !lost.is_empty())
+        let needs_correction = |node: &NodeId| self.correction(*node, &self.map).is_some();
+        let has_no_disk = |node: &NodeId| {
+            let machine = self.machine(*node);
+            machine.is_vacant && machine.life > 0 && !self.map.destroyed.contains(node)
+        };
+        let astray: Vec<_> = self.shape.nodes().filter(needs_correction).collect();
+        let diskless: Vec<_> = self.shape.nodes().filter(has_no_disk).collect();
+        let is_quiet = self.map.is_finished() && astray.is_empty() && diskless.is_empty();
+        if (!is_quiet || self.shape.replace_after.is_some())
             && let Some(controller) = self.map_controller()
         {
-            for node in lost {
-                if self.machine(node).map.standing(node) == Standing::Lost && self.answers(node, controller) {
-                    self.trace.counts.add("world: lost nodes that returned", 1);
-                    self.change_map(&Change::Return(node)).expect("a member may always return");
+            for node in astray {
+                if let Some(change) =
+                    self.correction(node, &self.machine(node).map).filter(|_| self.answers(node, controller))
+                {
+                    self.trace.counts.add("world: nodes that corrected the map", 1);
+                    self.change_map(&change).expect("a node may always say where it is");
                 }
             }
+            // In time the operator says that the disk of a replaced machine is gone.
+            for node in diskless {
+                if self.newcomers.is_empty() && self.dice.chance(0.1) {
+                    let _ = self.change_map(&Change::Dismiss { node, destroyed: true });
+                }
+            }
+            self.probe_the_silent(controller);
             let heard = self.hear_reports(controller);
             self.advance_map(&heard);
         }
         self.gossip();
+    }
+
+    fn correction(&self, node: NodeId, map: &ClusterMap) -> Option<Change> {
+        let machine = self.machine(node);
+        machine
+            .process()
+            .filter(|_| machine.twin_of.is_none())
+            .and_then(|_| map.correction(node, &machine.intent.me))
+    }
+
+    fn probe_the_silent(&mut self, controller: NodeId) {
+        let now = self.now();
+        let Some(replace_after) = self.shape.replace_after.filter(|_| now >= self.controller.next_probe)
+        else {
+            return;
+        };
+        let present = self.shape.nodes().filter(|node| !self.map.standing(*node).is_absent());
+        let (answering, silent) = present.partition(|node| self.answers(*node, controller));
+        self.controller.next_probe = now + PROBE_EVERY;
+        self.controller.silences.take_if(|(owner, _)| *owner != controller);
+        let (_, silences) =
+            self.controller.silences.get_or_insert_with(|| (controller, Silences::new(replace_after)));
+        for node in silences.probed(&self.map, now, &silent, &answering) {
+            let is_lost = self.change_map(&Change::Lose(node)).is_ok();
+            self.trace.counts.add("world: nodes lost", is_lost.into());
+        }
     }
 
     fn hear_reports(&mut self, controller: NodeId) -> BTreeMap<NodeId, Progress> {
@@ -124,11 +144,13 @@ impl World {
                 && let Some(process) = self.machine(node).process()
             {
                 let progress = process.map.progress_of(node, &process.held_shards());
-                self.reports.extend((progress != Progress::default()).then_some((node, (now, progress))));
+                self.controller
+                    .reports
+                    .extend((progress != Progress::default()).then_some((node, (now, progress))));
             }
         }
-        self.reports.retain(|_, (at, _)| now < *at + REPORT_LIFE);
-        self.reports.iter().map(|(node, (_, progress))| (*node, progress.clone())).collect()
+        self.controller.reports.retain(|_, (at, _)| now < *at + REPORT_LIFE);
+        self.controller.reports.iter().map(|(node, (_, progress))| (*node, progress.clone())).collect()
     }
 
     fn advance_map(&mut self, heard: &BTreeMap<NodeId, Progress>) {
@@ -141,6 +163,7 @@ impl World {
     fn publish(&mut self, next: ClusterMap) {
         let controller = self.map_controller();
         let old = std::mem::replace(&mut self.map, Rc::new(next));
+        self.make_room_for_new_numbers();
         for shard in old.shard_ids() {
             for (before, after) in old.tenants(shard).iter().zip(self.map.clone().tenants(shard)) {
                 if before != after {
@@ -160,7 +183,11 @@ impl World {
     pub(super) fn gossip(&mut self) {
         for node in self.shape.nodes() {
             let machine = self.machine(node);
-            if machine.map.epoch == self.map.epoch || machine.map_due > self.now() || !self.is_awake(node) {
+            if machine.map.epoch == self.map.epoch
+                || machine.twin_of.is_some()
+                || machine.map_due > self.now()
+                || !self.is_awake(node)
+            {
                 continue;
             }
             let peers = self.shape.nodes().filter(|peer| self.answers(*peer, node));

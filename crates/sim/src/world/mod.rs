@@ -1,5 +1,6 @@
 //! The simulated world: machines, the network between them, and one agenda of all that is to happen.
 
+mod folders;
 mod inspection;
 mod machine;
 mod map;
@@ -14,10 +15,12 @@ mod uptime;
 use std::rc::Rc;
 use std::time::Duration;
 
+use folders::{Newcomer, blank_folder, found};
+pub use folders::{Slip, member};
 use inspection::{AgreedStates, Leaders};
 pub use machine::Forgetting;
 use machine::Machine;
-use map::{Reports, founding_map};
+use map::Controller;
 use network::Packet;
 pub use process::Input;
 use process::Process;
@@ -25,8 +28,9 @@ pub use store::store_failed;
 use tenancies::Tenancies;
 use trellis_check::history::{History, Setup};
 use trellis_lattice::AnyObject;
-use trellis_map::ClusterMap;
+use trellis_map::{BackupId, ClusterMap};
 use trellis_mesh::NodeId;
+use trellis_replica::store::{Row, Store};
 use trellis_replica::{Host, ShardId};
 pub use troubles::{Ailment, Hazard, Links, Trouble, TroubleId};
 use troubles::{MAX_NODES, Troubles};
@@ -89,12 +93,13 @@ pub struct World {
     pub spread_until: Duration,
     /// Since when nothing has been wrong, and every replica settled.
     calm_since: Duration,
+    pub newcomers: Vec<Newcomer>,
     machines: Vec<Machine>,
     /// By link, then by connection: that of the heartbeats, and one for each lane.
     last_arrivals: Vec<[Duration; 4]>,
     agreed_states: AgreedStates,
     leaders: Leaders,
-    reports: Reports,
+    controller: Controller,
     tenancies: Tenancies,
     longest_frame: usize,
     relayed: u64,
@@ -104,8 +109,38 @@ pub struct World {
 impl World {
     /// No node runs until `boot`.
     pub fn new(shape: Shape, mut dice: Dice, detail: Detail) -> Self {
-        let map = Rc::new(founding_map(&shape));
-        let machines: Vec<_> = shape.nodes().map(|_| Machine::new(dice.number(), map.clone())).collect();
+        let folders = shape.founders().map(|_| blank_folder(&mut dice)).collect();
+        Self::founded_on(folders, shape, dice, detail)
+    }
+
+    /// The founders of these regions have their shards' `rows` of a backup. The others are empty.
+    pub fn restored(
+        shape: Shape,
+        mut dice: Dice,
+        detail: Detail,
+        (backup, regions): (BackupId, &[usize]),
+        rows: &[Vec<Row>],
+    ) -> Checked<Self> {
+        let restored: Vec<_> =
+            shape.founders().filter(|node| regions.contains(&shape.region_of(*node))).collect();
+        let mut folders: Vec<_> = shape.founders().map(|_| blank_folder(&mut dice)).collect();
+        for node in &restored {
+            folders[usize::from(node.0)].history =
+                trellis_map::History::Restored { backup, shape: Default::default() };
+        }
+        let mut world = Self::founded_on(folders, shape, dice, detail);
+        for node in restored {
+            let disk = world.machine(node).store_disk.clone();
+            let store = store::open(&disk, &world.shape, &mut world.dice).map_err(store_failed)?;
+            for shard in world.map.shard_ids().filter(|shard| world.map.is_seated(node, *shard)) {
+                store.write(rows[shard.0 as usize].clone()).map_err(store_failed)?;
+            }
+        }
+        Ok(world)
+    }
+
+    fn founded_on(folders: Vec<trellis_map::Folder>, shape: Shape, mut dice: Dice, detail: Detail) -> Self {
+        let (machines, map) = found(&shape, folders, &mut dice);
         let setup = Setup {
             edit_memory_us: Some(shape.edit_id_life.min(ms(60_000)).as_micros() as u64),
             outcome_memory_us: Some(shape.outcome_life.as_micros() as u64),
@@ -129,7 +164,8 @@ impl World {
             last_arrivals: vec![[Duration::ZERO; 4]; MAX_NODES.pow(2)],
             agreed_states: AgreedStates::default(),
             leaders: Leaders::default(),
-            reports: Reports::default(),
+            controller: Controller::default(),
+            newcomers: Vec::new(),
             tenancies: Tenancies::default(),
             longest_frame: shape.limits().longest_frame(),
             relayed: 0,
@@ -196,6 +232,7 @@ impl World {
                 self.review_calm();
                 self.review_heirs();
                 self.review_map();
+                self.review_folders()?;
                 self.agenda.after(REVIEW_EVERY, Event::Review);
             }
             Event::Client(event) => self.handle_client(event),
@@ -239,9 +276,17 @@ impl World {
     /// Brings a node into line with a trouble that has just begun or ended.
     fn feel(&mut self, trouble: Trouble) -> Checked {
         let Trouble::Node(node, ailment) = trouble else { return Ok(()) };
-        let is_down = self.troubles.suffers(node, Ailment::Down) || self.map.destroyed.contains(&node);
-        if is_down && self.is_running(node) {
+        let is_down = self.is_down(node);
+        if (is_down || matches!(ailment, Ailment::WrongConfig(_) | Ailment::Twin(_))) && self.is_running(node)
+        {
             self.crash(node);
+        }
+        if let Ailment::Twin(original) = ailment {
+            let is_twin = self.troubles.suffers(node, ailment);
+            self.machine_mut(node).twin_of = is_twin.then_some(original);
+            if !is_twin {
+                self.step_aside(node);
+            }
         }
         let is_full = self.troubles.suffers(node, Ailment::FullDisk);
         let disk = self.machine_mut(node).disk();
@@ -261,6 +306,15 @@ impl World {
         Ok(())
     }
 
+    /// No process will ever run under this number again.
+    pub fn is_gone(&self, node: NodeId) -> bool {
+        self.machine(node).is_vacant || self.map.destroyed.contains(&node)
+    }
+
+    fn is_down(&self, node: NodeId) -> bool {
+        self.troubles.suffers(node, Ailment::Down) || self.is_gone(node)
+    }
+
     pub fn is_running(&self, node: NodeId) -> bool {
         self.machine(node).process().is_some()
     }
@@ -269,7 +323,7 @@ impl World {
         &self.machines[usize::from(node.0)]
     }
 
-    fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+    pub fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
         &mut self.machines[usize::from(node.0)]
     }
 

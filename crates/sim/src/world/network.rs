@@ -117,10 +117,11 @@ impl World {
     }
 
     pub(super) fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
-        self.troubles.hazards(from, to).any(|hazard| match hazard {
-            Hazard::Cut => true,
-            Hazard::Flap(period) => (self.now().as_micros() / period.as_micros()).is_multiple_of(2),
-            _ => false,
-        })
+        self.machine(from).twin_of.or(self.machine(to).twin_of).is_some()
+            || self.troubles.hazards(from, to).any(|hazard| match hazard {
+                Hazard::Cut => true,
+                Hazard::Flap(period) => (self.now().as_micros() / period.as_micros()).is_multiple_of(2),
+                _ => false,
+            })
     }
 }

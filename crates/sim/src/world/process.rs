@@ -63,7 +63,7 @@ pub struct Process {
 
 impl Process {
     pub fn start(
-        id: NodeId,
+        (id, founder): (NodeId, bool),
         shape: &Shape,
         (disk, store, map): (SimulatedDisk, &SharedSimulatedDisk, &Rc<ClusterMap>),
         (started, now): (Duration, Now),
@@ -76,7 +76,7 @@ impl Process {
             index,
             hosts: shape.hosts,
             regions,
-            founder: true,
+            founder,
             seed: dice.number(),
             cache_bytes: shape.cache_bytes,
             checkpoint_every: shape.checkpoint_every,

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use trellis_mesh::{Lane, NodeId};
 
-pub const MAX_NODES: usize = 16;
+use super::folders::Slip;
+
+pub const MAX_NODES: usize = 32;
 
 /// A set of one-way links: for each sender, a bit for each receiver.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Links([u16; MAX_NODES]);
+pub struct Links([u32; MAX_NODES]);
 
 impl Links {
     pub fn from_to(from: &[NodeId], to: &[NodeId]) -> Self {
@@ -33,17 +35,18 @@ impl Links {
 impl FromIterator<(NodeId, NodeId)> for Links {
     fn from_iter<I: IntoIterator<Item = (NodeId, NodeId)>>(links: I) -> Self {
         let mut all = Self::default();
-        links.into_iter().for_each(|(from, to)| all.0[usize::from(from.0)] |= u16::from(from != to) << to.0);
+        links.into_iter().for_each(|(from, to)| all.0[usize::from(from.0)] |= u32::from(from != to) << to.0);
         all
     }
 }
 
 impl fmt::Debug for Links {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let digit = |node: usize| char::from_digit(node as u32, MAX_NODES as u32).unwrap_or('?');
         for (from, bits) in self.0.iter().enumerate().filter(|(_, bits)| **bits != 0) {
             let to: String =
-                (0..MAX_NODES).filter(|to| bits >> to & 1 != 0).map(|to| format!("{to:x}")).collect();
-            write!(f, "[{from:x}>{to}]")?;
+                (0..MAX_NODES).filter(|to| bits >> to & 1 != 0).map(|to| digit(to).to_string()).collect();
+            write!(f, "[{}>{to}]", digit(from))?;
         }
         Ok(())
     }
@@ -86,6 +89,9 @@ pub enum Ailment {
     /// Neither the log nor the store finishes anything.
     StalledDisk,
     FullDisk,
+    WrongConfig(Slip),
+    /// It runs on a copy of that node's folder, where no other node can reach it.
+    Twin(NodeId),
     WrongClock {
         ahead_micros: i64,
     },
