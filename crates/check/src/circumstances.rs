@@ -4,6 +4,7 @@ use crate::history::{Attempt, Fault, Setup, Text};
 
 const OUTCOME_MEMORY_US: u64 = 3_600_000_000;
 const EDIT_MEMORY_US: u64 = 60_000_000;
+const NUMBER_MEMORY_US: u64 = 30 * 86_400_000_000;
 
 pub struct Circumstances {
     uncertainty_us: u64,
@@ -12,10 +13,14 @@ pub struct Circumstances {
     shards_move: bool,
     pub outcome_memory_us: u64,
     pub edit_memory_us: u64,
+    pub number_memory_us: u64,
+    pub old_edits: bool,
     disks: Vec<DiskFault>,
     sides: Vec<Side>,
     /// Each node that was asked to stop, since when, and until when.
     stops: Vec<(Text, u64, u64)>,
+    /// From when until when nothing was wrong.
+    healthy: Vec<(u64, u64)>,
 }
 
 /// One side of a cut.
@@ -36,7 +41,23 @@ struct DiskFault {
     node: Text,
     since_us: u64,
     at_us: u64,
-    for_good: bool,
+    kind: Harm,
+    /// From then on the node has every list again.
+    refilled_us: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Harm {
+    Lost,
+    Away,
+    Damaged,
+}
+
+impl DiskFault {
+    /// A node on an older copy of its disk cannot tell, and goes on serving it. Any other knows what it lacks.
+    fn is_rollback(&self) -> bool {
+        self.kind != Harm::Damaged && self.since_us > 0
+    }
 }
 
 /// What became of the disk that an edit was acknowledged from.
@@ -49,17 +70,28 @@ pub struct Custody {
 
 impl Circumstances {
     pub fn new(setup: &Setup, faults: &[Fault]) -> Self {
-        let disks = faults.iter().filter_map(|fault| match fault {
-            Fault::DiskLost { node, since_us, at_us } | Fault::DiskAway { node, since_us, at_us } => {
-                let for_good = matches!(fault, Fault::DiskLost { .. });
-                Some(DiskFault { node: node.clone(), since_us: *since_us, at_us: *at_us, for_good })
-            }
-            Fault::DiskDamaged { node, since_us, at_us } => {
-                Some(DiskFault { node: node.clone(), since_us: *since_us, at_us: *at_us, for_good: true })
-            }
-            _ => None,
-        });
-        let (mut sides, mut stops) = (Vec::new(), Vec::new());
+        let disk = |fault: &Fault| {
+            let (kind, node, &since_us, &at_us) = match fault {
+                Fault::DiskLost { node, since_us, at_us } => (Harm::Lost, node, since_us, at_us),
+                Fault::DiskAway { node, since_us, at_us } => (Harm::Away, node, since_us, at_us),
+                Fault::DiskDamaged { node, since_us, at_us } => (Harm::Damaged, node, since_us, at_us),
+                _ => return None,
+            };
+            let refills = faults.iter().filter_map(|later| match later {
+                Fault::Refilled { node: its, at_us: done_us } if its == node && *done_us > at_us => {
+                    Some(*done_us)
+                }
+                _ => None,
+            });
+            Some(DiskFault {
+                node: node.clone(),
+                since_us,
+                at_us,
+                kind,
+                refilled_us: refills.min().unwrap_or(u64::MAX),
+            })
+        };
+        let (mut sides, mut stops, mut healthy) = (Vec::new(), Vec::new(), Vec::new());
         for fault in faults {
             if let Fault::Cut { sides: [a, b], since_us, until_us } = fault {
                 for (regions, others) in [(a.clone(), b.clone()), (b.clone(), a.clone())] {
@@ -67,6 +99,8 @@ impl Circumstances {
                 }
             } else if let Fault::Stopping { node, since_us, until_us } = fault {
                 stops.push((node.clone(), *since_us, *until_us));
+            } else if let Fault::Healthy { since_us, until_us } = fault {
+                healthy.push((*since_us, *until_us));
             }
         }
         Self {
@@ -76,9 +110,12 @@ impl Circumstances {
             shards_move: setup.shards_move,
             outcome_memory_us: setup.outcome_memory_us.unwrap_or(OUTCOME_MEMORY_US),
             edit_memory_us: setup.edit_memory_us.unwrap_or(EDIT_MEMORY_US),
-            disks: disks.collect(),
+            number_memory_us: setup.number_memory_us.unwrap_or(NUMBER_MEMORY_US),
+            old_edits: setup.old_edits,
+            disks: faults.iter().filter_map(disk).collect(),
             sides,
             stops,
+            healthy,
         }
     }
 
@@ -94,15 +131,40 @@ impl Circumstances {
 
     pub fn custody(&self, acknowledged: &Attempt) -> Custody {
         let mut custody = Custody { sure_until_us: u64::MAX, lost_for_good: false };
-        for disk in self.disks_behind(acknowledged) {
-            if !self.precedes(acknowledged.answered_us, disk.since_us)
-                && !self.precedes(disk.at_us, acknowledged.sent_us)
-            {
+        for disk in self.disks_after(acknowledged) {
+            let is_recent = !self.precedes(acknowledged.answered_us, disk.since_us);
+            if is_recent || disk.kind == Harm::Damaged {
                 custody.sure_until_us = custody.sure_until_us.min(disk.at_us);
-                custody.lost_for_good |= disk.for_good;
             }
+            custody.lost_for_good |= is_recent && disk.kind != Harm::Away;
         }
         custody
+    }
+
+    /// Whether all that the attempt may have written, however late, stayed where it was written.
+    pub fn keeps_disk(&self, attempt: &Attempt) -> bool {
+        let is_safe = |disk: &DiskFault| {
+            attempt.answer.token().is_some() && self.precedes(attempt.answered_us, disk.since_us)
+        };
+        self.disks_after(attempt).all(is_safe)
+    }
+
+    /// Whether the disk that a read was answered from may since have been lost as a whole.
+    pub fn may_lose_disk(&self, read: &Attempt) -> bool {
+        self.disks_after(read)
+            .any(|disk| disk.kind == Harm::Lost && !self.precedes(read.answered_us, disk.since_us))
+    }
+
+    /// Whether the node later went back to a copy of its disk from before this read.
+    pub fn is_rolled_back(&self, read: &Attempt) -> bool {
+        self.disks_after(read)
+            .any(|disk| disk.is_rollback() && !self.precedes(read.answered_us, disk.since_us))
+    }
+
+    pub fn was_healthy_for(&self, attempt: &Attempt) -> bool {
+        self.healthy.iter().any(|&(since_us, until_us)| {
+            self.precedes(since_us, attempt.sent_us) && self.precedes(attempt.answered_us, until_us)
+        })
     }
 
     /// Whether the replica that answered may have been running on an old or empty disk.
@@ -116,7 +178,13 @@ impl Circumstances {
 
     /// Whether the node that served the attempt may have been refilling an empty disk, without the list so far.
     pub fn may_lack_list(&self, attempt: &Attempt) -> bool {
-        let by_faults = || (attempt.route.passed_on && self.shards_move) || self.on_wrong_disk(attempt);
+        let is_refilling = |disk: &DiskFault| {
+            !disk.is_rollback()
+                && !self.precedes(attempt.answered_us, disk.at_us)
+                && !self.precedes(disk.refilled_us, attempt.sent_us)
+        };
+        let by_faults =
+            || (attempt.route.passed_on && self.shards_move) || self.disks_behind(attempt).any(is_refilling);
         attempt.route.has_list.map_or_else(by_faults, |has_list| !has_list)
     }
 
@@ -126,8 +194,9 @@ impl Circumstances {
                 && !self.precedes(attempt.answered_us, *since_us)
                 && !self.precedes(*until_us, attempt.sent_us)
         };
+        // A node on an empty disk is no replica until it has met its cluster.
         self.no_replica_excused
-            || self.may_lack_list(attempt)
+            || (attempt.route.has_list.is_none() && self.may_lack_list(attempt))
             || attempt.route.passed_on
             || self.stops.iter().any(was_stopping)
     }
@@ -141,6 +210,10 @@ impl Circumstances {
         self.precedes(side.since_us, attempt.sent_us)
             && attempt.sent_us < side.until_us
             && side.regions.contains(&attempt.route.region)
+    }
+
+    fn disks_after(&self, attempt: &Attempt) -> impl Iterator<Item = &DiskFault> {
+        self.disks_behind(attempt).filter(|disk| !self.precedes(disk.at_us, attempt.sent_us))
     }
 
     fn disks_behind(&self, attempt: &Attempt) -> impl Iterator<Item = &DiskFault> {

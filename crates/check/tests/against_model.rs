@@ -70,6 +70,14 @@ fn each_planted_mistake_breaks_its_promise() {
         (Mistake::NeverCatchUp, Promise::ReplicasConverge),
         (Mistake::LocalOrderedRead, Promise::OneOrder),
         (Mistake::StampByCounter, Promise::Stamps),
+        (Mistake::IncreaseStartsAfresh, Promise::EditsSurvive),
+        (Mistake::DecreaseOutlivesItem, Promise::EditsSurvive),
+        (Mistake::DecreasesSwallowIncrease, Promise::EditsSurvive),
+        (Mistake::CopyOutlivesEdit, Promise::EditsCountOnce),
+        (Mistake::OnlySeenTakesAll, Promise::EditsSurvive),
+        (Mistake::RemoveLeavesLowerNumbers, Promise::RemovalsHold),
+        (Mistake::TokenTooOldAtOnce, Promise::ErrorsJustified),
+        (Mistake::MinoritySaysNotFound, Promise::MinorityRefuses),
     ];
     for (mistake, promise) in expected {
         let (mut caught, mut broken) = (0, BTreeMap::<_, u32>::new());

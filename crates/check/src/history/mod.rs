@@ -94,12 +94,17 @@ pub struct Setup {
     pub no_replica_excused: bool,
     /// Shards may have moved, so a request that was passed on may have ended at a node that was still copying its list.
     pub shards_move: bool,
+    /// Temporary: also accepts what the store did before decreases were tied to what they decrease.
+    pub old_edits: bool,
     /// How long the cluster remembers an outcome, if not the default hour.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcome_memory_us: Option<u64>,
     /// How long the cluster knows a retried edit by its id, if not the default minute.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub edit_memory_us: Option<u64>,
+    /// How long it knows one by its writer and number, if not the default 30 days.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub number_memory_us: Option<u64>,
 }
 
 impl Setup {
@@ -109,9 +114,11 @@ impl Setup {
         self.clock_uncertainty_us = self.clock_uncertainty_us.max(other.clock_uncertainty_us);
         self.node_clocks_skewed |= other.node_clocks_skewed;
         self.no_replica_excused |= other.no_replica_excused;
+        self.old_edits |= other.old_edits;
         self.shards_move |= other.shards_move;
         self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);
         self.edit_memory_us = shorter(self.edit_memory_us, other.edit_memory_us);
+        self.number_memory_us = shorter(self.number_memory_us, other.number_memory_us);
     }
 }
 

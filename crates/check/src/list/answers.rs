@@ -3,12 +3,15 @@
 use foldhash::{HashMap, HashMapExt, HashSet};
 use trellis_api::ErrorCode;
 
-use super::timeline::Timeline;
+use super::edits::{Ack, FOLD_AFTER, Name};
+use super::timeline::{Timeline, position_shown};
 use crate::circumstances::Circumstances;
-use crate::history::{Answer, Attempt, Call, Code, Outcome, SyncLevel, Verdict};
+use crate::history::{Answer, Attempt, Call, Code, Numbered, Outcome, SyncLevel, Verdict};
 use crate::{Promise, Report};
 
 const LONGEST_NAME: usize = 256;
+const LONGEST_WRITER: usize = 64;
+const NUMBERS: std::ops::Range<u64> = 1..1 << 53;
 const LARGEST_AMOUNT: i64 = 1_000_000_000;
 const MOST_ITEMS: usize = 50_000;
 /// Longer tokens than this, in all, may fairly be turned away for their size.
@@ -35,6 +38,9 @@ pub fn check(timeline: &Timeline, run: &Circumstances, report: &mut Report) {
                 });
             }
             _ => {
+                if attempt.id.is_empty() && attempt.numbered.is_some() {
+                    causes.get_or_insert_with(|| Causes::new(timeline, run)).check_number(attempt, report);
+                }
                 let flaw = flaw(attempt);
                 report.demand(Promise::WellFormed, flaw.is_none(), || (flaw.unwrap_or_default(), [attempt]));
             }
@@ -45,7 +51,10 @@ pub fn check(timeline: &Timeline, run: &Circumstances, report: &mut Report) {
 /// Whether the API lets the request in, leaving its id and token aside.
 pub fn is_valid(attempt: &Attempt) -> bool {
     let is_name = |name: &str| (1..=LONGEST_NAME).contains(&name.len());
+    let is_place =
+        |it: &Numbered| (1..=LONGEST_WRITER).contains(&it.writer.len()) && NUMBERS.contains(&it.number);
     is_name(&attempt.list)
+        && attempt.numbered.as_ref().is_none_or(is_place)
         && match &attempt.call {
             Call::Add { item, quantity } | Call::Set { item, quantity } => {
                 is_name(item) && (1..=LARGEST_AMOUNT).contains(quantity)
@@ -110,23 +119,84 @@ fn outcome_fits(call: &Call, outcome: &Outcome) -> bool {
 struct Causes<'a> {
     timeline: &'a Timeline<'a>,
     run: &'a Circumstances,
-    by_id: HashMap<&'a str, Vec<&'a Attempt>>,
+    by_name: HashMap<Name<'a>, Vec<&'a Attempt>>,
     may_be_full: bool,
 }
 
 impl<'a> Causes<'a> {
     fn new(timeline: &'a Timeline<'a>, run: &'a Circumstances) -> Self {
-        let mut by_id = HashMap::<_, Vec<_>>::new();
-        for (_, attempt) in timeline.iter().filter(|(_, attempt)| !attempt.id.is_empty()) {
-            by_id.entry(attempt.id.as_str()).or_default().push(attempt);
+        let mut by_name = HashMap::<_, Vec<_>>::new();
+        for (_, attempt) in timeline.iter() {
+            Name::of(attempt).into_iter().for_each(|name| by_name.entry(name).or_default().push(attempt));
         }
         let items = || timeline.iter().filter_map(|(_, attempt)| attempt.call.item()).collect::<HashSet<_>>();
         let may_be_full = timeline.attempts.len() >= MOST_ITEMS && items().len() >= MOST_ITEMS;
-        Self { timeline, run, by_id, may_be_full }
+        Self { timeline, run, by_name, may_be_full }
     }
 
-    fn under_id(&self, attempt: &Attempt) -> &[&'a Attempt] {
-        self.by_id.get(attempt.id.as_str()).map_or(&[], Vec::as_slice)
+    fn under_id(&self, attempt: &'a Attempt) -> &[&'a Attempt] {
+        Name::of(attempt).and_then(|name| self.by_name.get(&name)).map_or(&[], Vec::as_slice)
+    }
+
+    /// An id is as old as the time in it says, or as its first sending if that is earlier.
+    fn is_young(&self, attempt: &'a Attempt) -> bool {
+        let made = uuid::Uuid::try_parse(&attempt.id).ok().and_then(|id| id.get_timestamp());
+        let made_us =
+            made.map(|time| time.to_unix()).map(|(s, ns)| s.saturating_mul(1_000_000) + u64::from(ns / 1000));
+        let born_us = self.under_id(attempt).iter().map(|other| other.sent_us).chain(made_us).min();
+        let memory_us =
+            if attempt.call.is_edit() { self.run.edit_memory_us } else { self.run.outcome_memory_us };
+        // The id was made by another clock than the node's. No leap of any clock excuses more than this.
+        let allowance_us = memory_us / if self.run.node_clocks_skewed { 2 } else { 20 };
+        self.run.latest(attempt.answered_us).saturating_sub(born_us.unwrap_or(0)) < memory_us - allowance_us
+    }
+
+    /// Whether the id's outcome, or a later position, had been shown to the session or before the attempt was sent.
+    fn was_decided(&self, index: usize) -> bool {
+        let attempt = self.timeline.attempts[index];
+        self.under_id(attempt).iter().find_map(|other| other.answer.outcome()).is_some_and(|outcome| {
+            let mut earlier =
+                self.timeline.attempts.iter().filter(|it| self.run.precedes(it.answered_us, attempt.sent_us));
+            outcome.position <= self.timeline.links[index].floor.position
+                || earlier.any(|it| position_shown(it) >= Some(outcome.position))
+        })
+    }
+
+    fn has_young_token(&self, index: usize) -> bool {
+        let (attempt, link) = (self.timeline.attempts[index], &self.timeline.links[index]);
+        let age_us = |&parent: &usize| {
+            self.run.latest(attempt.answered_us).saturating_sub(self.timeline.attempts[parent].sent_us)
+        };
+        link.traced
+            && link.parents.iter().map(age_us).max().is_some_and(|age_us| age_us <= self.run.edit_memory_us)
+    }
+
+    /// A replica knows the body of an increase that it took and that nothing can have removed, bought or summed.
+    fn check_number(&self, accepted: &'a Attempt, report: &mut Report) {
+        let is_known = |first: &&&Attempt| {
+            let sent = self
+                .timeline
+                .attempts
+                .iter()
+                .filter(|it| !self.run.precedes(accepted.answered_us, it.sent_us));
+            let related = sent
+                .filter(|it| it.call.item() == first.call.item() || matches!(it.call, Call::Checkout { .. }));
+            let only_adds = |it: &Attempt| matches!(it.call, Call::Add { .. } | Call::Change { by: 1.., .. });
+            first.call != accepted.call
+                && first.answer.token().is_some()
+                && self.run.precedes(first.answered_us, accepted.sent_us)
+                && accepted.answered_us - first.sent_us < self.run.number_memory_us
+                && Ack { attempt: first, custody: self.run.custody(first) }.was_held_for(
+                    accepted,
+                    accepted.answered_us,
+                    self.run,
+                )
+                && related.enumerate().all(|(count, it)| count < FOLD_AFTER && only_adds(it))
+        };
+        if let Some(first) = self.under_id(accepted).iter().find(is_known) {
+            let what = "a replica took two different edits under one number";
+            report.violated(Promise::EditsCountOnce, what, [Attempt::clone(first), accepted.clone()]);
+        }
     }
 
     /// Why this error cannot be right.
@@ -134,10 +204,6 @@ impl<'a> Causes<'a> {
         let (attempt, link) = (self.timeline.attempts[index], &self.timeline.links[index]);
         let (call, same_id) = (&attempt.call, self.under_id(attempt));
         let plain_token = link.traced && attempt.token.len() <= MODEST_TOKEN;
-        let memory_us = if call.is_edit() { self.run.edit_memory_us } else { self.run.outcome_memory_us };
-        let first_sent_us = same_id.iter().map(|other| other.sent_us).min().unwrap_or(attempt.sent_us);
-        // Half the memory, since an id is made a little before it is sent, and by another clock.
-        let id_is_young = self.run.latest(attempt.answered_us).saturating_sub(first_sent_us) < memory_us / 2;
         let (unjustified, why) = match code {
             ErrorCode::Invalid => {
                 let is_v7 = uuid::Uuid::try_parse(&attempt.id).is_ok_and(|id| id.get_version_num() == 7);
@@ -145,22 +211,31 @@ impl<'a> Causes<'a> {
                 (is_valid(attempt) && plain_token && good_id, "the request is valid and its token is genuine")
             }
             ErrorCode::NotFound => {
-                let mut outcomes = same_id.iter().filter_map(|other| other.answer.outcome());
-                let covered = outcomes.any(|outcome| outcome.position <= link.floor.position);
-                (*call != Call::GetOutcome || (covered && id_is_young), "the token covers what was asked for")
+                (*call != Call::GetOutcome || self.was_decided(index), "the id had been decided")
             }
+            ErrorCode::TokenTooOld
+                if !matches!(call, Call::Remove { .. } | Call::Set { .. } | Call::Change { by: ..0, .. }) =>
+            {
+                (true, "the request takes nothing away")
+            }
+            ErrorCode::TokenTooOld if attempt.route.through_library => return None,
+            ErrorCode::TokenTooOld if !attempt.only_seen => (true, "the edit is not `only_seen`"),
+            ErrorCode::TokenTooOld => (self.has_young_token(index), "the token is young"),
             ErrorCode::IdReused => {
                 let is_other = |other: &&Attempt| other.call != *call && other.call != Call::GetOutcome;
-                (!same_id.iter().any(is_other), "no other request had that id")
+                (!same_id.iter().any(is_other), "no other request had that name")
             }
             ErrorCode::IdExpired => {
                 let was_sent = same_id.iter().any(|other| other.call != Call::GetOutcome);
-                (id_is_young && was_sent, "the id is young")
+                (self.is_young(attempt) && was_sent, "the id is young")
             }
             ErrorCode::TooLarge => (
                 is_valid(attempt) && plain_token && !(call.is_edit() && self.may_be_full),
                 "nothing is large",
             ),
+            ErrorCode::SessionLost if attempt.route.through_library => {
+                (!self.run.any_disk_failed_by(attempt.answered_us), "no disk was lost")
+            }
             ErrorCode::SessionLost => {
                 let disk_failed = self.run.any_disk_failed_by(attempt.answered_us);
                 (
@@ -169,6 +244,7 @@ impl<'a> Causes<'a> {
                 )
             }
             ErrorCode::NotAllHeard => (call.sync() != Some(SyncLevel::All), "`sync` was not `all`"),
+            ErrorCode::NoMajority if self.run.was_healthy_for(attempt) => (true, "the cluster was healthy"),
             ErrorCode::NoMajority => (call.is_edit() || *call == Call::Read, "the request needs no majority"),
             ErrorCode::SessionUnreachable | ErrorCode::Behind if call.is_edit() => {
                 (true, "an edit never waits")

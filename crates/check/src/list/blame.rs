@@ -40,7 +40,8 @@ pub fn blame(
     let was_sent = |index: &usize| !judge.run.precedes(sight.answered_us, judge.edits.all[*index].sent_us);
     let edits = of_item.iter().rev().copied().filter(was_sent).take(MOST_SUSPECTS).collect();
     let case = Case { judge, sight, past, item, quantity, candidates, edits };
-    let (promise, how, proof) = (case.missing())
+    let (promise, how, proof) = (case.overdrawn())
+        .or_else(|| case.missing())
         .or_else(|| case.returned())
         .or_else(|| case.doubled())
         .or_else(|| case.refused())
@@ -52,8 +53,27 @@ pub fn blame(
 }
 
 impl Case<'_> {
+    /// It would be right if every decrease took its full amount from whatever is there.
+    fn overdrawn(&self) -> Option<Finding> {
+        let parts: Vec<_> = self.candidates.iter().map(|&(_, part)| part).collect();
+        let roles =
+            explain(&parts, None, self.quantity).filter(|_| parts.iter().any(|part| part.amount < 0))?;
+        let counting = self.candidates.iter().zip(roles).filter(|(_, role)| *role != Role::DoesNotCount);
+        let counting: Vec<_> = counting.map(|(&(index, _), _)| index).collect();
+        let all = &self.judge.edits.all;
+        if counting.iter().any(|&set| all[set].takes.iter().any(|taken| counting.contains(taken))) {
+            return None;
+        }
+        let proof = counting.iter().rev().take(2 * MOST_SHOWN).map(|&index| all[index].attempts[0]);
+        Some((
+            Promise::EditsSurvive,
+            "so a decrease took from an increase that it had no claim on",
+            proof.collect(),
+        ))
+    }
+
     fn missing(&self) -> Option<Finding> {
-        let roles = explain(&self.relaxed(), self.quantity)?;
+        let roles = explain(&self.relaxed(), None, self.quantity)?;
         let lacking = |wanted| {
             self.candidates.iter().zip(&roles).find(|((_, part), role)| part.certain && **role == wanted)
         };
@@ -88,7 +108,7 @@ impl Case<'_> {
         parts.extend(
             self.candidates.iter().filter(|(index, _)| !is_replaced(*index)).map(|&(index, _)| part(index)),
         );
-        let roles = explain(&parts, self.quantity)?;
+        let roles = explain(&parts, None, self.quantity)?;
         let with = |wanted| suspects.iter().zip(&roles).find(|(_, role)| **role == wanted);
         let (&index, _) = with(Role::Counts).or_else(|| with(Role::Either))?;
 
@@ -145,7 +165,7 @@ impl Case<'_> {
     fn explained_with(&self, extra: Part) -> bool {
         let mut parts = self.relaxed();
         parts.push(extra);
-        explain(&parts, self.quantity).is_some()
+        explain(&parts, None, self.quantity).is_some()
     }
 
     fn attempts_of(&self, edit: usize) -> Vec<usize> {

@@ -1,9 +1,11 @@
 //! What a noted cut rules out: an order agreed by its smaller side, and news crossing it or being said to.
 
+use trellis_api::ErrorCode;
+
 use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::circumstances::{Circumstances, Side};
-use crate::history::{Answer, Attempt, Call, SyncLevel};
+use crate::history::{Answer, Attempt, Call, Code, SyncLevel};
 use crate::{Promise, Report};
 
 /// How far back a session's past is searched before it is taken to have heard the news.
@@ -26,6 +28,16 @@ pub fn check_minorities(timeline: &Timeline, steps: &Steps, run: &Circumstances,
         }
     }
     for &attempt in attempts {
+        if let Answer::Error(Code(code @ (ErrorCode::NotFound | ErrorCode::IdExpired))) = attempt.answer
+            && !attempt.call.is_edit()
+        {
+            report.demand(Promise::MinorityRefuses, !is_stranded(attempt, attempt.answered_us), || {
+                (
+                    format!("`{}` was said on the smaller side of a cut, which cannot know", code.name()),
+                    [attempt],
+                )
+            });
+        }
         if (attempt.call.is_ordered() || attempt.call == Call::OrderedRead)
             && is_stranded(attempt, attempt.answered_us)
         {

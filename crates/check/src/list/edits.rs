@@ -1,20 +1,21 @@
-//! From attempts to edits, with all that times alone tell about each.
+//! From attempts to edits: which attempts are one edit, and how many copies of it they may have left.
 //!
-//! Retries make one edit of several attempts. One that reaches a replica which has acknowledged
-//! the edit is an echo and changes nothing. Any other may leave a copy of its own, and the guarantees
-//! let such a copy outlive the removal or purchase of another.
+//! An edit is named by its id, or else by its writer and number. A retry that reaches a replica which has
+//! acknowledged the edit is an echo and changes nothing. Any other may leave a copy of its own. The copies count
+//! as one, but each has seen other things, and a replica may hold one without the others.
 
 use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;
 
 use super::answers::is_valid;
-use super::cuts::never_heard;
 use super::timeline::Timeline;
 use crate::Report;
-use crate::circumstances::{Circumstances, Custody};
-use crate::history::{Answer, Attempt, Call, Text};
+use crate::circumstances::{Circumstances, Custody, Side};
+use crate::history::{Answer, Attempt, Call, Numbered, Text};
 
-const NEVER: u64 = u64::MAX;
+pub const NEVER: u64 = u64::MAX;
+/// An item with no more edits than this has had none of them summed into one.
+pub const FOLD_AFTER: usize = 32;
 /// How late a node is taken to act on a request that it never answered, when judging whether it
 /// still knew the id.
 const LINGER_US: u64 = 10_000_000;
@@ -30,6 +31,8 @@ pub enum Kind {
 #[derive(Clone)]
 pub struct Edit<'a> {
     pub item: usize,
+    /// Its index among the item's edits.
+    pub rank: usize,
     pub kind: Kind,
     pub amount: i64,
     /// Those that were not refused.
@@ -37,18 +40,32 @@ pub struct Edit<'a> {
     pub acks: Vec<Ack<'a>>,
     pub sent_us: u64,
     /// No copy was made after this.
-    done_us: u64,
+    pub done_us: u64,
+    /// No copy saw an edit that was first sent after this, but for its writer's lower numbers.
+    pub horizon_us: u64,
     /// The most copies that there may be.
     pub copies: u32,
+    /// False if a copy came after the name may have been forgotten, so that each is bought or removed by itself.
+    pub counts_once: bool,
+    /// No disk that may have taken a copy was lost, so all copies meet in the end.
+    pub copies_meet: bool,
+    /// The sides of cuts that all its attempts were sent into.
+    pub sides: Vec<&'a Side>,
+    pub may_be_only_seen: bool,
+    pub is_only_seen: bool,
+    /// Some copy was made by a node that may have been without the list.
+    pub may_lack_list: bool,
+    numbered: Option<&'a Numbered>,
+    /// Until when its name is remembered, and by when its last copy is taken to have been made.
+    named_until_us: u64,
+    acted_us: u64,
     /// No answer before this can lack the edit because another edit took it away.
     pub safe_until_us: u64,
     /// Of a set or remove: edits that are gone wherever it has arrived.
     pub takes: Vec<usize>,
-    /// Those that are gone by the end. Something else may have taken them first at its replica,
-    /// and that need not have arrived with it.
+    /// Those that are gone by the end. Something else may have taken them first at its replica, or it may have
+    /// seen another copy of them, and that need not have arrived with it.
     pub takes_in_the_end: Vec<usize>,
-    /// Whether every copy surely covered the same past.
-    pub has_one_past: bool,
 }
 
 #[derive(Clone)]
@@ -71,45 +88,56 @@ pub struct Edits<'a> {
     pub of_attempt: Vec<Option<usize>>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Name<'a> {
+    Id(&'a str),
+    Number(&'a Numbered),
+}
+
+impl<'a> Name<'a> {
+    pub fn of(attempt: &'a Attempt) -> Option<Self> {
+        if attempt.id.is_empty() {
+            attempt.numbered.as_ref().map(Self::Number)
+        } else {
+            Some(Self::Id(&attempt.id))
+        }
+    }
+}
+
 impl<'a> Edits<'a> {
-    pub fn collect(timeline: &Timeline<'a>, run: &Circumstances, report: &mut Report) -> Self {
+    pub fn collect(timeline: &Timeline<'a>, run: &'a Circumstances, report: &mut Report) -> Self {
         let attempts = &timeline.attempts;
         let may_count = |it: &Attempt| it.call.is_edit() && !it.answer.is_refusal() && is_valid(it);
         let mut sent: Vec<_> = (0..attempts.len()).filter(|&at| may_count(attempts[at])).collect();
-        sent.sort_by_key(|&at| &attempts[at].id);
+        let name = |at: usize| Name::of(attempts[at]);
+        sent.sort_by_key(|&at| name(at));
         let of_attempt = vec![None; attempts.len()];
         let mut edits = Self { all: Vec::new(), items: Vec::new(), item_named: HashMap::new(), of_attempt };
-        for under_id in sent.chunk_by(|&a, &b| !attempts[a].id.is_empty() && attempts[a].id == attempts[b].id)
-        {
-            if under_id.iter().all(|&at| attempts[at].call == attempts[under_id[0]].call) {
-                edits.add(under_id, attempts, run);
+        for same_name in sent.chunk_by(|&a, &b| name(a).is_some() && name(a) == name(b)) {
+            if same_name.iter().all(|&at| attempts[at].call == attempts[same_name[0]].call) {
+                edits.add(same_name, timeline, run);
             } else {
-                // Different edits under one id may each count, or be taken for one another.
+                // Different edits under one name may each count, or be taken for one another.
                 let from = edits.all.len();
-                under_id.chunks(1).for_each(|alone| edits.add(alone, attempts, run));
+                same_name.chunks(1).for_each(|alone| edits.add(alone, timeline, run));
                 edits.all[from..].iter_mut().for_each(Edit::promise_nothing);
             }
         }
 
         edits.all.sort_by_key(|edit| edit.sent_us);
-        for (index, edit) in edits.all.iter().enumerate() {
+        for (index, edit) in edits.all.iter_mut().enumerate() {
+            edit.rank = edits.items[edit.item].edits.len();
             edits.items[edit.item].edits.push(index);
             edit.attempts.iter().for_each(|&at| _ = edits.of_attempt[at].get_or_insert(index));
             let lost = !edit.acks.is_empty() && edit.acks.iter().all(|ack| ack.custody.lost_for_good);
             report.coverage.edits_excused += u64::from(lost);
         }
-        let checkouts = timeline
-            .iter()
-            .filter(|(_, it)| matches!(it.call, Call::Checkout { .. }) && !it.answer.is_refusal());
-        let checkouts = Spans::new(checkouts.map(|(at, it)| (at, it.sent_us, done_us(it))), run);
-        for item in &edits.items {
-            relate(&mut edits.all, &item.edits, &checkouts, timeline, run);
-        }
         edits
     }
 
-    fn add(&mut self, under_id: &[usize], attempts: &[&'a Attempt], run: &Circumstances) {
-        let first = attempts[under_id[0]];
+    fn add(&mut self, same_name: &[usize], timeline: &Timeline<'a>, run: &'a Circumstances) {
+        let tries = || same_name.iter().map(|&at| timeline.attempts[at]);
+        let first = timeline.attempts[same_name[0]];
         let (name, kind, amount) = match &first.call {
             Call::Add { item, quantity: amount } | Call::Change { item, by: amount } => {
                 (item, Kind::Amount, *amount)
@@ -122,51 +150,66 @@ impl<'a> Edits<'a> {
             self.items.push(Item { name, edits: Vec::new() });
             self.items.len() - 1
         });
-        let tries = || under_id.iter().map(|&at| attempts[at]);
+        let sent_us = tries().map(|attempt| attempt.sent_us).min().unwrap_or(first.sent_us);
+        let memory_us = if first.id.is_empty() && first.numbered.is_some() {
+            run.number_memory_us
+        } else {
+            run.edit_memory_us
+        };
         let mut edit = Edit {
             item,
+            rank: 0,
             kind,
             amount,
-            attempts: under_id.into(),
+            attempts: same_name.into(),
             acks: Vec::new(),
-            sent_us: tries().map(|attempt| attempt.sent_us).min().unwrap_or(first.sent_us),
+            sent_us,
             done_us: 0,
+            horizon_us: 0,
             copies: 0,
+            counts_once: true,
+            copies_meet: tries().all(|attempt| run.keeps_disk(attempt)),
+            sides: run.sides_of(first).filter(|side| tries().all(|it| run.is_sent_into(it, side))).collect(),
+            may_be_only_seen: false,
+            is_only_seen: !run.old_edits,
+            may_lack_list: false,
+            numbered: first.numbered.as_ref().filter(|_| tries().all(|it| it.numbered == first.numbered)),
+            named_until_us: if run.old_edits { 0 } else { sent_us.saturating_add(memory_us) },
+            acted_us: 0,
             safe_until_us: NEVER,
             takes: Vec::new(),
             takes_in_the_end: Vec::new(),
-            has_one_past: tries().all(|attempt| attempt.token == first.token),
         };
         let mut forgotten = 0;
-        for attempt in tries() {
+        for &at in same_name {
+            let attempt = timeline.attempts[at];
             let acknowledged = matches!(attempt.answer, Answer::Edited { .. });
             let acted_us =
                 if acknowledged { attempt.answered_us } else { attempt.sent_us.saturating_add(LINGER_US) };
-            let id_is_known = run.latest(acted_us).saturating_sub(edit.sent_us) < run.edit_memory_us;
+            let name_is_known = run.latest(acted_us).saturating_sub(sent_us) < memory_us;
             let echoes = |ack: &Ack| {
                 ack.was_held_for(attempt, acted_us, run)
                     && (acknowledged || run.precedes(ack.attempt.answered_us, attempt.sent_us))
             };
-            if !(id_is_known && edit.acks.iter().any(echoes)) {
-                edit.copies += 1;
-                edit.done_us = edit.done_us.max(done_us(attempt));
-                forgotten += u32::from(!id_is_known);
+            if !(name_is_known && edit.acks.iter().any(echoes)) {
+                edit.add_copy(at, timeline, run);
+                edit.acted_us = edit.acted_us.max(run.latest(acted_us));
+                forgotten += u32::from(!name_is_known);
             }
             if acknowledged {
                 edit.acks.push(Ack { attempt, custody: run.custody(attempt) });
             }
         }
-        if first.route.through_library {
-            edit.copies += 1;
-        }
-        if kind == Kind::Set && edit.copies > 1 {
+        let forgotten = forgotten.min(edit.copies - 1);
+        edit.copies += u32::from(first.route.through_library);
+        edit.counts_once = forgotten == 0 && !(run.old_edits && edit.copies > 1);
+        if kind == Kind::Set && !edit.counts_once {
             edit.safe_until_us = 0;
         }
-        // A copy that came after the id was forgotten may count beside the others.
-        let extras = if kind == Kind::Amount { forgotten.min(edit.copies - 1) } else { 0 };
+        // A copy that came after the name was forgotten may count beside the others.
         let at = self.all.len();
         self.all.push(edit);
-        for _ in 0..extras {
+        for _ in 0..if kind == Kind::Amount { forgotten } else { 0 } {
             let mut extra = Edit { acks: Vec::new(), ..self.all[at].clone() };
             extra.promise_nothing();
             self.all.push(extra);
@@ -175,18 +218,70 @@ impl<'a> Edits<'a> {
 }
 
 impl Edit<'_> {
+    fn add_copy(&mut self, at: usize, timeline: &Timeline, run: &Circumstances) {
+        let (attempt, link) = (timeline.attempts[at], &timeline.links[at]);
+        let done_us = if attempt.answer.token().is_some() { attempt.answered_us } else { NEVER };
+        let only_seen = attempt.only_seen && (self.kind != Kind::Amount || self.amount < 0);
+        // A token covers nothing that was sent after it was given.
+        let given_us = link.parents.iter().map(|&parent| timeline.attempts[parent].answered_us).max();
+        let horizon_us =
+            if only_seen && link.traced && !run.old_edits { given_us.unwrap_or(0) } else { done_us };
+        self.copies += 1;
+        self.done_us = self.done_us.max(done_us);
+        self.horizon_us = self.horizon_us.max(horizon_us);
+        self.may_be_only_seen |= only_seen || attempt.route.through_library;
+        self.is_only_seen &= only_seen;
+        self.may_lack_list |= run.may_lack_list(attempt);
+    }
+
     fn promise_nothing(&mut self) {
-        (self.copies, self.safe_until_us, self.has_one_past) = (u32::MAX, 0, false);
+        (self.copies, self.counts_once, self.copies_meet) = (u32::MAX, false, false);
+        (self.safe_until_us, self.named_until_us) = (0, 0);
+    }
+
+    /// Whether it is certain to do what it says. One that shares its name with another edit is not.
+    pub fn is_genuine(&self) -> bool {
+        self.copies != u32::MAX
+    }
+
+    pub fn is_decrease(&self) -> bool {
+        self.amount < 0
     }
 
     /// Whether every copy is sure to reach all replicas.
-    fn is_durable(&self) -> bool {
+    pub fn is_durable(&self) -> bool {
         self.only_ack().is_some_and(|ack| !ack.custody.lost_for_good)
     }
 
     /// The acknowledgement of an edit that can only have been made there.
-    fn only_ack(&self) -> Option<&Ack<'_>> {
+    pub fn only_ack(&self) -> Option<&Ack<'_>> {
         self.acks.first().filter(|_| self.copies == 1)
+    }
+
+    /// Whether its writer gave it a higher number than the other.
+    pub fn is_numbered_after(&self, other: &Self) -> bool {
+        let both = self.numbered.zip(other.numbered);
+        both.is_some_and(|(ours, theirs)| ours.number > theirs.number && ours.writer == theirs.writer)
+    }
+
+    /// The same, and the store must still have known both numbers when the later of the two came.
+    pub fn follows(&self, other: &Self) -> bool {
+        self.is_numbered_after(other)
+            && self.acted_us < other.named_until_us
+            && other.acted_us < self.named_until_us
+    }
+
+    /// Whether its one copy was made by a replica that had acknowledged the other edit, and went by what it had.
+    pub fn is_made_beside(&self, other: &Self, run: &Circumstances) -> bool {
+        let Some(Ack { attempt: ours, .. }) = self.only_ack() else { return false };
+        let had = |ack: &Ack| {
+            run.precedes(ack.attempt.answered_us, ours.sent_us)
+                && ack.was_held_for(ours, ours.answered_us, run)
+        };
+        !self.may_be_only_seen
+            && !self.may_lack_list
+            && !other.is_numbered_after(self)
+            && other.acks.iter().any(had)
     }
 }
 
@@ -199,106 +294,5 @@ impl Ack<'_> {
 
     pub fn was_held_until(&self, us: u64, run: &Circumstances) -> bool {
         run.precedes(us, self.custody.sure_until_us)
-    }
-}
-
-fn done_us(attempt: &Attempt) -> u64 {
-    if attempt.answer.token().is_some() { attempt.answered_us } else { NEVER }
-}
-
-/// Works out what may take away each edit of one item, and what must.
-fn relate(all: &mut [Edit], of_item: &[usize], checkouts: &Spans, timeline: &Timeline, run: &Circumstances) {
-    let spans = |wanted: fn(Kind) -> bool| {
-        let chosen = of_item.iter().filter(|&&index| wanted(all[index].kind));
-        Spans::new(chosen.map(|&index| (index, all[index].sent_us, all[index].done_us)), run)
-    };
-    let (takers, amounts) = (spans(|kind| kind != Kind::Amount), spans(|kind| kind == Kind::Amount));
-    let decreases: i64 = of_item.iter().map(|&index| all[index].amount.min(0)).sum();
-    for &index in of_item {
-        let edit = &all[index];
-        if edit.kind == Kind::Remove {
-            continue;
-        }
-        // An add starts afresh on an item that has sunk to zero or below, and so clears edits
-        // that can be part of such a sum.
-        let may_be_cleared = decreases < 0 && edit.amount <= -decreases;
-        let cleared_us =
-            if may_be_cleared { amounts.first_after(edit.sent_us, |other| other != index) } else { NEVER };
-        let tries = || edit.attempts.iter().map(|&at| timeline.attempts[at]);
-        let is_unseen_by = |taker: usize| {
-            let mut sides = tries().take(1).flat_map(|attempt| run.sides_of(attempt));
-            sides.any(|side| {
-                tries().all(|attempt| run.is_sent_into(attempt, side))
-                    && never_heard(&all[taker].attempts, side, edit.sent_us, timeline, run)
-            })
-        };
-        let taken_us = |except: Option<usize>| {
-            let may_take = |taker| taker != index && Some(taker) != except && !is_unseen_by(taker);
-            takers.first_after(edit.sent_us, may_take).min(cleared_us)
-        };
-        let safe_until_us = edit.safe_until_us.min(taken_us(None));
-
-        let local_taker = edit.only_ack().and_then(|ack| {
-            takers.sent_after(ack.attempt.answered_us, run).find_map(|taker| {
-                let theirs = all[taker].only_ack()?.attempt;
-                ack.was_held_for(theirs, theirs.answered_us, run).then_some((taker, theirs.answered_us))
-            })
-        });
-        if let Some((taker, answered_us)) = local_taker {
-            let otherwise_us = taken_us(Some(taker)).min(checkouts.first_after(edit.sent_us, |_| true));
-            let may_vanish = |other: usize| other != index && other != taker && !all[other].is_durable();
-            let mut fleeting_us = takers.first_after(edit.sent_us, may_vanish);
-            if may_be_cleared {
-                fleeting_us = fleeting_us.min(amounts.first_after(edit.sent_us, may_vanish));
-            }
-            // A taker need not name an edit that was already gone at its replica, so it is
-            // only as sure as whatever may have come first.
-            if run.precedes(answered_us, otherwise_us) {
-                all[taker].takes.push(index);
-            } else if run.precedes(answered_us, fleeting_us) {
-                all[taker].takes_in_the_end.push(index);
-            }
-        }
-        all[index].safe_until_us = safe_until_us;
-    }
-}
-
-/// Requests by when they were sent, for finding the first that may have acted after some moment.
-struct Spans(Vec<Span>);
-
-struct Span {
-    index: usize,
-    sent_us: u64,
-    done_us: u64,
-    all_so_far_done_us: u64,
-}
-
-impl Spans {
-    fn new(spans: impl Iterator<Item = (usize, u64, u64)>, run: &Circumstances) -> Self {
-        let span = |(index, sent_us, done_us)| Span {
-            index,
-            sent_us,
-            done_us: run.latest(done_us),
-            all_so_far_done_us: 0,
-        };
-        let mut spans: Vec<_> = spans.map(span).collect();
-        spans.sort_by_key(|span| span.sent_us);
-        let mut latest = 0;
-        for span in &mut spans {
-            latest = span.done_us.max(latest);
-            span.all_so_far_done_us = latest;
-        }
-        Self(spans)
-    }
-
-    /// When the first request was sent that may have acted at or after `us`.
-    fn first_after(&self, us: u64, counts: impl Fn(usize) -> bool) -> u64 {
-        let rest = &self.0[self.0.partition_point(|span| span.all_so_far_done_us < us)..];
-        let first = rest.iter().find(|span| span.done_us >= us && counts(span.index));
-        first.map_or(NEVER, |span| span.sent_us)
-    }
-
-    fn sent_after(&self, us: u64, run: &Circumstances) -> impl Iterator<Item = usize> {
-        self.0[self.0.partition_point(|span| !run.precedes(us, span.sent_us))..].iter().map(|span| span.index)
     }
 }

@@ -7,15 +7,16 @@
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
+use trellis_api::ErrorCode;
 
-use super::edits::{Edits, Kind};
+use super::edits::{Edits, FOLD_AFTER};
 use super::order::is_excused;
 use super::steps::{Step, Steps};
 use super::timeline::Timeline;
 use super::view::{Contents, Judge, Sight, Sources};
-use crate::Report;
 use crate::circumstances::Circumstances;
-use crate::history::{Answer, Call, SyncLevel, Verdict};
+use crate::history::{Answer, Call, Code, SyncLevel, Verdict};
+use crate::{Promise, Report};
 
 /// Sets of edits, by their index.
 #[derive(Clone)]
@@ -35,7 +36,7 @@ impl Knowledge {
         self.gone.union_with(&other.gone);
     }
 
-    fn meet(mut self, other: Self) -> Self {
+    pub fn meet(mut self, other: Self) -> Self {
         self.arrived.intersect_with(&other.arrived);
         self.gone.intersect_with(&other.gone);
         self
@@ -65,7 +66,7 @@ struct Walk<'a> {
     covered: Vec<Option<Knowledge>>,
     uses_left: Vec<u32>,
     /// What a step showed to the attempt that it answered at first hand.
-    shown_first_hand: BTreeMap<usize, Vec<usize>>,
+    shown_first_hand: BTreeMap<usize, Knowledge>,
 }
 
 pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &mut Report) {
@@ -148,20 +149,38 @@ impl<'a> Walk<'a> {
         let seen = self.judge.examine(&sight, &past, report);
         self.judge.agree(&sight, &seen);
         if let Some(attempt) = step.first_hand {
-            self.shown_first_hand.insert(attempt, seen.shown);
+            let mut shown = if list.is_some() { self.judge.agreed.clone() } else { self.nothing() };
+            shown.arrived.extend(seen.shown);
+            self.shown_first_hand.insert(attempt, shown);
         }
+    }
+
+    /// Only edits that have been summed can make a token too old, and it takes many for that.
+    fn check_edits_since(&self, index: usize, past: &Knowledge, report: &mut Report) {
+        let (attempt, edits) = (self.timeline.attempts[index], &self.judge.edits);
+        let Some(&item) = attempt.call.item().and_then(|name| edits.item_named.get(name)) else {
+            let what = "`token_too_old`, but the item has had no edits";
+            return report.violated(Promise::ErrorsJustified, what, [attempt.clone()]);
+        };
+        // A library sends an older token than its session's.
+        let is_known = |at: usize| past.arrived[at] && !attempt.route.through_library;
+        let in_time = |&&at: &&usize| !self.judge.run.precedes(attempt.answered_us, edits.all[at].sent_us);
+        let copies = |&at: &usize| edits.all[at].attempts.len() - usize::from(is_known(at));
+        let since: usize = edits.items[item].edits.iter().filter(in_time).map(copies).sum();
+        report.demand(Promise::ErrorsJustified, since > FOLD_AFTER, || {
+            (format!("`token_too_old`, but the item has had at most {since} edits since"), [attempt])
+        });
     }
 
     fn visit_attempt(&mut self, index: usize, position: u64, report: &mut Report) {
         let attempt = self.timeline.attempts[index];
         let mut past = self.past_of(index);
         if let Some(edit) = self.judge.edits.of_attempt[index] {
-            if self.judge.edits.all[edit].kind != Kind::Amount {
-                self.judge.learn_what_it_takes(edit, &past);
-            }
-            past.arrived.insert(edit);
+            self.judge.make(edit, &mut past);
+        } else if attempt.answer == Answer::Error(Code(ErrorCode::TokenTooOld)) {
+            self.check_edits_since(index, &past, report);
         } else if let Some(shown) = self.shown_first_hand.remove(&index) {
-            past.arrived.extend(shown);
+            past.join(&shown);
         } else if let Some(list) = attempt.answer.list().filter(|list| list.position == position) {
             let sources = match attempt.call {
                 _ if attempt.is_final => Sources::Everything,
@@ -183,8 +202,10 @@ impl<'a> Walk<'a> {
             let heeds_token = !attempt.call.is_ordered() && !is_excused(attempt, self.judge.run);
             let nothing = (!heeds_token).then(|| self.nothing());
             let seen = self.judge.examine(&sight, nothing.as_ref().unwrap_or(&past), report);
-            past.arrived.extend(seen.shown);
-            past.gone.union_with(&seen.state.gone);
+            if attempt.call == Call::Read && !attempt.is_final {
+                self.judge.note_spread(attempt, &seen.shown);
+            }
+            past.join(&seen.state);
         }
         if self.uses_left[index] > 0 {
             self.covered[index] = Some(past);

@@ -57,6 +57,8 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
     }
 
     let mut ledger = Ledger::default();
+    // Of the operations and ordered reads so far, the one that was sent last. Every later position was taken after that.
+    let mut last_sent: Option<(u64, &Attempt)> = None;
     for (position, page) in pages {
         let (witness, round, before) = match (page.step, page.lists.first()) {
             (Some(step), _) => {
@@ -69,6 +71,30 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
             steps.in_doubt.partition_point(|it| !run.precedes(witness.answered_us, it.sent_us));
         let in_doubt = &steps.in_doubt[..sent_in_time];
         let gap = before.saturating_sub(ledger.position);
+        if let Some((since_us, later)) = last_sent {
+            let expiry = |it: &Attempt| {
+                steps.expired.get(it.id.as_str()).copied().filter(|it| run.precedes(it.answered_us, since_us))
+            };
+            let mut too_late: Vec<_> =
+                in_doubt.iter().filter(|_| gap > 0).filter_map(|it| expiry(it)).collect();
+            if gap <= (in_doubt.len() - too_late.len()) as u64 {
+                too_late.clear();
+            }
+            too_late.extend(page.step.and_then(|_| expiry(witness)));
+            if let Some(&expired) = too_late.first() {
+                let proof = [expired, later, witness].map(Attempt::clone);
+                report.violated(
+                    Promise::RefusedMeansNever,
+                    "an operation ran after it got `id_expired`",
+                    proof,
+                );
+            }
+        }
+        let ordered_reads = page.lists.iter().filter(|(read, _)| read.call == Call::OrderedRead);
+        let sent = ordered_reads
+            .map(|&(read, _)| (read.sent_us, read))
+            .chain(page.step.map(|step| (step.sent_us, witness)));
+        last_sent = sent.chain(last_sent).max_by_key(|&(sent_us, _)| sent_us);
         ledger.account_for(gap, in_doubt, witness, timeline, report);
         ledger.cross(gap, round, in_doubt, witness, report);
         if let Some(step) = page.step {

@@ -3,8 +3,11 @@
 
 mod answers;
 mod blame;
+mod causality;
 mod cuts;
+mod decreases;
 mod edits;
+mod emptiness;
 mod finals;
 mod knowledge;
 mod ledger;
@@ -34,6 +37,7 @@ pub fn check(attempts: Vec<&Attempt>, run: &Circumstances, report: &mut Report, 
     waits::count(&timeline, run, &mut report.waits);
     ledger::check(&timeline, &steps, run, report);
     knowledge::check(&timeline, &steps, run, report);
+    emptiness::check(&timeline, run, report);
     finals::check(&timeline, report);
     stamps.extend(
         steps

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use smallvec::SmallVec;
+use trellis_api::ErrorCode;
 
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Answer, Attempt, Call, Outcome};
+use crate::history::{Answer, Attempt, Call, Code, Outcome};
 use crate::{Promise, Report};
 
 pub struct Steps<'a> {
@@ -15,6 +16,8 @@ pub struct Steps<'a> {
     pub taken: BTreeMap<u64, Step<'a>>,
     /// Those that may or may not have taken effect, in the order of their sending.
     pub in_doubt: Vec<&'a Attempt>,
+    /// The first `id_expired` for each id that got one. What has not run by then never may.
+    pub expired: BTreeMap<&'a str, &'a Attempt>,
 }
 
 pub struct Step<'a> {
@@ -37,7 +40,7 @@ impl<'a> Steps<'a> {
             |attempt: &Attempt| attempt.call.is_ordered() || attempt.call == Call::GetOutcome;
         let mut ordered: Vec<_> = (0..attempts.len()).filter(|&at| concerns_order(attempts[at])).collect();
         ordered.sort_by_key(|&at| &attempts[at].id);
-        let mut steps = Self { taken: BTreeMap::new(), in_doubt: Vec::new() };
+        let mut steps = Self { taken: BTreeMap::new(), in_doubt: Vec::new(), expired: BTreeMap::new() };
         let same_id = |&a: &usize, &b: &usize| !attempts[a].id.is_empty() && attempts[a].id == attempts[b].id;
         for under_id in ordered.chunk_by(same_id) {
             steps.add(under_id, attempts, run, report);
@@ -55,7 +58,13 @@ impl<'a> Steps<'a> {
         report: &mut Report,
     ) {
         let requests = || under_id.iter().copied().filter(|&at| attempts[at].call.is_ordered());
-        let unrefused = || requests().filter(|&at| !attempts[at].answer.is_refusal());
+        let is_expired = |it: &&Attempt| it.answer == Answer::Error(Code(ErrorCode::IdExpired));
+        let expired = under_id.iter().map(|&at| attempts[at]).find(is_expired).filter(|it| !it.id.is_empty());
+        self.expired.extend(expired.map(|it| (it.id.as_str(), it)));
+        let is_too_late =
+            |it: &Attempt| expired.is_some_and(|expired| run.precedes(expired.answered_us, it.sent_us));
+        let unrefused =
+            || requests().filter(|&at| !attempts[at].answer.is_refusal() && !is_too_late(attempts[at]));
         let mut answers = under_id.iter().filter_map(|&at| Some((at, attempts[at].answer.outcome()?)));
         let Some((answer, outcome)) = answers.next() else {
             let mut in_doubt: Vec<_> = unrefused().map(|at| attempts[at]).collect();

@@ -10,12 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixedbitset::FixedBitSet;
 
 use super::blame::blame;
+use super::causality::Causality;
+use super::decreases::Ties;
 use super::edits::{Ack, Edit, Edits, Kind};
 use super::knowledge::Knowledge;
 use super::quantity::{Part, Role, explain};
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::Text;
+use crate::history::{Attempt, Text};
 use crate::{Promise, Report};
 
 /// One wrong answer makes many more look wrong, so a list's items are judged only this far.
@@ -53,7 +55,7 @@ pub enum Contents<'a> {
 /// What a sight turned out to hold.
 pub struct Seen {
     pub state: Knowledge,
-    /// The edits that surely count in a quantity shown.
+    /// The edits that surely count in a quantity shown, or in hiding an item.
     pub shown: Vec<usize>,
 }
 
@@ -61,6 +63,7 @@ pub struct Judge<'a> {
     pub timeline: &'a Timeline<'a>,
     pub edits: Edits<'a>,
     pub run: &'a Circumstances,
+    causality: Causality<'a>,
     /// As of the position that has been reached.
     pub agreed: Knowledge,
     /// For each edit, the answers of the steps that first saw it, saw it gone, and bought it.
@@ -68,6 +71,8 @@ pub struct Judge<'a> {
     round: u64,
     maybe_bought: FixedBitSet,
     takes_known: FixedBitSet,
+    /// The edits that a replica has shown which did not take them, and did not lose its disk afterwards.
+    spread: FixedBitSet,
     violations: u32,
 }
 
@@ -80,10 +85,11 @@ pub struct Witnesses {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(timeline: &'a Timeline<'a>, edits: Edits<'a>, run: &'a Circumstances) -> Self {
+    pub fn new(timeline: &'a Timeline<'a>, mut edits: Edits<'a>, run: &'a Circumstances) -> Self {
         let count = edits.all.len();
         Self {
             timeline,
+            causality: Causality::new(&mut edits, timeline, run),
             edits,
             run,
             agreed: Knowledge::none(count),
@@ -91,23 +97,30 @@ impl<'a> Judge<'a> {
             round: 0,
             maybe_bought: FixedBitSet::with_capacity(count),
             takes_known: FixedBitSet::with_capacity(count),
+            spread: FixedBitSet::with_capacity(count),
             violations: 0,
         }
     }
 
-    /// A set or remove takes every edit of its item that its session knew.
-    pub fn learn_what_it_takes(&mut self, taker: usize, past: &Knowledge) {
-        let Edits { all, items, .. } = &mut self.edits;
-        if !self.takes_known.put(taker) && all[taker].has_one_past {
-            let is_taken = |&index: &usize| {
-                past.arrived[index]
-                    && !self.agreed.gone[index]
-                    && index != taker
-                    && all[index].copies == 1
-                    && all[index].kind != Kind::Remove
+    /// Takes note of what a session knew when it sent an edit, and adds the edit to that.
+    pub fn make(&mut self, edit: usize, past: &mut Knowledge) {
+        if let Some(taken) = self.causality.learn_past(edit, past, &mut self.edits) {
+            self.takes_known.insert(edit);
+            past.gone.extend(taken.into_iter().chain(self.edits.all[edit].takes.iter().copied()));
+        }
+        past.arrived.insert(edit);
+    }
+
+    /// What a second replica has shown is safe from the loss of the first, and from damage to both.
+    pub fn note_spread(&mut self, read: &Attempt, shown: &[usize]) {
+        if !read.route.passed_on && !self.run.may_lose_disk(read) {
+            let is_elsewhere = |&at: &usize| {
+                let route = &self.timeline.attempts[at].route;
+                !route.passed_on && route.node != read.route.node
             };
-            let taken: Vec<_> = items[all[taker].item].edits.iter().copied().filter(is_taken).collect();
-            all[taker].takes.extend(taken);
+            self.spread.extend(
+                shown.iter().copied().filter(|&at| self.edits.all[at].attempts.iter().all(is_elsewhere)),
+            );
         }
     }
 
@@ -141,7 +154,8 @@ impl<'a> Judge<'a> {
                 let witnesses = &mut self.witnesses[index];
                 witnesses.bought = Some(sight.answer);
                 witnesses.times_bought += 1;
-                self.agreed.gone.set(index, witnesses.times_bought >= self.edits.all[index].copies);
+                let edit = &self.edits.all[index];
+                self.agreed.gone.set(index, edit.counts_once || witnesses.times_bought >= edit.copies);
             }
             self.close_round(sight.round.saturating_add(1), sight.answer);
         }
@@ -152,7 +166,7 @@ impl<'a> Judge<'a> {
         let emptied: Vec<_> = self.agreed.arrived.difference(&self.agreed.gone).collect();
         for index in emptied {
             self.maybe_bought.insert(index);
-            if self.edits.all[index].copies == 1 && self.edits.all[index].kind != Kind::Remove {
+            if self.edits.all[index].counts_once && self.edits.all[index].kind != Kind::Remove {
                 self.agreed.gone.insert(index);
                 self.witnesses[index].gone = Some(witness);
             }
@@ -169,7 +183,10 @@ impl<'a> Judge<'a> {
         };
         for &index in &open {
             let edit = &all[index];
-            if !state.arrived[index] && self.owed_by(sight, edit).is_none() {
+            if !state.arrived[index]
+                && !(at_the_end && self.spread[index])
+                && self.owed_by(sight, edit).is_none()
+            {
                 continue;
             }
             state.arrived.insert(index);
@@ -248,7 +265,7 @@ impl<'a> Judge<'a> {
         is_asked.extend(questions.keys().copied());
         for &index in &open {
             let edit = &all[index];
-            let teaches = seen.state.arrived[index] && (edit.copies == 1 || self.is_safe(sight, index));
+            let teaches = seen.state.arrived[index] && (edit.counts_once || self.is_safe(sight, index));
             if (teaches || (is_receipt && !self.maybe_bought[index])) && !is_asked.put(edit.item) {
                 questions.insert(edit.item, None);
             }
@@ -262,8 +279,10 @@ impl<'a> Judge<'a> {
             let count = rest.partition_point(|&index| self.edits.all[index].item == item);
             let candidates: Vec<_> =
                 rest[..count].iter().map(|&index| (index, self.part(sight, &seen.state, index))).collect();
+            let at_the_end = matches!(sight.sources, Sources::Everything);
+            let ties = self.causality.ties(&rest[..count], &seen.state.arrived, at_the_end, &self.edits);
             rest = &rest[count..];
-            if self.judge_item(sight, quantity, &candidates, seen, report) {
+            if self.judge_item(sight, quantity, &candidates, ties.as_ref(), seen, report) {
                 let certain = candidates.iter().filter(|(_, part)| part.certain);
                 at_stake.extend(certain.map(|&(index, _)| self.promise_to_show(sight, past, index)));
             } else {
@@ -294,23 +313,26 @@ impl<'a> Judge<'a> {
         sight: &Sight,
         quantity: Option<i64>,
         candidates: &[(usize, Part)],
+        ties: Option<&Ties>,
         seen: &mut Seen,
         report: &mut Report,
     ) -> bool {
         let parts: Vec<_> = candidates.iter().map(|&(_, part)| part).collect();
-        let Some(roles) = explain(&parts, quantity) else { return false };
+        let Some(roles) = explain(&parts, ties, quantity) else { return false };
         let with_role = || candidates.iter().map(|&(index, _)| index).zip(roles.iter().copied());
         let counting = || with_role().filter(|&(_, role)| role == Role::Counts).map(|(index, _)| index);
         let replaced = || counting().flat_map(|index| self.edits.all[index].takes.iter().copied());
         if replaced().any(|taken| counting().any(|index| index == taken)) {
             return false;
         }
+        seen.shown.extend(counting());
+        seen.state.arrived.extend(counting());
+        seen.state.gone.extend(replaced());
         if quantity.is_some() {
-            seen.shown.extend(counting());
-            seen.state.arrived.extend(counting());
-            seen.state.gone.extend(replaced());
             let coverage = &mut report.coverage;
-            let exact = with_role().zip(&parts).all(|((_, role), part)| role != Role::Either || part.is_set);
+            let exact = with_role()
+                .zip(&parts)
+                .all(|((_, role), part)| role != Role::Either || part.is_set || part.amount <= 0);
             *(if exact { &mut coverage.quantities_exact } else { &mut coverage.quantities_ambiguous }) += 1;
         }
         for (index, role) in with_role() {
@@ -318,7 +340,7 @@ impl<'a> Judge<'a> {
                 if matches!(sight.contents, Contents::Receipt(_)) {
                     self.maybe_bought.insert(index);
                 }
-            } else if seen.state.arrived[index] && self.edits.all[index].copies == 1 {
+            } else if seen.state.arrived[index] && self.edits.all[index].counts_once {
                 seen.state.gone.insert(index);
             }
         }

@@ -1,5 +1,6 @@
 //! Runs the workload against the reference store, with delays, losses, cuts and lost disks.
 
+mod edits;
 mod store;
 
 use std::cmp::Reverse;
@@ -87,13 +88,13 @@ struct ListRun<'a> {
 impl<'a> ListRun<'a> {
     fn new(run: Run, number: u64, history: &'a mut History) -> Self {
         let name = format!("list-{}-{number}", run.seed);
-        let mix = Mix { shared_name_ms: 100, ..Mix::default() };
+        let mix = Mix { shared_name_ms: 100, ..Mix::full() };
         let session = |seat| Session::new(&name, number * run.sessions + seat, 5, mix.clone(), run.seed);
         Self {
             run,
             number,
             random: SmallRng::seed_from_u64(run.seed << 20 | number),
-            store: Store::new(number, run.mistake),
+            store: Store::new(number, run.mistake, run.seed / 2 % 3),
             sessions: (0..run.sessions).map(session).collect(),
             events: (0..run.sessions as usize)
                 .map(|session| Reverse((1000, Event::Send { session })))
@@ -214,7 +215,7 @@ impl<'a> ListRun<'a> {
     }
 
     fn free_tokens(&mut self) {
-        let recent = self.history.attempts[self.first_attempt..].iter().rev().take(5000);
+        let recent = self.history.attempts[self.first_attempt..].iter().rev().take(10_000);
         let sent_or_given =
             recent.flat_map(|it| [it.token.as_str(), it.answer.token().map_or("", |token| token)]);
         let tokens = sent_or_given.chain(self.sessions.iter().map(Session::token));

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use fixedbitset::FixedBitSet;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use trellis_api::ErrorCode;
 use trellis_check::history::{Answer, Attempt, Call, Code, List, Outcome, Receipt, SyncLevel, Text, Verdict};
+
+use super::edits::{Edits, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mistake {
@@ -30,28 +31,15 @@ pub enum Mistake {
     NeverCatchUp,
     LocalOrderedRead,
     StampByCounter,
-}
-
-/// Edits by number: those that have arrived, and those that are gone.
-#[derive(Clone, Default)]
-struct State {
-    arrived: FixedBitSet,
-    gone: FixedBitSet,
-    position: usize,
-}
-
-impl State {
-    fn join(&mut self, other: &Self) {
-        self.arrived.union_with(&other.arrived);
-        self.gone.union_with(&other.gone);
-        self.position = self.position.max(other.position);
-    }
-}
-
-struct Edit {
-    id: Text,
-    call: Call,
-    takes: Vec<usize>,
+    /// An increase clears what its replica finds at or below zero.
+    IncreaseStartsAfresh,
+    DecreaseOutlivesItem,
+    DecreasesSwallowIncrease,
+    CopyOutlivesEdit,
+    OnlySeenTakesAll,
+    RemoveLeavesLowerNumbers,
+    TokenTooOldAtOnce,
+    MinoritySaysNotFound,
 }
 
 #[derive(Default)]
@@ -60,9 +48,10 @@ pub struct Store {
     /// Which replicas are cut off from the rest.
     pub cut: [bool; 5],
     pub regions: [Text; 5],
-    edits: Vec<Edit>,
-    copies: HashMap<Text, Vec<usize>>,
+    edits: Edits,
     replicas: [State; 5],
+    /// Which replicas are on an empty disk, and have not got the list yet.
+    refilling: [bool; 5],
     agreed: State,
     /// The claims and the round after each position.
     log: Vec<(BTreeMap<Text, Text>, u64)>,
@@ -73,10 +62,16 @@ pub struct Store {
 
 impl Store {
     /// Each store has regions of its own, so that its faults excuse nothing in another.
-    pub fn new(number: u64, mistake: Option<Mistake>) -> Self {
+    pub fn new(number: u64, mistake: Option<Mistake>, leaning: u64) -> Self {
         let regions =
             ["west", "central", "north", "south", "east"].map(|name| format!("{name}-{number}").into());
-        Self { mistake, regions, log: vec![Default::default()], ..Self::default() }
+        Self {
+            mistake,
+            regions,
+            edits: Edits::new(mistake, leaning),
+            log: vec![Default::default()],
+            ..Self::default()
+        }
     }
 
     pub fn serve(&mut self, node: usize, request: &Attempt, stamp: u64, random: &mut SmallRng) -> Answer {
@@ -84,9 +79,22 @@ impl Store {
         for token in request.token.split(',').filter(|token| !token.is_empty()) {
             session.join(&self.tokens[token]);
         }
+        if self.refilling[node] {
+            let source = random.random_range(0..5);
+            if self.cut[source] == self.cut[node] && !self.refilling[source] {
+                let copy = self.replicas[source].clone();
+                self.replicas[node].join(&copy);
+                self.refilling[node] = false;
+            } else if request.call == Call::Read {
+                return Answer::Error(Code(ErrorCode::Behind));
+            }
+        }
         let served = match &request.call {
             call if call.is_edit() => self.edit(node, request, session, random),
             Call::Read => self.read(node, session),
+            Call::GetOutcome if self.cut[node] && self.makes(Mistake::MinoritySaysNotFound) => {
+                Err(ErrorCode::NotFound)
+            }
             _ if self.cut[node]
                 && !self.makes(Mistake::MinorityOrders)
                 && !self.makes(Mistake::RunRefusedClaim) =>
@@ -109,16 +117,16 @@ impl Store {
             let state = self.replicas[from].clone();
             self.replicas[to].join(&state);
         } else if self.replicas[from].arrived.contains(edit) {
-            deliver(&mut self.replicas[to], edit, &self.edits);
+            self.edits.deliver(&mut self.replicas[to], edit);
         }
     }
 
     pub fn wipe(&mut self, node: usize) {
-        self.replicas[node] = State::default();
+        (self.replicas[node], self.refilling[node]) = (State::default(), true);
     }
 
     pub fn heal(&mut self) {
-        self.cut = [false; 5];
+        (self.cut, self.refilling) = Default::default();
         let everything = self.within_reach(0);
         let caught_up = if self.makes(Mistake::NeverCatchUp) { 4 } else { 5 };
         self.replicas[..caught_up].fill(everything);
@@ -144,38 +152,35 @@ impl Store {
         if refuses && !self.makes(Mistake::KeepRefusedEdit) {
             return Err(ErrorCode::Overloaded);
         }
-        let replica = &self.replicas[node];
-        let mut known = self.copies.get(&request.id).into_iter().flatten().copied();
-        let known = known.find(|&copy| replica.arrived.contains(copy) && !self.makes(Mistake::ForgetEditId));
-        let edit = known.unwrap_or(self.edits.len());
-        if known.is_none() {
-            let mut seen = replica.clone();
-            let item = request.call.item().expect("an edit has an item");
-            let takes_all = matches!(request.call, Call::Set { .. } | Call::Remove { .. });
-            if takes_all && !self.makes(Mistake::RemoveIgnoresSession) {
-                seen.join(&session);
-            }
-            if takes_all && self.makes(Mistake::RemoveTakesUnseenEdits) {
-                self.replicas.iter().for_each(|other| seen.join(other));
-            }
-            let starts_afresh = takes_all || !self.items(replica).contains_key(item);
-            let live = seen.arrived.difference(&seen.gone).filter(|_| starts_afresh);
-            let mut takes: Vec<_> =
-                live.filter(|&other| self.edits[other].call.item() == Some(item)).collect();
-            if takes_all && !self.makes(Mistake::RemoveIgnoresSession) {
-                takes.extend(
-                    session.arrived.ones().filter(|&other| self.edits[other].call.item() == Some(item)),
-                );
-            }
-            self.edits.push(Edit { id: request.id.clone(), call: request.call.clone(), takes });
-            self.copies.entry(request.id.clone()).or_default().push(edit);
-            if self.makes(Mistake::EditEndsClaim) && takes_all {
-                self.log[self.agreed.position].0.remove(item);
-            }
+        let only_seen =
+            request.only_seen || (self.refilling[node] && !matches!(request.call, Call::Change { .. }));
+        if request.only_seen
+            && self.makes(Mistake::TokenTooOldAtOnce)
+            && session.position < self.agreed.position
+        {
+            return Err(ErrorCode::TokenTooOld);
         }
+        let edit = match self.edits.known_copy(request, &self.replicas[node])? {
+            Some(known) => known,
+            None => {
+                let takes_all = matches!(request.call, Call::Set { .. } | Call::Remove { .. });
+                let mut replica = self.replicas[node].clone();
+                if takes_all && self.makes(Mistake::RemoveTakesUnseenEdits) {
+                    self.replicas.iter().for_each(|other| replica.join(other));
+                }
+                if takes_all && self.makes(Mistake::EditEndsClaim) {
+                    self.log[self.agreed.position]
+                        .0
+                        .remove(request.call.item().expect("an edit has an item"));
+                }
+                let ignores_session = takes_all && self.makes(Mistake::RemoveIgnoresSession);
+                let token = if ignores_session { State::default() } else { session.clone() };
+                self.edits.make(request, replica, token, only_seen)
+            }
+        };
         if !(self.makes(Mistake::AnswerBeforeSync) && random.random_bool(0.05)) {
-            deliver(&mut self.replicas[node], edit, &self.edits);
-            deliver(&mut session, edit, &self.edits);
+            self.edits.deliver(&mut self.replicas[node], edit);
+            self.edits.deliver(&mut session, edit);
         }
         if refuses { Err(ErrorCode::Overloaded) } else { Ok(Answer::Edited { token: self.token(session) }) }
     }
@@ -233,7 +238,8 @@ impl Store {
         let mut outcome = Box::new(self.outcomes[&request.id].clone());
         if is_repeat && self.makes(Mistake::RecomputeOutcome) {
             outcome.stamp = format!("{stamp:016}").into();
-            let quantity = request.call.item().and_then(|item| self.items(&self.agreed).get(item).copied());
+            let quantity =
+                request.call.item().and_then(|item| self.edits.items(&self.agreed).get(item).copied());
             outcome.quantity = outcome.quantity.and(quantity).or(outcome.quantity);
         }
         session.join(&self.agreed);
@@ -303,8 +309,7 @@ impl Store {
                 outcome.receipt = Some(Receipt { items, claims: std::mem::take(&mut claims) });
                 let spared =
                     self.agreed.arrived.maximum().filter(|_| self.makes(Mistake::ReceiptLeavesItems));
-                self.agreed.gone.union_with(&self.agreed.arrived);
-                spared.into_iter().for_each(|edit| self.agreed.gone.remove(edit));
+                self.edits.buy(&mut self.agreed, spared);
             }
             _ => {}
         }
@@ -327,24 +332,7 @@ impl Store {
 
     fn list(&self, state: &State) -> List {
         let (claims, round) = self.log[state.position].clone();
-        List { items: self.items(state), claims, round, position: state.position as u64 }
-    }
-
-    fn items(&self, state: &State) -> BTreeMap<Text, i64> {
-        let mut counted = BTreeSet::new();
-        let mut totals = BTreeMap::<&Text, (i64, i64)>::new();
-        for edit in state.arrived.difference(&state.gone).map(|edit| &self.edits[edit]) {
-            let (set, sum) = totals.entry(edit.call.item().expect("an edit has an item")).or_default();
-            match edit.call {
-                _ if !counted.insert(&edit.id) && !self.makes(Mistake::ForgetEditId) => {}
-                Call::Add { quantity: amount, .. } | Call::Change { by: amount, .. } => *sum += amount,
-                Call::Set { quantity, .. } => *set = quantity.max(*set),
-                _ if self.makes(Mistake::RemoveTakesLaterEdits) => *sum = i64::MIN / 1024,
-                _ => {}
-            }
-        }
-        let quantities = totals.into_iter().map(|(item, (set, sum))| (item.clone(), set + sum));
-        quantities.filter(|(_, quantity)| *quantity > 0).collect()
+        List { items: self.edits.items(state), claims, round, position: state.position as u64 }
     }
 
     fn token(&mut self, covered: State) -> Text {
@@ -353,9 +341,4 @@ impl Store {
         self.tokens.insert(token.clone(), covered);
         token
     }
-}
-
-fn deliver(state: &mut State, edit: usize, edits: &[Edit]) {
-    state.arrived.grow_and_insert(edit);
-    edits[edit].takes.iter().for_each(|&taken| state.gone.grow_and_insert(taken));
 }

@@ -74,32 +74,6 @@ fn an_edit_ends_in_one_receipt_or_in_the_next_round() {
 }
 
 #[test]
-fn a_decrease_counts_unless_an_add_may_have_cleared_it() {
-    judge(
-        &format!("{MILK}\nann west change milk -1 -> ok"),
-        &[
-            ("final -> milk=4", None),
-            ("final -> milk=5", Some(EditsSurvive)),
-            ("bob east add milk 10 -> ok; final -> milk=15", None),
-            ("bob east add milk 10 -> ok; final -> milk=10", Some(EditsSurvive)),
-        ],
-    );
-}
-
-#[test]
-fn an_increase_at_a_replica_that_is_behind_may_clear_a_decrease() {
-    judge(
-        &format!("{MILK}\nbob east change milk -3 -> ok\nbob east change milk 7 -> ok"),
-        &[
-            ("final -> milk=9", None),
-            ("final -> milk=12", None),
-            ("final -> milk=7", Some(EditsSurvive)),
-            ("final -> milk=2", Some(EditsSurvive)),
-        ],
-    );
-}
-
-#[test]
 fn a_read_shows_its_token_and_its_own_replica() {
     judge(
         MILK,
@@ -112,32 +86,6 @@ fn a_read_shows_its_token_and_its_own_replica() {
             ("bob west read -> unverified", Some(EditsSurvive)),
             ("away west; ann west read -> unverified", None),
             ("away west; ann west read ->", Some(ReadsCoverToken)),
-        ],
-    );
-}
-
-#[test]
-fn a_retried_edit_counts_once_within_the_stated_exceptions() {
-    judge(
-        "ann west add milk 5 #x -> ok",
-        &[
-            ("ann east add milk 5 #x -> ok; final -> milk=5", None),
-            ("ann east add milk 5 #x -> ok; final -> milk=10", Some(EditsCountOnce)),
-            ("wait 61; ann west add milk 5 #x -> ok; final -> milk=10", None),
-            ("bob west checkout 0 -> won milk=5; ann east add milk 5 #x -> ok; final -> milk=5", None),
-            ("bob west checkout 0 -> won milk=5; ann east add milk 5 #x -> ok; final ->", None),
-            (
-                "bob west checkout 0 -> won milk=5; ann west add milk 5 #x -> ok; final -> milk=5",
-                Some(EditsCountOnce),
-            ),
-            (
-                "bob west remove milk #r -> ok; cat west add milk 1 -> ok; bob east remove milk #r -> ok; final ->",
-                None,
-            ),
-            (
-                "bob west remove milk #r -> ok; cat west add milk 1 -> ok; bob west remove milk #r -> ok; final ->",
-                Some(EditsSurvive),
-            ),
         ],
     );
 }

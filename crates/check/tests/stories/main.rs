@@ -1,8 +1,11 @@
 //! For each promise, short histories that keep it and break it.
 
+mod disks;
 mod edits;
 mod library;
 mod ordered;
+mod quantities;
+mod repeats;
 mod script;
 
 use trellis_check::{Promise, Waits, check};
@@ -69,4 +72,12 @@ fn late_answers_are_counted_but_break_nothing() {
     let report = check(&history);
     assert!(report.is_clean());
     assert_eq!(report.waits, Waits { answered_too_late: 1, asked_of_a_minority: 2, not_refused_in_time: 1 });
+}
+
+#[test]
+fn no_clock_excuses_an_id_that_expires_young() {
+    let mut history =
+        script::history("ann west claim a #x -> absent\nwait 60\nann west claim a #x -> id_expired");
+    history.setup.node_clocks_skewed = true;
+    assert_eq!(check(&history).broken(), [Promise::ErrorsJustified]);
 }

@@ -82,7 +82,10 @@ fn a_repeated_operation_runs_once_and_keeps_its_outcome() {
             ("ann east claim milk #x -> id_reused", Some(ErrorsJustified)),
             ("ann east claim milk #x -> id_expired", Some(ErrorsJustified)),
             ("wait 3600; ann east claim milk #x -> id_expired", None),
-            ("bob east outcome #x -> not_found", None),
+            ("& bob east outcome #x -> not_found", None),
+            ("bob east outcome #y -> not_found", None),
+            ("bob east outcome #x -> not_found", Some(ErrorsJustified)),
+            ("wait 3000; ann east claim milk #x -> id_expired", Some(ErrorsJustified)),
             ("ann east outcome #x -> not_found", Some(ErrorsJustified)),
             ("final -> milk=5 @0", Some(OutcomesNeverChange)),
         ],
@@ -190,6 +193,49 @@ fn a_majority_owns_up_to_what_it_cannot_have_heard() {
             ("bob east claim a -> absent", Some(UnheardIsTrue)),
             ("bob east claim a sync=all -> absent", Some(UnheardIsTrue)),
             ("bob east ordered-read -> unheard=north", Some(UnheardIsTrue)),
+        ],
+    );
+}
+
+#[test]
+fn only_a_majority_can_say_that_an_id_has_not_run() {
+    judge(
+        "ann west claim a #x -> unknown\nwait 3600\ncut west",
+        &[
+            ("ann west outcome #x -> no_majority; ann east outcome #x -> not_found", None),
+            ("ann east claim a #x -> id_expired", None),
+            ("ann west outcome #x -> not_found", Some(MinorityRefuses)),
+            ("ann west claim a #x -> id_expired", Some(MinorityRefuses)),
+        ],
+    );
+}
+
+#[test]
+fn what_has_not_run_when_its_id_expires_never_does() {
+    judge(
+        "ann west claim a #x -> unknown\nwait 3600\nann east claim a #x -> id_expired",
+        &[
+            ("bob east claim a -> absent @2", None),
+            ("bob east claim a -> absent @2; ann west outcome #x -> absent @1", None),
+            ("bob east claim a -> absent @1; ann west outcome #x -> absent @2", Some(RefusedMeansNever)),
+            ("bob east claim a -> absent @1; bob east claim a -> absent @3", Some(RefusedMeansNever)),
+            ("bob east ordered-read -> @0; final -> @1", Some(RefusedMeansNever)),
+        ],
+    );
+    judge(
+        "ann west claim a #x -> no_majority\nwait 3600\nann east claim a #x -> id_expired",
+        &[("ann west claim a #x -> absent", Some(RefusedMeansNever))],
+    );
+}
+
+#[test]
+fn a_healthy_cluster_has_a_majority() {
+    judge(
+        "healthy",
+        &[
+            ("ann west claim a -> unknown; ann west claim a -> overloaded", None),
+            ("wait 2; ann west claim a -> no_majority", None),
+            ("ann west claim a -> no_majority", Some(ErrorsJustified)),
         ],
     );
 }

@@ -1,11 +1,14 @@
 //! Histories written as scripts, one attempt to a line, each sent after the one before was answered:
 //!
-//!     SESSION REGION CALL… [#ID] [sync=LEVEL] -> ANSWER… [@POSITION]
+//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [token=shown|none] [sync=LEVEL] -> ANSWER… [@POSITION]
 //!
-//! A session sends its latest token. A line that starts with `&` overlaps the one before it.
+//! A session sends its latest token, or that of its last read, or none. With a number it is the writer, and sends
+//! no id unless one is given. A line that starts with `&` overlaps the one before it.
 //! Lists are written `milk=5 milk:ann round=1`. An outcome takes the next position and a read
-//! shows the last one, unless `@` says otherwise. `wipe REGION`, `away REGION`, `cut REGION` and
-//! `stop REGION` (for a second) and `wait SECONDS` stand on lines of their own, and `final -> LIST` is a final read.
+//! shows the last one, unless `@` says otherwise. `final [REGION] -> LIST` is a final read.
+//!
+//! `wipe`, `away`, `damage` and `refilled`, each with a region, and `wait SECONDS` stand on lines of their own.
+//! So do `cut REGION`, `stop REGION` and `healthy`, which last for a second.
 
 use std::collections::HashMap;
 
@@ -19,6 +22,7 @@ struct Script {
     position: u64,
     round: u64,
     tokens: HashMap<String, Text>,
+    shown_tokens: HashMap<String, Text>,
 }
 
 pub fn history(script: &str) -> History {
@@ -39,14 +43,18 @@ impl Script {
         self.now_us += if overlaps { 1 } else { 100 };
         let (request, answer) = line.trim_start_matches('&').split_once("->").unwrap_or((line, ""));
         let mut words: Vec<_> = request.split_whitespace().collect();
-        let id = option(&mut words, "#").map_or(format!("op{}", self.now_us), String::from).into();
+        let number = option(&mut words, "n=").map(|number| number.parse().unwrap());
+        let made_id = if number.is_some() { String::new() } else { format!("op{}", self.now_us) };
+        let id = option(&mut words, "#").map_or(made_id, String::from).into();
+        let (only_seen, which_token) =
+            (option(&mut words, "only_seen").is_some(), option(&mut words, "token="));
         let list = option(&mut words, "list=").unwrap_or("home").into();
         let sync = match option(&mut words, "sync=") {
             Some("all") => SyncLevel::All,
             Some("session") => SyncLevel::Session,
             _ => SyncLevel::Reachable,
         };
-        let (at_us, is_final) = (self.now_us, words == ["final"]);
+        let (at_us, is_final) = (self.now_us, words[0] == "final");
         let (session, region, call) = match words[..] {
             ["wait", seconds] => return self.now_us += seconds.parse::<u64>().unwrap() * 1_000_000,
             ["wipe", node] => {
@@ -54,6 +62,13 @@ impl Script {
             }
             ["away", node] => {
                 return self.history.push(Fault::DiskAway { node: node.into(), since_us: 0, at_us });
+            }
+            ["damage", node] => {
+                return self.history.push(Fault::DiskDamaged { node: node.into(), since_us: 0, at_us });
+            }
+            ["refilled", node] => return self.history.push(Fault::Refilled { node: node.into(), at_us }),
+            ["healthy"] => {
+                return self.history.push(Fault::Healthy { since_us: at_us, until_us: at_us + 1_000_000 });
             }
             ["stop", node] => {
                 let (node, until_us) = (node.into(), at_us + 1_000_000);
@@ -65,14 +80,20 @@ impl Script {
                 return self.history.push(Fault::Cut { sides, since_us: at_us, until_us: at_us + 1_000_000 });
             }
             ["final"] => ("", "west", Call::Read),
+            ["final", region] => ("", region, Call::Read),
             [session, region, ref call @ ..] => (session, region, parse_call(session.into(), call, sync)),
             _ => panic!("cannot read `{line}`"),
         };
         let answer = self.answer(session, &call, answer.split_whitespace().collect());
-        let token = self.tokens.get(session).cloned().unwrap_or_default();
+        let tokens = if which_token == Some("shown") { &self.shown_tokens } else { &self.tokens };
+        let token = tokens.get(session).filter(|_| which_token != Some("none")).cloned().unwrap_or_default();
         if let Some(token) = answer.token().filter(|_| !is_final) {
             self.tokens.insert(session.into(), token.clone());
+            if answer.list().is_some() {
+                self.shown_tokens.insert(session.into(), token.clone());
+            }
         }
+        let numbered = number.map(|number| Numbered { writer: session.into(), number });
         let session = session.bytes().map(u64::from).sum();
         let route = Route { session, node: region.into(), region: region.into(), ..Route::default() };
         let id = if matches!(call, Call::Read | Call::OrderedRead) { Text::default() } else { id };
@@ -84,8 +105,8 @@ impl Script {
             id,
             token,
             call,
-            numbered: None,
-            only_seen: false,
+            numbered,
+            only_seen,
             answer,
             is_final,
         });

@@ -80,6 +80,8 @@ struct OpenRequest {
     amount: i64,
     /// When it was sent, its node was not refilling an empty disk.
     had_list: bool,
+    /// Its node was a replica of the list then.
+    was_seated: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -283,9 +285,19 @@ impl World {
             asker != Asker::Examiner && self.shape.faults.contains(&Kind::Reorder) && self.dice.chance(0.03);
         let delay = if is_late { self.dice.span(ms(10), ms(3000)) } else { Duration::from_micros(20) };
         self.plan(node, delay, Step::Input(Input::Request(request.clone())));
+        let was_seated = self.is_replica(node, request.shard);
         let had_list = self.has_every_list(node, request.shard);
-        let open =
-            OpenRequest { node, request, sent, arrives: sent + delay, asker, attempt, amount, had_list };
+        let open = OpenRequest {
+            node,
+            request,
+            sent,
+            arrives: sent + delay,
+            asker,
+            attempt,
+            amount,
+            had_list,
+            was_seated,
+        };
         self.clients.open.insert(ticket.0, open);
         if !self.is_running(node) {
             self.abandon_requests_at(node);
@@ -344,10 +356,13 @@ impl World {
         let (now, Request { ticket, key, action, .. }) = (self.now(), &open.request);
         let (replica, mut translated) = (self.name_replica(open.node, open.request.shard), None);
         let has_list = open.had_list && self.has_every_list(open.node, open.request.shard);
+        let is_replica = open.was_seated && self.is_replica(open.node, open.request.shard);
         if let Some(attempt) = open.attempt.map(|index| &mut self.history.attempts[index]) {
             let unreadable = |_| Failure::new("a list's bytes are malformed", format!("{answer:?}"));
             let said = translated.insert(api_answer(key, &attempt.id, &answer).map_err(unreadable)?);
             (attempt.route.node, attempt.route.has_list) = (replica, Some(has_list));
+            // Here nothing is passed on. A node that would have to says `no_replica`, and no other node may.
+            attempt.route.passed_on = !is_replica && matches!(answer, Answer::Refused(Refusal::NotHere));
             *attempt = attempt.clone().answered(now.as_micros() as u64, said);
         } else if let Some(books) = self.clients.books.get_mut(key) {
             books.enter(

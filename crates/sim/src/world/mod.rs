@@ -144,7 +144,7 @@ impl World {
         let setup = Setup {
             edit_memory_us: Some(shape.edit_id_life.min(ms(60_000)).as_micros() as u64),
             outcome_memory_us: Some(shape.outcome_life.as_micros() as u64),
-            no_replica_excused: shape.nodes_per_region > 1,
+            old_edits: trellis_check::workload::is_for_old_edits(),
             ..Setup::default()
         };
         Self {

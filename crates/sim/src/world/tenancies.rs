@@ -40,6 +40,16 @@ impl World {
         self.tenancies.heirs = heirs;
     }
 
+    /// Whether the node has a seat in the shard and knows it. A new tenant passes requests on until it is settled.
+    pub fn is_replica(&self, node: NodeId, shard: ShardId) -> bool {
+        let since =
+            |tenants: &[Tenant]| tenants.iter().find(|tenant| tenant.node == node).map(|tenant| tenant.since);
+        let believed = self.machine(node).process().and_then(|process| since(process.map.tenants(shard)));
+        believed.is_some()
+            && believed == since(self.map.tenants(shard))
+            && !self.tenancies.heirs.contains(&(node, shard))
+    }
+
     /// A new tenant is like a node with an old disk until it is settled.
     pub(super) fn has_unsettled_heir_besides(&self, node: NodeId) -> bool {
         self.tenancies.heirs.iter().any(|(heir, _)| *heir != node)

@@ -1,0 +1,57 @@
+//! What an empty or damaged disk excuses, and what it does not.
+
+use trellis_check::Promise::*;
+
+use crate::judge;
+
+const MILK: &str = "ann west add milk 5 -> ok";
+
+#[test]
+fn a_refilling_node_may_be_without_the_list() {
+    judge(
+        "wipe east\nann east add milk 5 -> ok",
+        &[
+            ("bob east read -> behind", None),
+            ("bob east remove milk -> ok; final -> milk=5", None),
+            ("ann east remove milk -> ok; final -> milk=5", Some(RemovalsHold)),
+            ("bob west read -> behind", Some(ErrorsJustified)),
+            ("bob east remove milk -> behind", Some(ErrorsJustified)),
+            ("refilled east; bob east read -> behind", Some(ErrorsJustified)),
+            ("refilled east; bob east add eggs 1 -> no_replica", Some(ErrorsJustified)),
+            ("refilled east; bob east remove milk -> ok; final -> milk=5", Some(RemovalsHold)),
+        ],
+    );
+}
+
+#[test]
+fn damage_excuses_only_edits_that_no_other_replica_had() {
+    judge(
+        MILK,
+        &[
+            ("damage west; final ->", None),
+            ("damage east; final ->", Some(EditsSurvive)),
+            ("bob east read -> milk=5; damage west; final ->", Some(EditsSurvive)),
+            ("bob east read -> milk=5; damage west; damage east; final ->", Some(EditsSurvive)),
+            ("bob east read -> milk=5; wipe west; final ->", Some(EditsSurvive)),
+            ("bob east read -> milk=5; wipe west; wipe east; final ->", None),
+        ],
+    );
+}
+
+#[test]
+fn a_list_that_every_replica_had_never_shows_as_untouched() {
+    for harm in ["damage", "wipe"] {
+        let finals = "final west -> milk=5; final east -> milk=5";
+        judge(
+            &format!("{MILK}\nann west read -> milk=5"),
+            &[
+                (&format!("{harm} west; cat west read ->; {finals}"), None),
+                (&format!("bob east read -> milk=5; {harm} west; cat west read -> behind; {finals}"), None),
+                (
+                    &format!("bob east read -> milk=5; {harm} west; cat west read ->; {finals}"),
+                    Some(EditsSurvive),
+                ),
+            ],
+        );
+    }
+}
