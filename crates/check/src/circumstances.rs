@@ -183,9 +183,11 @@ impl Circumstances {
                 && !self.precedes(attempt.answered_us, disk.at_us)
                 && !self.precedes(disk.refilled_us, attempt.sent_us)
         };
-        let by_faults =
-            || (attempt.route.passed_on && self.shards_move) || self.disks_behind(attempt).any(is_refilling);
-        attempt.route.has_list.map_or_else(by_faults, |has_list| !has_list)
+        let mut refills = self.disks_behind(attempt).filter(|disk| is_refilling(disk));
+        match attempt.route.has_list {
+            Some(has_list) => !has_list || refills.any(|disk| disk.kind == Harm::Damaged),
+            None => (attempt.route.passed_on && self.shards_move) || refills.next().is_some(),
+        }
     }
 
     pub fn may_lack_replica(&self, attempt: &Attempt) -> bool {

@@ -183,10 +183,8 @@ impl<'a> Judge<'a> {
         };
         for &index in &open {
             let edit = &all[index];
-            if !state.arrived[index]
-                && !(at_the_end && self.spread[index])
-                && self.owed_by(sight, edit).is_none()
-            {
+            let has_arrived = state.arrived[index] || (at_the_end && self.spread[index]);
+            if !has_arrived && self.owed_by(sight, edit).is_none() {
                 continue;
             }
             state.arrived.insert(index);

@@ -210,7 +210,6 @@ impl World {
                 ..Machine::new(self.dice.number(), intent, folder, self.map.clone())
             });
             self.shape.joined.push(seat.index());
-            self.history.setup.no_replica_excused = true;
         }
     }
 
