@@ -56,7 +56,7 @@ impl Feature {
             Self::Ageing => 0.02,
             Self::Rot => 0.0,
             Self::Holes => 0.0,
-            Self::Operator => 0.0,
+            Self::Operator => 0.1,
             Self::Backups => 0.0,
         }
     }

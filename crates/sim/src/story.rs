@@ -26,6 +26,7 @@
 //! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch NODE` | the map's other changes; the operator's word for a disk |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
+//! | `backup` | takes one, which must have all that was acknowledged |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
@@ -221,6 +222,14 @@ impl Teller {
             ["election"] => {
                 let old = self.world.leader_of(ShardId(0));
                 return self.await_leader(|node| Some(node) != old, ms(10_000));
+            }
+            ["backup"] => {
+                demand!(
+                    self.world.back_up()?.is_some(),
+                    "the story went otherwise",
+                    "the backup is not whole"
+                );
+                return Ok(());
             }
             ["rest"] => return self.world.demand_rest(),
             ["heal"] => return self.world.heal().and_then(|()| self.pass_everything()),

@@ -30,40 +30,53 @@ use crate::{Frontier, ShardId, wire};
 pub struct Reach {
     have: Seen,
     index: u64,
-    /// Objects that are beyond both: with strays, or with turns that were decided without Raft.
-    ahead: Vec<(Key, Frontier)>,
+    /// Objects with edits that are beyond `have`.
+    strays: Vec<(Key, Seen)>,
+    /// A client may have been told of a turn that no replica knows to be decided: its coordinator has since restarted
+    /// or lost its disk. So all that is logged or held counts, until it is applied or a later term has ended it.
+    log: LogEnd,
+    held: Vec<Held>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Held {
+    key: Key,
+    term: u64,
+    turn: u64,
 }
 
 impl<O: Object> Shard<O> {
     /// None while it is still reading back what it acknowledged in an earlier life.
     pub fn reach(&self) -> Option<Reach> {
         let replica = &self.replica;
-        // A turn that is answered before Raft has it stays held until Raft does.
-        let held = replica.holds.to_vec().into_iter().map(|offer| {
-            let turn = self.cache.get(&offer.key).map_or(offer.turn(), |slot| slot.head.turn);
-            (offer.key, Frontier { turn, seen: Seen::default() })
-        });
-        let strays = replica.strays.to_vec().into_iter().map(|(key, seen)| (key, Frontier { turn: 0, seen }));
+        let held = replica.holds.to_vec().into_iter();
         let is_whole = replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
         is_whole.then(|| Reach {
             have: replica.streams.have(),
             index: replica.copied().max(replica.group.dispatched),
-            ahead: held.chain(strays).collect(),
+            strays: replica.strays.to_vec(),
+            log: replica.group.log().end(),
+            held: held.map(|offer| Held { term: offer.term, turn: offer.turn(), key: offer.key }).collect(),
         })
     }
 
     /// Whether the objects here include all of `reach`. If not, asks for what would not come by itself.
     pub fn come_up_to(&mut self, cx: &mut Context, reach: &Reach) -> bool {
-        let replica = &self.replica;
+        let (replica, group) = (&self.replica, &self.replica.group);
         let mut covers = replica.checkpoints.replaying == 0
             && replica.streams.have().covers(&reach.have)
-            && replica.copied() >= reach.index;
-        for (key, frontier) in &reach.ahead {
+            && replica.copied() >= reach.index
+            && group.applied_end() >= reach.log;
+        let ended_before = if group.applied() >= group.dispatched { group.log().era } else { 0 };
+        let held = reach.held.iter().filter(|held| held.term >= ended_before);
+        let held = held.map(|held| (&held.key, Frontier { turn: held.turn, seen: Seen::default() }));
+        let strays = reach.strays.iter().map(|(key, seen)| (key, Frontier { turn: 0, seen: seen.clone() }));
+        for (key, frontier) in held.chain(strays) {
             let mut has_it = false;
-            self.visit(cx, key, |visit| has_it = visit.covers(frontier));
+            self.visit(cx, key, |visit| has_it = visit.covers(&frontier));
             if !has_it {
                 covers = false;
-                self.run(cx, key, Task::Seek(frontier.clone()));
+                self.run(cx, key, Task::Seek(frontier));
             }
         }
         covers

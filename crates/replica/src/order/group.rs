@@ -203,6 +203,10 @@ impl Group {
         self.unapplied.first().map_or(self.dispatched, |first| first - 1).max(self.log().start.index)
     }
 
+    pub fn applied_end(&self) -> LogEnd {
+        LogEnd { term: self.log().term(self.applied()).unwrap_or(0), index: self.applied() }
+    }
+
     /// Has a catch-up bring the objects up to this index.
     pub fn await_snapshot(&mut self, index: u64) {
         self.awaited_snapshot = self.awaited_snapshot.max(Some(index));

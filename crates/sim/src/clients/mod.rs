@@ -331,7 +331,7 @@ impl World {
             "a token went back",
             "{request:?}: {answer:?}"
         );
-        if let Some(token) = token.filter(|_| self.shape.has(Feature::Backups)) {
+        if let Some(token) = token {
             self.clients.tokens.insert((request.key.clone(), node), token.clone());
         }
         let is_acceptable = !self.clients.expect_perfection || is_perfect(&answer);

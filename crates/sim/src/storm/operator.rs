@@ -102,6 +102,9 @@ impl World {
 
     /// Some machines start again at new addresses, as on a container platform, and one perhaps without its disk.
     pub(super) fn change_addresses(&mut self, victim: NodeId) -> Checked {
+        if !self.is_founded {
+            return Ok(());
+        }
         let share = self.dice.one_of(&[0.0, 0.0, 1.0]);
         for node in self.shape.nodes() {
             if node == victim || self.dice.chance(share) {
@@ -111,11 +114,7 @@ impl World {
             }
         }
         let is_active = self.map.standing(victim) == Standing::Active;
-        if is_active
-            && self.is_founded
-            && self.has_room()
-            && self.can_forget(victim, Forgetting::Wipe)
-            && self.dice.chance(0.4)
+        if is_active && self.has_room() && self.can_forget(victim, Forgetting::Wipe) && self.dice.chance(0.4)
         {
             self.forget(victim, Forgetting::Wipe);
         }

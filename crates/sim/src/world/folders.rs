@@ -6,7 +6,8 @@
 use std::rc::Rc;
 
 use trellis_map::{
-    Change, ClusterId, ClusterMap, DiskId, Entry, Folder, History, Intent, Introduction, Member, Place, Way,
+    Change, ClusterId, ClusterMap, DiskId, Entry, Folder, History, Intent, Introduction, Member, Place,
+    Unfit, Way,
 };
 use trellis_mesh::NodeId;
 
@@ -150,6 +151,11 @@ impl World {
             Ok(_) if intent.me == self.machine(node).intent.me => {
                 self.machine_mut(node).is_vacant = true;
                 self.newcomers.push(Newcomer { intent: self.machine(node).intent.clone(), folder });
+            }
+            // The operator reads why, and starts a new machine instead.
+            Err(Unfit::Refused(_)) if intent.me == self.machine(node).intent.me => {
+                self.machine_mut(node).is_vacant = true;
+                self.start_newcomer(self.shape.region_of(node), Some(intent.me.name.clone()));
             }
             Ok(_) | Err(_) => {}
         }

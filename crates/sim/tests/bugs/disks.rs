@@ -92,3 +92,36 @@ fn a_retry_is_not_acknowledged_for_a_first_copy_that_salvage_may_lose() {
     ",
     );
 }
+
+#[test]
+fn a_backup_straight_after_a_power_loss_has_the_claims_that_are_only_held() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        drop Report to west
+        ann@east claim milk  -> won 1
+        crash west central north south east
+        heal
+        backup
+    ",
+    );
+}
+
+#[test]
+fn a_backup_has_a_committed_claim_that_only_an_emptied_disk_knew_to_be_committed() {
+    tell(
+        "
+        crash south east
+        wait 3000
+        ann@west add milk 1  -> ok
+        wait 500
+        drop Confirmed Verdict
+        ann@west claim milk  -> won 1, unheard south east
+        crash west
+        wipe west
+        heal
+        backup
+    ",
+    );
+}
