@@ -55,6 +55,13 @@ fn every_promise_holds_under_random_faults() {
 }
 
 #[test]
+fn every_promise_holds_whatever_an_operator_does() {
+    let brisk = ["auditors.lists = 8", "random_faults.last_s = [0.5, 3]", "random_faults.rest_s = [0.2, 1]"];
+    let report = run("operator", 60, &brisk);
+    assert!(report["history"]["faults"].as_object().unwrap().len() >= 10, "{}", report["history"]);
+}
+
+#[test]
 fn a_hot_list_is_decided_rightly_while_its_leaders_fail() {
     let phases = "hot_list.phases = [{ from_s = 25, until_s = 105, claims_per_s = 100 }]";
     let report = run(

@@ -54,6 +54,13 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     let node = Node::start(&config, admitted, peer)?;
     tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
 
+    if node.is_removed() {
+        let name = node.map.borrow().member(node.id).map(|member| member.name.clone()).unwrap_or_default();
+        tracing::warn!(
+            "this node is no member, and only hands over its edits; `trellis node add {name}` makes it one"
+        );
+    }
+
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(face_clients(node, http, grpc, waited));
     runtime.shutdown_background();
@@ -65,7 +72,7 @@ fn find_place(config: &Config, ports: &Ports) -> Result<Admitted> {
     let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
     let tls = config.tls.as_ref().map(|files| Tls::load(files, &config.me().peer)).transpose()?;
     let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
-    let data = Arc::new(DataFolder::open(&config.data, &identity)?);
+    let data = Arc::new(DataFolder::open_or_take_over(&config.data, &identity)?);
     crate::backup::refuse_unfinished(&config.data)?;
     let (folder, intent) = (membership::disk::load(&data)?, config.intent());
     folder.check(&intent).map_err(|unfit| anyhow!("the data folder {} {unfit}", config.data.display()))?;

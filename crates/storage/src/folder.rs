@@ -99,6 +99,19 @@ impl DataFolder {
         Ok(folder)
     }
 
+    /// Like [`Self::open`], but a folder that holds no data yet is taken whoever had it, as if it were new.
+    pub fn open_or_take_over(path: &Path, identity: &Identity) -> Result<Self, FolderError> {
+        match Self::open(path, identity) {
+            Err(FolderError::OtherCluster { .. } | FolderError::OtherNode { .. })
+                if !Self::has_data_at(path) =>
+            {
+                forget_owner(path).map_err(|cause| FolderError::Io { path: path.to_owned(), cause })?;
+                Self::open(path, identity)
+            }
+            opened => opened,
+        }
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -234,6 +247,22 @@ impl DataFolder {
     fn failed(&self, cause: io::Error) -> FolderError {
         FolderError::Io { path: self.path.clone(), cause }
     }
+}
+
+/// The small files go first, so that no crash leaves them to a new owner.
+fn forget_owner(path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        let file = entry?.path();
+        if file.extension().is_some_and(|extension| extension == "state") {
+            fs::remove_file(file)?;
+        }
+    }
+    File::open(path)?.sync_all()?;
+    IDENTITY_FILES
+        .iter()
+        .map(|name| path.join(name))
+        .filter(|file| file.exists())
+        .try_for_each(fs::remove_file)
 }
 
 /// A file that shows a folder to be somebody else's. Once a node has taken a folder, anything may be kept there.

@@ -14,6 +14,7 @@ use serde::Deserialize;
 use trellis_demo::LocalCluster;
 
 use super::Saboteur;
+use super::operator::{Operator, OperatorKind};
 use super::timed::stutter;
 use crate::plan::sleep_until;
 
@@ -44,10 +45,13 @@ pub enum MachineKind {
     Join,
     /// A spare that has joined is removed. If there is none, one joins.
     Leave,
+    #[serde(untagged)]
+    Operator(OperatorKind),
 }
 
 pub struct Machines<'a> {
     saboteur: &'a Saboteur<'a>,
+    operator: Operator<'a>,
     /// The nodes whose disks have been copied, and when.
     copies: BTreeMap<String, Instant>,
     /// Its flipped bits may come to light at any time, so its disk must be the next to go.
@@ -56,7 +60,7 @@ pub struct Machines<'a> {
 
 impl<'a> Machines<'a> {
     pub fn new(saboteur: &'a Saboteur<'a>) -> Self {
-        Self { saboteur, copies: BTreeMap::new(), tainted: None }
+        Self { saboteur, operator: Operator::new(saboteur), copies: BTreeMap::new(), tainted: None }
     }
 
     /// Returns once all nodes have been started again.
@@ -112,6 +116,14 @@ impl<'a> Machines<'a> {
                 return self.wipe(&node);
             }
             MachineKind::FlippedBits => return self.flip_bits(node, rng),
+            MachineKind::Operator(kind) => {
+                if matches!(kind, OperatorKind::NewMachine | OperatorKind::RemovedReturns) {
+                    self.replace_tainted()?;
+                    // It would be a copy of the old machine's disk.
+                    self.copies.remove(&node);
+                }
+                return self.operator.act(kind, &node, rng, until);
+            }
             MachineKind::Join | MachineKind::Leave => {
                 self.replace_tainted()?;
                 if let Err(error) = saboteur.wait_for_disks() {
@@ -177,7 +189,8 @@ impl<'a> Machines<'a> {
         damage: impl FnOnce(&LocalCluster) -> Result<()>,
     ) -> Result<()> {
         let (saboteur, one) = (self.saboteur, &[node.to_owned()]);
-        if let Err(error) = saboteur.wait_for_moves().and_then(|()| saboteur.wait_for_disks()) {
+        let settled = saboteur.wait_for_moves().and_then(|()| saboteur.wait_for_disks());
+        if let Err(error) = settled.and_then(|()| self.operator.wait_for_addresses()) {
             saboteur.object(format_args!("the cluster does not settle: {error:#}"));
             return Ok(());
         }

@@ -24,7 +24,7 @@ pub const FULLEST: &str = "fullest_node_permille";
 #[derive(Default)]
 pub struct Spares {
     started: Mutex<BTreeSet<String>>,
-    removed: Mutex<BTreeSet<String>>,
+    pub(super) removed: Mutex<BTreeSet<String>>,
 }
 
 impl Saboteur<'_> {

@@ -6,6 +6,7 @@
 mod cuts;
 mod machines;
 mod members;
+mod operator;
 mod random;
 mod saboteur;
 mod timed;

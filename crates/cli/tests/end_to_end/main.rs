@@ -15,6 +15,7 @@ mod descriptions;
 mod disks;
 mod edits;
 mod grpc;
+mod identity;
 mod ids;
 mod limits;
 mod many_watches;

@@ -99,29 +99,37 @@ impl ClusterConfig {
     pub(super) fn write_files(&self, dir: &Path, nodes: &[Node], proxy: SocketAddr) -> Result<()> {
         fs::create_dir_all(dir.join("config"))?;
         fs::create_dir_all(dir.join("logs"))?;
-        let secret = dir.join("secret");
         let founders = &nodes[..self.regions.len() * self.nodes_per_region];
-        let members: Vec<Table> = founders.iter().map(member).collect();
-        let members = toml::to_string(&Table::from_iter([("members".to_owned(), members.into())]))?;
-        for (index, node) in nodes.iter().enumerate() {
-            let mut own = table([
-                ("name", node.name.clone()),
-                ("data", node.data.display().to_string()),
-                ("cluster", "demo".to_owned()),
-                ("secret_file", secret.display().to_string()),
-                ("peer_proxy", proxy.to_string()),
-            ]);
-            if self.secured {
-                own.insert("tls".into(), security::table(dir, node).into());
-            }
-            own.extend(self.settings.clone());
-            let members = if index < founders.len() { &*members } else { "" };
-            if members.is_empty() {
-                own.extend(joining(node, founders));
-            }
-            fs::write(&node.config, format!("{}\n{members}", toml::to_string(&own)?))?;
+        nodes.iter().try_for_each(|node| self.write_file(dir, node, founders, proxy))
+    }
+
+    pub(super) fn write_file(
+        &self,
+        dir: &Path,
+        node: &Node,
+        founders: &[Node],
+        proxy: SocketAddr,
+    ) -> Result<()> {
+        let mut own = table([
+            ("name", node.name.clone()),
+            ("data", node.data.display().to_string()),
+            ("cluster", "demo".to_owned()),
+            ("secret_file", dir.join("secret").display().to_string()),
+            ("peer_proxy", proxy.to_string()),
+        ]);
+        if self.secured {
+            own.insert("tls".into(), security::table(dir, node).into());
         }
-        Ok(())
+        own.extend(self.settings.clone());
+        let mut last = Table::new();
+        if founders.iter().any(|founder| founder.name == node.name) {
+            let members =
+                founders.iter().map(|founder| member(if founder.name == node.name { node } else { founder }));
+            last.insert("members".into(), Vec::from_iter(members).into());
+        } else {
+            own.extend(joining(node, founders));
+        }
+        Ok(fs::write(&node.config, format!("{}\n{}", toml::to_string(&own)?, toml::to_string(&last)?))?)
     }
 }
 

@@ -21,7 +21,11 @@ impl LocalCluster {
 
     /// Copies the node's data aside, in place of any earlier copy of it under that label.
     pub fn save_disk(&self, name: &str, label: &str) -> Result<()> {
-        replace(&self.saved(name, label), &self.node_that_is_down(name)?.data)
+        self.copy_disk(name, &self.saved(name, label))
+    }
+
+    pub fn copy_disk(&self, name: &str, to: &Path) -> Result<()> {
+        replace(to, &self.node_that_is_down(name)?.data)
     }
 
     /// Puts a saved copy in place of the node's data.

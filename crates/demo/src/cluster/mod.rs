@@ -19,6 +19,7 @@ mod members;
 mod ports;
 mod process;
 mod security;
+mod strays;
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -39,6 +40,7 @@ pub use manifest::{Manifest, ManifestNode};
 use ports::Ports;
 use process::Process;
 pub use process::Usage;
+pub use strays::Stray;
 
 /// How long a node gets to stop by itself before it is killed.
 const STOP_GRACE: Duration = Duration::from_secs(10);
@@ -77,6 +79,7 @@ pub struct LocalCluster {
     dir: PathBuf,
     spare_address: SocketAddr,
     _ports: Ports,
+    further_ports: Mutex<Vec<Ports>>,
     _lock: File,
     _temporary: Option<TempDir>,
 }
@@ -91,13 +94,21 @@ impl LocalCluster {
     }
 
     /// Writes the configs and starts the network, but no node. Data already in the folder is kept.
-    pub fn prepare(mut config: ClusterConfig) -> Result<Self> {
+    pub fn prepare(config: ClusterConfig) -> Result<Self> {
+        Self::prepare_with(config, |_| Ok(()))
+    }
+
+    fn prepare_with(
+        mut config: ClusterConfig,
+        fill: impl FnOnce(&Path) -> std::io::Result<()>,
+    ) -> Result<Self> {
         config.validate()?;
         let (dir, temporary) = match &config.dir {
             Some(dir) => (std::path::absolute(dir)?, None),
             None => TempDir::with_prefix("trellis-").map(|dir| (dir.path().to_owned(), Some(dir)))?,
         };
         let lock = lock_folder(&dir)?;
+        fill(&dir)?;
         let count = 3 * config.regions.len() * (config.nodes_per_region + config.spares_per_region) + 2;
         let ports =
             config.first_port.map_or_else(|| Ports::free(count), |first| Ports::from(first, count))?;
@@ -122,6 +133,7 @@ impl LocalCluster {
             dir,
             spare_address,
             _ports: ports,
+            further_ports: Mutex::default(),
             _lock: lock,
             _temporary: temporary,
         })
@@ -169,12 +181,17 @@ impl LocalCluster {
         }
         // Its last life may have ended in some other way than by `kill`.
         self.network.drop_held_from(name);
+        let command = self.serve_command(node)?;
+        process.spawn(command).with_context(|| format!("cannot run {}", self.config.binary.display()))
+    }
+
+    fn serve_command(&self, node: &Node) -> Result<Command> {
         let log = File::options().create(true).append(true).open(&node.log)?;
         let mut command = Command::new(&self.config.binary);
         command.arg("serve").arg("--config").arg(&node.config).envs(self.config.env.iter().cloned());
         command.stdin(std::process::Stdio::null()).stdout(log.try_clone()?).stderr(log);
         self.guardian.adopt(&mut command);
-        process.spawn(command).with_context(|| format!("cannot run {}", self.config.binary.display()))
+        Ok(command)
     }
 
     /// Starts the founders, and founds the cluster if none of them has any data.

@@ -1,7 +1,7 @@
 //! The secret of a local cluster, and its certificates if it is secured: the files that an operator would make.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -26,6 +26,16 @@ pub fn prepare(dir: &Path, nodes: &[Node], is_secured: bool) -> Result<Access> {
     }
     let credential = Signer::new(&secret).mint(&Grant::new(Rights::Admin, "", VALID_FOR));
     Ok(Access::secured(fs::read(certs.join(Authority::CERTIFICATE))?, &credential))
+}
+
+/// What makes a `trellis` command an admin's.
+pub fn admin_environment(dir: &Path) -> Result<[(&'static str, PathBuf); 2]> {
+    let (certs, signer) = (dir.join(FOLDER), Signer::new(&Secret::read(&dir.join("secret"))?));
+    let credential = certs.join("admin.credential");
+    if !credential.exists() {
+        fs::write(&credential, signer.mint(&Grant::new(Rights::Admin, "", VALID_FOR)))?;
+    }
+    Ok([("TRELLIS_CA", certs.join(Authority::CERTIFICATE)), ("TRELLIS_CREDENTIAL_FILE", credential)])
 }
 
 /// The `[tls]` table of a node's config file.

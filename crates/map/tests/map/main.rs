@@ -2,5 +2,7 @@
 
 mod changes;
 mod cluster;
+mod founding;
 mod growth;
 mod routes;
+mod silence;

@@ -64,7 +64,7 @@ impl<'a> Restore<'a> {
     }
 
     pub fn write(&self, progress: Progress) -> Result<()> {
-        let folder = DataFolder::open(&self.data, &self.identity)?;
+        let folder = DataFolder::open_or_take_over(&self.data, &self.identity)?;
         // A node may have waited on it for `init`, which leaves no history.
         ensure!(
             disk::load(&folder)?.history == History::Blank,

@@ -49,6 +49,8 @@ pub struct ClusterStatus {
 pub struct MemberStatus {
     pub name: String,
     pub region: String,
+    /// Where other nodes dial it.
+    pub peer: String,
     pub standing: Standing,
     pub shards: usize,
     /// Shards that it has yet to take on, and to give up.
@@ -62,6 +64,7 @@ impl ClusterStatus {
         let members = map.members.iter().map(|(&node, member)| MemberStatus {
             name: member.name.clone(),
             region: member.region.clone(),
+            peer: member.peer.clone(),
             standing: map.standing(node),
             shards: shares[&node].seats,
             arriving: shares[&node].arriving,

@@ -1,0 +1,411 @@
+//! No slip of an operator's gives a cluster a second history, or a node a second self.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+use trellis_demo::{ClusterConfig, LocalCluster, Node, Stray};
+
+use crate::harness::*;
+
+const WEST_2: &str = "west-2";
+
+fn three_regions() -> ClusterConfig {
+    ClusterConfig { regions: ["west", "central", "east"].map(String::from).into(), ..Cluster::config() }
+}
+
+fn with_spares() -> Cluster {
+    Cluster::of(ClusterConfig { spares_per_region: 1, ..three_regions() })
+}
+
+fn init(cluster: &Cluster, node: &str) -> Ended {
+    trellis(cluster.dir(), &format!("init --nodes {}", cluster.grpc(node)))
+}
+
+fn start_waiting(cluster: &Cluster, nodes: &[&str]) {
+    nodes.iter().for_each(|node| cluster.start(node).unwrap());
+    nodes.iter().for_each(|node| cluster.wait_until_live(node).unwrap());
+}
+
+fn view(cluster: &LocalCluster) -> Value {
+    cluster.members_view().unwrap().1
+}
+
+fn is_member(cluster: &Cluster, name: &str) -> bool {
+    view(cluster)["members"].as_array().unwrap().iter().any(|member| member["name"] == name)
+}
+
+fn add_at(node: &Node, list: &str) -> Reply {
+    post(&format!("http://{}/v1/lists/{list}/add", node.http), json!({"item": "milk"}).to_string())
+}
+
+/// Of these, it takes the edits of those that it holds itself.
+fn lists_with_milk<'a>(cluster: &'a Cluster, node: &Node) -> Vec<List<'a>> {
+    let lists = concurrently(0..16, |_| Some(cluster.list()).filter(|list| add_at(node, &list.name).is_ok()));
+    Some(Vec::from_iter(lists.into_iter().flatten())).filter(|lists| !lists.is_empty()).unwrap()
+}
+
+#[track_caller]
+fn expect_refusal(mut stray: Stray, mentioning: &str) {
+    let refusal = eventually("it is refused", || stray.refusal().unwrap().ok_or("it runs"));
+    assert!(refusal.contains(mentioning), "{refusal}");
+}
+
+#[track_caller]
+fn await_probe(stray: &Stray, probe: &str, passes: bool) {
+    eventually(probe, || when(stray.passes("/livez") && stray.passes(probe) == passes, |it| *it));
+}
+
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let of = |path: PathBuf| {
+        if path.is_dir() { contents(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
+    };
+    fs::read_dir(folder).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect()
+}
+
+fn back_up(cluster: &Cluster) -> PathBuf {
+    trellis(cluster.dir(), &format!("backup saved --nodes {}", cluster.grpc(WEST))).prints(0, "objects");
+    cluster.dir().join("saved")
+}
+
+#[test]
+fn members_wait_for_one_init_which_needs_them_all() {
+    let cluster = Cluster::prepare(three_regions());
+    start_waiting(&cluster, &[WEST, CENTRAL]);
+    let list = cluster.list();
+    list.post(WEST, "add", json!({"item": "milk"})).expect_error("no_replica");
+    assert_eq!(get(&cluster.url(WEST, "/readyz")).status, 503);
+    trellis(cluster.dir(), &format!("status --nodes {}", cluster.grpc(WEST)))
+        .fails_in_one_line(1, "trellis init");
+    init(&cluster, CENTRAL).fails_in_one_line(1, "east-1 does not answer");
+
+    let east = cluster.node(EAST).unwrap().clone();
+    let odd = cluster.start_stray(east, cluster.founders(), &["--shards", "7"]).unwrap();
+    await_probe(&odd, "/livez", true);
+    init(&cluster, WEST).fails_in_one_line(1, "east-1 has other `members` or `shards`");
+    drop(odd);
+    start_waiting(&cluster, &[EAST]);
+    list.get(WEST, "").expect_error("no_replica");
+
+    let inits = concurrently([WEST, CENTRAL, EAST], |node| init(&cluster, node));
+    assert!(inits.iter().any(|it| it.code == Some(0)), "{inits:?}");
+    cluster.wait_until_ready().unwrap();
+    list.add(EAST, "milk", 1);
+    list.settles_on(json!({"milk": 1}));
+    init(&cluster, EAST).fails_in_one_line(1, "already part of cluster");
+
+    // Its fellows remember the cluster, though the first founder does not.
+    cluster.kill(WEST).unwrap();
+    cluster.wipe_disk(WEST).unwrap();
+    cluster.cut(&[WEST]);
+    start_waiting(&cluster, &[WEST]);
+    init(&cluster, WEST).fails_in_one_line(1, "does not answer");
+    cluster.network().heal();
+    list.reaches(WEST, &json!({"milk": 1}));
+}
+
+#[test]
+fn an_init_that_is_interrupted_at_any_moment_can_be_run_again() {
+    for delay_ms in [100, 250, 400] {
+        let cluster = Cluster::prepare(three_regions());
+        start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
+        let first = Run::start(cluster.dir(), &["init", "--nodes", &cluster.grpc(WEST)]);
+        std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+        cluster.kill_all();
+        drop(first);
+        start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
+        let again = init(&cluster, EAST);
+        assert!(again.code == Some(0) || again.stderr.contains("already part of cluster"), "{again:?}");
+        cluster.wait_until_ready().unwrap();
+    }
+}
+
+#[test]
+fn emptied_disks_found_neither_a_cluster_nor_a_shard() {
+    let cluster = Cluster::of(ClusterConfig { nodes_per_region: 2, ..three_regions() });
+    let lists = concurrently(0..16, |_| cluster.list());
+    concurrently(&lists, |list| list.session().add(WEST, "milk", 1));
+    concurrently(&lists, |list| list.claim(WEST, "milk", "ann"));
+    // These three hold every replica of half the shards, and the others still have the map.
+    for node in [WEST, CENTRAL, EAST] {
+        cluster.kill(node).unwrap();
+        cluster.wipe_disk(node).unwrap();
+    }
+    [WEST, CENTRAL, EAST].into_iter().for_each(|node| cluster.restart(node));
+    eventually("they have met", || {
+        let peers = get(&cluster.url(WEST, "/v1/status"))["peers"].clone();
+        when(peers, |peers| peers.as_array().unwrap().iter().all(|peer| peer["health"] != "down"))
+    });
+    concurrently(&lists, |list| {
+        list.post(WEST, "add", json!({"item": "milk"}));
+        let claim = list.post(WEST, "claim", json!({"item": "milk", "shopper": "bob"}));
+        assert!(!claim.is_ok() || claim["outcome"]["holder"] == "ann", "{claim:?}");
+    });
+    assert_eq!(get(&cluster.url(WEST, "/v1/status"))["rejoining"], 16);
+
+    cluster.kill_all();
+    cluster.nodes().iter().for_each(|node| cluster.wipe_disk(&node.name).unwrap());
+    start_waiting(&cluster, &Vec::from_iter(cluster.nodes().iter().map(|node| &*node.name)));
+    lists[0].get(WEST, "").expect_error("no_replica");
+}
+
+#[test]
+fn a_restored_folder_founds_its_own_cluster_or_is_refused() {
+    let cluster = Cluster::of(three_regions());
+    let list = cluster.list();
+    let token = list.add(WEST, "milk", 1).token();
+    let (backup, old_id) = (back_up(&cluster), view(&cluster)["id"].clone());
+    let west = cluster.node(WEST).unwrap().clone();
+    cluster.kill(WEST).unwrap();
+    cluster.wipe_disk(WEST).unwrap();
+    cluster.restore(&backup, &west).unwrap();
+    let restored = contents(&west.data);
+    let start = |members: &[Node], flags| cluster.start_stray(west.clone(), members, flags).unwrap();
+    expect_refusal(start(&Vec::from_iter(cluster.founders().iter().rev().cloned()), &[]), "other `members`");
+    expect_refusal(start(cluster.founders(), &["--shards", "64"]), "set `shards` to 32");
+    expect_refusal(start(cluster.founders(), &[]), "already form cluster");
+    assert!(contents(&west.data) == restored, "a refusal has changed the folder");
+
+    // One of the others has already been started, and waits on its empty folder when it is restored.
+    cluster.kill_all();
+    [CENTRAL, EAST].into_iter().for_each(|node| cluster.wipe_disk(node).unwrap());
+    start_waiting(&cluster, &[CENTRAL]);
+    cluster.kill(CENTRAL).unwrap();
+    cluster.restore(&backup, cluster.node(CENTRAL).unwrap()).unwrap();
+    start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
+    cluster.wait_until_ready().unwrap();
+    assert_ne!(view(&cluster)["id"], old_id);
+    list.reaches(EAST, &json!({"milk": 1}));
+    list.get(EAST, &format!("?token={token}")).expect_error("session_lost");
+}
+
+#[test]
+fn a_new_secret_tells_sessions_to_drop_their_tokens() {
+    let cluster = Cluster::of(three_regions());
+    let list = cluster.list();
+    let token = list.add(WEST, "milk", 1).token();
+    cluster.kill_all();
+    fs::write(cluster.dir().join("secret"), "quite another secret, and a long one").unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().unwrap();
+    list.get(EAST, &format!("?token={token}")).expect_error("session_lost");
+    list.reaches(EAST, &json!({"milk": 1}));
+}
+
+#[test]
+fn a_folder_of_another_cluster_with_the_same_name_and_secret_is_refused_or_stops_serving() {
+    let cluster = Cluster::of(three_regions());
+    let double = cluster.prepare_double().unwrap();
+    double.start_all().unwrap();
+    double.wait_until_ready().unwrap();
+    double.kill_all();
+    let list = cluster.list();
+    cluster.kill(EAST).unwrap();
+    let east = cluster.node(EAST).unwrap();
+    let foreign = Node {
+        data: double.node(EAST).unwrap().data.clone(),
+        config: cluster.dir().join("odd.toml"),
+        ..east.clone()
+    };
+    let before = contents(&foreign.data);
+    expect_refusal(cluster.start_stray(foreign.clone(), cluster.founders(), &[]).unwrap(), "is of cluster");
+    assert!(contents(&foreign.data) == before, "a refusal has changed the folder");
+
+    cluster.cut(&[EAST]);
+    let stray = cluster.start_stray(foreign, cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/readyz", true);
+    add_at(east, &list.name).expect_ok();
+    cluster.network().heal();
+    await_probe(&stray, "/readyz", false);
+    add_at(east, &list.name).expect_error("no_replica");
+    drop(stray);
+    cluster.restart(EAST);
+    list.add(WEST, "tea", 1);
+    list.settles_on(json!({"tea": 1}));
+}
+
+#[test]
+fn a_node_that_was_started_without_join_joins_later_or_is_refused() {
+    let cluster = with_spares();
+    let spare = cluster.node(WEST_2).unwrap();
+    let forgetful = Node { config: cluster.dir().join("odd.toml"), ..spare.clone() };
+    let start_without_join =
+        || cluster.start_stray(forgetful.clone(), std::slice::from_ref(spare), &[]).unwrap();
+    let stray = start_without_join();
+    await_probe(&stray, "/readyz", false);
+    add_at(spare, "picnic").expect_error("no_replica");
+    init(&cluster, WEST_2).prints(0, "Founded");
+    drop(stray);
+    expect_refusal(
+        cluster.start_stray(spare.clone(), cluster.founders(), &[]).unwrap(),
+        "cluster of one node",
+    );
+
+    cluster.wipe_disk(WEST_2).unwrap();
+    let misnamed =
+        cluster.start_stray(forgetful.clone(), std::slice::from_ref(spare), &["--cluster", "typo"]);
+    await_probe(&misnamed.unwrap(), "/readyz", false);
+    await_probe(&start_without_join(), "/readyz", false);
+    cluster.join(WEST_2).unwrap();
+    assert!(is_member(&cluster, WEST_2));
+}
+
+#[test]
+fn a_founder_keeps_its_number_through_edited_members_and_a_new_disk() {
+    let cluster = with_spares();
+    cluster.join(WEST_2).unwrap();
+    cluster.wait_until_at_rest().unwrap();
+    let edited = [WEST, WEST_2, CENTRAL, EAST].map(|name| cluster.node(name).unwrap().clone());
+    cluster.kill(CENTRAL).unwrap();
+    cluster.write_config(&edited[2], &edited).unwrap();
+    cluster.wipe_disk(CENTRAL).unwrap();
+    cluster.restart(CENTRAL);
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(get(&cluster.url(CENTRAL, "/v1/status"))["name"], CENTRAL);
+    concurrently(lists_with_milk(&cluster, &edited[2]), |list| list.settles_on(json!({"milk": 1})));
+}
+
+#[test]
+fn a_cluster_forms_again_when_every_machine_has_new_addresses() {
+    let cluster = with_spares();
+    let list = cluster.list();
+    list.add(WEST, "milk", 1);
+    // So the config no longer says who the members are.
+    cluster.join(WEST_2).unwrap();
+    cluster.remove(WEST).unwrap();
+    cluster.wait_until_at_rest().unwrap();
+    cluster.kill_all();
+    let moved = [CENTRAL, EAST, WEST, WEST_2].map(|name| Node {
+        data: cluster.node(name).unwrap().data.clone(),
+        ..cluster.elsewhere(name).unwrap()
+    });
+    let strays = [0, 1, 3].map(|at| cluster.start_stray(moved[at].clone(), &moved[..3], &[]).unwrap());
+    strays.iter().for_each(|stray| await_probe(stray, "/readyz/ordered", true));
+    let backup = eventually("it can be backed up", || {
+        let _ = fs::remove_dir_all(cluster.dir().join("saved"));
+        when(trellis(cluster.dir(), &format!("backup saved --nodes {}", moved[0].grpc)), |it| {
+            it.code == Some(0)
+        })
+    });
+    backup.prints(0, "objects");
+    let claim = json!({"item": "milk", "shopper": "ann", "sync": "all", "id": new_id()}).to_string();
+    let url = format!("http://{}/v1/lists/{}/claim", moved[3].http, list.name);
+    assert_eq!(
+        eventually("it is decided", || when(post(&url, claim.clone()), Reply::is_ok))["outcome"]["verdict"],
+        "won"
+    );
+}
+
+#[test]
+fn a_removed_node_hands_over_from_a_new_address_and_only_an_operator_takes_it_back() {
+    let cluster = with_spares();
+    cluster.join(WEST_2).unwrap();
+    cluster.wait_until_at_rest().unwrap();
+    cluster.cut_until_known(&[WEST_2]);
+    let lists = lists_with_milk(&cluster, cluster.node(WEST_2).unwrap());
+    cluster.kill(WEST_2).unwrap();
+    cluster.network().heal();
+    cluster.remove(WEST_2).unwrap();
+    cluster.wait_until_at_rest().unwrap();
+
+    let disk =
+        Node { data: cluster.node(WEST_2).unwrap().data.clone(), ..cluster.elsewhere(WEST_2).unwrap() };
+    let stray = cluster.start_stray(disk, cluster.founders(), &[]).unwrap();
+    lists.iter().for_each(|list| list.reaches(CENTRAL, &json!({"milk": 1})));
+    eventually("it has handed over", || when(view(&cluster), |view| view["awaited"] == json!([])));
+    drop(stray);
+    let empty = cluster.start_stray(cluster.elsewhere(WEST_2).unwrap(), cluster.founders(), &[]).unwrap();
+    await_probe(&empty, "/readyz", false);
+    assert!(!is_member(&cluster, WEST_2));
+    trellis(cluster.dir(), &format!("node add west-2 --nodes {}", cluster.grpc(EAST)))
+        .prints(0, "holds its share");
+}
+
+#[test]
+fn a_machine_that_was_replaced_under_its_name_only_hands_over_when_it_boots() {
+    let cluster = Cluster::of(three_regions());
+    let start_new =
+        || cluster.start_stray(cluster.elsewhere(WEST).unwrap(), cluster.founders(), &[]).unwrap();
+    expect_refusal(start_new(), "stop the one that is running");
+    cluster.cut(&[WEST]);
+    let lists = lists_with_milk(&cluster, cluster.node(WEST).unwrap());
+    cluster.kill(WEST).unwrap();
+    cluster.network().heal();
+    let new = start_new();
+    eventually("the old one is awaited", || {
+        when(view(&cluster), |view| view["at_rest"] == true && view["awaited"] == json!(["west-1.old-0"]))
+    });
+    await_probe(&new, "/readyz/ordered", true);
+    let claim = json!({"item": "milk", "shopper": "ann", "sync": "all"});
+    assert!(!lists[0].post(EAST, "claim", claim.clone()).is_ok());
+
+    start_waiting(&cluster, &[WEST]);
+    assert_eq!(get(&cluster.url(WEST, "/readyz")).status, 503);
+    concurrently(&lists, |list| {
+        assert_eq!(list.decide(EAST, "claim", claim.clone())["outcome"]["verdict"], "won")
+    });
+}
+
+#[test]
+fn of_two_copies_of_a_folder_one_steps_aside_and_hands_over() {
+    let cluster = Cluster::of(three_regions());
+    cluster.kill(WEST).unwrap();
+    let clone = cluster.elsewhere(WEST).unwrap();
+    cluster.copy_disk(WEST, &clone.data).unwrap();
+    // The copy runs alone first, and has edits that no other disk has.
+    cluster.cut(&[WEST]);
+    let stray = cluster.start_stray(clone, cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/readyz", true);
+    let lists = lists_with_milk(&cluster, &stray.node);
+    cluster.restart(WEST);
+    await_probe(&stray, "/readyz", false);
+    cluster.network().heal();
+    cluster.wait_until_ready().unwrap();
+    concurrently(&lists, |list| list.reaches(WEST, &json!({"milk": 1})));
+    await_probe(&stray, "/v1/status", true);
+    assert!(!stray.passes("/readyz"));
+    assert_eq!(view(&cluster)["members"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn the_first_node_of_a_region_to_return_is_not_given_the_others_shards() {
+    const REPLACE_AFTER_S: u64 = 10;
+    let config = three_regions().with("replace_after_s", REPLACE_AFTER_S as i64);
+    let cluster = Cluster::of(ClusterConfig { nodes_per_region: 2, ..config });
+    [EAST, "east-2"].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(REPLACE_AFTER_S + 2));
+    let returned = std::time::Instant::now();
+    cluster.restart(EAST);
+    eventually("the other is given up", || when(view(&cluster), |view| view["epoch"] != 0));
+    // A slow machine only makes it later. One probe may straddle the return.
+    assert!(returned.elapsed().as_secs() >= REPLACE_AFTER_S - 3, "after {:?}", returned.elapsed());
+}
+
+#[test]
+fn every_number_of_regions_keeps_its_claims_through_a_move() {
+    for count in [2, 4, 7] {
+        let regions: Vec<String> = (0..count).map(|number| format!("r{number}")).collect();
+        let config = ClusterConfig { regions, spares_per_region: 1, ..Cluster::config().with("threads", 1) };
+        let cluster = Cluster::of(config);
+        let is_over = std::sync::atomic::AtomicBool::new(false);
+        let shop = || {
+            let list = cluster.list().session();
+            let mut won = serde_json::Map::new();
+            while !is_over.load(std::sync::atomic::Ordering::Relaxed) {
+                let item = format!("item-{}", won.len());
+                list.decide("r0-2", "add", json!({"item": item}));
+                assert_eq!(list.claim("r0-2", &item, "ann")["outcome"]["verdict"], "won");
+                won.insert(item, "ann".into());
+            }
+            assert_eq!(list.read("r1-1")["claims"], Value::Object(won));
+        };
+        cluster.join("r0-2").unwrap();
+        std::thread::scope(|scope| {
+            (0..8).for_each(|_| drop(scope.spawn(shop)));
+            let moved = cluster.remove("r0-1").and_then(|()| cluster.wait_until_at_rest());
+            is_over.store(true, std::sync::atomic::Ordering::Relaxed);
+            moved.unwrap();
+        });
+    }
+}

@@ -1,0 +1,189 @@
+//! When a cluster may be founded, which folders may start, and what number an empty one gets.
+
+use trellis_map::{
+    BackupId, Change, ClusterId, ClusterMap, DiskId, Entry, Folder, History, Intent, Introduction, Member,
+    Obstacle, Place, Refusal, Role, Shape, Standing, Unfit, Way, prevailing_cluster,
+};
+use trellis_mesh::NodeId;
+
+use crate::cluster::{Cluster, REGIONS, member};
+
+const ID: ClusterId = ClusterId(7);
+const SHARDS: u32 = 8;
+
+/// Two in each region.
+fn founders() -> Vec<Member> {
+    REGIONS.repeat(2).into_iter().enumerate().map(|(at, region)| member(at, region)).collect()
+}
+
+fn intent(number: usize) -> Intent {
+    Intent { me: founders()[number].clone(), members: founders(), shards: SHARDS, way: Way::Founder }
+}
+
+fn blank(disk: usize) -> Folder {
+    Folder { disk: DiskId(disk as u64), history: History::Blank }
+}
+
+fn restored(disk: usize, digest: u128) -> Folder {
+    let (backup, shape) = (BackupId { cluster: ClusterId(1), digest }, Shape::of(&founders(), SHARDS));
+    Folder { history: History::Restored { backup, shape }, ..blank(disk) }
+}
+
+fn introduce(folder: &Folder, intent: &Intent) -> Introduction {
+    Introduction {
+        member: intent.me.clone(),
+        process: folder.disk.0,
+        disk: folder.disk,
+        role: folder.role(intent),
+    }
+}
+
+fn found(change: impl FnOnce(&mut Vec<Result<Introduction, String>>)) -> Result<ClusterMap, Obstacle> {
+    let mut survey = (0..10).map(|number| Ok(introduce(&blank(number), &intent(number)))).collect();
+    change(&mut survey);
+    ClusterMap::found_by_survey(ID, &founders(), SHARDS, &survey)
+}
+
+fn found_restoring(backups: &[(usize, u128)]) -> Result<ClusterMap, Obstacle> {
+    found(|survey| {
+        backups
+            .iter()
+            .for_each(|&(at, backup)| survey[at] = Ok(introduce(&restored(at, backup), &intent(at))))
+    })
+}
+
+#[track_caller]
+fn number_taken(folder: &Folder, intent: &Intent, map: &ClusterMap) -> (u16, bool) {
+    match folder.enter(intent, map) {
+        Ok(Entry::Take(place)) => (place.node.0, place.is_founding),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn ask(cluster: &mut Cluster, intent: &Intent) {
+    let Ok(Entry::Ask(change)) = blank(99).enter(intent, &cluster.map) else { panic!("it asks for nothing") };
+    assert_eq!(cluster.apply(change.clone()), Ok(true));
+    assert_eq!(cluster.apply(change), Ok(false), "a change that is made twice is made once");
+}
+
+fn moved(member: Member) -> Member {
+    Member { peer: "elsewhere:3".into(), ..member }
+}
+
+#[test]
+fn a_founding_takes_every_founder_with_the_same_shape_and_no_history() {
+    assert_eq!(found(|_| {}).unwrap().charter.id, ID);
+    assert!(matches!(found(|it| it[3] = Err("refused".into())), Err(Obstacle::Silent { .. })));
+    assert!(matches!(found(|it| it[3] = it[4].clone()), Err(Obstacle::OtherNode { .. })));
+    let reversed = founders().into_iter().rev().collect();
+    for odd in [
+        Intent { shards: 9, ..intent(3) },
+        Intent { members: reversed, ..intent(3) },
+        Intent { way: Way::Joiner, ..intent(3) },
+    ] {
+        assert_eq!(
+            found(|it| it[3] = Ok(introduce(&blank(3), &odd))),
+            Err(Obstacle::OtherShape("n3".into()))
+        );
+    }
+    let with_a_member = found(|survey| {
+        survey[0] = Err("refused".into());
+        survey[9].as_mut().unwrap().role = Role::Member { cluster: ClusterId(1), node: NodeId(9), epoch: 0 };
+    });
+    assert!(matches!(with_a_member, Err(Obstacle::Founded { .. })));
+}
+
+#[test]
+fn a_restore_takes_one_backup_and_a_copy_of_every_shard() {
+    assert_eq!(found_restoring(&[(0, 1)]), Err(Obstacle::PartlyRestored { lacking: 4, name: "n5".into() }));
+    assert!(matches!(found_restoring(&[(0, 1), (5, 2)]), Err(Obstacle::OtherBackups(..))));
+    let map = found_restoring(&[(0, 1), (5, 1)]).unwrap();
+    assert_eq!(number_taken(&restored(5, 1), &intent(5), &map), (5, false));
+    assert_eq!(number_taken(&blank(1), &intent(1), &map), (1, false), "it may found no empty shard");
+    assert_eq!(restored(99, 1).enter(&intent(1), &map), Err(Unfit::RestoredTooLate(ID)));
+    assert_eq!(restored(0, 1).enter(&intent(0), &found(|_| {}).unwrap()), Err(Unfit::RestoredTooLate(ID)));
+}
+
+#[test]
+fn a_folder_starts_only_under_a_config_that_suits_it() {
+    let member_of = |map| {
+        let history = History::Member(Box::new(Place { node: NodeId(0), is_founding: false, map }));
+        Folder::decode(&Folder { history, ..blank(0) }.encode()).unwrap()
+    };
+    let (own, alone) =
+        (member_of(found(|_| {}).unwrap()), member_of(ClusterMap::found(&founders()[..1], SHARDS)));
+    let joiner = Intent { way: Way::Joiner, members: founders()[..1].into(), ..intent(0) };
+    let reversed = Intent { members: founders().into_iter().rev().collect(), ..intent(0) };
+    for folder in [&own, &restored(0, 1)] {
+        assert_eq!(folder.check(&intent(0)), Ok(()));
+        assert!(matches!(folder.check(&Intent { shards: 9, ..intent(0) }), Err(Unfit::OtherShards { .. })));
+    }
+    assert_eq!((own.check(&joiner), own.check(&reversed)), (Ok(()), Ok(())));
+    assert_eq!(own.check(&Intent { way: Way::Alone, ..joiner.clone() }), Err(Unfit::NotAlone));
+    assert!(matches!(own.check(&intent(1)), Err(Unfit::OtherRegion { .. })));
+    assert_eq!(alone.check(&joiner), Err(Unfit::Alone));
+    assert!(matches!(alone.check(&intent(0)), Err(Unfit::OtherRegions { .. })));
+    assert_eq!(restored(0, 1).check(&joiner), Err(Unfit::RestoredJoiner));
+    assert_eq!(restored(0, 1).check(&reversed), Err(Unfit::RestoredForOthers));
+}
+
+#[test]
+fn an_empty_disk_gets_its_number_from_the_map_and_founds_only_if_it_was_surveyed() {
+    let map = found(|_| {}).unwrap();
+    let mut edited = intent(2);
+    edited.members.insert(1, member(10, "west"));
+    assert_eq!(number_taken(&blank(2), &edited, &map), (2, true));
+    assert_eq!(number_taken(&blank(99), &edited, &map), (2, false));
+    let listed = Intent { me: member(10, "west"), ..edited };
+    assert_eq!(blank(99).enter(&listed, &map), Err(Unfit::NoMember("n10".into())));
+}
+
+#[test]
+fn a_new_machine_gets_a_new_number_and_the_old_one_is_awaited() {
+    let mut cluster = Cluster::found(&REGIONS, SHARDS);
+    let new = Intent { me: moved(member(0, "west")), ..intent(0) };
+    ask(&mut cluster, &new);
+    cluster.come_to_rest();
+    assert_eq!(number_taken(&blank(99), &new, &cluster.map), (5, false));
+    assert_eq!(cluster.map.node_once_named("n0.old-0"), Some(NodeId(0)));
+    assert!(cluster.map.awaited().contains_key(&NodeId(0)));
+}
+
+#[test]
+fn a_removed_node_stays_out_on_any_disk_and_at_any_address() {
+    let mut cluster = Cluster::found(&REGIONS.repeat(2), SHARDS);
+    cluster.apply(Change::Leave(NodeId(0))).unwrap();
+    let elsewhere = Intent { me: moved(member(0, "west")), way: Way::Joiner, ..intent(0) };
+    let too_early = blank(99).enter(&elsewhere, &cluster.map);
+    assert!(matches!(too_early, Err(Unfit::Refused(Refusal::BeingReplaced(_)))));
+    cluster.come_to_rest();
+    assert_eq!(number_taken(&blank(99), &intent(0), &cluster.map), (0, false));
+    let readdress =
+        cluster.map.correction(NodeId(0), &Member { peer: "third:3".into(), ..member(0, "west") });
+    assert_eq!(cluster.apply(readdress.unwrap()), Ok(true));
+    ask(&mut cluster, &elsewhere);
+    assert_eq!([0, 10].map(|node| cluster.map.standing(NodeId(node))), [Standing::Removed; 2]);
+}
+
+#[test]
+fn two_nodes_can_swap_addresses() {
+    let mut cluster = Cluster::found(&REGIONS, SHARDS);
+    for (node, at) in [(NodeId(0), member(1, "central")), (NodeId(1), member(0, "west"))] {
+        assert_eq!(cluster.apply(cluster.map.correction(node, &at).unwrap()), Ok(true));
+        assert_eq!(cluster.map.correction(node, &at), None);
+    }
+    assert_eq!(cluster.map.members[&NodeId(0)].region, "west");
+}
+
+#[test]
+fn one_stray_node_cannot_unseat_a_founder() {
+    let of = |cluster, process| Introduction {
+        process,
+        role: Role::Member { cluster: ClusterId(cluster), node: NodeId(0), epoch: 0 },
+        ..introduce(&blank(0), &intent(0))
+    };
+    assert_eq!(prevailing_cluster(Some(ID), &[of(1, 1)]), None);
+    assert_eq!(prevailing_cluster(Some(ID), &[of(1, 1), of(1, 1)]), None, "one process at two addresses");
+    assert_eq!(prevailing_cluster(Some(ID), &[of(1, 1), of(1, 2)]), Some(ClusterId(1)));
+    assert_eq!(prevailing_cluster(Some(ID), &[of(1, 1), of(7, 2)]), Some(ID));
+}
