@@ -71,7 +71,8 @@ pub enum Message<'a> {
     Lives(Vec<Life>),
     /// From a seat's new tenant to its old one.
     AskPromises(Vec<Life>),
-    Promises(Box<Promises>),
+    /// None from a node that holds nothing of the shard.
+    Promises(Option<Box<Promises>>),
 
     /// Asks a node that has no seat whether edits of this life of its own may yet come.
     Inquiry(Origin),

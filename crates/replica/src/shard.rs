@@ -104,7 +104,7 @@ impl<O: Object> Shard<O> {
             (Message::Rejoin(lives), _) => replica.on_rejoin(cx, from, &lives),
             (Message::Rejoined(answer), _) => replica.on_rejoined(cx, from, *answer),
             (Message::AskPromises(lives), _) => replica.on_ask_promises(cx, from, &lives),
-            (Message::Promises(promises), _) => replica.on_promises(cx, from, *promises),
+            (Message::Promises(promises), _) => replica.on_promises(cx, from, promises),
             (Message::Lives(lives), _) => replica.on_lives(cx, from, &lives),
 
             (Message::Raft(lives, message), _) => replica.on_raft(cx, from, lives, message),

@@ -198,6 +198,7 @@ impl Founding {
                     lives: Lives::new(self.regions).all().to_vec(),
                     // So every seat must answer before the first election, which only a restored one can win.
                     disk: DiskState { founded: false, filled: true },
+                    present: 0,
                     raft,
                     holds: Vec::new(),
                     unfolded: Vec::new(),

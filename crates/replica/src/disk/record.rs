@@ -40,4 +40,6 @@ pub enum Record<'a> {
 
     Lives(Vec<Life>),
     Disk(DiskState),
+    /// A Unix millisecond by clocks that were believed.
+    Present(u64),
 }

@@ -40,6 +40,7 @@ impl Replica {
         }
         self.lives.restore(&state.lives);
         self.standing.disk = state.disk;
+        cx.expiry.corroborate(state.present);
         self.unfolded.extend(state.unfolded);
         for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {
             self.holds.insert(offer, true, cx.now());
@@ -107,6 +108,7 @@ impl<O: Object> Shard<O> {
             }
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
+            Record::Present(millis) => cx.expiry.corroborate(millis),
             Record::Disk(state) => replica.standing.disk = state,
         }
         Ok(())

@@ -4,6 +4,9 @@
 //! judged until that time came. So the *horizon*, before which they may be dropped, moves no faster than this
 //! process is seen to run. It jumps only to make up for time that was spent down, and only once the clocks of all
 //! regions have kept to one time for as long as an outcome lives. No peer moves it.
+//!
+//! Old ids are refused sooner than that, but only by clocks that all regions agree on, and that fit what this node
+//! or a peer believed before.
 
 use std::time::Duration;
 
@@ -23,6 +26,10 @@ pub struct Expiry {
     /// The present, or zero while the clocks are in doubt.
     trusted: Duration,
     last_uptime: Duration,
+    /// The latest time that this node or a peer is known to have believed, moved on since. Zero if none.
+    reference: Duration,
+    /// The cluster is being founded, so there can be no earlier belief.
+    is_founding: bool,
     believed: Option<Timeline>,
     /// What a majority of the clocks say instead, since they leapt.
     rival: Option<Timeline>,
@@ -34,18 +41,43 @@ struct Timeline {
     now: Duration,
     /// For how long the clocks have kept to it.
     age: Duration,
-    was_unanimous: bool,
+    is_confirmed: bool,
 }
 
 impl Expiry {
     pub fn new(life: Duration, uptime: Duration) -> Self {
-        let (horizon, trusted) = Default::default();
-        Self { life, horizon, trusted, last_uptime: uptime, believed: None, rival: None }
+        let (horizon, trusted, reference, is_founding) = Default::default();
+        Self {
+            life,
+            horizon,
+            trusted,
+            reference,
+            is_founding,
+            last_uptime: uptime,
+            believed: None,
+            rival: None,
+        }
     }
 
     /// Takes a horizon from this node's own disk.
     pub fn restore(&mut self, horizon_millis: u64) {
         self.horizon = self.horizon.max(Duration::from_millis(horizon_millis));
+    }
+
+    /// What to tell peers, and the next start, of the time: a Unix millisecond, or 0.
+    pub fn present(&self) -> u64 {
+        self.reference.as_millis() as u64
+    }
+
+    /// Takes another's [`present`](Self::present).
+    pub fn corroborate(&mut self, millis: u64) {
+        if !self.believed.is_some_and(|it| it.is_confirmed) {
+            self.reference = self.reference.max(Duration::from_millis(millis));
+        }
+    }
+
+    pub fn trust_clocks(&mut self) {
+        self.is_founding = self.reference.is_zero();
     }
 
     /// The outcomes of ids from before this Unix millisecond may be gone. It never goes back.
@@ -62,6 +94,7 @@ impl Expiry {
         let step =
             clock.uptime.saturating_sub(std::mem::replace(&mut self.last_uptime, clock.uptime)).min(MAX_STEP);
         self.believed.iter_mut().chain(&mut self.rival).for_each(|timeline| timeline.now += step);
+        self.reference += if self.reference.is_zero() { Duration::ZERO } else { step };
         self.trusted = Duration::ZERO;
         if clock.passed_micros == 0 {
             return;
@@ -70,10 +103,13 @@ impl Expiry {
         self.horizon = self.horizon.max(passed.saturating_sub(self.life).min(self.horizon + step));
 
         let is_unanimous = self.agree(passed, Duration::from_micros(clock.passed_everywhere_micros));
-        let Some(age) = self.follow(passed, step, is_unanimous) else { return };
-        if is_unanimous || age >= self.life * LIVES_TO_OVERRULE {
-            self.trusted = passed;
-            if age >= self.life {
+        let Some(Timeline { age, is_confirmed, .. }) = self.follow(passed, step, is_unanimous) else {
+            return;
+        };
+        let overrules = age >= self.life * LIVES_TO_OVERRULE;
+        if is_confirmed || overrules {
+            (self.trusted, self.reference, self.is_founding) = (passed, passed, false);
+            if age >= self.life && is_unanimous || overrules {
                 self.horizon = self.horizon.max(passed.saturating_sub(self.life));
             }
         }
@@ -83,22 +119,24 @@ impl Expiry {
         one.abs_diff(other) <= (self.life / TOLERANCE_DIVISOR).max(MAX_STEP)
     }
 
-    /// Counts a reading towards its timeline. Returns that timeline's age, if it is the believed one.
-    fn follow(&mut self, now: Duration, step: Duration, is_unanimous: bool) -> Option<Duration> {
+    /// Counts a reading towards its timeline, and returns that if it is the believed one.
+    fn follow(&mut self, now: Duration, step: Duration, is_unanimous: bool) -> Option<Timeline> {
         let extend = |timeline: Option<Timeline>| {
-            let it = timeline.filter(|it| self.agree(it.now, now))?;
-            Some(Timeline { now, age: it.age + step, was_unanimous: it.was_unanimous || is_unanimous })
+            timeline.filter(|it| self.agree(it.now, now)).map(|it| Timeline { now, age: it.age + step, ..it })
         };
         let (believed, rival) = (extend(self.believed), extend(self.rival));
-        let fresh = Timeline { now, age: Duration::ZERO, was_unanimous: is_unanimous };
-        let timeline = believed.or(rival).unwrap_or(fresh);
-        let is_entrenched = self.believed.is_some_and(|it| it.was_unanimous);
+        let mut timeline =
+            believed.or(rival).unwrap_or(Timeline { now, age: Duration::ZERO, is_confirmed: false });
+        let is_entrenched = self.believed.is_some_and(|it| it.is_confirmed);
         if believed.is_none() && is_entrenched && timeline.age < self.life * LIVES_TO_OVERRULE {
             self.rival = Some(timeline);
             return None;
         }
+        let fits =
+            self.is_founding || now.abs_diff(self.reference) <= self.life / 2 || timeline.age >= self.life;
+        timeline.is_confirmed |= is_unanimous && fits;
         (self.believed, self.rival) = (Some(timeline), None);
-        Some(timeline.age)
+        self.believed
     }
 }
 
@@ -120,6 +158,7 @@ mod tests {
         fn start(downtime: u64) -> Self {
             let (mut expiry, now) = (Expiry::new(Duration::from_secs(HOUR), Duration::ZERO), 1_800_000_000);
             expiry.restore((now - downtime - HOUR) * 1000);
+            expiry.corroborate((now - downtime) * 1000);
             Self { expiry, uptime: 0, now }
         }
 
@@ -172,14 +211,18 @@ mod tests {
         for (slowest_ahead, seconds) in [(0, 20 * HOUR), (MONTH, HOUR - 1)] {
             let mut node = Node::start(0);
             node.run(seconds, MONTH, slowest_ahead);
+            assert_eq!(node.lags(), [0, 0]);
             node.run(1, 0, 0);
             assert_eq!(node.lags(), [0, 0]);
         }
     }
 
     #[test]
-    fn after_a_month_down_old_ids_are_refused_at_once_and_forgotten_after_an_hour() {
+    fn after_a_month_down_old_ids_are_refused_once_a_peer_agrees_and_forgotten_after_an_hour() {
         let mut node = Node::start(MONTH);
+        node.run(1, 0, 0);
+        assert_eq!(node.lags(), [MONTH, MONTH]);
+        node.expiry.corroborate(node.now * 1000);
         node.run(1, 0, 0);
         assert_eq!(node.lags(), [0, MONTH]);
         node.run(HOUR, 0, 0);

@@ -97,7 +97,7 @@ counters! {
     offers_recovered,
     /// Holds that a restarted replica took over from its peers.
     holds_adopted,
-    /// Votes that a seat's new tenant took over from the old one, since too few other seats could answer.
+    /// Votes that a seat's new tenant took over from the old one.
     votes_inherited,
     /// Elections begun.
     campaigns,

@@ -30,11 +30,19 @@ const ASK_AGAIN: Duration = Duration::from_millis(150);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Rejoined {
     lives: Vec<Life>,
-    /// It knows what its seat has promised: from its own disk, or from having rejoined.
+    /// It knows what its seat has promised: from its own disk, or from having rejoined. A founder knows that
+    /// it has promised nothing, so a shard is founded even if one dies just after `init`.
     founded: bool,
     founder: bool,
     term: u64,
+    /// The log that it has, or is about to inherit.
     log: LogEnd,
+    /// As far as its seat's log may ever have come.
+    promised: LogEnd,
+    /// Its disk has never been a full member.
+    is_blank: bool,
+    /// The Unix millisecond, if it has reason to believe its clocks.
+    present: u64,
     holds: Vec<Offer>,
     progress: Progress,
 }
@@ -55,7 +63,9 @@ pub struct Standing {
     pub disk: DiskState,
     /// It has all that its peers had when it rejoined, so reads need not ask them.
     pub verified: bool,
-    announced: bool,
+    pub(super) announced: bool,
+    /// It has taken over all that its seat's last tenant had to give.
+    pub(super) has_inherited: bool,
     next_ask: Duration,
     answers: Vec<(Seat, Rejoined)>,
     /// Until its own log has come this far, it may have acknowledged entries that it lacks.
@@ -150,21 +160,24 @@ impl Replica {
             let silent = self.tenancy.others().minus(founded.map(|(seat, _)| *seat).collect());
             self.standing.next_ask = cx.now() + ASK_AGAIN + self.round_trip(cx, silent);
             self.tell(cx, silent, &Message::Rejoin(self.lives.all().to_vec()));
-            self.ask_for_promises(cx);
+            self.ask_for_promises(cx, me);
+            self.weigh_answers(cx);
         }
     }
 
     pub fn on_rejoin(&mut self, cx: &mut Context, from: NodeId, lives: &[Life]) {
         self.learn_lives(cx, lives);
-        if self.tenancy.seat.is_none() || !self.standing.announced {
-            return;
-        }
+        let Some(me) = self.tenancy.seat.filter(|_| self.standing.announced) else { return };
+        let is_inheriting = self.may_yet_inherit(cx, me);
         let answer = Rejoined {
             lives: self.lives.all().to_vec(),
-            founded: self.standing.disk.founded || self.is_rejoined(),
+            founded: self.standing.disk.founded || self.is_rejoined() || self.is_founder(cx),
             term: self.group.term(),
-            log: if self.standing.disk.founded { self.own_log() } else { self.promised_log() },
+            log: if is_inheriting { self.promised_log() } else { self.own_log() },
+            promised: self.promised_log(),
+            is_blank: !self.standing.disk.founded,
             founder: self.is_founder(cx),
+            present: cx.expiry.present(),
             holds: self.holds.to_vec(),
             progress: self.progress(),
         };
@@ -186,6 +199,7 @@ impl Replica {
             self.standing.rejoined = self.standing.rejoined.with(seat);
         }
         self.note_source(cx, from, answer.progress.clone());
+        cx.expiry.corroborate(answer.present);
         let standing = &mut self.standing;
         if !standing.verified && standing.targets.iter().all(|(other, _)| *other != seat) {
             standing.targets.push((seat, answer.progress.clone()));
@@ -197,23 +211,43 @@ impl Replica {
         }
     }
 
-    fn weigh_answers(&mut self, cx: &mut Context) {
-        let seats = self.tenancy.seats().len();
-        let enough = self.answers_needed();
-        let answers = &self.standing.answers;
-        let mut logs: Vec<LogEnd> =
-            answers.iter().filter(|(_, it)| it.founded).map(|(_, it)| it.log).collect();
-        logs.sort_unstable();
-        // Any three will do, so the lowest three: or else the death of the best log would bar every vote.
-        let everyone = || {
-            (answers.len() == seats - 1 && self.has_history_to_continue(cx))
-                .then(|| answers.iter().map(|(_, it)| it.log).max().unwrap_or_default())
+    pub(super) fn weigh_answers(&mut self, cx: &mut Context) {
+        let Some(me) = self.tenancy.seat.filter(|me| self.is_rejoined() || !self.awaits_promises(cx, *me))
+        else {
+            return;
         };
-        let Some(bar) = logs.get(enough - 1).copied().or_else(everyone) else { return };
+        let (among_enough, among_all) = (self.bar_by_enough(), self.bar_by_everyone(cx, me));
+        let Some(bar) = among_enough.into_iter().chain(among_all).min() else { return };
         let offers = if self.is_rejoined() { Some(Vec::new()) } else { self.offers_to_adopt() };
         if let Some(offers) = offers {
+            if among_enough.is_none() || self.is_founder(cx) && !self.standing.disk.founded {
+                cx.expiry.trust_clocks();
+            }
             self.take_up_promises(cx, 0, bar, offers);
         }
+    }
+
+    /// Any three answers will do, so the lowest three: or else the death of the best log would bar every vote.
+    fn bar_by_enough(&self) -> Option<LogEnd> {
+        // A disk that is known to be empty cannot assume that no other has forgotten. Two that are founded must, or
+        // bars that they took from each other could outlive the log that set them.
+        let log =
+            |it: &Rejoined| if it.is_blank || !self.standing.disk.founded { it.promised } else { it.log };
+        let mut logs: Vec<_> =
+            self.standing.answers.iter().filter(|(_, it)| it.founded).map(|(_, it)| log(it)).collect();
+        logs.sort_unstable();
+        logs.get(self.answers_needed() - 1).copied()
+    }
+
+    /// When all have answered, no better log than theirs exists, unless a seat's last tenant still has it.
+    fn bar_by_everyone(&self, cx: &Context, me: Seat) -> Option<LogEnd> {
+        let answers = &self.standing.answers;
+        let uninformed = answers.iter().filter(|(_, it)| !it.founded).map(|(seat, _)| *seat);
+        let mut uninformed = uninformed.chain((!self.standing.disk.founded).then_some(me));
+        let is_complete = answers.len() == self.tenancy.others().len()
+            && !uninformed.any(|seat| self.may_yet_inherit(cx, seat));
+        (is_complete && self.has_history_to_continue(cx))
+            .then(|| answers.iter().map(|(_, it)| it.log).max().unwrap_or_default())
     }
 
     /// Rejoins, bound by what the seat may have promised before. A life that has already can only lower its bar.
@@ -222,13 +256,17 @@ impl Replica {
             self.standing.bar = self.standing.bar.map(|earlier| earlier.min(bar));
             return;
         }
+        self.adopt_holds(cx, holds);
+        self.standing.bar = Some(bar);
+        self.rejoin(cx, term);
+    }
+
+    pub(super) fn adopt_holds(&mut self, cx: &mut Context, holds: Vec<Offer>) {
         for offer in holds {
             cx.counters.holds_adopted += 1;
             self.write(cx, &Record::Hold(offer.clone()));
             self.holds.insert(offer, true, cx.now());
         }
-        self.standing.bar = Some(bar);
-        self.rejoin(cx, term);
     }
 
     fn is_founder(&self, cx: &Context) -> bool {
@@ -275,6 +313,7 @@ impl Replica {
         }
         self.standing.answers.iter_mut().for_each(|(_, answer)| answer.holds = Vec::new());
         self.standing.rejoined = self.standing.rejoined.with(me);
+        self.write(cx, &Record::Present(cx.expiry.present()));
         self.settle(cx);
         self.tick_progress(cx, self.tenancy.others());
     }

@@ -1,11 +1,14 @@
 //! Passing a seat's vote from its old tenant to its new one.
 //!
-//! A new tenant normally learns what its seat has promised from three other seats, as any new life does. If a
-//! minority fails in mid-move only two are left, and the shard would lose its majority though no disk has forgotten
-//! anything. The old tenant knows all those promises, so it keeps them when it leaves, and tells them if asked.
+//! A new tenant could learn what its seat has promised from three other seats, as a node with an empty disk does.
+//! But then every move would count as a lost disk: with one real loss at the same time, decided operations could
+//! vanish, and a minority that failed in mid-move would cost the shard its majority. So the old tenant keeps its
+//! promises when it leaves, and the new one asks for them first.
 //!
-//! They are the whole truth only if no other life of the seat has counted in between. The map sees to that: its
-//! [`Succession`] names the tenancy that ended, and the one run of the heir that was there before the move.
+//! They are the whole truth only if the old tenant had rejoined, and no other life of the seat has counted since.
+//! The map sees to the latter: its [`Succession`](crate::Succession) names the tenancy that ended, and the one run
+//! of the heir that was there before the move. Otherwise they are worth what an old disk is: the heir starts from
+//! them, and rejoins as after a restart.
 
 use std::time::Duration;
 
@@ -13,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use trellis_mesh::{Lane, NodeId};
 
 use super::lives::Life;
-use crate::Succession;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
@@ -21,15 +23,16 @@ use crate::order::group::raft_id;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{Hard, LogEnd, RaftLog};
 use crate::replica::Replica;
+use crate::{MAX_COUNT, Seat};
 
-/// By then an heir that the other seats can serve has long been able to order.
-const OVERDUE_AFTER: Duration = Duration::from_secs(2);
+/// An old tenant that is in reach answers at once, unless its disk has stalled.
+const PROMISES_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// All that a seat had promised when its tenant left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Promises {
-    /// Of the tenancy that made them.
-    since: u64,
+    /// The `since` of the tenancy that made them, if it had rejoined.
+    whole_of: Option<u64>,
     /// The seat must vote for no log that ends before this.
     bar: LogEnd,
     /// Without the entries that the old tenant's objects include. It may be the only log that can win.
@@ -38,56 +41,83 @@ pub struct Promises {
 }
 
 impl Replica {
-    /// Of a replica that has rejoined, as it stands.
-    pub(super) fn promises(&self, since: u64) -> Promises {
+    pub(super) fn promises(&self, whole_of: Option<u64>) -> Promises {
         let log = self.group.log().after(self.group.applied());
-        Promises { since, bar: self.promised_log(), log, holds: self.holds.to_vec() }
+        Promises { whole_of, bar: self.promised_log(), log, holds: self.holds.to_vec() }
     }
 
-    /// The old tenant and the move, if this is the very life to which the seat passed.
-    fn succession(&self) -> Option<(NodeId, Succession)> {
-        let seat = self.tenancy.seat?;
-        let (tenant, life) = (self.tenancy.tenant(seat), self.lives.of(seat));
-        let is_heir = |it: &Succession| life == Life { since: tenant.since, count: 1, origin: it.heir };
-        tenant.predecessors.last().copied().zip(tenant.succession.filter(is_heir))
+    /// The node that a seat is passing from, unless its disk is gone.
+    fn testator(&self, cx: &Context, seat: Seat) -> Option<NodeId> {
+        let tenant = self.tenancy.tenant(seat);
+        tenant.succession.and(tenant.predecessors.last().copied()).filter(|node| !cx.destroyed.contains(node))
     }
 
-    pub(super) fn ask_for_promises(&self, cx: &mut Context) {
-        let is_needed = self.peers_in_reach(cx).len() < self.answers_needed()
-            || !self.can_order(cx) && self.tenancy.seated_for(cx) > OVERDUE_AFTER;
-        if let Some((predecessor, _)) = self.succession().filter(|_| is_needed) {
-            self.send(cx, predecessor, Lane::Order, &Message::AskPromises(self.lives.all().to_vec()));
+    /// Whether the seat's tenant may lack promises that its last one could still tell it.
+    pub(super) fn may_yet_inherit(&self, cx: &Context, seat: Seat) -> bool {
+        let has_asked = Some(seat) == self.tenancy.seat && self.standing.has_inherited;
+        self.testator(cx, seat).is_some() && !has_asked
+    }
+
+    pub(super) fn awaits_promises(&self, cx: &Context, me: Seat) -> bool {
+        self.may_yet_inherit(cx, me)
+            && !self.standing.disk.founded
+            && self.testator(cx, me).is_some_and(|node| cx.reaches(node))
+            && self.tenancy.seated_for(cx) < PROMISES_TIMEOUT
+    }
+
+    pub(super) fn ask_for_promises(&self, cx: &mut Context, me: Seat) {
+        if let Some(node) = self.testator(cx, me).filter(|_| !self.standing.has_inherited) {
+            self.send(cx, node, Lane::Order, &Message::AskPromises(self.lives.all().to_vec()));
         }
     }
 
     pub fn on_ask_promises(&mut self, cx: &mut Context, from: NodeId, lives: &[Life]) {
         self.learn_lives(cx, lives);
-        if let Some(promises) = self.tenancy.left_promises.clone() {
-            self.send(cx, from, Lane::Order, &Message::Promises(promises));
+        if self.tenancy.seat.is_none() {
+            let promises =
+                self.tenancy.left_promises.clone().unwrap_or_else(|| Box::new(self.promises(None)));
+            self.send(cx, from, Lane::Order, &Message::Promises(Some(promises)));
         }
     }
 
-    pub fn on_promises(&mut self, cx: &mut Context, from: NodeId, promises: Promises) {
-        let is_ours = self.succession().is_some_and(|(node, it)| (node, it.after) == (from, promises.since));
-        if !is_ours || !self.wants_answers() || !promises.log.is_sound() {
+    pub fn on_promises(&mut self, cx: &mut Context, from: NodeId, promises: Option<Box<Promises>>) {
+        let is_wanted = self.standing.announced && self.wants_answers() && !self.standing.has_inherited;
+        let Some(me) = self.tenancy.seat.filter(|me| is_wanted && self.testator(cx, *me) == Some(from))
+        else {
             return;
+        };
+        match promises.filter(|it| it.log.is_sound() && it.log.hard.term < MAX_COUNT) {
+            Some(promises) => self.inherit(cx, me, *promises),
+            None => self.standing.has_inherited = true,
         }
-        let Promises { bar, log, mut holds, .. } = promises;
-        let term = log.hard.term;
-        if self.group.log().end() == LogEnd::default() {
-            if self.copied() < log.start.index {
-                return self.group.await_snapshot(log.start.index);
-            }
-            self.install_log(cx, &log);
+        self.weigh_answers(cx);
+    }
+
+    fn inherit(&mut self, cx: &mut Context, me: Seat, Promises { whole_of, bar, log, mut holds }: Promises) {
+        holds.retain(|offer| offer.can_be_held(self.tenancy.seats()));
+        let is_blank = self.group.log().end() == LogEnd::default();
+        self.standing.has_inherited = !is_blank || self.copied() >= log.start.index;
+        if !self.standing.has_inherited {
+            self.group.await_snapshot(log.start.index);
+        } else if is_blank {
+            self.install_log(cx, me, &log);
         }
-        cx.counters.votes_inherited += 1;
-        holds.retain(|offer| offer.is_well_formed(self.tenancy.seats()) && offer.bid.is_some());
-        self.take_up_promises(cx, term, bar, holds);
+        let tenant = self.tenancy.tenant(me);
+        let first_life = |heir| Life { since: tenant.since, count: 1, origin: heir };
+        if tenant
+            .succession
+            .is_some_and(|it| whole_of == Some(it.after) && self.lives.of(me) == first_life(it.heir))
+        {
+            cx.counters.votes_inherited += u64::from(!self.is_rejoined());
+            self.take_up_promises(cx, log.hard.term, bar, holds);
+        } else if !self.is_rejoined() {
+            holds.retain(|offer| self.holds.at(&offer.key, offer.term, offer.turn()).is_none());
+            self.adopt_holds(cx, holds);
+        }
     }
 
     /// In place of an empty log. The objects here must include all that comes before it.
-    fn install_log(&mut self, cx: &mut Context, log: &RaftLog) {
-        let me = self.tenancy.seat.expect("only a seat has a succession");
+    fn install_log(&mut self, cx: &mut Context, me: Seat, log: &RaftLog) {
         self.drive_raft(cx);
         let own = self.group.log().hard;
         // The old tenant may have voted in its last term, so this life counts as having done so.
