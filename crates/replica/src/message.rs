@@ -7,6 +7,7 @@ use trellis_lattice::{Dot, Key, Origin, Seen};
 use trellis_mesh::Lane;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Frontier;
 use crate::host::paging::{Paging, Topic};
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
@@ -18,6 +19,7 @@ use crate::spread::fetch::{Fetch, Fetched};
 use crate::spread::listing::{Query, Reply};
 use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
+use crate::spread::survey::Question;
 
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr, strum::VariantNames)]
 pub enum Message<'a> {
@@ -38,6 +40,9 @@ pub enum Message<'a> {
     /// Each with the asker's number for its catch-up.
     List(u64, Query),
     Listed(u64, Reply),
+
+    Survey(Key, Question),
+    Surveyed(Key, Question, Frontier),
 
     Offer(Offer),
     Report(Key, Report),
@@ -114,6 +119,8 @@ impl Message<'_> {
         match self {
             Self::Change(Change { key, .. })
             | Self::Offer(Offer { key, .. })
+            | Self::Survey(key, _)
+            | Self::Surveyed(key, ..)
             | Self::Report(key, _)
             | Self::Confirmed(key, ..)
             | Self::Fetch(Fetch { key, .. }) => Some(key),

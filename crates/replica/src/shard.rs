@@ -97,6 +97,12 @@ impl<O: Object> Shard<O> {
             }
             (Message::List(pull, query), _) => self.on_query(cx, from, pull, query),
             (Message::Listed(pull, reply), _) => self.on_listed(cx, from, pull, reply),
+            (Message::Survey(key, question), _) if cx.can_load() || self.cache.get(&key).is_some() => {
+                self.run(cx, &key, Task::Survey(from, question));
+            }
+            (Message::Surveyed(key, question, frontier), Some(seat)) => {
+                self.visit(cx, &key, |visit| visit.on_surveyed(seat, question, frontier));
+            }
             (Message::Disowned(origin), _) => replica.disowned.note(cx, from, origin),
 
             // Whatever follows would be written to the log.
@@ -127,6 +133,8 @@ impl<O: Object> Shard<O> {
             (
                 Message::Fetch(_)
                 | Message::Fetched { .. }
+                | Message::Survey(..)
+                | Message::Surveyed(..)
                 | Message::Inquiry(_)
                 | Message::Paging(_)
                 | Message::Probe(..)

@@ -43,6 +43,8 @@ counters! {
     unsalvageable_edits,
     /// Objects asked of peers on behalf of a request or a change.
     fetches,
+    /// Times that the peers were asked for an object's version vector, for a session whose edits are out of reach.
+    surveys,
     /// Objects taken whole from a peer that was some turns ahead.
     objects_adopted,
     /// Pages of outcomes fetched ahead of their object.

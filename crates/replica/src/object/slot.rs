@@ -19,6 +19,7 @@ use crate::spread::fetch::Fetching;
 use crate::spread::history::HistoryJobs;
 use crate::spread::read::Reader;
 use crate::spread::stream::Delayed;
+use crate::spread::survey::Survey;
 use crate::{BatchId, Frontier, RequestId, wire};
 
 /// Where `agreed` stands in the object's sequence of entries.
@@ -107,6 +108,7 @@ pub struct Busy {
     pub desk: Option<Desk>,
     pub early: EarlyEntries,
     pub fetching: Fetching,
+    pub survey: Survey,
     pub history_jobs: HistoryJobs,
     pub lookups: Lookups,
 }

@@ -11,6 +11,7 @@ use crate::order::entry::Entry;
 use crate::order::offer::{Offer, Report, Verdict};
 use crate::spread::fetch::{Fetch, Fetched};
 use crate::spread::history::Run;
+use crate::spread::survey::Question;
 use crate::{Action, Frontier, Outcome, RequestId, Seat, Ticket};
 
 #[derive(Debug)]
@@ -20,6 +21,7 @@ pub enum Task {
     /// An encoded change from a peer's stream.
     Change(Bytes),
     Touch,
+    Survey(NodeId, Question),
     Serve(NodeId, Box<Fetch>),
     /// The store has given these outcomes for this peer's fetch.
     HistoryRead(NodeId, Run),

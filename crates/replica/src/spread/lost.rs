@@ -40,11 +40,17 @@ impl Disowned {
 impl<O: Object> Visit<'_, O> {
     /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
     pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
-        if !self.hear_all_in_reach(caller)?.covers(self.replica.tenancy.others()) {
+        let missing: Vec<_> =
+            caller.session.seen.iter().filter(|dot| dot.is_edit() && !self.has(*dot)).collect();
+        let in_reach = self.replica.peers_in_reach(self.cx);
+        let heard = match missing.iter().any(|dot| !self.cx.reaches(node_of(dot.origin))) {
+            true => self.survey(in_reach, caller.arrived, &caller.session),
+            false => self.hear_from(in_reach, caller.arrived),
+        };
+        if !self.when_all_are_heard(caller, in_reach, heard)?.covers(self.replica.tenancy.others()) {
             return Some(out_of_reach);
         }
-        let missing: Vec<_> = caller.session.seen.iter().filter(|dot| !self.has(*dot)).collect();
-        for Dot { origin, .. } in missing.into_iter().filter(Dot::is_edit) {
+        for Dot { origin, .. } in missing {
             // The seats must have answered after it was disowned, or its node may have handed over in between.
             if self.has_lost_its_disk(origin) || self.replica.disowned.was_by(origin, caller.arrived) {
                 return Some(Refusal::SessionLost);

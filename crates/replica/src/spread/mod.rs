@@ -4,7 +4,8 @@
 //! [`progress`] once a second, and one that has fallen behind asks for a [`resend`], or will [`catch_up`]
 //! by asking any peer for a [`listing`] of the objects that changed. Objects move by [`fetch`], which also serves a
 //! [`read`] whose token is ahead. A long [`history`] goes ahead of its object.
-//! What a fetch brings ahead of every stream is passed on as [`strays`]. What no replica has any more is [`lost`].
+//! What a fetch brings ahead of every stream is passed on as [`strays`]. What no replica has any more is [`lost`];
+//! a [`survey`] finds that out cheaply.
 
 pub mod baseline;
 pub mod catch_up;
@@ -19,4 +20,5 @@ pub mod read;
 pub mod resend;
 pub mod strays;
 pub mod stream;
+pub mod survey;
 pub mod window;

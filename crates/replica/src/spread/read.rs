@@ -140,6 +140,10 @@ impl<O: Object> Visit<'_, O> {
     pub fn hear_all_in_reach(&mut self, caller: &Caller) -> Option<Seats> {
         let in_reach = self.replica.peers_in_reach(self.cx);
         let heard = self.hear_from(in_reach, caller.arrived);
+        self.when_all_are_heard(caller, in_reach, heard)
+    }
+
+    pub fn when_all_are_heard(&self, caller: &Caller, in_reach: Seats, heard: Seats) -> Option<Seats> {
         let may_yet_come = self.may_yet_meet_peers() && self.cx.since(caller.arrived) < GREETING_PATIENCE;
         (heard.covers(in_reach) && !may_yet_come || self.has_waited_for_peers(caller)).then_some(heard)
     }

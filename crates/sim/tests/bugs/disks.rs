@@ -125,3 +125,41 @@ fn a_backup_has_a_committed_claim_that_only_an_emptied_disk_knew_to_be_committed
     ",
     );
 }
+
+#[test]
+fn four_regions_order_after_a_power_cut_though_one_has_a_new_disk() {
+    tell(
+        "
+        ann@west add milk 1    -> ok
+        ann@west claim milk    -> won 1
+        crash west central north south east
+        wipe south
+        mend west central north south
+        wait 6000
+        bob@north claim milk   -> lost to ann, unheard east
+    ",
+    );
+}
+
+#[test]
+fn a_node_that_is_refilling_shows_nothing_old() {
+    tell(
+        "
+        ann@east add milk 1    -> ok
+        wait 500
+        drop Listed to west                      # so the refill lasts
+        crash west
+        wipe west
+        mend west
+        wait 2000
+        bob@west read          -> milk 1
+        drop Change to west
+        ann@east add eggs 6    -> ok
+        wait 1000
+        cat@west read          -> eggs 6, milk 1
+        cut west
+        wait 3000
+        dan@west read          -> behind
+    ",
+    );
+}

@@ -115,3 +115,117 @@ fn a_session_is_lost_though_its_node_comes_back_empty_to_no_seat() {
     ",
     );
 }
+
+#[test]
+fn a_replaced_node_keeps_its_region_unheard_until_it_is_back_or_destroyed() {
+    for (end, claimed) in [("mend west-1", "won 2"), ("destroy west-1", "absent")] {
+        tell(&format!(
+            "
+            with two nodes a region
+            cut west-1
+            ann@west-1 add milk 2    -> ok
+            crash west-1
+            reconnect
+            lose west-1
+            await west-2 settled
+            wait 5000
+            bob@east claim milk      -> absent, unheard west
+            bob@east claim milk all  -> not_all_heard
+            {end}
+            wait 8000
+            bob@east claim milk all  -> {claimed}
+        "
+        ));
+    }
+}
+
+#[test]
+fn a_move_survives_the_loss_of_a_minority_as_the_seat_changes_hands() {
+    tell(
+        "
+        with two nodes a region
+        ann@east add milk 1     -> ok
+        drop Raft Confirmed Offer to central north
+        ann@east claim milk session
+        ann -> won 1                               # of the three that will be left, only west-1 has this
+        drop Rejoined from south east
+        hold Promises
+        move west
+        await Promises
+        crash south east
+        pass Any
+        wait 5000
+        bob@central claim milk  -> lost to ann, unheard south east
+    ",
+    );
+}
+
+#[test]
+fn a_move_and_an_old_disk_at_once_lose_no_outcome() {
+    tell(
+        "
+        with two nodes a region
+        with 3 regions
+        ann@west-1 add milk 1      -> ok
+        wait 500
+        copy north
+        drop Raft Confirmed Offer Fetched Listed to central
+        drop Report from central
+        ann@west-1 claim milk session
+        ann -> won 1
+        hold Rejoined to north
+        crash north
+        rollback north
+        move west
+        wait 500
+        mend north
+        pass Any
+        wait 5000
+        bob@central claim milk     -> lost to ann
+    ",
+    );
+}
+
+#[test]
+fn nobody_can_vouch_for_a_seat_that_a_disk_has_just_been_given() {
+    tell(
+        "
+        with two nodes a region
+        ann@west-1 add milk 1  -> ok
+        wait 500
+        cut central north
+        ann@west-1 claim milk  -> won 1, unheard central north
+        crash west-1 south east
+        reconnect
+        replace west-1
+        wait 4000
+        vouch west-2
+        wait 2000
+        bob@north claim milk   -> no_majority
+    ",
+    );
+}
+
+#[test]
+fn a_disk_that_lost_its_seat_while_down_is_no_full_member_when_it_gets_it_back() {
+    tell(
+        "
+        with two nodes a region
+        crash west-1
+        lose west-1
+        await west-2 settled
+        cut central north
+        ann@west-2 add milk 1  -> ok
+        ann@west-2 claim milk  -> won 1, unheard west central north
+        crash west-2 south east
+        reconnect
+        readmit west-1
+        replace west-2
+        mend west-1
+        wait 4000
+        vouch west-1
+        wait 2000
+        bob@north claim milk   -> no_majority
+    ",
+    );
+}

@@ -121,3 +121,33 @@ fn a_catch_up_that_was_abandoned_does_not_tick_off_a_list_for_the_next() {
     ",
     );
 }
+
+#[test]
+fn a_stranded_session_makes_nobody_send_the_list() {
+    tell(
+        "
+        cut west
+        ann@west add milk 1  -> ok
+        wait 3000
+        hold Fetch
+        ann@east read        -> behind
+        ann@east claim milk  -> session_unreachable
+        expect no Fetch
+    ",
+    );
+}
+
+#[test]
+fn a_stranded_session_is_served_if_any_peer_has_its_edits() {
+    tell(
+        "
+        drop Change Progress from west to central south east
+        drop Progress from north
+        ann@west add milk 1  -> ok
+        wait 300
+        crash west
+        wait 1000
+        ann@east read        -> milk 1
+    ",
+    );
+}
