@@ -12,6 +12,7 @@
 //! | `NAME@NODE add\|change\|set ITEM N`, `remove ITEM` | an edit by that session, which keeps its token |
 //! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
+//! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
 //! | `hold\|drop\|pass\|deliver\|await MESSAGES`, `expect …` | steers a race by its messages: see [`steering`] |
@@ -20,6 +21,7 @@
 //! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
 //! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
 //! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
+//! | `skew SECONDS NODE…` | their clocks are so far ahead, until `mend` |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `reconnect` | ends the troubles of the network, and no others |
 //! | `copy NODE`, `wipe\|flip\|unstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
@@ -157,7 +159,11 @@ impl Teller {
 
     fn compose(&mut self, name: &str, words: &[&str]) -> Checked<Call> {
         let (token, last) = self.sessions.get(name).cloned().unwrap_or_default();
-        let (list, id) = (self.world.clients.keys[0].name().to_owned(), self.world.new_id().to_string());
+        let (words, age) = match words {
+            [words @ .., "aged", seconds] => (words, number(seconds)?),
+            _ => (words, 0),
+        };
+        let (list, id) = (self.world.clients.keys[0].name().to_owned(), self.world.id_aged(age).to_string());
         let (words, sync) = match words {
             [words @ .., "all"] => (words, api::Sync::All),
             [words @ .., "session"] => (words, api::Sync::Session),
@@ -207,6 +213,12 @@ impl Teller {
             ["read"] | ["read", "ordered"] => {
                 Call::Read(api::ReadRequest { list, token, ordered: words.len() > 1 })
             }
+            ["outcome", of] => {
+                let Some((_, Some(Call::Claim(claim)))) = self.sessions.get(*of) else {
+                    return Err(nonsense(of));
+                };
+                Call::Outcome(api::OutcomeRequest { list, id: claim.id.clone(), token })
+            }
             ["again"] => last.ok_or_else(|| nonsense("again"))?,
             _ => return Err(nonsense(&words.join(" "))),
         })
@@ -241,7 +253,8 @@ impl Teller {
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
         }
-        let mut sides = words[if ["lag", "flap", "drop", "crawl"].contains(&words[0]) { 2 } else { 1 }..]
+        let mut sides = words
+            [if ["lag", "flap", "drop", "crawl", "skew"].contains(&words[0]) { 2 } else { 1 }..]
             .split(|word| *word == "from");
         let mut side = || {
             sides.next().map(|names| names.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>())
@@ -263,6 +276,11 @@ impl Teller {
             "flap" => {
                 let flap = Hazard::Flap(ms(number(words[1])?));
                 self.world.begin(Trouble::Network(Links::from_to(&others, &nodes), flap)).map(drop)
+            }
+            "skew" => {
+                let wrong = Ailment::WrongClock { ahead_micros: number::<i64>(words[1])? * 1_000_000 };
+                self.world.history.setup.node_clocks_skewed = true;
+                nodes.into_iter().try_for_each(|node| self.world.begin(Trouble::Node(node, wrong)).map(drop))
             }
             "crawl" => {
                 let slow = Ailment::SlowStore(ms(number(words[1])?));

@@ -163,9 +163,14 @@ impl World {
     }
 
     pub fn new_id(&mut self) -> uuid::Uuid {
+        self.id_aged(0)
+    }
+
+    pub fn id_aged(&mut self, seconds: i64) -> uuid::Uuid {
         let mut random = [0; 10];
         random[2..].copy_from_slice(&self.dice.number().to_le_bytes());
-        uuid::Builder::from_unix_timestamp_millis(self.unix_micros() / 1000, &random).into_uuid()
+        let millis = (self.unix_micros() / 1000).saturating_add_signed(-seconds * 1000);
+        uuid::Builder::from_unix_timestamp_millis(millis, &random).into_uuid()
     }
 
     /// Sends a call about a list, outside any session.

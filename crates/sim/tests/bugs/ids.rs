@@ -1,0 +1,102 @@
+//! Bugs in saying what became of an id, and when it is too old.
+
+use trellis_sim::tell;
+
+#[test]
+fn clocks_that_are_a_month_ahead_for_a_moment_expire_nothing() {
+    for wrong in ["west central north", "west central north south east"] {
+        tell(&format!(
+            "
+            ann@west add milk 1    -> ok
+            ann@west claim milk    -> won 1
+            skew 2592000 {wrong}
+            wait 2000
+            ann@east again         -> won 1
+            crash north
+            wait 100
+            heal
+            settle
+            ann@north again        -> won 1
+            bob@north claim milk   -> lost to ann
+        "
+        ));
+    }
+}
+
+#[test]
+fn only_a_majority_says_that_an_id_has_no_outcome() {
+    tell(
+        "
+        ann@west add milk 1    -> ok
+        cut east
+        wait 3000
+        ann@west claim milk    -> won 1, unheard east
+        bob@east outcome ann   -> no_majority
+        cat@east claim eggs    -> no_majority
+        bob@west outcome cat   -> not_found
+    ",
+    );
+}
+
+#[test]
+fn an_outcome_that_only_its_asker_knows_of_is_found() {
+    tell(
+        "
+        ann@east add milk 1    -> ok
+        wait 500
+        drop Confirmed
+        hold Report to west
+        ann@east claim milk    -> won 1          # the others only hold it
+        crash east
+        bob@north outcome ann
+        wait 100
+        pass Report
+        bob -> ok
+    ",
+    );
+}
+
+#[test]
+fn a_claim_never_runs_after_its_id_was_called_expired() {
+    tell(
+        "
+        ann@east add milk 1    -> ok
+        wait 500
+        hold Offer from east
+        ann@east claim milk session aged 3598
+        await Offer from east to west
+        crash east
+        wait 3000
+        ann@north again        -> id_expired
+        pass Offer
+        wait 3000
+        bob@north claim milk   -> won 1, unheard east
+    ",
+    );
+}
+
+#[test]
+fn a_minority_calls_no_id_expired() {
+    tell(
+        "
+        cut east
+        wait 3000
+        ann@east claim milk aged 7200  -> no_majority
+        ann@west again                 -> id_expired
+    ",
+    );
+}
+
+#[test]
+fn a_slow_store_is_not_blamed_on_the_majority() {
+    tell(
+        "
+        with checkpoints every 500
+        ann@west add milk 1              -> ok
+        ann@west claim milk aged -3600   -> won 1    # from now on every id must be looked up
+        wait 3000
+        stall west
+        bob@west claim milk              -> overloaded
+    ",
+    );
+}
