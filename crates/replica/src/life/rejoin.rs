@@ -5,8 +5,9 @@
 //! votes; a bar, below which it votes for no log; and every offer that it may have held. Only then does it
 //! count. This allows for one forgetful disk in a shard at a time.
 //!
-//! A disk that has never been part of the shard says so, and its answer counts only if all have answered.
-//! That is how a shard is founded, and why empty disks cannot found a second one behind a cut. Nor can they when all
+//! A disk that has never been part of the shard says so, and until it has rejoined its answer counts
+//! only if all have answered.
+//! That is why empty disks cannot found a second one behind a cut. Nor can they when all
 //! have been emptied: see [`Replica::has_history_to_continue`].
 
 use std::time::Duration;

@@ -218,7 +218,8 @@ impl Replica {
     /// Whether the others may still take the last tenant's word for this region. An edit that was
     /// acknowledged here meanwhile would be missed by claims that name no region as unheard.
     pub fn is_unannounced_heir(&self) -> bool {
-        let predecessor = self.tenancy.own_predecessors().last().copied();
+        let is_new = self.tenancy.seat.is_some_and(|seat| self.tenancy.tenant(seat).succession.is_some());
+        let predecessor = self.tenancy.own_predecessors().last().copied().filter(|_| is_new);
         let has_left = |node| self.sources.get(node).is_some_and(|source| !source.progress.seated);
         !self.standing.disk.founded && !self.is_rejoined() && predecessor.is_some_and(|node| !has_left(node))
     }

@@ -62,9 +62,7 @@ impl Teller {
             ["expect", node, state] => self.await_state(node, state, true, Duration::ZERO),
             ["expect", node, "not", state] => self.await_state(node, state, false, Duration::ZERO),
             ["campaign", node] => self.campaign(node),
-            ["elect", node] => {
-                self.campaign(node).and_then(|()| self.await_state(node, "leads", true, ms(1000)))
-            }
+            ["elect", node] => self.elect(node),
             ["stall", "log", node] => self.stall_log(node),
             _ => return None,
         })
@@ -72,6 +70,14 @@ impl Teller {
 
     pub(super) fn pass_everything(&mut self) -> Checked {
         if self.world.interceptor.is_idle() { Ok(()) } else { self.rule(&["Any"], Fate::Pass) }
+    }
+
+    /// It stands a second time if it ran into an election that was under way.
+    fn elect(&mut self, name: &str) -> Checked {
+        let mut stand = || self.campaign(name).and_then(|()| self.await_state(name, "leads", true, ms(1000)));
+        stand().or_else(
+            |failure| if failure.what == "the story went otherwise" { stand() } else { Err(failure) },
+        )
     }
 
     fn campaign(&mut self, name: &str) -> Checked {
