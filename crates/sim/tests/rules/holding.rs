@@ -43,7 +43,7 @@ fn a_witness_does_not_hold_an_offer_whose_parent_it_never_saw() {
     );
 }
 
-/// `hold-on-an-amended-parent`: ann is told that bob has the milk, and bob that ann has.
+/// `hold-on-an-amended-parent`: bob is told that he lost to ann, though the milk is his.
 #[test]
 fn a_witness_does_not_hold_an_offer_whose_parent_the_leader_has_amended() {
     tell(
@@ -59,12 +59,15 @@ fn a_witness_does_not_hold_an_offer_whose_parent_the_leader_has_amended() {
         await Offer from east to south
         bob@south claim milk session             # builds on ann's as it was offered
         await Offer from south to west
-        pass Report
-        ann -> lost to bob                       # the leader puts bob first, who waits for no edit
+        hold Fetched to west
+        pass Report                              # the leader gives turn 1 to bob, while ann's waits for the edit
+        wait 200
+        cat@north read  -> eggs 5, milk 1, bob has milk
         deliver Offer
         await Report from north to south
-        pass Raft
+        pass Any
         bob -> won 1
+        ann -> lost to bob
     ",
     );
 }
