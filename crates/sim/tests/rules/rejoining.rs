@@ -2,7 +2,7 @@
 
 use trellis_sim::tell;
 
-/// `adopt-without-the-fourth-answer`: south gives up ann's hold for bob's, and both win.
+/// `adopt-without-the-fourth-answer`: south gives up ann's hold for bob's, and cat is told that bob has won.
 #[test]
 fn rivals_from_different_incarnations_are_told_apart_by_the_fourth_answer() {
     tell(
@@ -32,10 +32,11 @@ fn rivals_from_different_incarnations_are_told_apart_by_the_fourth_answer() {
         mend south
         await Rejoined from central north east to south
         deliver Rejoined from west to south
+        drop Raft.RequestPreVote
         crash west north
         wait 1500
-        elect central
-        cat@central claim milk session  -> lost to ann
+        elect south
+        cat@south claim milk session  -> lost to ann
     ",
     );
 }
@@ -86,6 +87,7 @@ fn answers_to_an_earlier_incarnation_do_not_count_for_a_later_one() {
         deliver first Rejoined from south
         pass Rejoined
         await north rejoined
+        drop Raft.RequestPreVote
         crash west east
         wait 1000
         elect central
