@@ -13,6 +13,7 @@ fn a_repeat_that_the_leader_answers_still_names_the_region_that_the_claim_did_no
         cat@south add milk 5  -> ok
         wait 3000
         drop Any to east                         # east never learns of the claim
+        pass Probe Probed
         ann@west claim milk
         wait 1500
         reconnect
