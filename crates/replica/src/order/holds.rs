@@ -150,6 +150,15 @@ impl Holds {
         });
     }
 
+    /// The turn of the earliest link of this offer's chain from which on this life has itself held every one.
+    pub fn first_reported(&self, offer: &Offer) -> u64 {
+        let own_parent = |child: &&Offer| {
+            let hold = self.at(&offer.key, offer.term, child.turn().checked_sub(1)?)?;
+            (child.parent() == Some(hold.offer.attempt()) && !hold.inherited).then_some(&hold.offer)
+        };
+        std::iter::successors(Some(offer), own_parent).last().map_or(0, Offer::turn)
+    }
+
     /// The offers held for the turns after `head`, if each builds on the one before.
     pub fn chain(&self, key: &Key, term: u64, head: &Head) -> Option<SmallVec<[&Offer; 4]>> {
         let open = |hold: &&Hold| hold.offer.term == term && hold.offer.turn() > head.turn;
@@ -288,6 +297,18 @@ mod tests {
         assert_eq!(chain(&[&second], after(&offer(9))), None);
         assert_eq!(chain(&[&offer(9), &second], Head::default()), None);
         assert_eq!(chain(&[&second], Head::default()), None);
+    }
+
+    #[test]
+    fn a_witness_vouches_for_no_link_that_it_did_not_report_on() {
+        let first = offer(1);
+        let second = offer(2).child_of(&first);
+        let third = offer(3).child_of(&second);
+        assert_eq!(holding(&[&offer(9), &second]).first_reported(&third), 2);
+        let mut holds = holding(&[&first, &second]);
+        assert_eq!(holds.first_reported(&third), 1);
+        holds.inherit_all();
+        assert_eq!(holds.first_reported(&third), 3);
     }
 
     #[test]

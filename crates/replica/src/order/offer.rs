@@ -134,3 +134,20 @@ fn two_fast_quorums_and_a_majority_always_meet() {
     }
     assert_eq!([1, 3, 5].map(fast_quorum), [2, 3, 4], "a lone replica has no use for witnesses");
 }
+
+#[test]
+fn a_bid_names_a_turn_its_asker_its_leader_and_a_fast_quorum_of_the_seats() {
+    let (offer, seats) = (|| super::samples::offer(1), Seats::first(5));
+    assert!(offer().by([0, 1, 2, 3]).can_be_held(seats));
+    let without_bid = Offer { bid: None, ..offer().by([2]) };
+    assert!(without_bid.is_well_formed(seats) && !without_bid.can_be_held(seats));
+    for offer in [
+        offer().for_turn(0),
+        offer().by([0, 1, 2]),
+        offer().by([0, 1, 2, 5]),
+        Offer { leader: Seat(4), ..offer().by([0, 1, 2, 3]) },
+        Offer { leader: Seat(4), ..offer().by([0, 1, 3, 4]) },
+    ] {
+        assert!(!offer.is_well_formed(seats), "{offer:?}");
+    }
+}

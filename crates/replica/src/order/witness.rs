@@ -63,12 +63,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// A witness may have had an earlier link of a chain from Raft, without ever having reported on it.
     fn heard_after(&self, offer: &Offer) -> u64 {
-        let own_parent = |child: &&Offer| {
-            let hold = self.replica.holds.at(&offer.key, offer.term, child.turn().checked_sub(1)?)?;
-            (child.parent() == Some(hold.offer.attempt()) && !hold.inherited).then_some(&hold.offer)
-        };
-        let first_held = std::iter::successors(Some(offer), own_parent).last().map_or(0, Offer::turn);
-        first_held.saturating_sub(1).min(self.slot.heard_after)
+        self.replica.holds.first_reported(offer).saturating_sub(1).min(self.slot.heard_after)
     }
 
     fn can_hold(&self, offer: &Offer) -> bool {

@@ -49,3 +49,47 @@ fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_awa
     ",
     );
 }
+
+/// `heard-through-a-child`: ann is told that every region was heard, though cat's edit is missing.
+#[test]
+fn a_claim_that_is_taken_by_way_of_its_child_names_the_witness_that_never_reported_on_it() {
+    tell(
+        "
+        ann@east add milk 1   -> ok
+        wait 500
+        drop Change from north
+        cat@north add milk 5  -> ok
+        drop Offer from east to north
+        hold Raft to east
+        ann@east claim milk
+        wait 500                                 # the leader gives up on north, and commits it as it was offered
+        pass Offer
+        bob@east claim eggs session  -> absent   # north holds this one, on the parent that it had from Raft
+        ann -> won 1, unheard north
+    ",
+    );
+}
+
+/// `trust-a-witness-of-other-lives`: north leaves the edit to south, which has lost it.
+#[test]
+fn a_witness_that_has_not_heard_of_a_restart_reports_the_edits_of_the_life_that_ended() {
+    tell(
+        "
+        ann@east add milk 1   -> ok
+        wait 500
+        drop Change from south to west central east
+        drop Any to north
+        drop Listed Fetched from north
+        pass Change Offer Probe Probed to north
+        cat@south add milk 5  -> ok              # only north gets it
+        await Change from south to north
+        crash south
+        wipe south
+        mend south
+        await south rejoined
+        wait 2000
+        pass Fetch Fetched
+        ann@east claim milk  -> won 6
+    ",
+    );
+}

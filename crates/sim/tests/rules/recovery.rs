@@ -72,3 +72,62 @@ fn a_new_leader_asks_again_when_a_witness_that_has_answered_restarts() {
     ",
     );
 }
+
+/// `recover-orphans`: bob's request takes effect twice.
+#[test]
+fn a_new_leader_does_not_recover_a_child_whose_parent_was_amended() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        drop Offer from north
+        cat@north claim tea session              # north holds this, and so refuses the next two
+        hold Report from north to west
+        hold Raft.Append Raft.Heartbeat Verdict to south east
+        ann@east claim eggs session
+        await Offer from east to south
+        bob@south release milk session           # builds on ann's
+        await Offer from south to west
+        drop Offer from south east
+        hold Report to west
+        dan@west claim milk session
+        pass Report                              # the leader puts all three into one turn
+        dan -> won 1
+        wait 200
+        drop Recalled from west north
+        elect central                            # no witness, and told by two that they still hold both
+        await Recalled from south east
+        wait 500
+        heal
+        bob -> not_held
+    ",
+    );
+}
+
+/// `recover-for-an-earlier-term`: the new term opens before its own recovery is done.
+#[test]
+fn a_leader_does_not_finish_the_recovery_of_its_earlier_term_in_its_later_one() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 100
+        ann@east add milk 1  -> ok
+        wait 500
+        drop Raft from west
+        drop Confirmed Stale
+        ann@east claim milk session  -> won 1
+        wait 1000                                # south has put the list away
+        drop Raft.RequestPreVote
+        crawl 3000 south
+        elect south
+        wait 400                                 # its recovery waits for the list
+        hold Recalled to north
+        elect north
+        wait 100
+        elect south
+        wait 4000
+        heal
+        bob@north claim milk session  -> lost to ann
+    ",
+    );
+}
