@@ -19,7 +19,8 @@ fn a_repeat_that_the_leader_answers_still_names_the_region_that_the_claim_did_no
         reconnect
         wait 3000
         pass Verdict Report to east
-        ann@east again  -> won 1
+        ann@east again
+        ann -> won 1, unheard south east
     ",
     );
 }
