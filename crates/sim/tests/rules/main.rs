@@ -7,6 +7,5 @@
 
 mod answering;
 mod holding;
-mod outbox;
 mod recovery;
 mod rejoining;
