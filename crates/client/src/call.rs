@@ -1,17 +1,7 @@
-//! The fields that all kinds of call and answer share, and the ids that make a retry safe.
-
-use std::time::{SystemTime, UNIX_EPOCH};
+//! The fields that all kinds of call and answer share.
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
-
-/// A fresh UUIDv7 in text.
-pub fn new_id() -> String {
-    // `Uuid::now_v7` takes a process-wide lock and a system call, for an order within the millisecond that we don't need.
-    let millis = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-    let id = uuid::Builder::from_unix_timestamp_millis(millis, &rand::random()).into_uuid();
-    id.hyphenated().encode_lower(&mut uuid::Uuid::encode_buffer()).to_owned()
-}
 
 /// Reaches the common fields of a call without a match.
 pub trait CallExt {
@@ -29,6 +19,35 @@ pub trait CallExt {
     }
     /// Its id is that of an earlier call.
     fn asks_for_outcome(&self) -> bool;
+    /// Gives an edit its place among those of its session. Any other call stays as it is.
+    fn number(&mut self, writer: &str, number: u64);
+}
+
+/// What an edit takes away of an item.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Takes {
+    Nothing,
+    /// A decrease. Sent again, it takes no more than before.
+    Part,
+    /// A `remove` or a `set`. Sent again, it could take what has been added since.
+    All,
+}
+
+pub(crate) fn takes(call: &Call) -> Takes {
+    match call {
+        Call::Remove(_) | Call::Set(_) => Takes::All,
+        Call::Change(change) if change.by < 0 => Takes::Part,
+        _ => Takes::Nothing,
+    }
+}
+
+pub(crate) fn only_seen_mut(call: &mut Call) -> Option<&mut bool> {
+    match call {
+        Call::Change(request) => Some(&mut request.only_seen),
+        Call::Set(request) => Some(&mut request.only_seen),
+        Call::Remove(request) => Some(&mut request.only_seen),
+        _ => None,
+    }
 }
 
 macro_rules! with_request {
@@ -95,25 +114,50 @@ impl CallExt for Call {
     fn asks_for_outcome(&self) -> bool {
         matches!(self, Call::Outcome(_) | Call::CounterOutcome(_))
     }
-}
 
-pub(crate) fn token_of(answer: &Answer) -> &str {
-    match answer {
-        Answer::Edited(edited) => &edited.token,
-        Answer::Decided(decided) => &decided.token,
-        Answer::Shown(shown) => &shown.token,
-        Answer::Recorded(recorded) => &recorded.token,
-        Answer::CounterDecided(decided) => &decided.token,
-        Answer::CounterShown(shown) => &shown.token,
-        Answer::CounterRecorded(recorded) => &recorded.token,
-        Answer::Joined(joined) => &joined.token,
-        Answer::Error(_) => "",
+    fn number(&mut self, writer: &str, number: u64) {
+        let fields = match self {
+            Call::Add(request) => (&mut request.writer, &mut request.number),
+            Call::Change(request) => (&mut request.writer, &mut request.number),
+            Call::Set(request) => (&mut request.writer, &mut request.number),
+            Call::Remove(request) => (&mut request.writer, &mut request.number),
+            Call::CounterAdd(request) => (&mut request.writer, &mut request.number),
+            _ => return,
+        };
+        (*fields.0, *fields.1) = (writer.to_owned(), number);
     }
 }
 
-#[test]
-fn ids_are_distinct_and_of_version_seven() {
-    let id = new_id();
-    assert_eq!(uuid::Uuid::parse_str(&id).unwrap().get_version_num(), 7);
-    assert_ne!(id, new_id());
+/// `None` for an error.
+pub(crate) fn token_mut(answer: &mut Answer) -> Option<&mut String> {
+    Some(match answer {
+        Answer::Edited(edited) => &mut edited.token,
+        Answer::Decided(decided) => &mut decided.token,
+        Answer::Shown(shown) => &mut shown.token,
+        Answer::Recorded(recorded) => &mut recorded.token,
+        Answer::CounterDecided(decided) => &mut decided.token,
+        Answer::CounterShown(shown) => &mut shown.token,
+        Answer::CounterRecorded(recorded) => &mut recorded.token,
+        Answer::Joined(joined) => &mut joined.token,
+        Answer::Error(_) => return None,
+    })
+}
+
+/// Whether the answer is an error, or of the kind that the call asks for.
+pub(crate) fn fits(call: &Call, answer: &Answer) -> bool {
+    match answer {
+        Answer::Error(_) => true,
+        Answer::Edited(_) => call.is_edit(),
+        Answer::Decided(_) => matches!(call, Call::Claim(_) | Call::Release(_) | Call::Checkout(_)),
+        Answer::Shown(_) => matches!(call, Call::Read(_)),
+        Answer::Recorded(_) => matches!(call, Call::Outcome(_)),
+        Answer::CounterDecided(_) => matches!(call, Call::CounterTake(_) | Call::CounterReset(_)),
+        Answer::CounterShown(_) => matches!(call, Call::CounterRead(_)),
+        Answer::CounterRecorded(_) => matches!(call, Call::CounterOutcome(_)),
+        Answer::Joined(_) => is_join(call),
+    }
+}
+
+pub(crate) fn is_join(call: &Call) -> bool {
+    matches!(call, Call::Join(_) | Call::CounterJoin(_))
 }

@@ -1,14 +1,16 @@
 //! A pipeline on a task of its own, shared by any number of callers.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map};
 
+use crate::clock::Clock;
 use crate::dial::Channel;
+use crate::terms::{FirstCopies, Terms};
 use crate::{CallExt, Counter, Error, Options, Pipeline, Route, Session, Submission};
 
 const QUEUED_COMMANDS: usize = 1024;
@@ -18,8 +20,9 @@ static NEXT_SESSION: AtomicU64 = AtomicU64::new(0);
 type Reply = oneshot::Sender<Result<Answer, Error>>;
 type Look = Box<dyn FnOnce(&mut Pipeline<Reply>) + Send>;
 
+#[allow(clippy::large_enum_variant)] // Nearly every command is the large one.
 enum Command {
-    Submit(Submission, Reply),
+    Submit(Terms, Submission, Reply),
     Inspect(Look),
 }
 
@@ -28,6 +31,8 @@ enum Command {
 pub struct Client {
     commands: mpsc::Sender<Command>,
     pub(crate) deadline: Duration,
+    pub(crate) clock: Arc<Clock>,
+    first_copies: Arc<Mutex<FirstCopies>>,
 }
 
 impl Client {
@@ -35,8 +40,16 @@ impl Client {
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
         let deadline = options.deadline;
         let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
-        tokio::spawn(drive(Pipeline::connect(addresses, options).await?, inbox));
-        Ok(Self { commands, deadline })
+        let mut pipeline = Pipeline::connect(addresses, options).await?;
+        pipeline.is_wanted = |reply: &Reply| !reply.is_closed();
+        let clock = pipeline.clock.clone();
+        tokio::spawn(drive(pipeline, inbox));
+        Ok(Self { commands, deadline, clock, first_copies: Arc::default() })
+    }
+
+    /// A fresh id by the nodes' time. Store one before a call if you must be able to settle that call after a crash.
+    pub fn new_id(&self) -> String {
+        self.clock.new_id()
     }
 
     /// A new session on one list. It has seen nothing so far.
@@ -46,7 +59,7 @@ impl Client {
 
     /// A new session on one counter.
     pub fn counter(&self, name: impl Into<Arc<str>>) -> Counter {
-        Counter(self.session(name))
+        self.session(name).into()
     }
 
     /// The cluster's members and shards, as last heard.
@@ -56,21 +69,36 @@ impl Client {
 
     /// Makes one call outside any session. Waits for room if too many are under way.
     pub async fn call(&self, submission: Submission) -> Result<Answer, Error> {
-        let id = submission.call.id().unwrap_or_default().to_owned();
-        let (reply, answer) = oneshot::channel();
-        self.commands
-            .send(Command::Submit(submission, reply))
+        self.call_on(Terms::new(&submission.call, &self.clock, Instant::now(), self.deadline), submission)
             .await
-            .map_err(|_| Error::Refused(stopped()))?;
-        answer.await.map_err(|_| Error::Unknown { id, last: stopped() })?
+    }
+
+    pub(crate) async fn call_on(&self, terms: Terms, mut submission: Submission) -> Result<Answer, Error> {
+        // It is made here, so that it can be named even if the pipeline is gone.
+        let asks_for_outcome = submission.call.asks_for_outcome();
+        if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && !asks_for_outcome) {
+            *id = self.new_id();
+        }
+        let (id, is_given) = (submission.call.id().unwrap_or_default().to_owned(), terms.is_given);
+        let (reply, answer) = oneshot::channel();
+        if self.commands.send(Command::Submit(terms, submission, reply)).await.is_err() && !is_given {
+            return Err(Error::Refused(stopped()));
+        }
+        answer.await.map_err(|_| Error::unknown(&id, stopped()))?
+    }
+
+    pub(crate) fn first_copies(&self) -> MutexGuard<'_, FirstCopies> {
+        self.first_copies.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) async fn locate(
         &self,
-        list: Arc<str>,
-        route: Route,
-    ) -> Result<Option<(String, Channel)>, Error> {
-        self.inspect(move |pipeline| pipeline.locate(&list, &route)).await?
+        list: &Arc<str>,
+        route: &Route,
+        avoid: Vec<usize>,
+    ) -> Result<Option<(usize, Channel)>, Error> {
+        let (list, route) = (list.clone(), route.clone());
+        self.inspect(move |pipeline| pipeline.locate(&list, &route, &avoid)).await?
     }
 
     async fn inspect<R: Send + 'static>(
@@ -110,7 +138,9 @@ async fn drive(mut pipeline: Pipeline<Reply>, mut inbox: mpsc::Receiver<Command>
 
 fn obey(pipeline: &mut Pipeline<Reply>, command: Command) {
     match command {
-        Command::Submit(submission, reply) => pipeline.submit(submission, reply),
+        Command::Submit(terms, submission, reply) => {
+            pipeline.submit_on(terms, submission, reply, Instant::now())
+        }
         Command::Inspect(look) => look(pipeline),
     }
 }

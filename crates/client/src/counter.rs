@@ -15,7 +15,7 @@ pub struct Counter(pub(crate) Session);
 /// The counter of the session's name, by its route. The session must have been used for no list.
 impl From<Session> for Counter {
     fn from(session: Session) -> Self {
-        Self(session)
+        Self(session.of_counter())
     }
 }
 

@@ -50,14 +50,15 @@ impl Health {
         self.since_ping = Duration::ZERO;
     }
 
-    pub fn ping_answered(&mut self, now: Instant) {
-        let Some(sent) = self.ping_sent.take() else { return };
-        let sample = now.saturating_duration_since(sent);
+    /// Gives the ping's round trip, if one was awaited.
+    pub fn ping_answered(&mut self, now: Instant) -> Option<Duration> {
+        let sample = now.saturating_duration_since(self.ping_sent.take()?);
         // We want the distance, not the queue: fall at once, and rise slowly.
         self.round_trip = Some(match self.round_trip {
             Some(known) => sample.min(known + known / 8 + Duration::from_millis(1)),
             None => sample,
         });
+        Some(sample)
     }
 
     pub fn tick(&mut self, calls_waiting: bool, patience: Duration) -> Advice {

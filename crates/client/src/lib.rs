@@ -20,6 +20,7 @@
 
 mod call;
 mod client;
+mod clock;
 mod counter;
 mod dial;
 mod error;
@@ -27,16 +28,19 @@ mod health;
 mod link;
 mod operation;
 mod options;
+mod past;
 mod pipeline;
 mod ramp;
 mod retry;
 mod routing;
 mod session;
+mod terms;
 mod tokens;
 mod watch;
 
-pub use call::{CallExt, new_id};
+pub use call::CallExt;
 pub use client::Client;
+pub use clock::new_id;
 pub use counter::Counter;
 pub use error::Error;
 pub use operation::Operation;

@@ -15,7 +15,7 @@ use crate::dial::{Channel, dial};
 use crate::health::Health;
 use crate::ramp::Ramp;
 
-/// A ping is a request without a call. The node refuses it at the door, which is all the answer we need.
+/// A ping is a request without a call. The node answers at the door, with its time.
 pub(crate) const PING_TAG: u64 = 0;
 const DIAL_PAUSE: Duration = Duration::from_millis(250);
 const QUEUED_BATCHES: usize = 64;
@@ -51,6 +51,8 @@ pub(crate) struct Link {
     pub member: Arc<Member>,
     pub health: Health,
     pub ramp: Ramp,
+    /// How many milliseconds the node's clock is ahead of ours, as of its last ping.
+    pub clock_lead: Option<i64>,
     pub stream: Option<Stream>,
     /// Tags of attempts that are not yet handed to the stream.
     pub outbox: VecDeque<u64>,
@@ -67,6 +69,7 @@ impl Link {
             member: Arc::new(member),
             health,
             ramp,
+            clock_lead: None,
             stream: None,
             outbox,
             in_flight: 0,

@@ -2,16 +2,21 @@
 
 use std::marker::PhantomData;
 use std::pin::Pin;
+use std::time::Instant;
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{
     CounterDecided, CounterRecorded, CounterShown, Decided, Edited, ErrorCode, Recorded, Shown,
 };
+use uuid::Uuid;
 
-use crate::call::token_of;
-use crate::{CallExt, Error, Session, Submission, new_id};
+use crate::call::{self, Takes};
+use crate::clock::parse_id;
+use crate::terms::{FirstCopy, Terms};
+use crate::{CallExt, Error, Session};
 
+/// Dropping its future stops its retries, but an attempt that has left may still take effect.
 #[must_use = "an operation is sent when it is awaited"]
 pub struct Operation<A> {
     session: Session,
@@ -20,37 +25,97 @@ pub struct Operation<A> {
 }
 
 impl<A> Operation<A> {
-    pub(crate) fn new(session: &Session, mut call: Call) -> Self {
-        if let Some(id) = call.id_mut().filter(|id| id.is_empty()) {
-            *id = new_id();
-        }
+    pub(crate) fn new(session: &Session, call: Call) -> Self {
         Self { session: session.clone(), call, answer: PhantomData }
     }
 
     /// Sends it under this id: that of an [`Error::Unknown`], or one that the caller stored beforehand.
+    ///
+    /// Either way it may have been sent before. So it fails with [`Error::Unknown`] where it would be refused, and a
+    /// `remove` or `set` takes only what the session has been shown, has added itself, or was resumed with.
     pub fn id(mut self, id: impl Into<String>) -> Self {
         if let Some(own) = self.call.id_mut() {
             *own = id.into();
         }
         self
     }
-
-    async fn send(self, expected: fn(Answer) -> Option<A>) -> Result<A, Error> {
-        let Self { session, mut call, .. } = self;
-        let (token, sent) = session.tokens().send();
-        *call.token_mut() = token;
-        let id = call.id().unwrap_or_default().to_owned();
-        let answer = session
-            .client
-            .call(Submission { call, route: session.route.clone(), session: session.number() })
-            .await?;
-        session.tokens().answered(sent, token_of(&answer));
-        expected(answer).ok_or_else(|| Error::Unknown {
-            id,
-            last: trellis_api::Error::new(ErrorCode::Unknown, "the node gave the wrong kind of answer"),
-        })
-    }
 }
+
+async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
+    let client = &session.client;
+    let mut terms = Terms::new(&call, &client.clock, Instant::now(), client.deadline);
+    let given = call.id().and_then(parse_id);
+    let not_sent = |error: Error| match given {
+        Some(id) => error.under_given_id(&id.to_string()),
+        None => error,
+    };
+    let mut first =
+        call.is_edit().then(|| first_copy(&session, &call, given, &terms)).transpose().map_err(not_sent)?;
+    let (token, sent) = session.token_to_send(terms.deadline).await.map_err(not_sent)?;
+    if let Some(first) = &mut first {
+        if first.seen.is_none() && given.is_none() && call::takes(&call) != Takes::Nothing {
+            // A repeat will need the token of a list from before the first copy. The edit keeps half of its time.
+            let glance = session.glance(terms.deadline - client.deadline / 2).await;
+            let both = format!("{token},{glance}");
+            first.seen = Some(both.trim_matches(',')).filter(|seen| !seen.is_empty()).map(Into::into);
+        }
+        call.number(&first.writer, first.number);
+        (terms.made, terms.seen) = (first.made, first.seen.clone());
+    }
+    *call.token_mut() = token;
+    let mut result = session.send(terms, call).await;
+    match &mut result {
+        Ok(answer) => {
+            let shows_list =
+                matches!(answer, Answer::Shown(_) | Answer::Decided(Decided { list: Some(_), .. }));
+            session.past.answered(sent, call::token_mut(answer).map_or("", |token| token), shows_list).await;
+        }
+        Err(error) if error.last().code() == ErrorCode::SessionLost => session.past.lose(sent),
+        Err(_) => {}
+    }
+    if let (Err(Error::Unknown { id, token, .. }), Some(first)) = (&mut result, first) {
+        *token = first.seen.as_deref().unwrap_or_default().to_owned();
+        if let Some(id) = parse_id(id) {
+            client.first_copies().remember(&session.list, id, first, &client.clock);
+        }
+    }
+    result
+}
+
+/// Numbers a new edit, or finds what an earlier call under its id had.
+fn first_copy(
+    session: &Session,
+    call: &Call,
+    given: Option<Uuid>,
+    terms: &Terms,
+) -> Result<FirstCopy, Error> {
+    let client = &session.client;
+    if let Some(known) = given.and_then(|id| client.first_copies().get(&session.list, id)) {
+        return Ok(known);
+    }
+    let (place, takes) = (session.past.place_edit(), call::takes(call));
+    let mut first = FirstCopy {
+        writer: place.writer,
+        number: place.number,
+        made: terms.made,
+        seen: place.shown.filter(|_| takes != Takes::Nothing),
+    };
+    if let Some(id) = given {
+        // Reading now could show what was added after the first copy, so the caller's word is all that there is.
+        first.seen = first.seen.or(place.resumed.filter(|_| takes != Takes::Nothing));
+        if first.seen.is_none() && takes == Takes::All {
+            if session.past.token().is_empty() {
+                return Err(Error::refused(ErrorCode::Invalid, NOTHING_SEEN));
+            }
+            first.seen = Some("".into());
+        }
+        client.first_copies().remember(&session.list, id, first.clone(), &client.clock);
+    }
+    Ok(first)
+}
+
+const NOTHING_SEEN: &str = "under a given id this takes only what the session has seen, which is nothing; \
+    start from the token that it had before the first call, or read the list if this is the first";
 
 impl Operation<Decided> {
     /// Whose edits it must see, beyond the session's own.
@@ -95,7 +160,12 @@ macro_rules! awaits_to {
             type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send>>;
 
             fn into_future(self) -> Self::IntoFuture {
-                Box::pin(self.send(|answer| if let Answer::$kind(answer) = answer { Some(answer) } else { None }))
+                Box::pin(async {
+                    match perform(self.session, self.call).await? {
+                        Answer::$kind(answer) => Ok(answer),
+                        _ => unreachable!("the pipeline gives only answers that fit their calls"),
+                    }
+                })
             }
         }
     )*};

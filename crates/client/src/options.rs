@@ -13,7 +13,7 @@ pub struct Options {
     pub access: Access,
     /// The region to send to while it answers. Left out, it is the one with the shortest measured round trip.
     pub region: Option<String>,
-    /// How long a call may take, retries included. Keep it well under the minute for which edit ids are remembered.
+    /// How long a call may take, retries included. An edit that may have arrived is sent again for at most 50 s.
     pub deadline: Duration,
     /// How long a node may leave a ping unanswered, beyond its usual round trip, before calls go elsewhere.
     pub patience: Duration,
@@ -35,7 +35,7 @@ impl Default for Options {
     }
 }
 
-/// Called on the pipeline's task as each attempt ends, so it must be quick.
+/// Called on the pipeline's task as each attempt ends, so it must be quick. It is not shown joins of tokens.
 pub type Observer = Arc<dyn Fn(&Attempt<'_>) + Send + Sync>;
 
 /// One request to one node. A call that is retried makes several.

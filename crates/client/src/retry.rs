@@ -1,4 +1,6 @@
 //! What to do after a failed attempt. Every retry goes under the same id, so none can count twice.
+//!
+//! All clients decide this alike. `clients/conformance/cases.md` is the table that they are held to.
 
 use std::time::Duration;
 
@@ -47,12 +49,15 @@ impl Budget {
 pub(crate) enum Next {
     GiveUp,
     /// After a pause, at the same node if it still lives.
-    Again,
+    Stay,
     /// At once, at a replica that has not failed this call yet.
     Elsewhere,
+    /// After a pause, beginning again with the nearest replica.
+    Again,
 }
 
 /// What the attempts so far amount to.
+#[derive(Clone, Copy)]
 pub(crate) struct Standing {
     pub is_edit: bool,
     pub is_ordered: bool,
@@ -61,25 +66,44 @@ pub(crate) struct Standing {
     pub in_doubt: bool,
     /// The route allows another replica that has not failed this call.
     pub has_alternative: bool,
+    /// This attempt was already the second at its node.
+    pub has_stayed: bool,
+    /// Some replica is down, or has said `no_replica`.
+    pub misses_replica: bool,
+    /// The refusal may be one of the time in the id, and this node's clock the wrong one.
+    pub doubts_clock: bool,
+}
+
+/// No other node and no later time would give the same request another answer.
+pub(crate) fn is_final(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(
+        code,
+        Invalid | Unauthenticated | Forbidden | IdReused | IdExpired | TokenTooOld | TooLarge | SessionLost
+    )
+}
+
+/// `not_found` means "not so far", so it is no more a refusal than `unknown` is.
+pub(crate) fn leaves_doubt(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Unknown | ErrorCode::NotFound)
 }
 
 pub(crate) fn after(code: ErrorCode, standing: &Standing, budget: &mut Budget) -> Next {
     use ErrorCode::*;
     match code {
-        Invalid | Unauthenticated | Forbidden | NotFound | IdReused | IdExpired | TokenTooOld | TooLarge
-        | SessionLost => Next::GiveUp,
-        // Only the node that has the first copy of a `remove` or a `set` is sure to recognise the second.
-        Unknown if standing.is_edit => Next::Again,
+        _ if standing.doubts_clock && standing.has_alternative => Next::Elsewhere,
+        _ if is_final(code) || code == NotFound => Next::GiveUp,
+        // A session that edits on both sides of a cut can read on neither, so an edit does not leave at the first mishap.
+        Unknown if standing.is_edit && !standing.has_stayed => Next::Stay,
         Unknown | NoMajority | Behind | NoReplica | DiskFull if standing.has_alternative => Next::Elsewhere,
-        Unknown => Next::Again,
         Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED && budget.spend(standing.is_ordered) => {
             // One slow machine is commoner than five, and a refused call is free to go anywhere.
             if standing.has_alternative && !standing.in_doubt { Next::Elsewhere } else { Next::Again }
         }
-        _ if standing.in_doubt => Next::Again,
-        Overloaded | NoMajority | NotAllHeard | SessionUnreachable | Behind | NoReplica | DiskFull => {
-            Next::GiveUp
-        }
+        _ if code == Unknown || standing.in_doubt => Next::Again,
+        // Any one replica can take an edit, so it waits for one to come back.
+        NoReplica | DiskFull if standing.is_edit && standing.misses_replica => Next::Again,
+        _ => Next::GiveUp,
     }
 }
 
@@ -92,8 +116,16 @@ pub(crate) fn pause(attempts: u32) -> Duration {
 mod tests {
     use super::*;
 
-    const FIRST: Standing =
-        Standing { is_edit: false, is_ordered: false, attempts: 1, in_doubt: false, has_alternative: true };
+    const FIRST: Standing = Standing {
+        is_edit: false,
+        is_ordered: false,
+        attempts: 1,
+        in_doubt: false,
+        has_alternative: true,
+        has_stayed: false,
+        misses_replica: false,
+        doubts_clock: false,
+    };
 
     fn after(code: ErrorCode, standing: &Standing) -> Next {
         super::after(code, standing, &mut Budget::default())
@@ -122,11 +154,10 @@ mod tests {
     }
 
     #[test]
-    fn an_edit_in_doubt_stays_with_its_node_and_a_claim_moves_on() {
-        assert_eq!(
-            after(ErrorCode::Unknown, &Standing { is_edit: true, in_doubt: true, ..FIRST }),
-            Next::Again
-        );
+    fn an_edit_in_doubt_tries_its_node_once_more_and_a_claim_moves_on() {
+        let edit = Standing { is_edit: true, in_doubt: true, ..FIRST };
+        assert_eq!(after(ErrorCode::Unknown, &edit), Next::Stay);
+        assert_eq!(after(ErrorCode::Unknown, &Standing { has_stayed: true, ..edit }), Next::Elsewhere);
         assert_eq!(after(ErrorCode::Unknown, &Standing { in_doubt: true, ..FIRST }), Next::Elsewhere);
     }
 

@@ -1,14 +1,18 @@
 //! One shopper's view of one list. It never goes back in time, whichever node answers.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
+use std::time::Instant;
 
 use trellis_api::request::Call;
+use trellis_api::response::Answer;
 use trellis_api::{
-    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, Decided, Edited, OutcomeRequest, ReadRequest,
-    Recorded, ReleaseRequest, RemoveRequest, SetRequest, Shown,
+    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, CounterJoinRequest, Decided, Edited,
+    JoinRequest, OutcomeRequest, ReadRequest, Recorded, ReleaseRequest, RemoveRequest, SetRequest, Shown,
 };
 
-use crate::{Client, Operation, Route, Tokens, Watch};
+use crate::past::Past;
+use crate::terms::Terms;
+use crate::{Client, Error, Operation, Route, Sent, Submission, Watch};
 
 /// Each operation sees all those of the session that were answered before it was awaited.
 /// Operations may run concurrently, and clones are the same session.
@@ -18,12 +22,17 @@ pub struct Session {
     pub(crate) list: Arc<str>,
     pub(crate) route: Route,
     number: u64,
-    tokens: Arc<Mutex<Tokens>>,
+    is_of_counter: bool,
+    pub(crate) past: Arc<Past>,
 }
 
 impl Session {
     pub(crate) fn new(client: Client, list: Arc<str>, number: u64) -> Self {
-        Self { client, list, route: Route::Nearest, number, tokens: Arc::default() }
+        Self { client, list, route: Route::Nearest, number, is_of_counter: false, past: Arc::default() }
+    }
+
+    pub(crate) fn of_counter(self) -> Self {
+        Self { is_of_counter: true, ..self }
     }
 
     /// The same session, sending its operations by this route.
@@ -33,18 +42,19 @@ impl Session {
 
     /// Carries on from a [`Self::token`], perhaps of another process.
     pub fn resume(self, token: &str) -> Self {
-        self.tokens().join(token);
+        self.past.resume(token);
         self
     }
 
     /// All that the session has seen.
     pub fn token(&self) -> String {
-        self.tokens().send().0
+        self.past.token()
     }
 
-    /// Drops what the session has seen: the way on after `session_lost`.
+    /// Drops what the session has seen: the way on without edits that are out of reach.
+    /// After `session_lost` it has done so by itself.
     pub fn forget(&self) {
-        self.tokens().clear();
+        self.past.forget();
     }
 
     /// Names the session to the observer. Unique in this process.
@@ -103,7 +113,8 @@ impl Session {
         )
     }
 
-    /// The outcome recorded for the ordered operation with this id.
+    /// The outcome recorded for the ordered operation with this id. If there is none so far, that is
+    /// [`Error::Unknown`]: only making the call again under its id settles it.
     pub fn outcome(&self, id: impl Into<String>) -> Operation<Recorded> {
         Operation::new(
             self,
@@ -120,7 +131,32 @@ impl Session {
         self.list.to_string()
     }
 
-    pub(crate) fn tokens(&self) -> MutexGuard<'_, Tokens> {
-        self.tokens.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(crate) async fn send(&self, terms: Terms, call: Call) -> Result<Answer, Error> {
+        self.client.call_on(terms, Submission { call, route: self.route.clone(), session: self.number }).await
+    }
+
+    pub(crate) async fn token_to_send(&self, deadline: Instant) -> Result<(String, Sent), Error> {
+        let join = async |token| {
+            let call = match self.is_of_counter {
+                true => Call::CounterJoin(CounterJoinRequest { counter: self.list(), token }),
+                false => Call::Join(JoinRequest { list: self.list(), token }),
+            };
+            self.token_from(call, deadline).await
+        };
+        self.past.to_send(join).await
+    }
+
+    /// The token of the list at some replica. The read carries none, so that it waits for nothing.
+    pub(crate) async fn glance(&self, deadline: Instant) -> String {
+        let read = Call::Read(ReadRequest { list: self.list(), ..Default::default() });
+        self.past.glance(async { self.token_from(read, deadline).await.ok() }).await
+    }
+
+    /// Makes a call of which the caller is told nothing.
+    async fn token_from(&self, call: Call, deadline: Instant) -> Result<String, Error> {
+        let now = Instant::now();
+        let terms = Terms::new(&call, &self.client.clock, now, deadline.saturating_duration_since(now));
+        let mut answer = self.send(terms, call).await?;
+        Ok(crate::call::token_mut(&mut answer).map(std::mem::take).unwrap_or_default())
     }
 }

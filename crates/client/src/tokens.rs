@@ -5,8 +5,12 @@
 
 use smallvec::SmallVec;
 
+/// Equal tokens come close together. Looking further back would make a burst of answers quadratic.
+const COMPARED_WITH: usize = 8;
+
 #[derive(Clone, Debug, Default)]
 pub struct Tokens {
+    /// In the order of their marks.
     held: SmallVec<[(Sent, Box<str>); 1]>,
     latest: Sent,
 }
@@ -28,14 +32,18 @@ impl Tokens {
         (joined, self.latest)
     }
 
+    /// Takes an answer's token, or several joined by commas.
     pub fn answered(&mut self, sent: Sent, token: impl Into<Box<str>>) {
         let token = token.into();
         if token.is_empty() {
             return;
         }
-        self.held.retain(|(mark, held)| *mark > sent && *held != token);
-        self.latest.0 += 1;
-        self.held.push((self.latest, token));
+        self.drop_sent(sent);
+        if token.contains(',') {
+            token.split(',').filter(|part| !part.is_empty()).for_each(|part| self.hold(part.into()));
+        } else {
+            self.hold(token);
+        }
     }
 
     /// Adds a token from elsewhere, which covers none of ours.
@@ -43,13 +51,35 @@ impl Tokens {
         self.answered(Sent::default(), token);
     }
 
-    /// Drops a token that the caller knows to be covered by another.
-    pub(crate) fn drop_covered(&mut self, token: &str) {
-        self.held.retain(|(_, held)| **held != *token);
-    }
-
     pub fn clear(&mut self) {
         self.held.clear();
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.held.len()
+    }
+
+    /// The mark of a request that left now.
+    pub(crate) fn mark(&self) -> Sent {
+        self.latest
+    }
+
+    pub(crate) fn drop_sent(&mut self, sent: Sent) {
+        let count = self.held.partition_point(|(mark, _)| *mark <= sent);
+        self.held.drain(..count);
+    }
+
+    /// Whether every token that has come since `sent` is one of `these`.
+    pub(crate) fn has_only_since(&self, sent: Sent, these: &[&str]) -> bool {
+        let mut newer = self.held.iter().rev().take_while(|(mark, _)| *mark > sent);
+        newer.all(|(_, token)| these.contains(&&**token))
+    }
+
+    fn hold(&mut self, token: Box<str>) {
+        if !self.held.iter().rev().take(COMPARED_WITH).any(|(_, held)| *held == token) {
+            self.latest.0 += 1;
+            self.held.push((self.latest, token));
+        }
     }
 }
 
@@ -78,5 +108,15 @@ mod tests {
         tokens.answered(tokens.send().1, "b");
         tokens.answered(slow, "slow");
         assert_eq!(tokens.send().0, "b,slow");
+    }
+
+    #[test]
+    fn it_knows_which_tokens_came_after_a_request_left() {
+        let mut tokens = Tokens::default();
+        tokens.join("a,b");
+        let opened = tokens.mark();
+        assert!(tokens.count() == 2 && tokens.has_only_since(opened, &[]));
+        tokens.answered(opened, "c");
+        assert!(!tokens.has_only_since(opened, &["d"]) && tokens.has_only_since(opened, &["c"]));
     }
 }

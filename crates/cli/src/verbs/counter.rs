@@ -14,7 +14,7 @@ pub enum CounterVerb {
         on: Subject,
         #[arg(default_value_t = 1, allow_negative_numbers = true)]
         amount: i64,
-        /// A UUIDv7. Sent again under the same id within a minute, the addition counts once
+        /// A UUIDv7. Sent again under the same id within 50 s, the addition counts once
         #[arg(long)]
         id: Option<String>,
     },
@@ -51,6 +51,15 @@ impl CounterVerb {
         match self {
             Self::Add { on, .. } | Self::Show { on, .. } | Self::Outcome { on, .. } => on,
             Self::Take { ordered, .. } | Self::Reset { ordered } => &ordered.on,
+        }
+    }
+
+    pub(super) fn id(&self) -> Option<&str> {
+        match self {
+            Self::Add { id, .. } => id.as_deref(),
+            Self::Take { ordered, .. } | Self::Reset { ordered } => ordered.id.as_deref(),
+            Self::Outcome { id, .. } => Some(id),
+            Self::Show { .. } => None,
         }
     }
 

@@ -47,9 +47,12 @@ pub fn answer(answer: &Answer) -> Value {
 pub fn failure(error: &Error) -> Value {
     match error {
         Error::Refused(error) => json!({"error": {"code": error.code().name(), "message": error.message}}),
-        Error::Unknown { id, .. } => {
-            json!({"id": id, "error": {"code": "unknown", "message": error.to_string()}})
-        }
+        Error::Unknown { id, token, last } => without_nulls(json!({
+            "id": id,
+            "token": (!token.is_empty()).then_some(token),
+            "error": {"code": "unknown", "message": error.to_string(), "id": id},
+            "last_attempt": {"code": last.code().name(), "message": last.message},
+        })),
     }
 }
 

@@ -34,6 +34,7 @@ pub enum Verb {
         by: i64,
     },
     /// Replace an item's quantity
+    #[command(mut_arg("id", |id| id.requires("token")))]
     Set {
         #[command(flatten)]
         edit: Edit,
@@ -41,6 +42,7 @@ pub enum Verb {
         quantity: i64,
     },
     /// Take an item off a list
+    #[command(mut_arg("id", |id| id.requires("token")))]
     Remove {
         #[command(flatten)]
         edit: Edit,
@@ -115,7 +117,8 @@ pub struct Edit {
     #[command(flatten)]
     on: Subject,
     item: String,
-    /// A UUIDv7. Sent again under the same id within a minute, the edit counts once
+    /// A UUIDv7. Sent again under the same id within 50 s, the edit counts once. A set or remove then takes only
+    /// what --token covers
     #[arg(long)]
     id: Option<String>,
 }
@@ -163,11 +166,30 @@ impl Verb {
         let output = Output::new(&self, on.json);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let ended = runtime.block_on(async {
-            let session = on.target.session(&addresses, access, &on.name, output.observer()).await?;
+            let session = on.target.session(&addresses, access, &on.name, output.observer()).await;
+            // That the cluster is out of reach now says nothing of an earlier run under the same id.
+            let session =
+                session.map_err(|error| self.id().into_iter().fold(error, Error::under_given_id))?;
             let session = session.resume(on.token.as_deref().unwrap_or_default());
             self.perform(&session, &output).await
         });
         Ok(ended.unwrap_or_else(|error| output.failure(&error)))
+    }
+
+    /// The id that the caller gave, if any.
+    fn id(&self) -> Option<&str> {
+        match self {
+            Self::Add { edit, .. }
+            | Self::Change { edit, .. }
+            | Self::Set { edit, .. }
+            | Self::Remove { edit } => edit.id.as_deref(),
+            Self::Claim { ordered, .. } | Self::Release { ordered, .. } | Self::Checkout { ordered, .. } => {
+                ordered.id.as_deref()
+            }
+            Self::Outcome { id, .. } => Some(id),
+            Self::Show { .. } | Self::Watch { .. } => None,
+            Self::Counter(verb) => verb.id(),
+        }
     }
 
     fn on(&self) -> &Subject {
@@ -220,14 +242,8 @@ impl Verb {
 /// Goes on until whoever reads the output stops.
 async fn watch(session: &Session, output: &Output<'_>) -> Result<ExitCode, Error> {
     let mut watch = session.watch();
-    let mut last = None;
-    loop {
-        let shown = watch.next().await?;
-        let changed = std::mem::replace(&mut last, shown.list.clone()) != shown.list;
-        if changed && output.print(&Answer::Shown(shown)).is_err() {
-            return Ok(ExitCode::SUCCESS);
-        }
-    }
+    while output.print(&Answer::Shown(watch.next().await?)).is_ok() {}
+    Ok(ExitCode::SUCCESS)
 }
 
 fn under<A>(id: &Option<String>, operation: Operation<A>) -> Operation<A> {

@@ -18,7 +18,8 @@ Exit codes:
   2  invalid
   3  decided against: lost, absent or not held
   4  refused: it had no effect, and never will
-  5  unknown: it may take effect, so send it again with the same --id";
+  5  unknown: it may take effect, so send it again with the same --id. A run with --id
+     may not be the first, so it ends in 5 and not in 4, as does a lookup that finds nothing";
 
 pub struct Output<'a> {
     verb: &'a Verb,
@@ -49,7 +50,12 @@ impl<'a> Output<'a> {
     }
 
     pub fn failure(&self, error: &Error) -> ExitCode {
-        eprintln!("error: {error}");
+        match error {
+            Error::Unknown { token, .. } if !token.is_empty() => {
+                eprintln!("error: {error}; add --token {token}")
+            }
+            _ => eprintln!("error: {error}"),
+        }
         if self.as_json {
             let _ = writeln!(io::stdout(), "{}", json::failure(error));
         }

@@ -50,7 +50,33 @@ fn json_has_the_shapes_of_http_and_its_ids_and_tokens_carry_on() {
     assert_eq!(run(format!("outcome LIST {id} --token {token}")).json()["outcome"], won["outcome"]);
     assert_eq!(run(format!("show LIST --region south --token {token}")).json()["list"], won["list"]);
     let missing = run(format!("outcome LIST {}", new_id()));
-    assert_eq!((missing.code, &missing.json()["error"]["code"]), (Some(4), &json!("not_found")));
+    assert_eq!((missing.code, &missing.json()["last_attempt"]["code"]), (Some(5), &json!("not_found")));
+}
+
+#[test]
+fn a_run_under_a_given_id_is_never_called_refused() {
+    let cluster = Cluster::healthy();
+    let (list, id) = (cluster.list(), new_id());
+    list.add(WEST, "milk", 1);
+    cluster.cut_until_known(&["east"]);
+    verb(&cluster, &list, &format!("claim LIST milk ann --id {id} --region west")).prints(0, "won");
+    verb(&cluster, &list, &format!("claim LIST milk ann --id {id} --region east"))
+        .fails_in_one_line(5, "no_majority");
+    verb(&cluster, &list, &format!("outcome LIST {id} --region east")).fails_in_one_line(5, &id);
+    trellis(cluster.dir(), &format!("claim smiths milk ann --id {id} --nodes 127.0.0.1:1"))
+        .fails_in_one_line(5, &id);
+}
+
+#[test]
+fn a_remove_under_a_given_id_takes_only_what_its_token_covers() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    let seen = list.add(WEST, "milk", 5).token();
+    list.add(WEST, "milk", 1);
+    let remove = format!("remove LIST milk --id {} --region west", new_id());
+    assert_eq!(verb(&cluster, &list, &remove).code, Some(2));
+    verb(&cluster, &list, &format!("{remove} --token {seen}")).prints(0, "removed milk");
+    list.settles_on(json!({"milk": 1}));
 }
 
 #[test]

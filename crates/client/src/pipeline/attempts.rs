@@ -8,8 +8,11 @@ use trellis_api::ErrorCode;
 use trellis_api::response::Answer;
 
 use super::{Finished, Pipeline, Submission};
+use crate::call::{self, Takes};
+use crate::clock::parse_id;
 use crate::link::State;
 use crate::retry::{self, Next, Standing};
+use crate::terms::{LATE_AFTER, REPEAT_EDITS_FOR, Terms};
 use crate::{Attempt, CallExt, Error, Route};
 
 /// A node answers every request within five seconds, if only with `unknown`.
@@ -18,7 +21,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 pub(super) struct Pending<T> {
     context: T,
     pub submission: Submission,
-    deadline: Instant,
+    terms: Terms,
     place: Place,
     attempts: u32,
     /// The links on which an attempt failed.
@@ -26,7 +29,10 @@ pub(super) struct Pending<T> {
     /// The link that may hold a copy of this edit.
     prefer: Option<usize>,
     in_doubt: bool,
+    met_no_replica: bool,
     last_error: Option<Box<trellis_api::Error>>,
+    /// The token that the call came with, once that of `terms.seen` has taken its place.
+    displaced_token: Option<Box<str>>,
 }
 
 #[derive(Clone, Copy)]
@@ -36,17 +42,43 @@ enum Place {
 }
 
 impl<T> Pending<T> {
-    pub fn new(context: T, submission: Submission, now: Instant, patience: Duration) -> Self {
+    pub fn new(context: T, submission: Submission, terms: Terms, now: Instant) -> Self {
         Self {
             context,
             submission,
-            deadline: now + patience,
+            terms,
             place: Place::Waiting { until: now },
             attempts: 0,
             avoid: SmallVec::new(),
             prefer: None,
             in_doubt: false,
+            met_no_replica: false,
             last_error: None,
+            displaced_token: None,
+        }
+    }
+
+    fn may_be_repeat(&self) -> bool {
+        self.in_doubt || self.terms.is_given
+    }
+
+    fn could_count_twice(&self, now: Instant) -> bool {
+        self.may_be_repeat() && self.submission.call.is_edit() && self.terms.made.age(now) > REPEAT_EDITS_FOR
+    }
+
+    /// Keeps an edit that leaves again, or late, from taking what was added after its caller decided.
+    fn limit_to_seen(&mut self, now: Instant) {
+        let is_needed = match call::takes(&self.submission.call) {
+            Takes::Nothing => false,
+            Takes::All if self.may_be_repeat() => true,
+            Takes::All | Takes::Part => self.terms.seen.is_some() && self.terms.made.age(now) > LATE_AFTER,
+        };
+        let call = &mut self.submission.call;
+        if is_needed && let Some(only_seen) = call::only_seen_mut(call) {
+            *only_seen = true;
+            if let Some(seen) = self.terms.seen.take() {
+                self.displaced_token = Some(std::mem::replace(call.token_mut(), seen.to_string()).into());
+            }
         }
     }
 }
@@ -56,7 +88,7 @@ impl<T> Pipeline<T> {
         for key in std::mem::take(&mut self.waiting) {
             let pending = &self.pending[key];
             match pending.place {
-                _ if pending.deadline <= now => self.fail(key),
+                _ if pending.terms.deadline <= now => self.fail(key),
                 Place::Waiting { until } if until > now => self.waiting.push(key),
                 _ => self.dispatch(key, now),
             }
@@ -65,7 +97,7 @@ impl<T> Pipeline<T> {
 
     pub(super) fn expire_attempts(&mut self, now: Instant) {
         let overdue = self.pending.iter().filter(|(_, pending)| match pending.place {
-            Place::Sent { at, .. } => pending.deadline.min(at + ATTEMPT_TIMEOUT) <= now,
+            Place::Sent { at, .. } => pending.terms.deadline.min(at + ATTEMPT_TIMEOUT) <= now,
             Place::Waiting { .. } => false,
         });
         for key in overdue.map(|(key, _)| key).collect::<Vec<_>>() {
@@ -102,6 +134,14 @@ impl<T> Pipeline<T> {
     /// Starts an attempt, or leaves the call for the next tick if no node can take it.
     pub(super) fn dispatch(&mut self, key: usize, now: Instant) {
         let pending = &mut self.pending[key];
+        if !(self.is_wanted)(&pending.context) {
+            return self.fail(key);
+        }
+        if pending.could_count_twice(now) {
+            let why = "this edit is too old to be sent again, since it might count twice";
+            pending.last_error = Some(Box::new(trellis_api::Error::new(ErrorCode::IdExpired, why)));
+            return self.fail(key);
+        }
         let Submission { call, route, .. } = &pending.submission;
         let preferred = pending.prefer.filter(|&link| self.router.links[link].state() == State::Live);
         let Some(link) = preferred.or_else(|| self.router.choose(call.list(), route, &pending.avoid)) else {
@@ -117,6 +157,7 @@ impl<T> Pipeline<T> {
             pending.place = Place::Waiting { until: now };
             return self.waiting.push(key);
         };
+        pending.limit_to_seen(now);
         self.serial = self.serial.checked_add(1).unwrap_or(1);
         let tag = u64::from(self.serial) << 32 | key as u64;
         pending.place = Place::Sent { link, tag, at: now };
@@ -130,7 +171,9 @@ impl<T> Pipeline<T> {
         let pending = &self.pending[key];
         let Place::Sent { link, at, .. } = pending.place else { return };
         self.router.links[link].in_flight -= 1;
-        if let Some(observer) = &self.options.observer {
+        if let Some(observer) = &self.options.observer
+            && !call::is_join(&pending.submission.call)
+        {
             let (Submission { call, session, .. }, node) =
                 (&pending.submission, &self.router.links[link].member);
             let passed_on = !self.router.candidates(call.list(), &Route::Nearest).contains(&link);
@@ -146,8 +189,18 @@ impl<T> Pipeline<T> {
         }
         match answer {
             Answer::Error(error) => self.retry(key, link, error, now),
-            answer => {
-                let Pending { context, submission, in_doubt, .. } = self.pending.remove(key);
+            answer if !call::fits(&pending.submission.call, &answer) => {
+                let error = trellis_api::Error::new(ErrorCode::Unknown, "the answer was to another request");
+                self.retry(key, link, error, now);
+            }
+            mut answer => {
+                let Pending { context, submission, in_doubt, displaced_token, .. } = self.pending.remove(key);
+                // The owner will take this token to cover the one that it submitted.
+                if let Some(displaced) = displaced_token.filter(|token| !token.is_empty())
+                    && let Some(token) = call::token_mut(&mut answer)
+                {
+                    *token = format!("{displaced},{token}");
+                }
                 self.retries.earn(submission.call.is_ordered());
                 self.finished.push(Finished {
                     context,
@@ -161,55 +214,92 @@ impl<T> Pipeline<T> {
     }
 
     fn retry(&mut self, key: usize, link: usize, error: trellis_api::Error, now: Instant) {
-        let has_alternative = self.has_alternative(key, link);
-        let node_is_down = self.router.links[link].state() == State::Down;
-        let pending = &mut self.pending[key];
-        let (code, call) = (error.code(), &pending.submission.call);
-        let (is_edit, is_ordered) = (call.is_edit(), call.is_ordered());
+        let code = error.code();
         if code == ErrorCode::Overloaded {
             self.router.links[link].ramp.note_shed();
         }
-        pending.in_doubt |= !code.is_refusal() && call.id().is_some() && !call.asks_for_outcome();
+        let pending = &mut self.pending[key];
+        let call = &pending.submission.call;
+        pending.in_doubt |= retry::leaves_doubt(code) && (call.is_edit() || call.is_ordered());
+        pending.met_no_replica |= code == ErrorCode::NoReplica;
         pending.last_error = Some(Box::new(error));
-        let standing = Standing {
-            is_edit,
-            is_ordered,
-            attempts: pending.attempts,
-            in_doubt: pending.in_doubt,
-            has_alternative,
-        };
-        match retry::after(code, &standing, &mut self.retries) {
-            _ if pending.deadline <= now => self.fail(key),
-            Next::GiveUp => self.fail(key),
-            Next::Again if !(node_is_down && has_alternative) => {
+        if pending.terms.deadline <= now {
+            return self.fail(key);
+        }
+        let standing = self.standing(key, link, code);
+        if standing.doubts_clock && self.renew_id(key, now) {
+            return self.dispatch(key, now);
+        }
+        let must_leave = standing.has_alternative && self.router.links[link].state() == State::Down;
+        let next = retry::after(code, &standing, &mut self.retries);
+        let pending = &mut self.pending[key];
+        pending.prefer = (next == Next::Stay && !must_leave).then_some(link);
+        if next == Next::GiveUp {
+            self.fail(key);
+        } else if next == Next::Elsewhere || must_leave {
+            pending.avoid.push(link);
+            self.dispatch(key, now);
+        } else {
+            if next == Next::Again {
                 pending.avoid.clear();
-                pending.prefer = (is_edit && !code.is_refusal()).then_some(link).or(pending.prefer);
-                pending.place = Place::Waiting { until: now + retry::pause(pending.attempts) };
-                self.waiting.push(key);
             }
-            Next::Again | Next::Elsewhere => {
-                pending.avoid.push(link);
-                pending.prefer = None;
-                self.dispatch(key, now);
-            }
+            pending.place = Place::Waiting { until: now + retry::pause(pending.attempts) };
+            self.waiting.push(key);
         }
     }
 
+    fn standing(&self, key: usize, link: usize, code: ErrorCode) -> Standing {
+        let pending = &self.pending[key];
+        let Submission { call, route, .. } = &pending.submission;
+        let is_down = |link: &usize| self.router.links[*link].state() == State::Down;
+        Standing {
+            is_edit: call.is_edit(),
+            is_ordered: call.is_ordered(),
+            attempts: pending.attempts,
+            in_doubt: pending.in_doubt,
+            has_alternative: self.has_alternative(key, link),
+            has_stayed: pending.prefer == Some(link),
+            misses_replica: pending.met_no_replica
+                || self.router.candidates(call.list(), route).iter().any(is_down),
+            doubts_clock: match code {
+                ErrorCode::Invalid => !self.correct_clock() && call.id().is_some(),
+                // We have only just made it.
+                ErrorCode::IdExpired => !pending.terms.is_given,
+                _ => false,
+            },
+        }
+    }
+
+    /// Gives the call a new id, if the old one has the wrong time and is sure to have had no effect.
+    fn renew_id(&mut self, key: usize, now: Instant) -> bool {
+        self.correct_clock();
+        let pending = &mut self.pending[key];
+        let (may_be_repeat, age) = (pending.may_be_repeat(), pending.terms.made.age(now));
+        let is_wrong = |id: &&mut String| parse_id(id).is_some_and(|id| self.clock.has_moved_since(id, age));
+        let Some(id) = pending.submission.call.id_mut().filter(|id| !may_be_repeat && is_wrong(id)) else {
+            return false;
+        };
+        *id = self.clock.new_id_for(age);
+        pending.avoid.clear();
+        true
+    }
+
     fn fail(&mut self, key: usize) {
-        let Pending { context, submission: Submission { call, .. }, in_doubt, last_error, .. } =
+        let Pending { context, submission: Submission { call, .. }, terms, in_doubt, last_error, .. } =
             self.pending.remove(key);
-        let error = match last_error.map(|error| *error) {
-            Some(last) if in_doubt => Error::Unknown { id: call.id().unwrap_or_default().to_owned(), last },
-            Some(refusal) if refusal.code().is_refusal() => Error::Refused(refusal),
-            // A read has no effect to be in doubt about.
-            Some(silence) => Error::refused(ErrorCode::NoReplica, silence.message),
-            None => Error::refused(
-                ErrorCode::NoReplica,
-                "no node for this call could be reached; try again later",
-            ),
+        let id = call.id().unwrap_or_default();
+        let last = last_error.map_or_else(unreachable, |error| *error);
+        let error = match () {
+            _ if in_doubt || terms.is_given && retry::leaves_doubt(last.code()) => Error::unknown(id, last),
+            _ if terms.is_given => Error::Refused(last).under_given_id(id),
+            _ => Error::without_effect(last),
         };
         self.finished.push(Finished { context, call, result: Err(error), repeated: in_doubt, node: None });
     }
+}
+
+fn unreachable() -> trellis_api::Error {
+    trellis_api::Error::new(ErrorCode::NoReplica, "no node for this call could be reached; try again later")
 }
 
 /// The call whose current attempt has this tag. A late answer to an earlier attempt finds none.

@@ -16,12 +16,14 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 
+use crate::clock::{Clock, lead_of};
 use crate::dial::Channel;
 use crate::health::{Advice, TICK};
 use crate::link::{Event, News, PING_TAG, State};
 use crate::retry::Budget;
 use crate::routing::Router;
-use crate::{CallExt, Error, Options, Route, fetch_map, new_id};
+use crate::terms::Terms;
+use crate::{CallExt, Error, Options, Route, fetch_map};
 use attempts::{Pending, key_of, unknown};
 
 const QUEUED_EVENTS: usize = 1024;
@@ -32,7 +34,8 @@ const TICKS_PER_SWEEP: u64 = 8;
 const TICKS_PER_MAP: u64 = 400;
 
 pub struct Submission {
-    /// An empty `id` is filled in.
+    /// An empty `id` is filled in. A call that has one may have been sent before, so it is never called refused.
+    /// A `remove` or `set` that may be a repeat is sent with `only_seen`, and takes only what its token covers.
     pub call: Call,
     pub route: Route,
     /// Shown to the observer, and nothing else.
@@ -42,7 +45,7 @@ pub struct Submission {
 pub struct Finished<T> {
     pub context: T,
     pub call: Call,
-    /// Never `Answer::Error`.
+    /// Never `Answer::Error`, and of the kind that the call asks for.
     pub result: Result<Answer, Error>,
     /// An attempt before the last may have taken effect.
     pub repeated: bool,
@@ -64,11 +67,16 @@ pub struct Pipeline<T> {
     /// The keys of the calls that wait for their next attempt.
     waiting: Vec<usize>,
     finished: Vec<Finished<T>>,
+    pub(crate) clock: Arc<Clock>,
+    /// Whether anyone still waits for a call. If not, it gets no further attempt.
+    pub(crate) is_wanted: fn(&T) -> bool,
 }
 
 impl<T> Pipeline<T> {
     /// Learns the cluster from any of these gRPC addresses, and connects to its nodes.
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
+        // A forked process would otherwise draw the same ids and writers as its parent.
+        let _ = rand::rng().reseed();
         let (sender, events) = mpsc::channel(QUEUED_EVENTS);
         let router = Router::new(fetch_map(addresses, &options.access).await?, &options, sender);
         if let Some(region) = &options.region {
@@ -88,12 +96,15 @@ impl<T> Pipeline<T> {
             retries,
             waiting,
             finished,
+            clock: Arc::default(),
+            is_wanted: |_| true,
         };
         let started = Instant::now();
         while !pipeline.router.is_settled() && started.elapsed() < SETTLE_TIMEOUT {
             pipeline.turn().await;
         }
         pipeline.router.rank_regions();
+        pipeline.correct_clock();
         Ok(pipeline)
     }
 
@@ -110,22 +121,30 @@ impl<T> Pipeline<T> {
     }
 
     /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
-    pub fn submit(&mut self, mut submission: Submission, context: T) {
+    pub fn submit(&mut self, submission: Submission, context: T) {
+        let now = Instant::now();
+        let terms = Terms::new(&submission.call, &self.clock, now, self.options.deadline);
+        self.submit_on(terms, submission, context, now);
+    }
+
+    pub(crate) fn submit_on(&mut self, terms: Terms, mut submission: Submission, context: T, now: Instant) {
         let asks_for_outcome = submission.call.asks_for_outcome();
         if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && !asks_for_outcome) {
-            *id = new_id();
+            *id = self.clock.new_id();
         }
         if let Err(error) = self.admit(&submission) {
+            let call = submission.call;
+            let error =
+                if terms.is_given { error.under_given_id(call.id().unwrap_or_default()) } else { error };
             return self.finished.push(Finished {
                 context,
-                call: submission.call,
+                call,
                 result: Err(error),
                 repeated: false,
                 node: None,
             });
         }
-        let now = Instant::now();
-        let key = self.pending.insert(Pending::new(context, submission, now, self.options.deadline));
+        let key = self.pending.insert(Pending::new(context, submission, terms, now));
         self.dispatch(key, now);
     }
 
@@ -138,11 +157,22 @@ impl<T> Pipeline<T> {
         into.append(&mut self.finished);
     }
 
-    /// The node to which a call on `list` would go now, by name, and the connection to it.
-    pub(crate) fn locate(&mut self, list: &str, route: &Route) -> Result<Option<(String, Channel)>, Error> {
+    /// The link on which a call on `list` would go now, and its connection.
+    pub(crate) fn locate(
+        &mut self,
+        list: &str,
+        route: &Route,
+        avoid: &[usize],
+    ) -> Result<Option<(usize, Channel)>, Error> {
         self.router.check(route)?;
-        let link = self.router.choose(list, route, &[]).map(|link| &self.router.links[link]);
-        Ok(link.and_then(|link| Some((link.member.name.clone(), link.stream.as_ref()?.channel.clone()))))
+        let link = self.router.choose(list, route, avoid);
+        Ok(link.and_then(|link| Some((link, self.router.links[link].stream.as_ref()?.channel.clone()))))
+    }
+
+    /// Says whether every node's clock agrees with ours.
+    fn correct_clock(&self) -> bool {
+        let live = self.router.links.iter().filter(|link| link.state() == State::Live);
+        self.clock.correct(live.filter_map(|link| link.clock_lead).collect())
     }
 
     fn admit(&self, submission: &Submission) -> Result<(), Error> {
@@ -204,7 +234,10 @@ impl<T> Pipeline<T> {
                 link.health.heard();
                 for response in responses {
                     if response.tag == PING_TAG {
-                        self.router.links[index].health.ping_answered(now);
+                        let link = &mut self.router.links[index];
+                        let round_trip = link.health.ping_answered(now).filter(|_| response.unix_millis > 0);
+                        link.clock_lead =
+                            round_trip.map(|round_trip| lead_of(response.unix_millis, round_trip));
                     } else if let Some(key) = key_of(&self.pending, response.tag) {
                         let answer = response.answer.unwrap_or_else(|| unknown("the answer was empty"));
                         self.end_attempt(key, answer, now);
@@ -236,6 +269,7 @@ impl<T> Pipeline<T> {
         if self.ticks.is_multiple_of(TICKS_PER_SWEEP) {
             self.expire_attempts(now);
             self.router.rank_regions();
+            self.correct_clock();
         }
         if self.ticks.is_multiple_of(TICKS_PER_MAP) {
             self.router.refresh_map((self.ticks / TICKS_PER_MAP) as usize);

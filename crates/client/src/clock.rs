@@ -1,0 +1,146 @@
+//! The time in ids, and the age of a call.
+//!
+//! Nodes judge an id by the time in it, so a device whose clock is hours off could never claim anything. Ids
+//! therefore take the nodes' time. But a node's clock can be wrong too, so it is the median that counts.
+
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use uuid::{Uuid, Variant, Version};
+
+/// Clocks that are this close agree. It is far more than an answer is usually under way.
+const TOLERANCE_MILLIS: i64 = 5000;
+
+/// A fresh UUIDv7 in text, by this device's clock. [`crate::Client::new_id`] corrects that clock.
+pub fn new_id() -> String {
+    id_at(device_millis())
+}
+
+fn id_at(unix_millis: i64) -> String {
+    // `Uuid::now_v7` takes a process-wide lock and a system call, for an order within the millisecond that we don't need.
+    let id = uuid::Builder::from_unix_timestamp_millis(unix_millis as u64, &rand::random()).into_uuid();
+    id.hyphenated().encode_lower(&mut Uuid::encode_buffer()).to_owned()
+}
+
+/// `None` if no node would take this for an id.
+pub(crate) fn parse_id(text: &str) -> Option<Uuid> {
+    let is_v7 =
+        |id: &Uuid| id.get_version() == Some(Version::SortRand) && id.get_variant() == Variant::RFC4122;
+    Uuid::try_parse(text).ok().filter(is_v7)
+}
+
+fn device_millis() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64
+}
+
+/// How far a node's clock is at least ahead of ours, if it showed this at some time within the last `round_trip`.
+pub(crate) fn lead_of(node_millis: u64, round_trip: Duration) -> i64 {
+    let (node, now) = (node_millis as i64, device_millis());
+    node.saturating_sub(node.clamp(now - round_trip.as_millis() as i64, now))
+}
+
+/// This device's clock, corrected by those of the nodes.
+#[derive(Default)]
+pub(crate) struct Clock {
+    correction_millis: AtomicI64,
+}
+
+impl Clock {
+    /// Takes each node's [`lead_of`]. Says whether all of them agree with the device.
+    pub fn correct(&self, mut leads: Vec<i64>) -> bool {
+        leads.sort_unstable();
+        let middle = leads.get(leads.len().saturating_sub(1) / 2..=leads.len() / 2).unwrap_or_default();
+        // The device breaks a tie.
+        if let Some(&median) = middle.iter().min_by_key(|lead| lead.unsigned_abs()) {
+            self.correction_millis.store(if agrees(median) { 0 } else { median }, Relaxed);
+        }
+        leads.into_iter().all(agrees)
+    }
+
+    pub fn new_id(&self) -> String {
+        id_at(self.now_millis())
+    }
+
+    /// An id for a call that was made this long ago.
+    pub fn new_id_for(&self, age: Duration) -> String {
+        id_at(self.now_millis() - age.as_millis() as i64)
+    }
+
+    /// When the id says that it was made.
+    pub fn moment_of(&self, id: Uuid) -> Moment {
+        Moment { monotonic: Instant::now(), device_millis: device_millis() - self.age_millis(id).max(0) }
+    }
+
+    /// Whether an id that we made this long ago would now be given quite another time.
+    pub fn has_moved_since(&self, id: Uuid, age: Duration) -> bool {
+        !agrees(self.age_millis(id) - age.as_millis() as i64)
+    }
+
+    fn age_millis(&self, id: Uuid) -> i64 {
+        self.now_millis() - (id.as_u128() >> 80) as i64
+    }
+
+    fn now_millis(&self) -> i64 {
+        device_millis().saturating_add(self.correction_millis.load(Relaxed)).max(0)
+    }
+}
+
+fn agrees(lead_millis: i64) -> bool {
+    (-TOLERANCE_MILLIS..=TOLERANCE_MILLIS).contains(&lead_millis)
+}
+
+/// A moment on both of the device's clocks: the monotonic one stops while it sleeps, and the other can be set back.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    monotonic: Instant,
+    device_millis: i64,
+}
+
+impl Moment {
+    pub fn at(now: Instant) -> Self {
+        Self { monotonic: now, device_millis: device_millis() }
+    }
+
+    /// By whichever clock makes it older.
+    pub fn age(&self, now: Instant) -> Duration {
+        let by_device = Duration::from_millis((device_millis() - self.device_millis).max(0) as u64);
+        by_device.max(now.saturating_duration_since(self.monotonic))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: i64 = 86_400_000;
+
+    fn correction(leads: &[i64]) -> i64 {
+        let clock = Clock::default();
+        clock.correct(leads.to_vec());
+        clock.correction_millis.into_inner()
+    }
+
+    #[test]
+    fn ids_are_distinct_and_of_version_seven() {
+        let id = new_id();
+        assert!(parse_id(&id).is_some());
+        assert_ne!(id, new_id());
+    }
+
+    #[test]
+    fn most_nodes_outvote_the_device_and_the_device_breaks_a_tie() {
+        assert_eq!(correction(&[]), 0);
+        assert_eq!(correction(&[40, -900, 3000]), 0);
+        assert_eq!(correction(&[DAY]), DAY);
+        assert_eq!(correction(&[DAY, 0]), 0);
+        assert_eq!(correction(&[-DAY, 0]), 0);
+        assert_eq!(correction(&[-DAY, 30 * DAY, -DAY]), -DAY);
+    }
+
+    #[test]
+    fn an_answer_that_was_long_under_way_says_nothing_against_the_device() {
+        let an_hour_ago = (device_millis() - 3_600_000) as u64;
+        assert_eq!(lead_of(an_hour_ago, Duration::from_secs(4000)), 0);
+        assert!(lead_of(an_hour_ago, Duration::from_secs(1)) < -3_500_000);
+    }
+}

@@ -1,0 +1,214 @@
+//! What a session has been told, and how each request gets its share of that.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use tokio::sync::Notify;
+
+use crate::{Error, Sent, Tokens};
+
+/// Every concurrent answer leaves a token, and every later request would carry them all: after a stall, the square
+/// of the calls under way. Beyond this many, a node is first asked to make one of them.
+const MAX_TOKENS_SENT: usize = 32;
+/// Well under the limit of a request.
+const MAX_JOINED_BYTES: usize = 256 << 10;
+/// A list that was read only for `only_seen` serves the edits that follow this closely.
+const GLANCE_LASTS: Duration = Duration::from_secs(1);
+const MAX_WATCH_TURN: Duration = Duration::from_secs(1);
+
+/// Shared by the clones of a session, and by its watches.
+#[derive(Default)]
+pub(crate) struct Past {
+    state: Mutex<State>,
+    /// The last join, and the mark up to which it covers. Those who need one queue here.
+    joined: tokio::sync::Mutex<(String, Sent)>,
+    /// The last list that was read only for `only_seen`, and when.
+    glanced: tokio::sync::Mutex<Option<(String, Instant)>>,
+    watch_turn_ended: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    tokens: Tokens,
+    /// The token of the last list that the caller was given, and the mark by which the session had it.
+    shown: Option<(Arc<str>, Sent)>,
+    /// The tokens that the caller gave.
+    resumed: Option<Arc<str>>,
+    writer: Option<Arc<str>>,
+    edits: u64,
+    watch_turn_until: Option<Instant>,
+}
+
+/// An edit's place in its session.
+pub(crate) struct Place {
+    pub writer: Arc<str>,
+    pub number: u64,
+    pub shown: Option<Arc<str>>,
+    pub resumed: Option<Arc<str>>,
+}
+
+impl Past {
+    pub fn token(&self) -> String {
+        self.state().tokens.send().0
+    }
+
+    pub fn resume(&self, token: &str) {
+        if token.is_empty() {
+            return;
+        }
+        let mut state = self.state();
+        state.tokens.join(token);
+        // The list that was shown covers none of this.
+        state.shown = None;
+        state.resumed = Some(state.tokens.send().0.into());
+    }
+
+    pub fn forget(&self) {
+        let mut state = self.state();
+        let everything = state.tokens.mark();
+        state.lose(everything);
+    }
+
+    /// Drops the tokens that no node will ever honour again. Those that have come since are good.
+    pub fn lose(&self, sent: Sent) {
+        self.state().lose(sent);
+    }
+
+    pub fn place_edit(&self) -> Place {
+        let mut state = self.state();
+        state.edits += 1;
+        let writer =
+            state.writer.get_or_insert_with(|| format!("{:016x}", rand::random::<u64>()).into()).clone();
+        let shown = state.shown.as_ref().map(|(token, _)| token.clone());
+        Place { writer, number: state.edits, shown, resumed: state.resumed.clone() }
+    }
+
+    /// A short text that covers all the answers so far. `join` asks a node for one token in place of many.
+    pub async fn to_send<F>(&self, join: impl Fn(String) -> F) -> Result<(String, Sent), Error>
+    where
+        F: Future<Output = Result<String, Error>>,
+    {
+        let needed = match &self.state().tokens {
+            few if few.count() <= MAX_TOKENS_SENT => return Ok(few.send()),
+            many => many.mark(),
+        };
+        let mut joined = self.joined.lock().await;
+        if joined.1 < needed {
+            let (mut text, sent) = self.state().tokens.send();
+            while text.contains(',') {
+                let end = text.match_indices(',').map(|(at, _)| at).find(|at| *at > MAX_JOINED_BYTES);
+                let rest = text.split_off(end.unwrap_or(text.len()));
+                let is_lost = |error: &Error| error.last().code() == trellis_api::ErrorCode::SessionLost;
+                text = join(text).await.inspect_err(|error| _ = is_lost(error).then(|| self.lose(sent)))?
+                    + &rest;
+            }
+            self.state().tokens.answered(sent, text.as_str());
+            *joined = (text, sent);
+        }
+        Ok(joined.clone())
+    }
+
+    /// The token of the list as some replica had it a moment ago. It is empty if `read` fails.
+    pub async fn glance(&self, read: impl Future<Output = Option<String>>) -> String {
+        let mut glanced = self.glanced.lock().await;
+        match &*glanced {
+            Some((token, at)) if at.elapsed() < GLANCE_LASTS => token.clone(),
+            _ => glanced.insert((read.await.unwrap_or_default(), Instant::now())).0.clone(),
+        }
+    }
+
+    /// Takes the token of an answer that is about to be handed to the caller.
+    pub async fn answered(&self, sent: Sent, token: &str, shows_list: bool) {
+        let turn_ended = self.watch_turn_ended.notified();
+        let turn = self.state().watch_turn_until;
+        if let Some(until) = turn {
+            let _ = tokio::time::timeout_at(until.into(), turn_ended).await;
+        }
+        self.state().take(sent, token, shows_list);
+    }
+
+    /// Whether a stream that covers `sent` and `last` covers every answer so far.
+    pub fn is_covered(&self, sent: Sent, last: &str) -> bool {
+        self.state().tokens.has_only_since(sent, &[last])
+    }
+
+    /// Takes the token of such a stream's next list, unless that may be older than an answer. Gives the new mark.
+    pub fn watched(&self, sent: Sent, last: &str, token: &str, shows_list: bool) -> Option<Sent> {
+        let mut state = self.state();
+        state.tokens.has_only_since(sent, &[last, token]).then(|| {
+            let everything = state.tokens.mark();
+            state.take(everything, token, shows_list);
+            state.tokens.mark()
+        })
+    }
+
+    /// Holds answers back for a moment, so that a watch which they keep overtaking can show a list.
+    pub fn give_watch_a_turn(&self) -> WatchTurn<'_> {
+        self.state().watch_turn_until = Some(Instant::now() + MAX_WATCH_TURN);
+        WatchTurn(self)
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn take(&mut self, sent: Sent, token: &str, shows_list: bool) {
+        self.tokens.answered(sent, token);
+        if shows_list {
+            self.shown = Some((token.into(), self.tokens.mark()));
+        }
+    }
+
+    fn lose(&mut self, sent: Sent) {
+        self.tokens.drop_sent(sent);
+        self.shown.take_if(|(_, mark)| *mark <= sent);
+        self.resumed = None;
+    }
+}
+
+pub(crate) struct WatchTurn<'a>(&'a Past);
+
+impl Drop for WatchTurn<'_> {
+    fn drop(&mut self) {
+        self.0.state().watch_turn_until = None;
+        self.0.watch_turn_ended.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_join_serves_all_who_waited_for_it_and_keeps_the_answers_that_came_meanwhile() {
+        let (past, joins) = (Past::default(), Cell::new(0));
+        for number in 0..100 {
+            past.answered(Sent::default(), &format!("t{number}"), false).await;
+        }
+        let join = async |tokens: String| {
+            joins.set(joins.get() + 1);
+            tokio::task::yield_now().await;
+            past.answered(Sent::default(), "meanwhile", false).await;
+            Ok(format!("all{}", tokens.split(',').count()))
+        };
+        let (first, second) = tokio::join!(past.to_send(join), past.to_send(join));
+        assert_eq!((first.unwrap().0, second.unwrap().0, joins.get()), ("all100".into(), "all100".into(), 1));
+        assert_eq!(past.token(), "meanwhile,all100");
+    }
+
+    #[tokio::test]
+    async fn a_late_session_lost_spares_what_has_been_seen_since() {
+        let past = Past::default();
+        past.answered(Sent::default(), "old", true).await;
+        let doomed = past.state().tokens.mark();
+        past.lose(doomed);
+        assert!(past.token().is_empty() && past.place_edit().shown.is_none());
+        past.answered(doomed, "new", true).await;
+        past.lose(doomed);
+        assert_eq!((past.token(), past.place_edit().shown), ("new".into(), Some("new".into())));
+    }
+}

@@ -1,0 +1,80 @@
+//! The terms on which a call may be sent, and sent again.
+//!
+//! A `remove` that is repeated as it was would also take what others have added since. And nodes know an edit's id
+//! for only so long, after which a repeat would count twice. Both go by when the caller *first* made the call, so
+//! that is remembered for a caller who makes it again under its id.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use trellis_api::request::Call;
+use uuid::Uuid;
+
+use crate::CallExt;
+use crate::clock::{Clock, Moment, parse_id};
+
+/// Nodes know an edit's id for at least a minute. The rest is for the way there.
+pub(crate) const REPEAT_EDITS_FOR: Duration = Duration::from_secs(50);
+/// An edit that leaves later than this may meet what its caller could not have meant.
+pub(crate) const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Further than any node lets an id be ahead of its clock.
+const MAX_REMEMBERED: Duration = Duration::from_secs(3600);
+
+pub(crate) struct Terms {
+    pub deadline: Instant,
+    /// When the caller first made the call.
+    pub made: Moment,
+    /// The caller gave the id, so an earlier call under it may have had an effect.
+    pub is_given: bool,
+    /// For `only_seen`: the token of the last list that was shown before the call was made.
+    pub seen: Option<Arc<str>>,
+}
+
+impl Terms {
+    pub fn new(call: &Call, clock: &Clock, now: Instant, patience: Duration) -> Self {
+        let given = call.id().filter(|id| !id.is_empty()).and_then(parse_id);
+        let made = given.map_or_else(|| Moment::at(now), |id| clock.moment_of(id));
+        Self { deadline: now + patience, made, is_given: given.is_some(), seen: None }
+    }
+}
+
+/// What every copy of an edit must have in common with the first.
+#[derive(Clone)]
+pub(crate) struct FirstCopy {
+    pub writer: Arc<str>,
+    pub number: u64,
+    pub made: Moment,
+    pub seen: Option<Arc<str>>,
+}
+
+type Name = (Arc<str>, Uuid);
+
+/// The edits that a caller may make again: those that ended in doubt, and those whose ids it gave.
+#[derive(Default)]
+pub(crate) struct FirstCopies {
+    by_name: HashMap<Name, FirstCopy>,
+    oldest_first: VecDeque<Name>,
+}
+
+impl FirstCopies {
+    pub fn get(&self, list: &Arc<str>, id: Uuid) -> Option<FirstCopy> {
+        self.by_name.get(&(list.clone(), id)).cloned()
+    }
+
+    /// Forgets an edit only once the time in its id is enough to stop a repeat, or no node can have taken that id.
+    pub fn remember(&mut self, list: &Arc<str>, id: Uuid, copy: FirstCopy, clock: &Clock) {
+        while let Some(name) = self.oldest_first.front() {
+            let now = Instant::now();
+            let (age, by_id) = (self.by_name[name].made.age(now), clock.moment_of(name.1).age(now));
+            if age.min(by_id) <= REPEAT_EDITS_FOR && age <= MAX_REMEMBERED {
+                break;
+            }
+            self.by_name.remove(name);
+            self.oldest_first.pop_front();
+        }
+        if self.by_name.insert((list.clone(), id), copy).is_none() {
+            self.oldest_first.push_back((list.clone(), id));
+        }
+    }
+}
