@@ -3,18 +3,19 @@
 import unittest
 from unittest.mock import patch
 
+from trellis_client.clock import Clock
 from trellis_client.node import Node
 from trellis_client.retry import Attempts, Cluster
 
 
 class Returning(unittest.TestCase):
     def test_lists_return_by_degrees_and_stay(self):
-        near, far = (Node(f"{name}:7001", None, None) for name in ("near", "far"))
-        cluster = Cluster([near, far], deadline=1)
+        near, far = (Node(f"{name}:7001", None, None, Clock()) for name in ("near", "far"))
+        cluster = Cluster([near, far], Clock(), deadline=1)
 
         def at_near(seconds):
             with patch("time.monotonic", return_value=seconds):
-                return {n for n in range(1000) if Attempts(cluster, f"list-{n}").node is near}
+                return {n for n in range(1000) if Attempts(cluster, cluster.begin(f"list-{n}", "read")).node is near}
 
         self.assertEqual(len(at_near(0)), 1000)
         with patch("time.monotonic", return_value=0):

@@ -1,5 +1,6 @@
 // The way in: a cluster's addresses, and how to be let in there.
 
+import { Clock } from "./clock.js";
 import { Counter } from "./counters.js";
 import { Session } from "./lists.js";
 import { Node, type Fetch } from "./node.js";
@@ -8,7 +9,7 @@ import { Cluster } from "./retry.js";
 export interface ClientOptions {
   /** Sent as a bearer. */
   credential?: string;
-  /** How long a call may take, retries included. Keep it well under the minute for which edit ids are remembered. */
+  /** How long a call may take, retries included. An edit that may have arrived is sent again for at most 50 s. */
   deadlineMs?: number;
   /** In place of the global `fetch`. `trusting` from `trellis-client/tls` makes one for a CA file. */
   fetch?: Fetch;
@@ -21,16 +22,22 @@ export class Client {
   constructor(nodes: string | readonly string[], options: ClientOptions = {}) {
     const urls = typeof nodes === "string" ? [nodes] : nodes;
     if (urls.length === 0) throw new TypeError("name at least one node");
-    const toNode = (url: string) => new Node(url, options.fetch ?? fetch, options.credential);
-    this.#cluster = new Cluster(urls.map(toNode), options.deadlineMs ?? 15_000);
+    const clock = new Clock();
+    const toNode = (url: string) => new Node(url, options.fetch ?? fetch, options.credential, clock);
+    this.#cluster = new Cluster(urls.map(toNode), clock, options.deadlineMs ?? 15_000);
+  }
+
+  /** A fresh id, by the nodes' time once any has answered. Store one before a call that must outlast a crash. */
+  newId(): string {
+    return this.#cluster.clock.newId();
   }
 
   /** A session on one list. With the `token` of an earlier one, it carries on from there. */
   session(list: string, { token = "" } = {}): Session {
-    return new Session(this.#cluster, "lists", list, token);
+    return new Session(this.#cluster, "list", list, token);
   }
 
   counter(name: string, { token = "" } = {}): Counter {
-    return new Counter(this.#cluster, "counters", name, token);
+    return new Counter(this.#cluster, "counter", name, token);
   }
 }

@@ -28,7 +28,7 @@ export interface CounterShown {
 export class Counter extends Subject {
   /** The amount may be negative. */
   add(amount = 1, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("add", { amount }, options);
+    return this.edit("add", "nothing", { amount }, options);
   }
 
   /** Takes this much, or what there is if that is less. */
@@ -42,16 +42,16 @@ export class Counter extends Subject {
   }
 
   async read({ ordered = false } = {}): Promise<CounterShown> {
-    const answer = await this.get<Partial<CounterShown> & Pick<CounterShown, "counter">>("", ordered);
+    const answer = await this.show<Partial<CounterShown> & Pick<CounterShown, "counter">>(ordered);
     return { counter: answer.counter, unheard: answer.unheard ?? [], unverified: answer.unverified ?? false };
   }
 
-  async outcome(id: string): Promise<CounterOutcome> {
-    return (await this.get<{ outcome: CounterOutcome }>(`/outcomes/${encodeURIComponent(id)}`)).outcome;
+  outcome(id: string): Promise<CounterOutcome> {
+    return this.lookUp<CounterOutcome>(id);
   }
 
   async #order(verb: string, fields: object, { id, sync }: OrderOptions): Promise<CounterDecided> {
-    const answer = await this.post<CounterDecided>(verb, "ordered", { ...fields, id, sync });
+    const answer = await this.decide<CounterDecided>(verb, { ...fields, sync }, id);
     return { id: answer.id, outcome: answer.outcome, unheard: answer.unheard };
   }
 }

@@ -4,9 +4,9 @@ export type RefusalCode =
   | "invalid"
   | "unauthenticated"
   | "forbidden"
-  | "not_found"
   | "id_reused"
   | "id_expired"
+  | "token_too_old"
   | "too_large"
   | "overloaded"
   | "no_majority"
@@ -17,11 +17,14 @@ export type RefusalCode =
   | "session_lost"
   | "disk_full";
 
+/** How one attempt can fail. */
+export type Code = RefusalCode | "not_found" | "unknown";
+
 export abstract class TrellisError extends Error {
   abstract readonly code: RefusalCode | "unknown";
 }
 
-/** No attempt had any effect, and none ever will. The message says what to do next. */
+/** Nothing that was sent for this call, or before it under its id, had any effect or ever will. */
 export class Refused extends TrellisError {
   override readonly name = "Refused";
 
@@ -33,15 +36,34 @@ export class Refused extends TrellisError {
   }
 }
 
-/** Some attempt may have taken effect, or may yet. To settle it, make the same call with this `id`. */
+/**
+ * Some attempt may have taken effect, or may yet. To settle it, make the same call with this `id`.
+ *
+ * A call under an id that the caller gave may not be the first, so it fails in this way too. `last` is the code of the
+ * last attempt. To repeat an edit that takes something away at another `Client`, open the session with `token`.
+ */
 export class Unknown extends TrellisError {
   override readonly name = "Unknown";
   readonly code = "unknown";
 
   constructor(
     readonly id: string,
-    last: string,
+    readonly last: Code,
+    reason: string,
+    readonly token = "",
   ) {
-    super(`it may or may not take effect, so send it again under the id ${id} (last attempt: ${last})`);
+    const isTooLate = last === "id_expired" || last === "token_too_old";
+    const advice = isTooLate ? "read the list: it is too late to settle it" : "send it again";
+    super(`it may or may not take effect, so ${advice} under the id ${id} (last attempt: ${last}: ${reason})`);
+  }
+}
+
+/** One attempt's failure. What the caller may conclude depends on the others, so this never reaches it. */
+export class Failed extends Error {
+  constructor(
+    readonly code: Code,
+    message: string,
+  ) {
+    super(message);
   }
 }

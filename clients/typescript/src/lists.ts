@@ -61,19 +61,19 @@ type JsonShown = { list: JsonList; unheard?: string[]; unverified?: boolean };
  */
 export class Session extends Subject {
   add(item: string, quantity = 1, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("add", { item, quantity }, options);
+    return this.edit("add", "nothing", { item, quantity }, options);
   }
 
   change(item: string, by: number, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("change", { item, by }, options);
+    return this.edit("change", by < 0 ? "part" : "nothing", { item, by }, options);
   }
 
   set(item: string, quantity: number, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("set", { item, quantity }, options);
+    return this.edit("set", "all", { item, quantity }, options);
   }
 
   remove(item: string, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("remove", { item }, options);
+    return this.edit("remove", "all", { item }, options);
   }
 
   /** Losing is an answer, not an error: look at the outcome's verdict. */
@@ -92,26 +92,22 @@ export class Session extends Subject {
 
   /** An ordered read shows what a claim sent now would see, and needs a majority. */
   async read({ ordered = false } = {}): Promise<Shown> {
-    return toShown(await this.get<JsonShown>("", ordered));
+    return toShown(await this.show<JsonShown>(ordered));
   }
 
-  /** How the ordered operation with this id ended. Refused with `not_found` if none is recorded so far. */
+  /** How the ordered operation with this id ended. Throws `Unknown` if none is recorded so far. */
   async outcome(id: string): Promise<Outcome> {
-    return toOutcome((await this.get<{ outcome: JsonOutcome }>(`/outcomes/${encodeURIComponent(id)}`)).outcome);
+    return toOutcome(await this.lookUp<JsonOutcome>(id));
   }
 
-  /** The list now, and again whenever it changes, until `signal` aborts. Moves on when its node fails. */
+  /** The list now, and again whenever it changes, until `signal` aborts. Never older than an answer of the session. */
   async *watch({ signal }: { signal?: AbortSignal } = {}): AsyncGenerator<Shown, void> {
-    let last;
-    for await (const event of this.follow<JsonShown>(signal)) {
-      const state = JSON.stringify([event.list, event.unverified]);
-      if (state !== last) yield toShown(event);
-      last = state;
-    }
+    const watch = this.follow<JsonShown & { token: string }>(signal);
+    for await (const event of watch.candidates()) if (watch.accepts(event)) yield toShown(event);
   }
 
   async #order(verb: string, fields: object, { id, sync, brief }: ListOrderOptions): Promise<Decided> {
-    const answer = await this.post<JsonDecided>(verb, "ordered", { ...fields, id, sync, brief });
+    const answer = await this.decide<JsonDecided>(verb, { ...fields, sync, brief }, id);
     const list = answer.list && toList(answer.list);
     return { id: answer.id, outcome: toOutcome(answer.outcome), unheard: answer.unheard, list };
   }

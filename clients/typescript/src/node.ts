@@ -1,6 +1,10 @@
-// One attempt at one node. All that matters about a failure is whether the request can have arrived.
+// One attempt at one node. All that matters about a failure is whether the request can have had an effect.
+//
+// Whatever stands between us and the node can give an error of its own, or an old or a stranger's answer. So each request
+// has a label, which a node repeats. An answer with another label is never believed, and neither is an error without one.
 
-import type { RefusalCode } from "./errors.js";
+import { Moment, plainId, randomHex, type Clock } from "./clock.js";
+import { Failed } from "./errors.js";
 
 /** As much of `fetch` as the client uses. */
 export type Fetch = (
@@ -12,6 +16,8 @@ export interface Answer {
   token: string;
 }
 
+export type Body = { id?: string } & Record<string, unknown>;
+
 /** A node that has failed is the last choice for this long. */
 const SHUN_MS = 5000;
 /** Its lists then return over this long, since a node that has just restarted cannot take them all at once. */
@@ -21,27 +27,19 @@ const WATCH_SILENCE_MS = 20_000;
 /** How Node.js names failures to connect. A browser names none, so there every failure leaves a doubt. */
 const NEVER_SENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_VERIFY/;
 
-/** Every code but `unknown` means that this attempt had no effect. */
-export class Failed extends Error {
-  constructor(
-    readonly code: RefusalCode | "unknown",
-    message: string,
-  ) {
-    super(message);
-  }
-}
-
 export class Node {
   readonly #url: string;
   readonly #fetch: Fetch;
   readonly #headers: Record<string, string>;
+  readonly #clock: Clock;
   #shunnedUntil = -Infinity;
 
-  constructor(url: string, fetch: Fetch, credential: string | undefined) {
+  constructor(url: string, fetch: Fetch, credential: string | undefined, clock: Clock) {
     if (!/^https?:\/\//.test(url)) throw new TypeError(`${url} must begin with http:// or https://`);
     this.#url = new URL(url).href.replace(/\/$/, "");
     this.#fetch = (url, request) => fetch(url, request);
     this.#headers = credential ? { authorization: `Bearer ${credential.trim()}` } : {};
+    this.#clock = clock;
   }
 
   get isShunned(): boolean {
@@ -53,21 +51,29 @@ export class Node {
     return Number(this.isShunned) + Number(performance.now() < this.#shunnedUntil + fraction(name) * RETURN_MS);
   }
 
-  async ask<A extends Answer>(path: string, body: object | undefined, timeoutMs: number): Promise<A> {
-    const signal = AbortSignal.timeout(Math.ceil(timeoutMs));
-    const headers = this.#headers;
-    const request = body
-      ? { method: "POST", headers: { ...headers, "content-type": "application/json" }, body: JSON.stringify(body) }
-      : { method: "GET", headers };
+  /** The answer, which has a token, the field `expected`, and the id of the body if that has one. */
+  async ask<A extends Answer>(path: string, body: Body | undefined, expected: string, timeoutMs: number): Promise<A> {
+    const [signal, text] = [AbortSignal.timeout(Math.ceil(timeoutMs)), body && JSON.stringify(body)];
     try {
-      return parse<A>(await (await this.#fetch(this.#url + path, { ...request, signal })).text());
+      const { response, isLabelled } = await this.#send(path, text, signal);
+      const answer = parse<A & { id?: string }>(await response.text(), expected, isLabelled);
+      if (body?.id && answer.id !== plainId(body.id)) throw new Failed("unknown", `${this.#url} answered another request`);
+      return answer;
     } catch (error) {
       throw this.#failure(error, signal.aborted);
     }
   }
 
-  /** The server-sent events at `path`. They end when `stop` says so, or by throwing `Failed`. */
-  async *events<A extends Answer>(path: string, timeoutMs: number, stop?: AbortSignal): AsyncGenerator<A> {
+  /**
+   * The server-sent events at `path`, and `undefined` whenever none has come for `patienceMs()`.
+   * They end when `stop` says so, or by throwing `Failed`.
+   */
+  async *events<A extends Answer>(
+    path: string,
+    timeoutMs: number,
+    patienceMs: () => number,
+    stop?: AbortSignal,
+  ): AsyncGenerator<A | undefined> {
     const stream = new AbortController();
     const abort = () => stream.abort();
     const within = async <T>(ms: number, promise: Promise<T>) => {
@@ -76,16 +82,18 @@ export class Node {
     };
     stop?.addEventListener("abort", abort);
     try {
-      const request = { method: "GET", headers: this.#headers, signal: stream.signal };
-      const response = await within(timeoutMs, this.#fetch(this.#url + path, request));
-      if (!response.ok || !response.body) parse(await within(timeoutMs, response.text()));
+      if (stop?.aborted) return;
+      const { response, isLabelled } = await within(timeoutMs, this.#send(path, undefined, stream.signal));
+      if (!response.ok || !response.body) parse(await within(timeoutMs, response.text()), "error", isLabelled);
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       for (let unfinished = ""; ; ) {
-        const { done, value } = await within(WATCH_SILENCE_MS, reader.read());
+        const reading = within(WATCH_SILENCE_MS, reader.read());
+        while (!(await settlesWithin(patienceMs(), reading))) yield undefined;
+        const { done, value } = await reading;
         if (done) throw new Failed("unknown", `${this.#url} ended the watch`);
         const lines = (unfinished + value).split("\n");
         unfinished = lines.pop()!;
-        for (const line of lines) if (line.startsWith("data:")) yield parse<A>(line.slice("data:".length));
+        for (const line of lines) if (line.startsWith("data:")) yield parse<A>(line.slice("data:".length), "list", isLabelled);
       }
     } catch (error) {
       if (!stop?.aborted) throw this.#failure(error, stream.signal.aborted);
@@ -93,6 +101,22 @@ export class Node {
       stop?.removeEventListener("abort", abort);
       abort();
     }
+  }
+
+  async #send(path: string, body: string | undefined, signal: AbortSignal) {
+    const [label, asked] = [randomHex(8), new Moment()];
+    const headers = { ...this.#headers, "trellis-request": label };
+    const request = body
+      ? { method: "POST", headers: { ...headers, "content-type": "application/json" }, body }
+      : { method: "GET", headers };
+    const response = await this.#fetch(this.#url + path, { ...request, signal });
+    const [echo, time] = [response.headers.get("trellis-request"), response.headers.get("trellis-time") ?? ""];
+    if (echo !== null && echo !== label) {
+      await response.body?.cancel();
+      throw new Failed("unknown", `${this.#url} answered another request`);
+    }
+    if (echo && /^\d+$/.test(time)) this.#clock.heard(this.#url, Number(time), asked);
+    return { response, isLabelled: echo !== null };
   }
 
   #failure(error: unknown, timedOut: boolean): Failed {
@@ -115,15 +139,25 @@ function fraction(name: string): number {
   return (hash >>> 0) / 2 ** 32;
 }
 
-function parse<A extends Answer>(text: string): A {
+function settlesWithin(ms: number, promise: Promise<unknown>): Promise<boolean> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, Math.max(0, ms), false);
+    const settled = () => {
+      clearTimeout(timer);
+      resolve(true);
+    };
+    promise.then(settled, settled);
+  });
+}
+
+function parse<A extends Answer>(text: string, expected: string, isLabelled: boolean): A {
   let answer;
   try {
     answer = JSON.parse(text);
   } catch {
     answer = undefined;
   }
-  if (typeof answer?.token === "string") return answer;
-  if (typeof answer?.error?.code === "string") throw new Failed(answer.error.code, answer.error.message);
-  // A proxy's own error page says nothing of what became of the request.
+  if (isLabelled && typeof answer?.error?.code === "string") throw new Failed(answer.error.code, answer.error.message);
+  if (typeof answer?.token === "string" && expected in answer && !("error" in answer)) return answer;
   throw new Failed("unknown", `the answer is not from Trellis: ${text.slice(0, 100)}`);
 }

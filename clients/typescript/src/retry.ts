@@ -1,126 +1,211 @@
-// Which node to try next, and when to stop. Every attempt of a call goes under one id, so none counts twice.
+// Which node to try next, when to stop, and what to tell the caller then.
+//
+// All clients decide this alike. `clients/conformance/cases.md` in the repository is the table that they are held to.
 
-import { Refused, Unknown } from "./errors.js";
-import { Failed, type Answer, type Node } from "./node.js";
+import { Moment, plainId, type Clock } from "./clock.js";
+import { Failed, Refused, Unknown, type Code } from "./errors.js";
+import type { Answer, Body, Node } from "./node.js";
+import { FirstCopies, isTooOldToRepeat, needsOnlySeen, type FirstCopy } from "./repeats.js";
 
-export type Effect = "none" | "edit" | "ordered";
+export type Kind = "read" | "watch" | "edit" | "ordered";
 
-const FINAL = new Set<Failed["code"]>([
+/** No other node and no later time would give the same request another answer. */
+export const FINAL = new Set<Code>([
   "invalid",
   "unauthenticated",
   "forbidden",
-  "not_found",
   "id_reused",
   "id_expired",
+  "token_too_old",
   "too_large",
   "session_lost",
 ]);
 /** Another node may well serve what one has failed with these. */
-const LOCAL = new Set<Failed["code"]>(["unknown", "no_majority", "behind", "no_replica", "disk_full"]);
+const LOCAL = new Set<Code>(["unknown", "no_majority", "behind", "no_replica", "disk_full"]);
 /** A node answers within five seconds, if only with `unknown`. */
 const ATTEMPT_MS = 6000;
 /** More would turn an overload into a storm of retries. */
 const ATTEMPTS_WHEN_OVERLOADED = 3;
-const FIRST_PAUSE_MS = 50;
+export const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 1000;
 
-const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+export const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
-/** The attempts of one call so far. */
-class Attempts {
-  node: Node;
-  readonly #until: number;
-  readonly #tried = new Set<Node>();
-  #count = 0;
-  #inDoubt = false;
+/** `not_found` means "not so far", so it is no more a refusal than `unknown` is. */
+function leavesDoubt(code: Code): code is "unknown" | "not_found" {
+  return code === "unknown" || code === "not_found";
+}
+
+/** What the caller asked for, and what its attempts have come to. */
+export class Call {
+  id: string;
+  /** The caller gave the id, so an earlier call under it may have had an effect. */
+  readonly isGiven: boolean;
+  readonly made = new Moment();
+  /** Of an edit. */
+  first?: FirstCopy;
+  /** Some attempt may have taken effect, so only an answer can settle the call. */
+  inDoubt = false;
+  onlySeen = false;
 
   constructor(
-    readonly cluster: Cluster,
     readonly name: string,
-    readonly effect: Effect = "none",
-    readonly id = "",
+    readonly kind: Kind,
+    readonly until: number,
+    id = "",
   ) {
-    this.node = this.#best(cluster.nodes);
-    this.#until = performance.now() + cluster.deadlineMs;
+    const given = plainId(id);
+    this.id = given ?? id;
+    this.isGiven = given !== undefined;
   }
 
-  get timeoutMs(): number {
-    return Math.max(1, Math.min(ATTEMPT_MS, this.#until - performance.now()));
+  get mayBeRepeat(): boolean {
+    return this.inDoubt || this.isGiven;
   }
 
-  /** Resolves when it is time to try `node`, or throws the call's error. */
-  async failed(failure: unknown): Promise<void> {
-    if (!(failure instanceof Failed)) throw failure;
-    const { code } = failure;
-    this.#count += 1;
-    this.#inDoubt ||= code === "unknown" && this.effect !== "none";
-    this.#tried.add(this.node);
-    if (FINAL.has(code) || performance.now() >= this.#until) throw this.#error(failure);
-    // Only the node that has the first copy of a `remove` or a `set` is sure to recognise the second.
-    const stays = this.effect === "edit" && code === "unknown" && !this.node.isShunned;
-    const untried = this.cluster.nodes.filter((node) => !this.#tried.has(node));
-    if (LOCAL.has(code) && untried.length > 0 && !stays) {
-      this.node = this.#best(untried);
-      return;
+  get hasEffect(): boolean {
+    return this.kind === "edit" || this.kind === "ordered";
+  }
+
+  /** What to throw at the caller. */
+  error(last: unknown): unknown {
+    if (!(last instanceof Failed)) return last;
+    // After `id_reused` the id is another request's, so this one can never have run under it.
+    if (this.inDoubt || (this.isGiven && last.code !== "id_reused")) {
+      return new Unknown(this.id, last.code, last.message, this.first?.seen);
     }
-    const mayPass = code === "unknown" || (code === "overloaded" && this.#count < ATTEMPTS_WHEN_OVERLOADED);
-    const pause = Math.min(FIRST_PAUSE_MS * 2 ** this.#count, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
-    if (!(mayPass || this.#inDoubt) || performance.now() + pause >= this.#until) throw this.#error(failure);
-    await sleep(pause);
-    if (LOCAL.has(code) && !stays) {
-      this.#tried.clear();
-      this.node = this.#best(this.cluster.nodes);
+    return new Refused(leavesDoubt(last.code) ? "no_replica" : last.code, last.message);
+  }
+
+  /** The body for its next attempt. */
+  copyOf(body: Body): Body {
+    const { id, first } = this;
+    if (!first) return { ...body, id };
+    if (this.mayBeRepeat && isTooOldToRepeat(first)) {
+      throw new Failed("id_expired", "this edit is too old to be sent again, since it might count twice");
     }
-  }
-
-  #best(nodes: readonly Node[]): Node {
-    return nodes.reduce((best, node) => (node.reluctance(this.name) < best.reluctance(this.name) ? node : best));
-  }
-
-  #error({ code, message }: Failed): Error {
-    // A refusal of a later attempt does not undo an earlier one.
-    if (this.#inDoubt) return new Unknown(this.id, `${code}: ${message}`);
-    return new Refused(code === "unknown" ? "no_replica" : code, message);
+    this.onlySeen ||= needsOnlySeen(first, this.mayBeRepeat);
+    const limit = this.onlySeen && { only_seen: true, token: first.seen ?? "" };
+    return { ...body, id, writer: first.writer, number: first.number, ...limit };
   }
 }
 
 export class Cluster {
+  readonly firstCopies: FirstCopies;
+
   constructor(
     readonly nodes: readonly Node[],
+    readonly clock: Clock,
     readonly deadlineMs: number,
-  ) {}
+  ) {
+    this.firstCopies = new FirstCopies(clock);
+  }
 
-  async call<A extends Answer>(name: string, path: string, body?: { id: string }, effect?: Effect): Promise<A> {
-    const attempts = new Attempts(this, name, effect, body?.id);
+  begin(name: string, kind: Kind, id?: string): Call {
+    return new Call(name, kind, performance.now() + this.deadlineMs, id ?? "");
+  }
+
+  /** Throws the last attempt's `Failed`, which `call.error` turns into the caller's. */
+  async send<A extends Answer>(call: Call, path: string, body: Body | undefined, expected: string): Promise<A> {
+    if (call.hasEffect) call.id ||= this.clock.newId(call.made.ageMs);
+    const attempts = new Attempts(this, call);
     for (;;) {
+      const copy = body && call.hasEffect ? call.copyOf(body) : body;
       try {
-        return await attempts.node.ask<A>(path, body, attempts.timeoutMs);
+        return await attempts.node.ask<A>(path, copy, expected, attempts.timeoutMs);
       } catch (failure) {
         await attempts.failed(failure);
       }
     }
   }
+}
 
-  /** The events of one stream after another, each opened at what `path` then gives. */
-  async *follow<A extends Answer>(name: string, path: () => Promise<string>, stop?: AbortSignal): AsyncGenerator<A> {
-    let attempts = new Attempts(this, name);
-    while (!stop?.aborted) {
-      const opening = await path();
-      if (stop?.aborted) return;
-      let wasServed = false;
-      try {
-        for await (const event of attempts.node.events<A>(opening, attempts.timeoutMs, stop)) {
-          wasServed = true;
-          yield event;
-        }
-      } catch (failure) {
-        if (wasServed) {
-          await sleep(FIRST_PAUSE_MS);
-          attempts = new Attempts(this, name);
-        } else {
-          await attempts.failed(failure);
-        }
-      }
+/** The attempts of one call so far. */
+export class Attempts {
+  node: Node;
+  readonly #tried = new Set<Node>();
+  #count = 0;
+  #hasStayed = false;
+  #missesReplica = false;
+
+  constructor(
+    readonly cluster: Cluster,
+    readonly call: Call,
+  ) {
+    this.node = this.#best(cluster.nodes);
+  }
+
+  get timeoutMs(): number {
+    return Math.max(1, Math.min(ATTEMPT_MS, this.call.until - performance.now()));
+  }
+
+  /** Resolves when it is time to try `node`, or else throws the failure. */
+  async failed(failure: unknown): Promise<void> {
+    if (!(failure instanceof Failed)) throw failure;
+    const [{ call }, { code }, hasStayed] = [this, failure, this.#hasStayed];
+    this.#count += 1;
+    call.inDoubt ||= leavesDoubt(code) && call.hasEffect;
+    this.#missesReplica ||= code === "no_replica";
+    this.#tried.add(this.node);
+    this.#hasStayed = false;
+    const untried = this.cluster.nodes.filter((node) => !this.#tried.has(node));
+    const doubtsClock = this.#doubtsClock(code);
+    if (performance.now() >= call.until) throw failure;
+    if (doubtsClock && this.#renewId()) {
+      this.#beginAgain();
+    } else if (doubtsClock && untried.length > 0) {
+      this.node = this.#best(untried);
+    } else if (FINAL.has(code) || code === "not_found") {
+      throw failure;
+    } else if (code === "unknown" && call.kind === "edit" && !hasStayed && !this.node.isShunned) {
+      // A session that edits on both sides of a cut can read on neither, so an edit does not leave at once.
+      await this.#pause(failure);
+      this.#hasStayed = true;
+    } else if ((LOCAL.has(code) || call.kind === "watch") && untried.length > 0) {
+      this.node = this.#best(untried);
+    } else if (this.#isWorthWaiting(code)) {
+      await this.#pause(failure);
+      this.#beginAgain();
+    } else {
+      throw failure;
     }
+  }
+
+  #isWorthWaiting(code: Code): boolean {
+    const { kind, inDoubt } = this.call;
+    // Any one replica can take an edit, so it waits for one to come back.
+    const awaitsReplica = kind === "edit" && (code === "no_replica" || code === "disk_full") && this.#missesReplica;
+    const isShed = code === "overloaded" && this.#count < ATTEMPTS_WHEN_OVERLOADED;
+    return code === "unknown" || inDoubt || kind === "watch" || awaitsReplica || isShed;
+  }
+
+  /** Whether the refusal may be one of the time in the id, and this node's clock the wrong one. */
+  #doubtsClock(code: Code): boolean {
+    if (!plainId(this.call.id)) return false;
+    return (code === "invalid" && !this.cluster.clock.allAgree) || (code === "id_expired" && !this.call.isGiven);
+  }
+
+  /** Gives the call a new id, if the old one has the wrong time and is sure to have had no effect. */
+  #renewId(): boolean {
+    const [{ call }, { clock }] = [this, this.cluster];
+    if (call.mayBeRepeat || !clock.hasMovedSince(call.id, call.made)) return false;
+    call.id = clock.newId(call.made.ageMs);
+    return true;
+  }
+
+  async #pause(failure: Failed): Promise<void> {
+    const pause = Math.min(FIRST_PAUSE_MS * 2 ** this.#count, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
+    if (performance.now() + pause >= this.call.until) throw failure;
+    await sleep(pause);
+  }
+
+  #beginAgain(): void {
+    this.#tried.clear();
+    this.node = this.#best(this.cluster.nodes);
+  }
+
+  #best(nodes: readonly Node[]): Node {
+    const { name } = this.call;
+    return nodes.reduce((best, node) => (node.reluctance(name) < best.reluctance(name) ? node : best));
   }
 }

@@ -1,12 +1,11 @@
 // What lists and counters share: every request about one carries the session's tokens, and every change an id.
-//
-// Tokens are opaque, but an answer's token covers all that were sent with the request. So an answer replaces
-// exactly those, and the tokens of concurrent answers stay beside it.
 
-import { Refused } from "./errors.js";
-import { newId } from "./ids.js";
-import type { Answer } from "./node.js";
-import type { Cluster, Effect } from "./retry.js";
+import { Failed, Refused } from "./errors.js";
+import type { Answer, Body } from "./node.js";
+import { NOTHING_SENT, Past, type Carried } from "./past.js";
+import type { FirstCopy, Takes } from "./repeats.js";
+import { Call, type Cluster, type Kind } from "./retry.js";
+import { Watch } from "./watch.js";
 
 /**
  * Whose edits an ordered operation sees beyond its session's: those of every region that answers in time,
@@ -15,7 +14,11 @@ import type { Cluster, Effect } from "./retry.js";
 export type Sync = "reachable" | "all" | "session";
 
 export interface EditOptions {
-  /** That of an `Unknown`, or one from `newId` that you stored beforehand. */
+  /**
+   * That of an `Unknown`, or one from `Client.newId` that you stored beforehand. Either way the call may have been made
+   * before. So it throws `Unknown` where it would be refused, and a `remove` or `set` takes only what the session has
+   * been shown, has added itself, or was opened with.
+   */
   id?: string;
 }
 
@@ -27,80 +30,154 @@ export interface Edited {
   id: string;
 }
 
-/** This many stay well within the 8 KiB that proxies commonly allow. */
-const MOST_TOKENS_IN_URL = 32;
+const NUMBERS = ["quantity", "by", "amount", "round"];
+const NOTHING_SEEN =
+  "under a given id this takes only what the session has seen, which is nothing; " +
+  "start from the token that it had before the first call, or read the list if this is the first";
 
 export abstract class Subject {
   readonly #cluster: Cluster;
+  readonly #kind: "list" | "counter";
   readonly #path: string;
-  readonly #tokens: Set<string>;
+  readonly #past: Past;
 
   constructor(
     cluster: Cluster,
-    kind: string,
+    kind: "list" | "counter",
     readonly name: string,
     token: string,
   ) {
     if (name === "." || name === "..") throw new Refused("invalid", `a URL cannot carry the name "${name}"`);
     this.#cluster = cluster;
-    this.#path = `/v1/${kind}/${encodeURIComponent(name)}`;
-    this.#tokens = new Set(token.split(",").filter(Boolean));
+    this.#kind = kind;
+    this.#path = `/v1/${kind}s/${encodeURIComponent(name)}`;
+    this.#past = new Past(token);
   }
 
   /** All that the session has seen. Another process can carry on from it. */
   get token(): string {
-    return [...this.#tokens].join(",");
+    return this.#past.token;
   }
 
-  /** Drops what the session has seen: the way on after `session_lost`. */
+  /** Drops what the session has seen: the way on without edits that are out of reach. `session_lost` does so too. */
   forget(): void {
-    this.#tokens.clear();
+    this.#past.lose();
   }
 
-  protected async edit(verb: string, fields: object, { id }: EditOptions): Promise<Edited> {
-    return { id: (await this.post<Edited>(verb, "edit", { ...fields, id })).id };
+  protected edit(verb: string, takes: Takes, fields: Body, { id }: EditOptions): Promise<Edited> {
+    return this.#call("edit", id, fields, async (call) => {
+      const first = (call.first = call.isGiven ? await this.#underGivenId(call, takes) : this.#firstCopy(call, takes));
+      const { token, sent } = await this.#tokenToSend(call);
+      if (first.seen === undefined && takes !== "nothing" && !call.isGiven) {
+        // A repeat will need the token of a list from before the first copy.
+        first.seen = [token, await this.#glance(call)].filter(Boolean).join(",") || undefined;
+      }
+      try {
+        return { id: (await this.#send<Edited>(call, sent, `/${verb}`, { ...fields, token }, "id")).id };
+      } catch (failure) {
+        if (call.inDoubt && !call.isGiven) this.#cluster.firstCopies.remember(this.#path, call.id, first);
+        throw failure;
+      }
+    });
   }
 
-  protected async post<A>(verb: string, effect: Effect, fields: EditOptions & Record<string, unknown>): Promise<A> {
-    const sent = [...this.#tokens];
-    const body = { ...fields, id: fields.id || newId(), token: sent.join(",") };
-    return this.#note(sent, await this.#cluster.call<A & Answer>(this.name, `${this.#path}/${verb}`, body, effect));
+  protected decide<A>(verb: string, fields: Body, id?: string): Promise<A> {
+    return this.#call("ordered", id, fields, async (call) => {
+      const { token, sent } = await this.#tokenToSend(call);
+      return this.#send<A>(call, sent, `/${verb}`, { ...fields, token }, "outcome");
+    });
   }
 
-  protected async get<A>(rest: string, ordered = false): Promise<A> {
-    return this.#get<A & Answer>(rest, await this.#fewTokens(), ordered);
+  protected show<A>(ordered: boolean): Promise<A> {
+    return this.#call("read", undefined, {}, async (call) => {
+      const { query, sent } = await this.#query(call);
+      return this.#send<A>(call, sent, query + (ordered ? "&ordered=true" : ""), undefined, this.#kind);
+    });
   }
 
-  protected async *follow<A>(stop?: AbortSignal): AsyncGenerator<A & Answer> {
-    let covered: string[] = [];
-    const path = async () => this.#url("/watch", (covered = await this.#fewTokens()));
-    for await (const event of this.#cluster.follow<A & Answer>(this.name, path, stop)) {
-      covered = [this.#note(covered, event).token];
-      yield event;
+  protected lookUp<O>(id: string): Promise<O> {
+    return this.#call("read", id, {}, async (call) => {
+      const { query, sent } = await this.#query(call);
+      const rest = `/outcomes/${encodeURIComponent(id)}${query}`;
+      return (await this.#send<{ outcome: O }>(call, sent, rest, undefined, "outcome")).outcome;
+    });
+  }
+
+  protected follow<E extends Answer & { list: unknown }>(stop?: AbortSignal): Watch<E> {
+    const opening = async (call: Call) => {
+      const { query, sent } = await this.#query(call);
+      return { path: `${this.#path}/watch${query}`, sent };
+    };
+    return new Watch(this.#cluster, this.name, this.#past, opening, stop);
+  }
+
+  /** However a call fails, what its caller is told depends on all its attempts, and on whose id it has. */
+  async #call<A>(kind: Kind, id: string | undefined, fields: Body, perform: (call: Call) => Promise<A>): Promise<A> {
+    const call = this.#cluster.begin(this.name, kind, id);
+    try {
+      // JSON has `null` for `NaN`, and a node would take that for an amount that is left out.
+      const flawed = NUMBERS.find((name) => name in fields && !Number.isSafeInteger(fields[name]));
+      if (flawed) throw new Failed("invalid", `give \`${flawed}\` as a whole number, not ${String(fields[flawed])}`);
+      return await perform(call);
+    } catch (failure) {
+      throw call.error(failure);
     }
   }
 
-  /** Many concurrent calls leave more tokens than a URL can carry, so reads join them first. */
-  async #fewTokens(): Promise<string[]> {
-    const tokens = [...this.#tokens];
-    while (tokens.length > MOST_TOKENS_IN_URL) {
-      tokens.push((await this.#get("", tokens.splice(0, MOST_TOKENS_IN_URL))).token);
-    }
-    return tokens;
+  #firstCopy(call: Call, takes: Takes): FirstCopy {
+    const { writer, number, shown } = this.#past.placeEdit();
+    return { writer, number, made: call.made, takes, seen: takes === "nothing" ? undefined : shown };
   }
 
-  async #get<A extends Answer>(rest: string, sent: string[], ordered = false): Promise<A> {
-    const url = this.#url(rest, sent) + (ordered ? "&ordered=true" : "");
-    return this.#note(sent, await this.#cluster.call<A>(this.name, url));
+  /** Finds what an earlier call under the id had, or else takes this one for the first. */
+  async #underGivenId(call: Call, takes: Takes): Promise<FirstCopy> {
+    const { firstCopies, clock } = this.#cluster;
+    const known = firstCopies.get(this.#path, call.id);
+    if (known) return known;
+    // Reading now could show what was added after the first copy, so the caller's word is all that there is.
+    const { writer, number, shown, resumed } = this.#past.placeEdit();
+    const seen = takes === "nothing" ? undefined : (shown ?? resumed);
+    if (takes === "all" && !this.token) throw new Failed("invalid", NOTHING_SEEN);
+    // Only a node's time can tell whether the id is too old.
+    if (!clock.isChecked) await this.#askAside(call.until, "/join", { token: "" }, "token");
+    const first = { writer, number, made: clock.momentOf(call.id), takes, seen };
+    firstCopies.remember(this.#path, call.id, first);
+    return first;
   }
 
-  #url(rest: string, tokens: string[]): string {
-    return `${this.#path}${rest}?token=${encodeURIComponent(tokens.join(","))}`;
-  }
-
-  #note<A extends Answer>(sent: string[], answer: A): A {
-    for (const token of sent) this.#tokens.delete(token);
-    this.#tokens.add(answer.token);
+  async #send<A>(call: Call, sent: number, rest: string, body: Body | undefined, expected: string): Promise<A> {
+    const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected));
+    // With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
+    await this.#past.answered(call.onlySeen ? NOTHING_SENT : sent, answer.token, "list" in answer);
     return answer;
+  }
+
+  async #carrying<A>(sent: number, request: Promise<A>): Promise<A> {
+    try {
+      return await request;
+    } catch (failure) {
+      if (failure instanceof Failed && failure.code === "session_lost") this.#past.lose(sent);
+      throw failure;
+    }
+  }
+
+  async #query(call: Call): Promise<{ query: string; sent: number }> {
+    const { token, sent } = await this.#tokenToSend(call);
+    return { query: `?token=${encodeURIComponent(token)}`, sent };
+  }
+
+  #tokenToSend({ until }: Call): Promise<Carried> {
+    return this.#past.toSend(({ token, sent }) => this.#carrying(sent, this.#askAside(until, "/join", { token }, "token")));
+  }
+
+  /** The read carries no token, so that it waits for nothing. The edit keeps half of its time, and goes anyway. */
+  #glance(call: Call): Promise<string> {
+    const until = (performance.now() + call.until) / 2;
+    return this.#past.glance(() => this.#askAside(until, "", undefined, "list").catch(() => ""));
+  }
+
+  /** The token from a request of which the caller is told nothing. */
+  async #askAside(until: number, rest: string, body: Body | undefined, expected: string): Promise<string> {
+    return (await this.#cluster.send(new Call(this.name, "read", until), this.#path + rest, body, expected)).token;
   }
 }

@@ -18,7 +18,8 @@ export function trusting(caFile: string | URL): Fetch {
       const outgoing = request(url, { agent, method, headers, signal }, (incoming) => {
         // Only 200 is an answer, and a `Response` of some other statuses may have no body.
         const status = incoming.statusCode === 200 ? 200 : 500;
-        resolve(new Response(Readable.toWeb(incoming) as ReadableStream, { status }));
+        const headers = Object.entries(incoming.headers).map(([name, value]): [string, string] => [name, `${value}`]);
+        resolve(new Response(Readable.toWeb(incoming) as ReadableStream, { status, headers }));
       });
       outgoing.on("error", reject).end(body);
     });

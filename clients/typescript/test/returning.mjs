@@ -9,13 +9,15 @@ test("lists return by degrees and stay", async ({ mock }) => {
   let now = 0;
   let isDown = true;
   mock.method(performance, "now", () => now);
-  const fetch = async (url) => {
+  let served;
+  const fetch = async (url, { body }) => {
     const node = new URL(url).hostname;
     if (node === "near" && isDown) throw Object.assign(new Error(), { code: "ECONNREFUSED" });
-    return Response.json({ token: "token", id: node });
+    served = node;
+    return Response.json({ token: "token", id: JSON.parse(body).id });
   };
   const client = new Client(["http://near", "http://far"], { fetch });
-  const servedBy = async (list) => (await client.session(list).add("milk")).id;
+  const servedBy = (list) => client.session(list).add("milk").then(() => served);
   const atNear = async (seconds) => {
     now = seconds * 1000;
     const lists = [];

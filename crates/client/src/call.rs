@@ -3,6 +3,8 @@
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 
+use crate::clock::parse_id;
+
 /// Reaches the common fields of a call without a match.
 pub trait CallExt {
     /// The name of the list, or of the counter.
@@ -143,15 +145,20 @@ pub(crate) fn token_mut(answer: &mut Answer) -> Option<&mut String> {
     })
 }
 
-/// Whether the answer is an error, or of the kind that the call asks for.
+/// Whether the answer is an error, or of the kind that the call asks for and under its id.
 pub(crate) fn fits(call: &Call, answer: &Answer) -> bool {
+    let is_own = |id: &str| call.id().is_some_and(|own| own == id || parse_id(own) == parse_id(id));
     match answer {
         Answer::Error(_) => true,
-        Answer::Edited(_) => call.is_edit(),
-        Answer::Decided(_) => matches!(call, Call::Claim(_) | Call::Release(_) | Call::Checkout(_)),
+        Answer::Edited(edited) => call.is_edit() && is_own(&edited.id),
+        Answer::Decided(decided) => {
+            matches!(call, Call::Claim(_) | Call::Release(_) | Call::Checkout(_)) && is_own(&decided.id)
+        }
         Answer::Shown(_) => matches!(call, Call::Read(_)),
         Answer::Recorded(_) => matches!(call, Call::Outcome(_)),
-        Answer::CounterDecided(_) => matches!(call, Call::CounterTake(_) | Call::CounterReset(_)),
+        Answer::CounterDecided(decided) => {
+            matches!(call, Call::CounterTake(_) | Call::CounterReset(_)) && is_own(&decided.id)
+        }
         Answer::CounterShown(_) => matches!(call, Call::CounterRead(_)),
         Answer::CounterRecorded(_) => matches!(call, Call::CounterOutcome(_)),
         Answer::Joined(_) => is_join(call),

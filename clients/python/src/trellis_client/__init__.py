@@ -5,9 +5,9 @@ the ids. A call returns an answer, or raises `Refused` (it had no effect) or `Un
 """
 
 from .client import Client
+from .clock import new_id
 from .counters import Counter, CounterDecided, CounterOutcome, CounterShown, CounterState
 from .errors import Refused, TrellisError, Unknown
-from .ids import new_id
 from .lists import Decided, List, Outcome, Receipt, Session, Shown, Verdict
 from .subject import Edited, Sync
 

@@ -4,6 +4,7 @@ import os
 import ssl
 from collections.abc import Sequence
 
+from .clock import Clock
 from .counters import Counter
 from .lists import Session
 from .node import Node
@@ -11,12 +12,12 @@ from .retry import Cluster
 
 
 class Client:
-    """Connections to a cluster. Make one for the process: threads may share it.
+    """Connections to a cluster. Make one for the process: threads may share it, and so may forked workers.
 
     `nodes` are HTTP addresses, nearest first, each a `host:port` or a URL. A call goes to the first that works.
     `credential` is sent as a bearer. `ca_file` names the authority to trust, and makes `host:port` mean TLS.
-    `deadline` is how many seconds a call may take, retries included. Keep it well under the minute for which
-    the ids of edits are remembered.
+    `deadline` is how many seconds a call may take, retries included. An edit that may have arrived is sent again
+    for at most 50 s.
     """
 
     def __init__(
@@ -32,14 +33,22 @@ class Client:
             raise ValueError("name at least one node")
         tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         credential = credential.strip() if credential else None
-        self._cluster = Cluster([Node(address, tls, credential) for address in addresses], deadline)
+        clock = Clock()
+        self._cluster = Cluster([Node(address, tls, credential, clock) for address in addresses], clock, deadline)
+
+    def new_id(self) -> str:
+        """A fresh id, by the nodes' time once any has answered.
+
+        Store one before a call if you must be able to settle that call after a crash.
+        """
+        return self._cluster.clock.new_id()
 
     def session(self, list: str, *, token: str = "") -> Session:
         """A session on one list. With the `token` of an earlier one, it carries on from there."""
-        return Session(self._cluster, "lists", list, token)
+        return Session(self._cluster, "list", list, token)
 
     def counter(self, name: str, *, token: str = "") -> Counter:
-        return Counter(self._cluster, "counters", name, token)
+        return Counter(self._cluster, "counter", name, token)
 
     def close(self) -> None:
         """Closes the idle connections."""

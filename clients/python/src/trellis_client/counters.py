@@ -43,7 +43,7 @@ class Counter(Subject):
 
     def add(self, amount: int = 1, *, id: str | None = None) -> Edited:
         """The amount may be negative."""
-        return self._edit("add", id, amount=amount)
+        return self._edit("add", "nothing", id, amount=amount)
 
     def take(self, amount: int, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
         """Takes this much, or what there is if that is less."""
@@ -62,7 +62,7 @@ class Counter(Subject):
         return _outcome(self._outcome(id))
 
     def _order(self, verb: str, id: str | None, **fields: object) -> CounterDecided:
-        answer = self._post(verb, "ordered", id, fields)
+        answer = self._decide(verb, id, fields)
         return CounterDecided(answer["id"], _outcome(answer["outcome"]), answer["unheard"])
 
 

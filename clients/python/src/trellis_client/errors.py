@@ -14,14 +14,26 @@ class TrellisError(Exception):
 
 
 class Refused(TrellisError):
-    """No attempt had any effect, and none ever will."""
+    """Nothing that was sent for this call, or before it under its id, had any effect or ever will."""
 
 
 class Unknown(TrellisError):
-    """Some attempt may have taken effect, or may yet. To settle it, make the same call with this `id`."""
+    """Some attempt may have taken effect, or may yet. To settle it, make the same call with this `id`.
 
-    def __init__(self, id: str, last: str) -> None:
-        advice = f"it may or may not take effect, so send it again under the id {id}"
-        super().__init__("unknown", f"{advice} (last attempt: {last})")
-        self.args = (id, last)
+    A call under an id that the caller gave may not be the first, so it fails in this way too. `last` is the code of
+    the last attempt. To repeat an edit that takes something away at another `Client`, open the session with `token`.
+    """
+
+    def __init__(self, id: str, last: str, reason: str, token: str = "") -> None:
+        too_late = last in ("id_expired", "token_too_old")
+        advice = "read the list: it is too late to settle it" if too_late else "send it again"
+        attempt = f"last attempt: {last}: {reason}"
+        super().__init__("unknown", f"it may or may not take effect, so {advice} under the id {id} ({attempt})")
+        self.args = (id, last, reason, token)
         self.id = id
+        self.last = last
+        self.token = token
+
+
+class Failed(TrellisError):
+    """One attempt's failure. What the caller may conclude depends on the others, so this never reaches it."""

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from .node import Json
+from .repeats import Takes
 from .subject import Edited, Subject, Sync
 
 Verdict = Literal["won", "lost", "absent", "released", "not_held"]
@@ -65,19 +66,23 @@ class Session(Subject):
     """One shopper's view of one list. It never goes back in time, whichever node answers.
 
     Threads may share it. Each call sees all those of the session that returned before it began.
+
+    A call with an `id` may have been made before. So it raises `Unknown` where it would be refused, and a `remove`
+    or `set` takes only what the session has been shown, has added itself, or was opened with.
     """
 
     def add(self, item: str, quantity: int = 1, *, id: str | None = None) -> Edited:
-        return self._edit("add", id, item=item, quantity=quantity)
+        return self._edit("add", "nothing", id, item=item, quantity=quantity)
 
     def change(self, item: str, by: int, *, id: str | None = None) -> Edited:
-        return self._edit("change", id, item=item, by=by)
+        takes: Takes = "part" if isinstance(by, int) and by < 0 else "nothing"
+        return self._edit("change", takes, id, item=item, by=by)
 
     def set(self, item: str, quantity: int, *, id: str | None = None) -> Edited:
-        return self._edit("set", id, item=item, quantity=quantity)
+        return self._edit("set", "all", id, item=item, quantity=quantity)
 
     def remove(self, item: str, *, id: str | None = None) -> Edited:
-        return self._edit("remove", id, item=item)
+        return self._edit("remove", "all", id, item=item)
 
     def claim(
         self, item: str, shopper: str, *, id: str | None = None, sync: Sync = "reachable", brief: bool = False
@@ -101,25 +106,23 @@ class Session(Subject):
         return _shown(self._read(ordered))
 
     def outcome(self, id: str) -> Outcome:
-        """How the ordered operation with this id ended. Refused with `not_found` if none is recorded so far."""
+        """How the ordered operation with this id ended. Raises `Unknown` if none is recorded so far."""
         return _outcome(self._outcome(id))
 
     def watch(self) -> Generator[Shown, None, None]:
-        """The list now, and again whenever it changes. Moves to another node when its own fails."""
-        last = None
+        """The list now, and again whenever it changes. It is never older than an answer that the session has had."""
         with closing(self._follow()) as events:
-            for shown in map(_shown, events):
-                if shown != last:
-                    yield (last := shown)
+            yield from map(_shown, events)
 
     def _order(self, verb: str, id: str | None, **fields: object) -> Decided:
-        answer = self._post(verb, "ordered", id, fields)
+        answer = self._decide(verb, id, fields)
         after = _list(answer["list"]) if "list" in answer else None
         return Decided(answer["id"], _outcome(answer["outcome"]), answer["unheard"], after)
 
 
 def _list(json: Json) -> List:
-    return List(json["items"], json["claims"], json["round"], json["position"])
+    # A watch keeps its last list to compare, and the caller may change this one.
+    return List(dict(json["items"]), dict(json["claims"]), json["round"], json["position"])
 
 
 def _shown(json: Json) -> Shown:

@@ -1,16 +1,29 @@
-"""One attempt at one node. All that matters about a failure is whether the request can have arrived."""
+"""One attempt at one node. All that matters about a failure is whether the request can have had an effect.
+
+Whatever stands between us and the node can give an error of its own, or an old or a stranger's answer. So each request
+has a label, which a node repeats. An answer with another label is never believed, and neither is an error without one.
+"""
 
 import http.client
 import json
 import math
+import os
+import queue
+import secrets
 import selectors
+import socket
 import ssl
 import threading
 import time
 import zlib
-from collections.abc import Generator
+from collections import deque
+from contextlib import suppress
 from typing import Any
 from urllib.parse import urlsplit
+
+from .clock import Clock, Moment, plain_id
+from .errors import Failed
+from .forks import PerProcess
 
 Json = dict[str, Any]
 
@@ -24,30 +37,20 @@ WATCH_SILENCE_SECONDS = 20.0
 MOST_IDLE_CONNECTIONS = 32
 
 
-class Failed(Exception):
-    """Every code but `unknown` means that this attempt had no effect."""
-
-    def __init__(self, code: str, message: str) -> None:
-        super().__init__(f"{code}: {message}")
-        self.code = code
-        self.message = message
-
-
 class Node:
-    def __init__(self, address: str, tls: ssl.SSLContext | None, credential: str | None) -> None:
+    def __init__(self, address: str, tls: ssl.SSLContext | None, credential: str | None, clock: Clock) -> None:
         url = urlsplit(address if "://" in address else f"{'https' if tls else 'http'}://{address}")
         if url.scheme not in ("http", "https") or not url.hostname:
             raise ValueError(f"{address!r} is neither a host:port nor an HTTP URL")
         if tls and url.scheme == "http":
             raise ValueError(f"{address!r} would not use the CA file; write it with https://")
-        self._address = address
+        self._address, self._clock = address, clock
         self._host, self._port, self._root = url.hostname, url.port, url.path.rstrip("/")
         self._tls = (tls or ssl.create_default_context()) if url.scheme == "https" else None
         self._headers = {"Content-Type": "application/json"}
         if credential:
             self._headers["Authorization"] = f"Bearer {credential}"
-        self._idle: list[http.client.HTTPConnection] = []
-        self._lock = threading.Lock()
+        self._idle = PerProcess(deque[http.client.HTTPConnection](), _close_all)
         self._shunned_until = -math.inf
 
     def is_shunned(self) -> bool:
@@ -58,62 +61,72 @@ class Node:
         turn = zlib.crc32(name.encode()) / 2**32 * RETURN_SECONDS
         return self.is_shunned() + (time.monotonic() < self._shunned_until + turn)
 
-    def ask(self, path: str, body: Json | None, timeout: float) -> Json:
+    def ask(self, path: str, body: Json | None, expected: str, timeout: float) -> Json:
+        """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
         connection = self._connection(timeout)
         try:
-            text = self._send(connection, path, body, timeout).read()
-            answer = _parse(text)
+            response, is_labelled = self._send(connection, path, body, timeout)
+            answer = _parse(response.read(), expected, is_labelled)
+            if body and "id" in body and answer.get("id") != plain_id(body["id"]):
+                raise Failed("unknown", f"{self._address} answered another request")
         except (OSError, http.client.HTTPException) as error:
             connection.close()
-            raise self._broken(error) from error
+            raise self.broken(error) from error
         except BaseException:
             connection.close()
             raise
-        with self._lock:
-            if len(self._idle) < MOST_IDLE_CONNECTIONS:
-                self._idle.append(connection)
-                return answer
-        connection.close()
+        if len(idle := self._idle.get()) < MOST_IDLE_CONNECTIONS:
+            idle.append(connection)
+        else:
+            connection.close()
         return answer
 
-    def events(self, path: str, timeout: float) -> Generator[Json, None, None]:
-        """The server-sent events at `path`. They end only by raising `Failed`."""
+    def events(self, path: str, timeout: float) -> "Events":
         connection = self._connection(timeout)
-        socket = connection.sock
+        sock = connection.sock
         try:
-            response = self._send(connection, path, None, timeout)
+            response, is_labelled = self._send(connection, path, None, timeout)
             if response.status != 200:
-                _parse(response.read())
-            socket.settimeout(WATCH_SILENCE_SECONDS)
-            for line in response:
-                if line.startswith(b"data:"):
-                    yield _parse(line.removeprefix(b"data:"))
-            raise Failed("unknown", f"{self._address} ended the watch")
+                _parse(response.read(), "error", is_labelled)
+            sock.settimeout(WATCH_SILENCE_SECONDS)
+            return Events(self, sock, response, is_labelled)
         except (OSError, http.client.HTTPException) as error:
-            raise self._broken(error) from error
-        finally:
             connection.close()
+            raise self.broken(error) from error
+        except BaseException:
+            connection.close()
+            raise
 
     def close(self) -> None:
-        with self._lock:
-            while self._idle:
-                self._idle.pop().close()
+        _close_all(self._idle.get())
+
+    def broken(self, error: Exception) -> Failed:
+        if isinstance(error, TimeoutError):
+            self._shun()
+        return Failed("unknown", f"{self._address} did not answer ({error})")
 
     def _send(
         self, connection: http.client.HTTPConnection, path: str, body: Json | None, timeout: float
-    ) -> http.client.HTTPResponse:
+    ) -> tuple[http.client.HTTPResponse, bool]:
+        """The response, and whether it has the request's label."""
         connection.sock.settimeout(timeout)
         payload = None if body is None else json.dumps(body).encode()
-        connection.request("GET" if body is None else "POST", self._root + path, payload, self._headers)
-        return connection.getresponse()
+        label, asked = secrets.token_hex(8), Moment.now()
+        headers = {**self._headers, "Trellis-Request": label}
+        connection.request("GET" if body is None else "POST", self._root + path, payload, headers)
+        response = connection.getresponse()
+        echo, millis = response.getheader("Trellis-Request"), response.getheader("Trellis-Time", "")
+        if echo not in (label, None):
+            raise Failed("unknown", f"{self._address} answered another request")
+        if echo and millis.isdecimal():
+            self._clock.heard(self._address, int(millis) / 1000, asked)
+        return response, echo is not None
 
     def _connection(self, timeout: float) -> http.client.HTTPConnection:
-        with self._lock:
-            while self._idle:
-                connection = self._idle.pop()
-                if _is_open(connection):
-                    return connection
+        with suppress(IndexError):
+            while not _is_open(connection := self._idle.get().pop()):
                 connection.close()
+            return connection
         timeout = min(timeout, CONNECT_SECONDS)
         if self._tls:
             connection = http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
@@ -127,13 +140,62 @@ class Node:
             raise Failed("no_replica", f"cannot connect to {self._address} ({error})") from error
         return connection
 
-    def _broken(self, error: Exception) -> Failed:
-        if isinstance(error, TimeoutError):
-            self._shun()
-        return Failed("unknown", f"{self._address} did not answer ({error})")
-
     def _shun(self) -> None:
         self._shunned_until = time.monotonic() + SHUN_SECONDS
+
+
+class Events:
+    """A stream of server-sent events. A thread reads it, since a read that times out spoils the response."""
+
+    def __init__(self, node: Node, sock: socket.socket, response: http.client.HTTPResponse, is_labelled: bool) -> None:
+        self._socket, self._is_labelled, self._pid = sock, is_labelled, os.getpid()
+        self._arrived: queue.Queue[bytes | Failed] = queue.Queue(maxsize=1)
+        self._is_closed = False
+        threading.Thread(target=self._read, args=(node, response), name="trellis-watch", daemon=True).start()
+
+    def next(self, timeout: float) -> Json | None:
+        """`None` if nothing came in time. The stream ends only by raising `Failed`."""
+        if os.getpid() != self._pid:
+            raise Failed("unknown", "the stream belongs to the process that this one was forked from")
+        try:
+            arrived = self._arrived.get(timeout=timeout)
+        except queue.Empty:
+            return None
+        if isinstance(arrived, Failed):
+            raise arrived
+        return _parse(arrived, "list", self._is_labelled)
+
+    def close(self) -> None:
+        # In a forked process this would end the parent's stream.
+        if os.getpid() == self._pid:
+            self._is_closed = True
+            with suppress(OSError):
+                # That of TLS would pull its state from under the thread.
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+            with suppress(queue.Empty):
+                self._arrived.get_nowait()
+
+    def _read(self, node: Node, response: http.client.HTTPResponse) -> None:
+        ending = Failed("unknown", "the node ended the watch")
+        with self._socket, response:
+            try:
+                for line in response:
+                    if self._is_closed:
+                        break
+                    if line.startswith(b"data:"):
+                        self._arrived.put(line.removeprefix(b"data:"))
+            except (OSError, http.client.HTTPException, ValueError) as error:
+                ending = node.broken(error)
+        if not self._is_closed:
+            self._arrived.put(ending)
+
+
+def _close_all(idle: deque[http.client.HTTPConnection]) -> deque[http.client.HTTPConnection]:
+    """This sends nothing while another process has the same socket."""
+    with suppress(IndexError):
+        while True:
+            idle.pop().close()
+    return deque()
 
 
 def _is_open(connection: http.client.HTTPConnection) -> bool:
@@ -145,13 +207,11 @@ def _is_open(connection: http.client.HTTPConnection) -> bool:
         return not selector.select(0)
 
 
-def _parse(text: bytes) -> Json:
-    try:
-        answer: Json = json.loads(text)
-        if "token" in answer.keys():
-            return answer
-        failure = Failed(answer["error"]["code"], answer["error"]["message"])
-    except (ValueError, AttributeError, KeyError, TypeError):
-        # A proxy's own error page says nothing of what became of the request.
-        failure = Failed("unknown", f"the answer is not from Trellis: {text[:100]!r}")
-    raise failure
+def _parse(text: bytes, expected: str, is_labelled: bool) -> Json:
+    with suppress(ValueError):
+        match json.loads(text):
+            case {"error": {"code": str(code), "message": str(message)}} if is_labelled:
+                raise Failed(code, message)
+            case {"token": str()} as answer if expected in answer and "error" not in answer:
+                return dict(answer)
+    raise Failed("unknown", f"the answer is not from Trellis: {text[:100]!r}")

@@ -1,19 +1,28 @@
-"""Which node to try next, and when to stop. Every attempt of a call goes under one id, so none counts twice."""
+"""Which node to try next, when to stop, and what to tell the caller then.
+
+All clients decide this alike. `clients/conformance/cases.md` in the repository is the table that they are held to.
+"""
 
 import random
 import time
-from collections.abc import Callable, Generator, Sequence
-from contextlib import closing
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import Literal
 
-from .errors import Refused, TrellisError, Unknown
-from .node import Failed, Json, Node
+from .clock import Clock, Moment, plain_id
+from .errors import Failed, Refused, TrellisError, Unknown
+from .forks import PerProcess
+from .node import Json, Node
+from .repeats import FirstCopies, FirstCopy
 
-Effect = Literal["none", "edit", "ordered"]
+Kind = Literal["read", "watch", "edit", "ordered"]
 
+# No other node and no later time would give the same request another answer.
 FINAL = frozenset(
-    "invalid unauthenticated forbidden not_found id_reused id_expired too_large session_lost".split()
+    "invalid unauthenticated forbidden id_reused id_expired token_too_old too_large session_lost".split()
 )
+# `not_found` means "not so far", so it is no more a refusal than `unknown` is.
+DOUBTFUL = frozenset(["unknown", "not_found"])
 # Another node may well serve what one has failed with these.
 LOCAL = frozenset("unknown no_majority behind no_replica disk_full".split())
 # A node answers within five seconds, if only with `unknown`.
@@ -24,79 +33,142 @@ FIRST_PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
 
 
-class Attempts:
-    """The attempts of one call so far."""
+@dataclass
+class Call:
+    """What the caller asked for, and what its attempts have come to."""
 
-    def __init__(self, cluster: "Cluster", name: str, effect: Effect = "none", id: str = "") -> None:
-        self._nodes, self._name, self._effect, self._id = cluster.nodes, name, effect, id
-        self._until = time.monotonic() + cluster.deadline
-        self._count = 0
-        self._in_doubt = False
-        self._tried: set[Node] = set()
-        self.node = self._best(self._nodes)
+    name: str
+    kind: Kind
+    until: float
+    id: str = ""
+    is_given: bool = False
+    """The caller gave the id, so an earlier call under it may have had an effect."""
+    made: Moment = field(default_factory=Moment.now)
+    first: FirstCopy | None = None
+    """Of an edit."""
+    in_doubt: bool = False
+    """Some attempt may have taken effect, so only an answer can settle the call."""
+    only_seen: bool = False
 
-    def timeout(self) -> float:
-        return max(0.001, min(ATTEMPT_SECONDS, self._until - time.monotonic()))
+    def may_be_repeat(self) -> bool:
+        return self.in_doubt or self.is_given
 
-    def failed(self, failure: Failed) -> None:
-        """Returns when it is time to try `self.node`, or raises the call's error."""
-        code = failure.code
-        self._count += 1
-        self._in_doubt |= code == "unknown" and self._effect != "none"
-        self._tried.add(self.node)
-        if code in FINAL or time.monotonic() >= self._until:
-            raise self._error(failure) from failure
-        # Only the node that has the first copy of a `remove` or a `set` is sure to recognise the second.
-        stays = self._effect == "edit" and code == "unknown" and not self.node.is_shunned()
-        untried = [node for node in self._nodes if node not in self._tried]
-        if code in LOCAL and untried and not stays:
-            self.node = self._best(untried)
-            return
-        may_pass = code == "unknown" or (code == "overloaded" and self._count < ATTEMPTS_WHEN_OVERLOADED)
-        pause = min(FIRST_PAUSE_SECONDS * 2 ** min(self._count, 16), LONGEST_PAUSE_SECONDS)
-        pause *= random.uniform(0.5, 1)
-        if not (may_pass or self._in_doubt) or time.monotonic() + pause >= self._until:
-            raise self._error(failure) from failure
-        time.sleep(pause)
-        if code in LOCAL and not stays:
-            self._tried.clear()
-            self.node = self._best(self._nodes)
-
-    def _best(self, nodes: Sequence[Node]) -> Node:
-        return min(nodes, key=lambda node: node.reluctance(self._name))
-
-    def _error(self, last: Failed) -> TrellisError:
-        # A refusal of a later attempt does not undo an earlier one.
-        if self._in_doubt:
-            return Unknown(self._id, str(last))
-        return Refused("no_replica" if last.code == "unknown" else last.code, last.message)
+    def error(self, last: Failed) -> TrellisError:
+        # After `id_reused` the id is another request's, so this one can never have run under it.
+        if self.in_doubt or (self.is_given and last.code != "id_reused"):
+            return Unknown(self.id, last.code, last.message, self.first and self.first.seen or "")
+        return Refused("no_replica" if last.code in DOUBTFUL else last.code, last.message)
 
 
 class Cluster:
-    def __init__(self, nodes: Sequence[Node], deadline: float) -> None:
-        self.nodes, self.deadline = nodes, deadline
+    def __init__(self, nodes: Sequence[Node], clock: Clock, deadline: float) -> None:
+        self.nodes, self.clock, self.deadline = nodes, clock, deadline
+        self.first_copies = PerProcess(FirstCopies(clock), FirstCopies.after_fork)
 
-    def call(self, name: str, path: str, body: Json | None = None, effect: Effect = "none") -> Json:
-        attempts = Attempts(self, name, effect, body["id"] if body else "")
+    def begin(self, name: str, kind: Kind, id: str | None = None) -> Call:
+        call = Call(name, kind, time.monotonic() + self.deadline, id or "")
+        if given := plain_id(call.id):
+            call.id, call.is_given = given, True
+        return call
+
+    def send(self, call: Call, path: str, body: Json | None, expected: str) -> Json:
+        """Raises the last attempt's `Failed`, which `call.error` turns into the caller's."""
+        if call.kind != "read" and not call.id:
+            call.id = self.clock.new_id(call.made.age())
+        attempts = Attempts(self, call)
         while True:
+            this_copy = body if body is None or call.kind == "read" else _copy_of(call, body)
             try:
-                return attempts.node.ask(path, body, attempts.timeout())
+                return attempts.node.ask(path, this_copy, expected, attempts.timeout())
             except Failed as failure:
                 attempts.failed(failure)
 
-    def follow(self, name: str, path: Callable[[], str]) -> Generator[Json, None, None]:
-        """The events of one stream after another, each opened at what `path` then gives."""
-        attempts = Attempts(self, name)
-        while True:
-            was_served = False
-            try:
-                with closing(attempts.node.events(path(), attempts.timeout())) as events:
-                    for event in events:
-                        was_served = True
-                        yield event
-            except Failed as failure:
-                if was_served:
-                    time.sleep(FIRST_PAUSE_SECONDS)
-                    attempts = Attempts(self, name)
-                else:
-                    attempts.failed(failure)
+
+def _copy_of(call: Call, body: Json) -> Json:
+    body = {**body, "id": call.id}
+    if first := call.first:
+        if call.may_be_repeat() and first.is_too_old_to_repeat():
+            raise Failed("id_expired", "this edit is too old to be sent again, since it might count twice")
+        body.update(writer=first.writer, number=first.number)
+        call.only_seen |= first.needs_only_seen(call.may_be_repeat())
+        if call.only_seen:
+            body.update(only_seen=True, token=first.seen or "")
+    return body
+
+
+class Attempts:
+    """The attempts of one call so far."""
+
+    def __init__(self, cluster: Cluster, call: Call) -> None:
+        self._nodes, self._clock, self._call = cluster.nodes, cluster.clock, call
+        self._count = 0
+        self._tried: set[Node] = set()
+        self._has_stayed = self._misses_replica = False
+        self.node = self._best(self._nodes)
+
+    def timeout(self) -> float:
+        return max(0.001, min(ATTEMPT_SECONDS, self._call.until - time.monotonic()))
+
+    def failed(self, failure: Failed) -> None:
+        """Returns when it is time to try `self.node`, or else raises the failure."""
+        call, code = self._call, failure.code
+        self._count += 1
+        call.in_doubt |= code in DOUBTFUL and call.kind in ("edit", "ordered")
+        self._misses_replica |= code == "no_replica"
+        self._tried.add(self.node)
+        has_stayed, self._has_stayed = self._has_stayed, False
+        untried = [node for node in self._nodes if node not in self._tried]
+        doubts_clock = self._doubts_clock(code)
+        if time.monotonic() >= call.until:
+            raise failure
+        if doubts_clock and self._renew_id():
+            self._begin_again()
+        elif doubts_clock and untried:
+            self.node = self._best(untried)
+        elif code in FINAL or code == "not_found":
+            raise failure
+        elif code == "unknown" and call.kind == "edit" and not has_stayed and not self.node.is_shunned():
+            # A session that edits on both sides of a cut can read on neither, so an edit does not leave at once.
+            self._pause(failure)
+            self._has_stayed = True
+        elif (code in LOCAL or call.kind == "watch") and untried:
+            self.node = self._best(untried)
+        elif self._is_worth_waiting(code):
+            self._pause(failure)
+            self._begin_again()
+        else:
+            raise failure
+
+    def _is_worth_waiting(self, code: str) -> bool:
+        call = self._call
+        # Any one replica can take an edit, so it waits for one to come back.
+        awaits_replica = call.kind == "edit" and code in ("no_replica", "disk_full") and self._misses_replica
+        is_shed = code == "overloaded" and self._count < ATTEMPTS_WHEN_OVERLOADED
+        return code == "unknown" or call.in_doubt or call.kind == "watch" or awaits_replica or is_shed
+
+    def _doubts_clock(self, code: str) -> bool:
+        """Whether the refusal may be one of the time in the id, and this node's clock the wrong one."""
+        if not plain_id(self._call.id):
+            return False
+        return (code == "invalid" and not self._clock.all_agree()) or (code == "id_expired" and not self._call.is_given)
+
+    def _renew_id(self) -> bool:
+        """Gives the call a new id, if the old one has the wrong time and is sure to have had no effect."""
+        call = self._call
+        if call.may_be_repeat() or not self._clock.has_moved_since(call.id, call.made):
+            return False
+        call.id = self._clock.new_id(call.made.age())
+        return True
+
+    def _pause(self, failure: Failed) -> None:
+        pause = min(FIRST_PAUSE_SECONDS * 2 ** min(self._count, 16), LONGEST_PAUSE_SECONDS) * random.uniform(0.5, 1)
+        if time.monotonic() + pause >= self._call.until:
+            raise failure
+        time.sleep(pause)
+
+    def _begin_again(self) -> None:
+        self._tried.clear()
+        self.node = self._best(self._nodes)
+
+    def _best(self, nodes: Sequence[Node]) -> Node:
+        return min(nodes, key=lambda node: node.reluctance(self._call.name))

@@ -1,22 +1,29 @@
 """What lists and counters share: every request about one carries the session's tokens, and every change an id."""
 
-from collections.abc import Generator
-from contextlib import closing
-from dataclasses import dataclass
+import time
+from collections.abc import Generator, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
 from typing import Literal
 from urllib.parse import quote, urlencode
 
-from .ids import new_id
+from .errors import Failed
+from .forks import PerProcess
 from .node import Json
-from .retry import Cluster, Effect
-from .tokens import Tokens
+from .past import NOTHING_SENT, Past
+from .repeats import FirstCopy, Takes
+from .retry import Call, Cluster, Kind
+from .watch import Watch
 
 Sync = Literal["reachable", "all", "session"]
 """Whose edits an ordered operation sees beyond its session's: those of every region that answers in time,
 those of every region (or else it is refused), or no one else's."""
 
-# This many stay well within the 8 KiB that proxies commonly allow.
-MOST_TOKENS_IN_URL = 32
+AMOUNTS = ("quantity", "by", "amount")
+NOTHING_SEEN = (
+    "under a given id this takes only what the session has seen, which is nothing; "
+    "start from the token that it had before the first call, or read the list if this is the first"
+)
 
 
 @dataclass(frozen=True)
@@ -25,62 +32,132 @@ class Edited:
 
 
 class Subject:
-    def __init__(self, cluster: Cluster, kind: str, name: str, token: str) -> None:
+    def __init__(self, cluster: Cluster, kind: Literal["list", "counter"], name: str, token: str) -> None:
         self.name = name
-        self._cluster = cluster
-        self._path = f"/v1/{kind}/{quote(name, safe='')}"
-        self._tokens = Tokens(token)
+        self._cluster, self._kind = cluster, kind
+        self._path = f"/v1/{kind}s/{quote(name, safe='')}"
+        self._past = PerProcess(Past(token), Past.after_fork)
 
     @property
     def token(self) -> str:
         """All that the session has seen. Another process can carry on from it."""
-        return ",".join(self._tokens.held())
+        return self._past.get().token()
 
     def forget(self) -> None:
-        """Drops what the session has seen: the way on after `session_lost`."""
-        self._tokens.clear()
+        """Drops what the session has seen: the way on without edits that are out of reach.
 
-    def _edit(self, verb: str, id: str | None, **fields: object) -> Edited:
-        return Edited(self._post(verb, "edit", id, fields)["id"])
+        After `session_lost` it has done so by itself.
+        """
+        self._past.get().forget()
 
-    def _post(self, verb: str, effect: Effect, id: str | None, fields: Json) -> Json:
-        sent = self._tokens.held()
-        body = {**fields, "id": id or new_id(), "token": ",".join(sent)}
-        answer = self._cluster.call(self.name, f"{self._path}/{verb}", body, effect)
-        self._tokens.answered(sent, answer["token"])
-        return answer
+    def _edit(self, verb: str, takes: Takes, id: str | None, **fields: object) -> Edited:
+        with self._call("edit", id, fields) as call:
+            call.first = self._first_copy(call, takes)
+            token, sent = self._token_to_send(call)
+            if call.first.seen is None and takes != "nothing" and not call.is_given:
+                # A repeat will need the token of a list from before the first copy.
+                seen = ",".join(filter(None, [token, self._glance(call)]))
+                call.first = replace(call.first, seen=seen or None)
+            try:
+                return Edited(self._send(call, sent, f"/{verb}", {**fields, "token": token}, "id")["id"])
+            except Failed:
+                if call.in_doubt and not call.is_given:
+                    self._cluster.first_copies.get().remember(self._path, call.id, call.first)
+                raise
+
+    def _decide(self, verb: str, id: str | None, fields: Json) -> Json:
+        with self._call("ordered", id, fields) as call:
+            token, sent = self._token_to_send(call)
+            return self._send(call, sent, f"/{verb}", {**fields, "token": token}, "outcome")
 
     def _read(self, ordered: bool) -> Json:
-        return self._get("", self._few_tokens(), **({"ordered": "true"} if ordered else {}))
+        with self._call("read", None, {}) as call:
+            query, sent = self._query(call, **({"ordered": "true"} if ordered else {}))
+            return self._send(call, sent, query, None, self._kind)
 
     def _outcome(self, id: str) -> Json:
-        outcome: Json = self._get(f"/outcomes/{quote(id, safe='')}", self._few_tokens())["outcome"]
-        return outcome
+        with self._call("read", id, {}) as call:
+            query, sent = self._query(call)
+            outcome: Json = self._send(call, sent, f"/outcomes/{quote(id, safe='')}{query}", None, "outcome")["outcome"]
+            return outcome
 
     def _follow(self) -> Generator[Json, None, None]:
-        covered: list[str] = []
+        def opening(call: Call) -> tuple[str, int]:
+            query, sent = self._query(call)
+            return f"{self._path}/watch{query}", sent
 
-        def path() -> str:
-            covered[:] = self._few_tokens()
-            return self._url("/watch", covered)
+        return Watch(self._cluster, self.name, self._past, opening).lists()
 
-        with closing(self._cluster.follow(self.name, path)) as events:
-            for event in events:
-                self._tokens.answered(covered, event["token"])
-                covered[:] = [event["token"]]
-                yield event
+    @contextmanager
+    def _call(self, kind: Kind, id: str | None, fields: Json) -> Iterator[Call]:
+        """However a call fails, what its caller is told depends on all its attempts, and on whose id it has."""
+        call = self._cluster.begin(self.name, kind, id)
+        try:
+            # A node would take `None` for an amount that is left out.
+            if any(type(fields[name]) is bool or not isinstance(fields[name], int) for name in fields.keys() & AMOUNTS):
+                raise Failed("invalid", "give the amount as a whole number")
+            yield call
+        except Failed as failure:
+            raise call.error(failure) from failure.__cause__
 
-    def _few_tokens(self) -> list[str]:
-        """Many concurrent calls leave more tokens than a URL can carry, so reads join them first."""
-        tokens = self._tokens.held()
-        while len(tokens) > MOST_TOKENS_IN_URL:
-            tokens[:MOST_TOKENS_IN_URL] = [self._get("", tokens[:MOST_TOKENS_IN_URL])["token"]]
-        return tokens
+    def _first_copy(self, call: Call, takes: Takes) -> FirstCopy:
+        """Numbers a new edit, or finds what an earlier call under its id had."""
+        cluster, past = self._cluster, self._past.get()
+        if call.is_given and (known := cluster.first_copies.get().get(self._path, call.id)):
+            return known
+        place = past.place_edit()
+        if not call.is_given:
+            return FirstCopy(place.writer, place.number, call.made, takes, place.shown if takes != "nothing" else None)
+        # Reading now could show what was added after the first copy, so the caller's word is all that there is.
+        seen = (place.shown or place.resumed) if takes != "nothing" else None
+        if takes == "all" and not past.token():
+            raise Failed("invalid", NOTHING_SEEN)
+        if not cluster.clock.is_checked():
+            # Only a node's time can tell whether the id is too old.
+            self._ask_aside(call.until, "/join", {"token": ""}, "token")
+        first = FirstCopy(place.writer, place.number, cluster.clock.moment_of(call.id), takes, seen)
+        cluster.first_copies.get().remember(self._path, call.id, first)
+        return first
 
-    def _get(self, rest: str, sent: list[str], **options: str) -> Json:
-        answer = self._cluster.call(self.name, self._url(rest, sent, **options))
-        self._tokens.answered(sent, answer["token"])
+    def _send(self, call: Call, sent: int, rest: str, body: Json | None, expected: str) -> Json:
+        with self._carrying(sent):
+            answer = self._cluster.send(call, self._path + rest, body, expected)
+        # With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
+        self._past.get().answered(NOTHING_SENT if call.only_seen else sent, answer["token"], "list" in answer)
         return answer
 
-    def _url(self, rest: str, tokens: list[str], **options: str) -> str:
-        return f"{self._path}{rest}?{urlencode({'token': ','.join(tokens), **options})}"
+    @contextmanager
+    def _carrying(self, sent: int) -> Iterator[None]:
+        try:
+            yield
+        except Failed as failure:
+            if failure.code == "session_lost":
+                self._past.get().lose(sent)
+            raise
+
+    def _query(self, call: Call, **options: str) -> tuple[str, int]:
+        token, sent = self._token_to_send(call)
+        return f"?{urlencode({'token': token, **options})}", sent
+
+    def _token_to_send(self, call: Call) -> tuple[str, int]:
+        def join(tokens: str, sent: int) -> str:
+            with self._carrying(sent):
+                return self._ask_aside(call.until, "/join", {"token": tokens}, "token")
+
+        return self._past.get().to_send(join, call.until)
+
+    def _glance(self, call: Call) -> str:
+        """The read carries no token, so that it waits for nothing. The edit keeps half of its time, and goes anyway."""
+        until = (time.monotonic() + call.until) / 2
+
+        def read() -> str:
+            with suppress(Failed):
+                return self._ask_aside(until, "", None, "list")
+            return ""
+
+        return self._past.get().glance(read, until)
+
+    def _ask_aside(self, until: float, rest: str, body: Json | None, expected: str) -> str:
+        """The token from a request of which the caller is told nothing."""
+        token: str = self._cluster.send(Call(self.name, "read", until), self._path + rest, body, expected)["token"]
+        return token

@@ -1,0 +1,95 @@
+"""The time in ids, and the age of a call.
+
+Nodes judge an id by the time in it, so a device whose clock is hours off could never claim anything. Ids therefore
+take the nodes' time. But a node's clock can be wrong too, so it is the median that counts.
+"""
+
+import secrets
+import time
+import uuid
+from dataclasses import dataclass
+
+# Clocks that are this close agree. It is far more than an answer is usually under way.
+TOLERANCE_SECONDS = 5.0
+# A node that has not been heard for this much longer than another has no say.
+READING_LASTS_SECONDS = 60.0
+
+
+def new_id() -> str:
+    """A fresh UUIDv7 by this device's clock. `Client.new_id` corrects that clock."""
+    return _id_at(time.time())
+
+
+def _id_at(seconds: float) -> str:
+    millis, version, variant = max(0, int(seconds * 1000)), 7, 0b10
+    bits = millis << 80 | version << 76 | secrets.randbits(12) << 64 | variant << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=bits))
+
+
+def plain_id(text: str) -> str | None:
+    """The id as nodes spell it, or `None` if none would take it."""
+    try:
+        id = uuid.UUID(text)
+    except ValueError:
+        return None
+    return str(id) if id.version == 7 else None
+
+
+@dataclass(frozen=True)
+class Moment:
+    """A moment on both of the device's clocks: the monotonic one stops while it sleeps, and the other can be set back."""
+
+    monotonic: float
+    wall: float
+
+    @staticmethod
+    def now() -> "Moment":
+        return Moment(time.monotonic(), time.time())
+
+    def age(self) -> float:
+        """By whichever clock makes it older."""
+        return max(time.monotonic() - self.monotonic, time.time() - self.wall)
+
+
+class Clock:
+    """This device's clock, corrected by those of the nodes."""
+
+    def __init__(self) -> None:
+        # How far each node's clock is ahead of ours, and when it said so.
+        self._readings: dict[str, tuple[float, float]] = {}
+
+    def heard(self, node: str, seconds: float, asked: Moment) -> None:
+        """The node's clock showed `seconds` at some time since it was `asked`."""
+        now = time.time()
+        self._readings[node] = (seconds - min(max(seconds, now - asked.age()), now), time.monotonic())
+
+    def is_checked(self) -> bool:
+        return bool(self._readings)
+
+    def all_agree(self) -> bool:
+        return all(abs(lead) <= TOLERANCE_SECONDS for lead in self._leads())
+
+    def new_id(self, age: float = 0.0) -> str:
+        return _id_at(self._now() - age)
+
+    def moment_of(self, id: str) -> Moment:
+        """When the id says that it was made."""
+        return Moment(time.monotonic(), time.time() - max(0.0, self._age_of(id)))
+
+    def has_moved_since(self, id: str, made: Moment) -> bool:
+        """Whether an id that we made then would now be given quite another time."""
+        return abs(self._age_of(id) - made.age()) > TOLERANCE_SECONDS
+
+    def _age_of(self, id: str) -> float:
+        return self._now() - (uuid.UUID(id).int >> 80) / 1000
+
+    def _now(self) -> float:
+        leads = self._leads() or [0.0]
+        # The device breaks a tie.
+        median = min(leads[(len(leads) - 1) // 2], leads[len(leads) // 2], key=abs)
+        return time.time() + (median if abs(median) > TOLERANCE_SECONDS else 0.0)
+
+    def _leads(self) -> list[float]:
+        readings = self._readings.copy().values()
+        newest = max((at for _, at in readings), default=0.0)
+        return sorted(lead for lead, at in readings if at >= newest - READING_LASTS_SECONDS)

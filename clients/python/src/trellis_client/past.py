@@ -1,0 +1,161 @@
+"""What a session has been told, and how each request gets its share of that.
+
+Tokens are opaque, but an answer's token covers all that were sent with the request. So an answer replaces exactly
+those, and the tokens of concurrent answers stay beside it. Each token has a mark, which rises, and a request
+remembers the highest that it carried.
+"""
+
+import math
+import secrets
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import takewhile
+
+from .errors import Failed
+
+NOTHING_SENT = 0
+# Every concurrent answer leaves a token, and every later request would carry them all. Beyond this many, a node is
+# first asked to make one of them. They stay well within the 8 KiB of URL that proxies commonly allow.
+MAX_TOKENS_SENT = 32
+# These stay well under the limit of a request.
+MAX_TOKENS_JOINED = 1024
+# A list that was read only for `only_seen` serves the edits that follow this closely.
+GLANCE_LASTS_SECONDS = 1.0
+MAX_WATCH_TURN_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class Place:
+    """An edit's place in its session."""
+
+    writer: str
+    number: int
+    shown: str | None
+    """The token of the last list that the caller was given."""
+    resumed: str | None
+    """The token that the session was opened with."""
+
+
+class Past:
+    def __init__(self, resumed: str) -> None:
+        self._lock = threading.Condition()
+        self._marks: OrderedDict[str, int] = OrderedDict()
+        self._mark = NOTHING_SENT
+        for token in filter(None, resumed.split(",")):
+            self._take(NOTHING_SENT, token, shows_list=False)
+        self._resumed = resumed or None
+        self._shown: tuple[str, int] | None = None
+        self._writer, self._edits = secrets.token_hex(8), 0
+        self._joining, self._joined = threading.Lock(), ("", NOTHING_SENT)
+        self._glancing, self._glanced = threading.Lock(), ("", -math.inf)
+        self._watch_turn_until = -math.inf
+
+    def after_fork(self) -> "Past":
+        return Past(",".join(self._marks))
+
+    def token(self) -> str:
+        with self._lock:
+            return ",".join(self._marks)
+
+    def forget(self) -> None:
+        self.lose(self._mark)
+
+    def lose(self, sent: int) -> None:
+        """Drops the tokens that no node will ever honour again. Those that have come since are good."""
+        with self._lock:
+            self._drop(sent)
+            self._resumed = None
+            if self._shown and self._shown[1] <= sent:
+                self._shown = None
+
+    def place_edit(self) -> Place:
+        with self._lock:
+            self._edits += 1
+            return Place(self._writer, self._edits, self._shown[0] if self._shown else None, self._resumed)
+
+    def to_send(self, join: Callable[[str, int], str], until: float) -> tuple[str, int]:
+        """A short text that covers all the answers so far, and its mark. `join` asks a node for one token for many."""
+        with self._lock:
+            needed = self._mark
+            if len(self._marks) <= MAX_TOKENS_SENT:
+                return self.token(), needed
+        with _held(self._joining, until) as is_held:
+            if not is_held:
+                raise Failed("no_replica", "no node answered in time; try again later")
+            if self._joined[1] < needed:
+                with self._lock:
+                    tokens, sent = list(self._marks), self._mark
+                while len(tokens) > 1:
+                    tokens[:MAX_TOKENS_JOINED] = [join(",".join(tokens[:MAX_TOKENS_JOINED]), sent)]
+                with self._lock:
+                    for token in tokens:
+                        self._take(sent, token, shows_list=False)
+                self._joined = "".join(tokens), sent
+            return self._joined
+
+    def glance(self, read: Callable[[], str], until: float) -> str:
+        """The token of the list as some replica had it a moment ago, if one says so in time."""
+        with _held(self._glancing, until) as is_held:
+            if is_held and time.monotonic() - self._glanced[1] > GLANCE_LASTS_SECONDS:
+                self._glanced = read(), time.monotonic()
+            return self._glanced[0] if is_held else ""
+
+    def answered(self, sent: int, token: str, shows_list: bool) -> None:
+        """Takes the token of an answer that is about to be handed to the caller."""
+        with self._lock:
+            if (wait := self._watch_turn_until - time.monotonic()) > 0:
+                self._lock.wait(wait)
+            self._take(sent, token, shows_list)
+
+    def is_covered(self, sent: int, *tokens: str) -> bool:
+        """Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far."""
+        with self._lock:
+            newer = takewhile(lambda held: held[1] > sent, reversed(self._marks.items()))
+            return all(token in tokens for token, _ in newer)
+
+    def watched(self, sent: int, last: str, token: str, shows_list: bool) -> int | None:
+        """Takes the token of such a stream's next list, unless that may be older than an answer. Gives the new mark."""
+        with self._lock:
+            if not self.is_covered(sent, last, token):
+                return None
+            self._take(self._mark, token, shows_list)
+            self.end_watch_turn()
+            return self._mark
+
+    def give_watch_a_turn(self) -> None:
+        """Holds answers back for a moment, so that a watch which they keep overtaking can show a list."""
+        with self._lock:
+            self._watch_turn_until = time.monotonic() + MAX_WATCH_TURN_SECONDS
+
+    def end_watch_turn(self) -> None:
+        with self._lock:
+            self._watch_turn_until = -math.inf
+            self._lock.notify_all()
+
+    def _take(self, sent: int, token: str, shows_list: bool) -> None:
+        # The new token goes in first, since another thread may fork between any two lines.
+        if self._marks.get(token, NOTHING_SENT) <= sent:
+            self._mark += 1
+            self._marks[token] = self._mark
+            self._marks.move_to_end(token)
+        self._drop(sent)
+        if shows_list:
+            self._shown = token, self._mark
+
+    def _drop(self, sent: int) -> None:
+        while self._marks and next(iter(self._marks.values())) <= sent:
+            self._marks.popitem(last=False)
+
+
+@contextmanager
+def _held(lock: threading.Lock, until: float) -> Iterator[bool]:
+    is_held = lock.acquire(timeout=max(0.0, until - time.monotonic()))
+    try:
+        yield is_held
+    finally:
+        if is_held:
+            lock.release()

@@ -1,0 +1,70 @@
+"""The terms on which an edit may be sent again.
+
+A `remove` that is repeated as it was would also take what others have added since. And nodes know an edit's id for only
+so long, after which a repeat would count twice. Both go by when the caller *first* made the call, so that is remembered
+for a caller who makes it again under its id.
+"""
+
+import threading
+from collections import OrderedDict
+from dataclasses import dataclass
+from typing import Literal
+
+from .clock import Clock, Moment
+
+Takes = Literal["nothing", "part", "all"]
+"""What an edit takes away of an item: a decrease takes a part, and a `remove` or `set` all."""
+
+# Nodes know an edit's id for at least a minute. The rest is for the way there.
+REPEAT_EDITS_FOR_SECONDS = 50.0
+# An edit that leaves later than this may meet what its caller could not have meant.
+LATE_AFTER_SECONDS = 1.0
+# Further than any node lets an id be ahead of its clock.
+MAX_REMEMBERED_SECONDS = 3600.0
+
+
+@dataclass(frozen=True)
+class FirstCopy:
+    """What every copy of an edit must have in common with the first."""
+
+    writer: str
+    number: int
+    made: Moment
+    takes: Takes
+    seen: str | None
+    """For `only_seen`: the token of the last list that was shown before the call was made."""
+
+    def needs_only_seen(self, may_be_repeat: bool) -> bool:
+        is_late = self.made.age() > LATE_AFTER_SECONDS and self.seen is not None
+        return (self.takes == "all" and may_be_repeat) or (self.takes != "nothing" and is_late)
+
+    def is_too_old_to_repeat(self) -> bool:
+        return self.made.age() > REPEAT_EDITS_FOR_SECONDS
+
+
+class FirstCopies:
+    """The edits that a caller may make again: those that ended in doubt, and those whose ids it gave."""
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._copies: OrderedDict[tuple[str, str], FirstCopy] = OrderedDict()
+        self._lock = threading.Lock()
+
+    def after_fork(self) -> "FirstCopies":
+        inherited = FirstCopies(self._clock)
+        inherited._copies = self._copies.copy()
+        return inherited
+
+    def get(self, path: str, id: str) -> FirstCopy | None:
+        return self._copies.get((path, id))
+
+    def remember(self, path: str, id: str, copy: FirstCopy) -> None:
+        with self._lock:
+            while self._copies and self._may_forget(*next(iter(self._copies.items()))):
+                self._copies.popitem(last=False)
+            self._copies[path, id] = copy
+
+    def _may_forget(self, name: tuple[str, str], copy: FirstCopy) -> bool:
+        """Only once the time in its id is enough to stop a repeat, or no node can have taken that id."""
+        age, by_id = copy.made.age(), self._clock.moment_of(name[1]).age()
+        return min(age, by_id) > REPEAT_EDITS_FOR_SECONDS or age > MAX_REMEMBERED_SECONDS

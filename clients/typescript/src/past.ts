@@ -1,0 +1,144 @@
+// What a session has been told, and how each request gets its share of that.
+//
+// Tokens are opaque, but an answer's token covers all that were sent with the request. So an answer replaces exactly
+// those, and the tokens of concurrent answers stay beside it. Each token has a mark, which rises, and a request
+// remembers the highest that it carried.
+
+import { randomHex } from "./clock.js";
+
+export const NOTHING_SENT = 0;
+/**
+ * Every concurrent answer leaves a token, and every later request would carry them all. Beyond this many, a node is
+ * first asked to make one of them. They stay well within the 8 KiB of URL that proxies commonly allow.
+ */
+const MAX_TOKENS_SENT = 32;
+/** These stay well under the limit of a request. */
+const MAX_TOKENS_JOINED = 1024;
+/** A list that was read only for `only_seen` serves the edits that follow this closely. */
+const GLANCE_LASTS_MS = 1000;
+const MAX_WATCH_TURN_MS = 1000;
+
+/** The text for a request, and the mark up to which it covers. */
+export interface Carried {
+  token: string;
+  sent: number;
+}
+
+/** An edit's place in its session. */
+export interface Place {
+  writer: string;
+  number: number;
+  /** The token of the last list that the caller was given. */
+  shown?: string;
+  /** The token that the session was opened with. */
+  resumed?: string;
+}
+
+export class Past {
+  /** In the order of the marks. */
+  readonly #marks = new Map<string, number>();
+  #mark = NOTHING_SENT;
+  #shown?: Carried;
+  #resumed?: string;
+  readonly #writer = randomHex(8);
+  #edits = 0;
+  #joining?: Promise<Carried>;
+  #glance?: { token: Promise<string>; at: number };
+  #watchTurn?: { ended: Promise<void>; end: () => void };
+
+  constructor(resumed: string) {
+    for (const token of resumed.split(",").filter(Boolean)) this.#take(NOTHING_SENT, token, false);
+    this.#resumed = resumed || undefined;
+  }
+
+  get token(): string {
+    return [...this.#marks.keys()].join(",");
+  }
+
+  /** Drops the tokens up to a mark, which no node will ever honour again. Those that have come since are good. */
+  lose(sent = this.#mark): void {
+    this.#drop(sent);
+    this.#resumed = undefined;
+    if (this.#shown && this.#shown.sent <= sent) this.#shown = undefined;
+  }
+
+  placeEdit(): Place {
+    this.#edits += 1;
+    return { writer: this.#writer, number: this.#edits, shown: this.#shown?.token, resumed: this.#resumed };
+  }
+
+  /** A short text that covers all the answers so far. `join` asks a node for one token in place of many. */
+  async toSend(join: (many: Carried) => Promise<string>): Promise<Carried> {
+    const needed = this.#mark;
+    if (this.#marks.size <= MAX_TOKENS_SENT) return { token: this.token, sent: needed };
+    for (;;) {
+      this.#joining ??= this.#joinAll(join).finally(() => (this.#joining = undefined));
+      const joined = await this.#joining;
+      if (joined.sent >= needed) return joined;
+    }
+  }
+
+  /** The token of the list as some replica had it a moment ago. `read` must not throw. */
+  glance(read: () => Promise<string>): Promise<string> {
+    if (!this.#glance || performance.now() - this.#glance.at > GLANCE_LASTS_MS) {
+      const glance = { token: read().finally(() => (glance.at = performance.now())) as Promise<string>, at: Infinity };
+      this.#glance = glance;
+    }
+    return this.#glance.token;
+  }
+
+  /** Takes the token of an answer that is about to be handed to the caller. */
+  async answered(sent: number, token: string, showsList: boolean): Promise<void> {
+    if (this.#watchTurn) await this.#watchTurn.ended;
+    this.#take(sent, token, showsList);
+  }
+
+  /** Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far. */
+  isCovered(sent: number, ...tokens: string[]): boolean {
+    for (const [token, mark] of this.#marks) if (mark > sent && !tokens.includes(token)) return false;
+    return true;
+  }
+
+  /** Takes the token of such a stream's next list, unless that may be older than an answer. Gives the new mark. */
+  watched(sent: number, last: string, token: string, showsList: boolean): number | undefined {
+    if (!this.isCovered(sent, last, token)) return undefined;
+    this.#take(this.#mark, token, showsList);
+    // Not at once, or an answer that was held back could reach its caller before this list does.
+    if (this.#watchTurn) setTimeout(this.#watchTurn.end);
+    return this.#mark;
+  }
+
+  /** Holds answers back for a moment, so that a watch which they keep overtaking can show a list. */
+  giveWatchATurn(): void {
+    if (this.#watchTurn) return;
+    let release = () => {};
+    const ended = new Promise<void>((resolve) => (release = resolve));
+    const end = () => {
+      clearTimeout(timer);
+      if (this.#watchTurn?.ended === ended) this.#watchTurn = undefined;
+      release();
+    };
+    const timer = setTimeout(end, MAX_WATCH_TURN_MS);
+    this.#watchTurn = { ended, end };
+  }
+
+  async #joinAll(join: (many: Carried) => Promise<string>): Promise<Carried> {
+    const [tokens, sent] = [[...this.#marks.keys()], this.#mark];
+    while (tokens.length > 1) tokens.push(await join({ token: tokens.splice(0, MAX_TOKENS_JOINED).join(","), sent }));
+    for (const token of tokens) this.#take(sent, token, false);
+    return { token: tokens.join(), sent };
+  }
+
+  #take(sent: number, token: string, showsList: boolean): void {
+    this.#drop(sent);
+    if (!this.#marks.has(token)) this.#marks.set(token, ++this.#mark);
+    if (showsList) this.#shown = { token, sent: this.#mark };
+  }
+
+  #drop(sent: number): void {
+    for (const [token, mark] of this.#marks) {
+      if (mark > sent) return;
+      this.#marks.delete(token);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+// The terms on which an edit may be sent again.
+//
+// A `remove` that is repeated as it was would also take what others have added since. And nodes know an edit's id for
+// only so long, after which a repeat would count twice. Both go by when the caller *first* made the call, so that is
+// remembered for a caller who makes it again under its id.
+
+import type { Clock, Moment } from "./clock.js";
+
+/** What an edit takes away of an item: a decrease takes a part, and a `remove` or `set` all. */
+export type Takes = "nothing" | "part" | "all";
+
+/** Nodes know an edit's id for at least a minute. The rest is for the way there. */
+const REPEAT_EDITS_FOR_MS = 50_000;
+/** An edit that leaves later than this may meet what its caller could not have meant. */
+const LATE_AFTER_MS = 1000;
+/** Further than any node lets an id be ahead of its clock. */
+const MAX_REMEMBERED_MS = 3_600_000;
+
+/** What every copy of an edit must have in common with the first. */
+export interface FirstCopy {
+  writer: string;
+  number: number;
+  made: Moment;
+  takes: Takes;
+  /** For `only_seen`: the token of the last list that was shown before the call was made. */
+  seen?: string;
+}
+
+export function needsOnlySeen({ takes, made, seen }: FirstCopy, mayBeRepeat: boolean): boolean {
+  const isLate = made.ageMs > LATE_AFTER_MS && seen !== undefined;
+  return (takes === "all" && mayBeRepeat) || (takes !== "nothing" && isLate);
+}
+
+export function isTooOldToRepeat({ made }: FirstCopy): boolean {
+  return made.ageMs > REPEAT_EDITS_FOR_MS;
+}
+
+/** The edits that a caller may make again: those that ended in doubt, and those whose ids it gave. */
+export class FirstCopies {
+  /** Oldest first. */
+  readonly #copies = new Map<string, { id: string; copy: FirstCopy }>();
+
+  constructor(readonly clock: Clock) {}
+
+  get(path: string, id: string): FirstCopy | undefined {
+    return this.#copies.get(`${path}/${id}`)?.copy;
+  }
+
+  /** Forgets an edit only once the time in its id is enough to stop a repeat, or no node can have taken that id. */
+  remember(path: string, id: string, copy: FirstCopy): void {
+    for (const [name, old] of this.#copies) {
+      const [ageMs, byIdMs] = [old.copy.made.ageMs, this.clock.momentOf(old.id).ageMs];
+      if (Math.min(ageMs, byIdMs) <= REPEAT_EDITS_FOR_MS && ageMs <= MAX_REMEMBERED_MS) break;
+      this.#copies.delete(name);
+    }
+    this.#copies.set(`${path}/${id}`, { id, copy });
+  }
+}

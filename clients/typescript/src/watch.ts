@@ -1,0 +1,105 @@
+// Following a list. A watch goes where the session's reads would go, and moves when they would.
+//
+// A stream covers the token that opened it, and knows nothing of what the session is told later. So its next list may
+// be older than the session's own claim: it may have waited in a buffer, or come from a node that is cut off. Tokens
+// cannot be compared, only found equal. A list is therefore shown only if the session has had no other token since the
+// stream's last. Otherwise the stream is opened again, with the session's token.
+
+import { Failed } from "./errors.js";
+import type { Answer } from "./node.js";
+import { NOTHING_SENT, type Past } from "./past.js";
+import { Attempts, FINAL, FIRST_PAUSE_MS, sleep, type Call, type Cluster } from "./retry.js";
+
+/** How often a quiet watch asks whether its stream still covers the session. */
+const RECHECK_MS = 200;
+/** An edit's token is usually that of the list which it makes, so that list is worth waiting for. */
+const CATCH_UP_MS = 50;
+/** A session whose answers never pause would overtake every new stream. After this long they are made to wait. */
+const MAX_OVERTAKEN_MS = 1000;
+
+type Event = Answer & { list: unknown; unverified?: boolean };
+
+/** Gives the path for a new stream, and the mark of the tokens in it. */
+type Opening = (call: Call) => Promise<{ path: string; sent: number }>;
+
+export class Watch<E extends Event> {
+  /** Every later event of the stream covers the session's tokens up to this mark, and `#lastToken`. */
+  #covers = NOTHING_SENT;
+  #lastToken = "";
+  #wasServed = false;
+  #giveUpAt = Infinity;
+  #overtakenSince = Infinity;
+  #lastShown = "";
+
+  constructor(
+    readonly cluster: Cluster,
+    readonly name: string,
+    readonly past: Past,
+    readonly opening: Opening,
+    readonly stop?: AbortSignal,
+  ) {}
+
+  /** The events of one stream after another. Each must be put to `accepts`. */
+  async *candidates(): AsyncGenerator<E, void> {
+    while (!this.stop?.aborted) {
+      const call = this.cluster.begin(this.name, "watch");
+      try {
+        yield* this.#followOneNode(call);
+      } catch (failure) {
+        if (failure instanceof Failed && failure.code === "session_lost") this.past.lose(this.#covers);
+        throw call.error(failure);
+      }
+    }
+  }
+
+  /** Whether to show it. Await nothing between asking and showing, or an answer could come in between. */
+  accepts(event: E): boolean {
+    const shown = JSON.stringify([event.list, event.unverified]);
+    const isNews = shown !== this.#lastShown;
+    const covers = this.past.watched(this.#covers, this.#lastToken, event.token, isNews);
+    if (covers === undefined) return false;
+    [this.#covers, this.#lastToken, this.#lastShown] = [covers, event.token, shown];
+    this.#giveUpAt = this.#overtakenSince = Infinity;
+    return isNews;
+  }
+
+  /** Returns once a stream that was served has ended, or has been overtaken. */
+  async *#followOneNode(call: Call): AsyncGenerator<E, void> {
+    const attempts = new Attempts(this.cluster, call);
+    this.#wasServed = false;
+    while (!this.stop?.aborted) {
+      if (performance.now() - this.#overtakenSince > MAX_OVERTAKEN_MS) {
+        this.#overtakenSince = Infinity;
+        this.past.giveWatchATurn();
+      }
+      const { path, sent } = await this.opening(call);
+      [this.#covers, this.#lastToken, this.#giveUpAt] = [sent, "", Infinity];
+      try {
+        return yield* this.#untilOvertaken(attempts.node.events<E>(path, attempts.timeoutMs, this.#patienceMs, this.stop));
+      } catch (failure) {
+        if (this.#wasServed && failure instanceof Failed && !FINAL.has(failure.code)) return void (await sleep(FIRST_PAUSE_MS));
+        await attempts.failed(failure);
+      }
+    }
+  }
+
+  async *#untilOvertaken(events: AsyncGenerator<E | undefined>): AsyncGenerator<E, void> {
+    for await (const event of events) {
+      if (event) {
+        this.#wasServed = true;
+        yield event;
+      }
+      if (this.#patienceMs() <= 0) return;
+    }
+  }
+
+  /** How long to wait for the stream's next event before looking at the session again. */
+  readonly #patienceMs = (): number => {
+    const now = performance.now();
+    if (this.#giveUpAt === Infinity && !this.past.isCovered(this.#covers, this.#lastToken)) {
+      this.#giveUpAt = now + CATCH_UP_MS;
+      this.#overtakenSince = Math.min(this.#overtakenSince, now);
+    }
+    return Math.min(RECHECK_MS, this.#giveUpAt - now);
+  };
+}

@@ -1,0 +1,106 @@
+//! The gateway's HTTP side.
+
+use std::collections::HashMap;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use axum::Router;
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::{Query, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, Request, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use serde_json::{Value, json};
+use trellis_client::api::{ErrorCode, REQUEST_HEADER, TIME_HEADER};
+
+use crate::Front;
+use crate::plan::Fate;
+
+pub fn routes() -> Router<Front> {
+    Router::new().fallback(serve)
+}
+
+async fn serve(
+    State(front): State<Front>,
+    Query(query): Query<HashMap<String, String>>,
+    head: Parts,
+    body: Bytes,
+) -> Response {
+    let verb = head.uri.path().split('/').nth(4).unwrap_or("read").replace("outcomes", "outcome");
+    let mut fields = serde_json::from_slice(&body).unwrap_or_else(|_| json!(query));
+    if let Some(id) = fields["id"].as_str() {
+        fields["id"] = front.plan().clocks.id_for_node(id).into();
+    }
+    let body = if body.is_empty() { String::new() } else { fields.to_string() };
+    let label = head.headers.get(REQUEST_HEADER).cloned();
+    let fate = front.plan().fate_of(&front.node.name, &verb, fields);
+    let mut response = match (fate, fate.meet(ask(front.node.http.clone(), head, body)).await) {
+        (Fate::Pass, Some(response)) if verb == "watch" => {
+            let end = tokio::time::sleep(front.plan().life_of_watch());
+            response.map(|events| Body::from_stream(events.into_data_stream().take_until(end)))
+        }
+        (Fate::Pass, Some(response)) => {
+            rewritten(response, |answer| {
+                if let Some(id) = answer["id"].as_str() {
+                    answer["id"] = front.plan().clocks.id_for_client(id).into();
+                }
+            })
+            .await
+        }
+        (Fate::Stranger, Some(mut response)) if verb != "watch" => {
+            response.headers_mut().insert(REQUEST_HEADER, HeaderValue::from_static("another"));
+            rewritten(response, |answer| {
+                answer["id"] = trellis_client::new_id().into();
+                answer["list"] = json!({"items": {"forged": 1}, "claims": {}, "round": 0, "position": 0});
+            })
+            .await
+        }
+        (Fate::Timeout, _) => error(504, "GatewayTimeout"),
+        (Fate::Fake(code), _) => error(code.http_status(), code.name()),
+        (Fate::Node(code, _), _) => as_node(code, label),
+        _ => broken(),
+    };
+    if let Some(time) = response.headers_mut().get_mut(TIME_HEADER) {
+        let millis = time.to_str().unwrap().parse().unwrap();
+        *time = front.plan().clocks.time_for_client(&front.node.name, millis).into();
+    }
+    response
+}
+
+async fn ask(address: String, mut head: Parts, body: String) -> Option<Response> {
+    head.uri = format!("http://{address}{}", head.uri).parse().unwrap();
+    head.headers.remove(header::CONTENT_LENGTH);
+    let client = Client::builder(TokioExecutor::new()).build_http();
+    Some(client.request(Request::from_parts(head, body)).await.ok()?.map(Body::new))
+}
+
+async fn rewritten(response: Response, change: impl FnOnce(&mut Value)) -> Response {
+    let (mut head, body) = response.into_parts();
+    let Ok(bytes) = to_bytes(body, usize::MAX).await else { return broken() };
+    let mut answer = serde_json::from_slice(&bytes).unwrap();
+    change(&mut answer);
+    head.headers.remove(header::CONTENT_LENGTH);
+    Response::from_parts(head, answer.to_string().into())
+}
+
+fn error(status: u16, code: &str) -> Response {
+    let page = json!({"error": {"code": code, "message": "said by the gateway"}});
+    (StatusCode::from_u16(status).unwrap(), axum::Json(page)).into_response()
+}
+
+fn as_node(code: ErrorCode, label: Option<HeaderValue>) -> Response {
+    let mut response = error(code.http_status(), code.name());
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    response.headers_mut().insert(TIME_HEADER, now.into());
+    if let Some(label) = label {
+        response.headers_mut().insert(REQUEST_HEADER, label);
+    }
+    response
+}
+
+fn broken() -> Response {
+    let failure = futures_util::stream::iter([Err::<Bytes, _>("the gateway breaks the connection")]);
+    Body::from_stream(failure).into_response()
+}
