@@ -1,21 +1,27 @@
-"""One session of a client under test, in a process of its own.
+"""A client under test, in a process of its own.
 
-The suite writes an order as a line of JSON, and the process answers with one: `{"answer": …}`,
-`{"refused": code}` or `{"unknown": id}`. Answers have the shapes of the HTTP API, without tokens.
+The suite writes an order as a line of JSON. The process starts on it at once, beside any others, and ends it with a line
+that has the order's `tag`, the Unix times `sent_us` and `answered_us` around the library's call, and a `result`:
+`{"answer": …}`, `{"refused": code}` or `{"unknown": id, "last": code, "token": …}`. Answers have the shapes of the HTTP
+API, without tokens. Every order names a `session`.
 
-    open      kind, name, token, nodes (nearest first; if only one, no other may be used), deadline,
-              and for a secured cluster ca_file and credential
+    open      kind, name, token. With nodes (nearest first; if only one, no other may be used) it makes a new client,
+              from deadline, perhaps is_patient, and for a secured cluster ca_file and credential. Else it uses the last
     token     the session's token
-    next      the next state of the session's watch
+    new_id    an id from the session's client
+    next      the next state of the session's watch. Where no call can end between the library's last look and the
+              handing over, as with one thread, `sent_us` is taken at the end
     together  makes all of `calls` at once
     any other is a method of the session, with `args` and `options`
 """
 
+import itertools
 import json
 import os
-import select
 import subprocess
 import sys
+import threading
+from concurrent.futures import Future
 from pathlib import Path
 
 from demo import BUILT, PATIENCE
@@ -33,18 +39,64 @@ class Refused(Exception):
 
 
 class Unknown(Exception):
-    """Its argument is the id."""
+    def __init__(self, result):
+        super().__init__(result)
+        self.id, self.last, self.token = result["unknown"], result["last"], result["token"]
 
 
 def call(op, *args, **options):
     return {"op": op, "args": args, "options": options}
 
 
+def answer_of(report):
+    match report["result"]:
+        case {"refused": code}:
+            raise Refused(code)
+        case {"unknown": _} as result:
+            raise Unknown(result)
+        case {"answer": answer}:
+            return _without_nulls(answer)
+
+
 class Driver:
+    _numbers = itertools.count(1)
+
     def __init__(self, language):
         environment = {**os.environ, "PYTHONPATH": str(HERE.parent / "python/src")}
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "encoding": "utf-8"}
         self._process = subprocess.Popen(COMMANDS[language], env=environment, **pipes)
+        self._awaited, self._lock = {}, threading.Lock()
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        self._reader.start()
+
+    def open(self, name, kind="list", token="", **client):
+        session = Session(self, next(self._numbers), name)
+        session.order({"op": "open", "kind": kind, "name": name, "token": token, **client})
+        return session
+
+    def start(self, order):
+        """A future of the whole report."""
+        tag, report = next(self._numbers), Future()
+        with self._lock:
+            self._awaited[tag] = report
+            print(json.dumps({**order, "tag": tag}), file=self._process.stdin, flush=True)
+        return report
+
+    def close(self):
+        self._process.kill()
+        self._reader.join()
+        self._process.communicate()
+
+    def _read(self):
+        for report in map(json.loads, self._process.stdout):
+            self._awaited.pop(report.pop("tag")).set_result(report)
+        for report in list(self._awaited.values()):
+            report.set_exception(EOFError("the client has ended"))
+
+
+class Session:
+    def __init__(self, driver, number, name):
+        self.driver, self.number, self.name = driver, number, name
 
     def __getattr__(self, op):
         return lambda *args, **options: self.order(call(op, *args, **options))
@@ -52,22 +104,11 @@ class Driver:
     def together(self, calls):
         return self.order({"op": "together", "calls": list(calls)})
 
-    def order(self, order):
-        print(json.dumps(order), file=self._process.stdin, flush=True)
-        assert select.select([self._process.stdout], [], [], 2 * PATIENCE)[0], f"no answer to {order}"
-        line = self._process.stdout.readline()
-        assert line, f"the client fell over at {order}"
-        match json.loads(line):
-            case {"refused": code}:
-                raise Refused(code)
-            case {"unknown": id}:
-                raise Unknown(id)
-            case {"answer": answer}:
-                return _without_nulls(answer)
+    def start(self, order):
+        return self.driver.start({**order, "session": self.number})
 
-    def close(self):
-        self._process.kill()
-        self._process.communicate()
+    def order(self, order):
+        return answer_of(self.start(order).result(2 * PATIENCE))
 
 
 def _without_nulls(value):

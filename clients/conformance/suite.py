@@ -2,17 +2,46 @@
 
     python3 clients/conformance/suite.py [Rust] [Python] [TypeScript] [Python.test_…]
 
-It needs the debug build of `trellis` and of the Rust driver, and the TypeScript client built. `scripts/test` sees to that.
+It needs the debug build of `trellis` and of the Rust client's examples, and the TypeScript client built. `scripts/test`
+sees to that.
 """
 
 import contextlib
+import json
+import threading
 import time
 import unittest
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
-from demo import PATIENCE, REGIONS, Demo, eventually
-from driver import Driver, Refused, Unknown, call
+import cases
+from demo import PATIENCE, REGIONS, Demo, direct, eventually
+from driver import Driver, Refused, Unknown, answer_of, call
+from gateway import Gateway
 from secured import SecuredNode
+
+HOUR = 3600
+# For a call that can only end at its deadline.
+SHORT_DEADLINE = 4
+# Each call of the table, on a list with milk 5: the order, and the list if it takes effect once.
+CALLS = {
+    "add": (["add", "milk", 2], {"items": {"milk": 7}}),
+    "decrease": (["change", "milk", -2], {"items": {"milk": 3}}),
+    "set": (["set", "milk", 2], {"items": {"milk": 2}}),
+    "remove": (["remove", "milk"], {"items": {}}),
+    "claim": (["claim", "milk", "ann"], {"claims": {"milk": "ann"}, "position": 1}),
+    "read": (["read"], {}),
+    "watch": (["next"], {}),
+    "outcome": (["outcome"], {}),
+}
+
+
+def seconds_of(id):
+    return (uuid.UUID(id).int >> 80) / 1000
+
+
+def made_earlier(id, seconds):
+    return str(uuid.UUID(int=uuid.UUID(id).int - (seconds * 1000 << 80)))
 
 
 def setUpModule():
@@ -32,12 +61,21 @@ class Conformance:
         """A new session on this test's list. Given one region, it uses no other."""
         return self.open_at([demo.node(region) for region in regions], kind, token, deadline)
 
-    def open_at(self, nodes, kind="list", token="", deadline=PATIENCE / 2, **access):
+    def open_at(self, nodes, kind="list", token="", deadline=PATIENCE / 2, **more):
         driver = Driver(self.language)
         self.addCleanup(driver.close)
-        subject = {"kind": kind, "name": self.name, "token": token}
-        driver.order({"op": "open", "nodes": nodes, "deadline": deadline, **subject, **access})
-        return driver
+        return driver.open(self.name, kind, token, nodes=nodes, deadline=deadline, **more)
+
+    def gateway(self, regions=REGIONS[:3]):
+        gateway = Gateway([demo.node(region) for region in regions])
+        self.addCleanup(gateway.stop)
+        return gateway
+
+    def post(self, region, verb, **fields):
+        """Somebody else's request."""
+        url = f"http://{demo.node(region)['http']}/v1/lists/{self.name}/{verb}"
+        with direct.open(url, json.dumps(fields).encode(), timeout=PATIENCE) as answer:
+            return json.load(answer)
 
     def disturb(self):
         self.addCleanup(demo.mend)
@@ -48,6 +86,12 @@ class Conformance:
         with self.assertRaises(Refused) as raised:
             yield
         self.assertEqual(raised.exception.args, (code,))
+
+    def unknown(self, last, attempt):
+        with self.assertRaises(Unknown) as raised:
+            attempt()
+        self.assertEqual(raised.exception.last, last)
+        return raised.exception
 
     def shows(self, session, items):
         self.assertEqual(session.read()["list"]["items"], items)
@@ -105,8 +149,7 @@ class Conformance:
         self.shows(elsewhere, {"milk": 2})
         with self.refused("id_reused"):
             ann.claim("milk", "bob", id=won["id"])
-        with self.refused("not_found"):
-            ann.outcome(added["id"])
+        self.assertEqual(self.unknown("not_found", lambda: ann.outcome(added["id"])).id, added["id"])
 
     def test_bad_input_is_refused_and_the_session_carries_on(self):
         ann = self.open(*REGIONS)
@@ -147,7 +190,7 @@ class Conformance:
         self.assertEqual((moved_on["outcome"]["verdict"], moved_on["unheard"]), ("absent", ["east"]))
 
     def test_calls_and_watches_leave_a_node_that_dies(self):
-        ann, family, stuck = self.open(*REGIONS), self.open(*REGIONS), self.open("west")
+        ann, family, stuck = self.open(*REGIONS), self.open(*REGIONS), self.open("west", deadline=SHORT_DEADLINE)
         ann.add("milk", 1)
         for region in REGIONS:
             self.reaches(region, {"milk": 1})
@@ -181,7 +224,7 @@ class Conformance:
         with self.assertRaises(Unknown) as raised:
             hasty.claim("milk", "ann")
         demo.mend()
-        settled = ann.claim("milk", "ann", id=raised.exception.args[0])["outcome"]
+        settled = ann.claim("milk", "ann", id=raised.exception.id)["outcome"]
         self.assertEqual((settled["verdict"], settled["position"]), ("won", 1))
 
     def test_a_watch_never_goes_backwards_and_its_session_has_seen_what_it_showed(self):
@@ -216,8 +259,8 @@ class Conformance:
         node = SecuredNode()
         self.addCleanup(node.stop)
 
-        def showing(credential, ca_file=node.ca_file):
-            return self.open_at([node.member], ca_file=ca_file, credential=credential)
+        def showing(credential, ca_file=node.ca_file, **more):
+            return self.open_at([node.member], ca_file=ca_file, credential=credential, **more)
 
         ann = showing(node.credential("write", "--prefix", "list-"))
         ann.add("milk", 1)
@@ -231,19 +274,255 @@ class Conformance:
         with self.refused("unauthenticated"):
             showing("made-up").add("tea", 1)
         with self.refused("no_replica"):
-            showing(node.credential("admin"), node.strange_ca_file).add("tea", 1)
+            showing(node.credential("admin"), node.strange_ca_file, deadline=SHORT_DEADLINE).add("tea", 1)
+
+    def test_every_case_of_the_table(self):
+        with ThreadPoolExecutor(8) as threads:
+            runs = [(case, threads.submit(self.run_case, case)) for case in cases.read()]
+        self.assertGreater(len(runs), 70)
+        for case, run in runs:
+            with self.subTest(str(case)):
+                run.result()
+
+    def run_case(self, case):
+        with contextlib.ExitStack() as stack:
+            gateway, driver = Gateway([demo.node(region) for region in REGIONS[:3]]), Driver(self.language)
+            stack.callback(gateway.stop)
+            stack.callback(driver.close)
+            name = f"list-{uuid.uuid4()}"
+            judge = driver.open(name, nodes=[demo.node("west")], deadline=PATIENCE)
+            judge.add("milk", 5)
+            (op, *args), effect = CALLS[case.call]
+            id = made_earlier(judge.new_id(), 120 if case.id == "old" else 0)
+            if op == "outcome":
+                args.append(judge.claim("tea", "bob", id=id)["id"])
+            before = judge.read(ordered=True)["list"]
+            deadline = SHORT_DEADLINE if case.lasts_until_deadline() else PATIENCE
+            ann = driver.open(name, token=judge.token(), nodes=gateway.nodes, deadline=deadline, is_patient=True)
+            ann.read()
+            shown = ann.token()
+            # Now the session's token is no longer that of the list which it was shown.
+            ann.change("milk", 0)
+
+            gateway.script(*case.meets)
+            options = {"id": id} if case.id in ("given", "old") and op != "outcome" else {}
+            result = ann.start(call(op, *args, **options)).result(2 * PATIENCE)["result"]
+            requests = [request for request in gateway.log() if request["verb"] != "join"]
+
+            told = next(word for word in ("answer", "refused", "unknown") if word in result)
+            code = result.get("refused") or result.get("last") or ""
+            # An attempt that the deadline cuts short has no code of its own.
+            is_cut_short = case.lasts_until_deadline() and code in ("unknown", "no_replica")
+            self.assertEqual(f"{told} {code}".split()[: 1 if is_cut_short else 2], case.told.split()[: 1 if is_cut_short else 2])
+            self.assertTrue(case.allows(requests), requests)
+            self.assertLessEqual(len({(it.get("id"), it.get("writer"), it.get("number")) for it in requests}), 1)
+            self.assertLessEqual({it["token"] for it in requests if it.get("only_seen")}, {shown})
+            if told == "unknown":
+                self.assertEqual(result["unknown"], id if case.id != "new" else requests[0]["id"])
+            elif op in ("read", "next") and told == "answer":
+                self.assertEqual(result["answer"]["list"], before)
+            else:
+                after = driver.open(name, token=ann.token(), nodes=[demo.node("west")], deadline=PATIENCE)
+                self.assertEqual(after.read(ordered=True)["list"], {**before, **effect} if told == "answer" else before)
+
+    def test_a_claim_that_won_is_found_and_settled_past_a_node_that_is_cut_off(self):
+        self.post("east", "add", item="milk")
+        self.reaches("west", {"milk": 1})
+        self.disturb().cut("east")
+        won = self.open("west").claim("milk", "ann")
+        self.assertEqual(self.open(*reversed(REGIONS)).outcome(won["id"]), won["outcome"])
+        stranded = self.open("east")
+        self.unknown("no_majority", lambda: stranded.outcome(won["id"]))
+        self.unknown("no_majority", lambda: stranded.claim("milk", "ann", id=won["id"]))
+
+    def test_a_watch_drops_a_list_that_waited_while_its_session_claimed(self):
+        ann = self.open("east")
+        ann.next()
+        ann.add("milk", 1)
+        self.reaches("west", {"milk": 1})
+        ann.claim("milk", "ann")
+        self.assertEqual(ann.next()["list"]["claims"], {"milk": "ann"})
+
+    def test_a_watch_leaves_a_node_that_cannot_show_its_sessions_claim(self):
+        ann = self.open(*reversed(REGIONS))
+        ann.add("milk", 1)
+        self.reaches("west", {"milk": 1})
+        ann.next()
+        self.disturb().cut("east")
+        waiting = ann.start(call("next"))
+        ann.claim("milk", "ann")
+        self.post("east", "add", item="eggs")
+        won = {"items": {"milk": 1}, "claims": {"milk": "ann"}, "round": 0, "position": 1}
+        self.assertEqual(answer_of(waiting.result(PATIENCE))["list"], won)
+        self.assertEqual(ann.read()["list"], won)
+        self.assertEqual(self.open(*reversed(REGIONS), token=ann.token()).next()["list"], won)
+
+    def test_a_watch_keeps_up_with_a_session_whose_answers_never_pause(self):
+        ann, is_over, answered = self.open("west"), threading.Event(), []
+
+        def keep_adding():
+            while not is_over.is_set():
+                answered.append(ann.start(call("add", "milk", 1)).result(PATIENCE)["answered_us"])
+
+        with ThreadPoolExecutor(16) as threads:
+            adding = [threads.submit(keep_adding) for _ in range(16)]
+            try:
+                events = [ann.start(call("next")).result(PATIENCE) for _ in range(4)]
+            finally:
+                is_over.set()
+        for thread in adding:
+            thread.result()
+        for event in events:
+            owed = sum(at < event["sent_us"] for at in answered)
+            self.assertGreaterEqual(answer_of(event)["list"]["items"].get("milk", 0), owed)
+
+    def test_no_request_carries_many_tokens_and_no_edit_waits_for_what_they_cover(self):
+        self.disturb().cut("east")
+        tokens = [self.post("east", "add", item="milk")["token"] for _ in range(100)]
+        gateway = self.gateway()
+        ann = self.open_at(gateway.nodes, token=",".join(tokens))
+        for _ in range(2):
+            ann.together(call("add", "eggs", 1) for _ in range(100))
+        ann.remove("milk")
+        self.assertLess(max(it.get("token", "").count(",") for it in gateway.log() if it["verb"] != "join"), 32)
+        demo.mend()
+        self.shows(self.open("south", token=ann.token()), {"eggs": 200})
+
+    def test_each_session_numbers_its_edits_under_a_writer_of_its_own(self):
+        gateway = self.gateway()
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        for session in ann, ann.driver.open(self.name):
+            session.add("milk", 2), session.claim("milk", "ann"), session.change("milk", -1), session.remove("milk")
+        edits = [request for request in gateway.log() if request.get("writer")]
+        self.assertEqual([edit["number"] for edit in edits], [1, 2, 3] * 2)
+        self.assertEqual([edit["writer"] for edit in edits], [edits[0]["writer"]] * 3 + [edits[3]["writer"]] * 3)
+        self.assertNotEqual(edits[0]["writer"], edits[3]["writer"])
+
+    def test_a_remove_made_again_takes_only_what_was_there_when_it_was_first_made(self):
+        for later in "the same session", "the same client", "another client":
+            with self.subTest(later):
+                self.name = f"list-{uuid.uuid4()}"
+                gateway = self.gateway(["west"])
+                self.post("west", "add", item="milk", quantity=5)
+                ann = self.open_at(gateway.nodes, is_patient=True, deadline=PATIENCE)
+                # It has been shown no list, so it reads one first.
+                gateway.script("pass", "dropped", "forbidden")
+                doubt = self.unknown("forbidden", lambda: ann.remove("milk"))
+                self.assertEqual([request["verb"] for request in gateway.log()], ["read", "remove", "remove"])
+                self.post("west", "add", item="milk", quantity=1)
+                ann.add("milk", 2)
+                self.shows(ann, {"milk": 8})
+                if later == "the same client":
+                    ann = ann.driver.open(self.name)
+                elif later == "another client":
+                    self.unknown("invalid", lambda: self.open("west").remove("milk", id=doubt.id))
+                    ann = self.open("west", token=doubt.token)
+                ann.remove("milk", id=doubt.id)
+                self.shows(ann, {"milk": 3})
+
+    def test_a_repeated_remove_takes_its_sessions_add_and_the_session_keeps_its_past(self):
+        gateway = self.gateway(["east", "west"])
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.read()
+        self.disturb().cut("east")
+        ann.add("milk", 5), ann.add("eggs", 6)
+        gateway.script("dropped", "no_replica")
+        ann.remove("milk")
+        self.assertEqual(gateway.log()[-1]["node"], demo.node("west")["name"])
+        with self.refused("behind"):
+            self.open("west", token=ann.token()).read()
+        demo.mend()
+        self.shows(ann, {"eggs": 6})
+
+    def test_a_session_is_told_once_that_its_past_is_lost_and_then_goes_on(self):
+        gateway = self.gateway()
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        for order in call("add", "milk", 1), call("read"), call("next"):
+            ann.add("milk", 1), ann.read()
+            gateway.script("session_lost")
+            with self.refused("session_lost"):
+                ann.order(order)
+            self.assertEqual(ann.token(), "")
+
+    def test_ids_take_the_nodes_time_when_the_devices_clock_is_wrong(self):
+        for lag in 48 * HOUR, -48 * HOUR, HOUR // 2:
+            with self.subTest(lag=lag):
+                self.name, gateway = f"list-{uuid.uuid4()}", self.gateway()
+                gateway.device_lag(lag)
+                ann = self.open_at(gateway.nodes)
+                self.assertEqual(ann.claim("milk", "ann")["outcome"]["position"], 1)
+                ann.add("milk", 1, id=ann.new_id())
+                self.assertEqual(ann.claim("milk", "ann")["outcome"]["verdict"], "won")
+                self.assertAlmostEqual(seconds_of(gateway.log()[-1]["id"]), time.time(), delta=PATIENCE)
+
+    def test_one_node_with_a_wrong_clock_does_not_stop_a_client(self):
+        for lead in 720 * HOUR, -720 * HOUR:
+            with self.subTest(lead=lead):
+                self.name, gateway = f"list-{uuid.uuid4()}", self.gateway()
+                gateway.node_lead(gateway.nodes[0], lead)
+                ann = self.open_at(gateway.nodes)
+                ann.read()
+                self.assertEqual([ann.claim("milk", "ann")["outcome"]["position"] for _ in range(3)], [1, 2, 3])
+                self.assertAlmostEqual(seconds_of(ann.new_id()), time.time(), delta=PATIENCE)
 
 
 class Rust(Conformance, unittest.TestCase):
     language = "rust"
 
+    def test_a_session_carries_on_after_a_burst_whose_tokens_no_request_could_hold(self):
+        tokens = [self.post(region, "add", item="milk")["token"] for region in REGIONS]
+        ann = self.open(*REGIONS, token=",".join(tokens))
+        ann.together(call("add", f"item {number}", 1) for number in range(20_000))
+        self.assertGreater(len(ann.token()), 1 << 20)
+        ann.add("tea", 1)
+        self.assertEqual(len(ann.read()["list"]["items"]), 20_002)
+
+    def test_a_call_that_is_dropped_is_not_sent_again(self):
+        gateway = self.gateway()
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        gateway.script("slow-no_majority")
+        self.assertTrue(ann.order({"op": "abandon", "after": 0.2, "call": call("claim", "milk", "ann")}))
+        eventually("the first attempt arrives", gateway.log)
+        # This is refused after the claim is, so by its end the claim would have been sent again.
+        gateway.script("slow-behind")
+        ann.read()
+        self.assertEqual([request["verb"] for request in gateway.log()], ["read", "read"])
+
 
 class Python(Conformance, unittest.TestCase):
     language = "python"
 
+    def test_forked_workers_get_their_own_answers_and_writers(self):
+        gateway, shoppers = self.gateway(["west"]), ["ann", "bob", "eve"]
+        for nodes in [[demo.node("west")]] * 5 + [gateway.nodes]:
+            self.name = f"list-{uuid.uuid4()}"
+            parent = self.open_at(nodes)
+            parent.next(), parent.add("milk", 1)
+            told = parent.order({"op": "forked", "calls": [call("claim", "milk", shopper) for shopper in shoppers]})
+            winners = [shopper for shopper, it in zip(shoppers, told) if it["answer"]["outcome"]["verdict"] == "won"]
+            self.assertEqual(winners, list(parent.read(ordered=True)["list"]["claims"].values()))
+        # No answer is even crossed, so nothing is sent twice.
+        self.assertEqual([request["verb"] for request in gateway.log()].count("claim"), 3)
+        parent.order({"op": "forked", "calls": [call("add", "tea", 1), call("add", "tea", 1), call("next")]})
+        parent.add("tea", 1)
+        self.assertEqual(len({request["writer"] for request in gateway.log() if request["verb"] == "add"}), 3)
+        self.assertIn("tea", parent.next()["list"]["items"])
+
+    def test_an_amount_that_is_no_whole_number_is_refused(self):
+        for amount in None, 1.5, True, "2":
+            for session, args in (self.open("west"), ["milk"]), (self.open("west", kind="counter"), []):
+                with self.refused("invalid"):
+                    session.add(*args, amount)
+
 
 class TypeScript(Conformance, unittest.TestCase):
     language = "typescript"
+
+    def test_an_amount_that_is_no_whole_number_is_refused(self):
+        for amount in {"number": "NaN"}, {"number": "-Infinity"}, None, 1.5:
+            for session, args in (self.open("west"), ["milk"]), (self.open("west", kind="counter"), []):
+                with self.refused("invalid"):
+                    session.add(*args, amount)
 
 
 if __name__ == "__main__":

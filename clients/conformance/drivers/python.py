@@ -2,40 +2,79 @@
 
 import dataclasses
 import json
+import os
 import sys
+import threading
+import time
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 from trellis_client import Client, Refused, Unknown
 
-subject = watch = None
+clients, subjects, watches = {}, {}, {}
+printing = threading.Lock()
 
 
-def perform(order):
-    global subject, watch
+def perform(number, order):
+    subject = subjects.get(number)
     match order["op"]:
         case "open":
-            options = {name: order.get(name) for name in ["deadline", "ca_file", "credential"]}
-            client = Client([node["http"] for node in order["nodes"]], **options)
+            if "nodes" in order:
+                options = {name: order.get(name) for name in ["deadline", "ca_file", "credential"]}
+                clients["last"] = Client([node["http"] for node in order["nodes"]], **options)
+            client = clients[number] = clients["last"]
             opening = client.counter if order["kind"] == "counter" else client.session
-            subject = opening(order["name"], token=order["token"])
+            subjects[number] = opening(order["name"], token=order["token"])
             return {}
         case "token":
             return subject.token
+        case "new_id":
+            return clients[number].new_id()
         case "next":
-            watch = watch or subject.watch()
-            return next(watch)
+            # A generator that has raised is over.
+            watch = watches.pop(number, None) or subject.watch()
+            shown = next(watch)
+            watches[number] = watch
+            return shown
         case "together":
             with ThreadPoolExecutor(len(order["calls"])) as threads:
-                return list(threads.map(perform, order["calls"]))
+                return list(threads.map(lambda call: perform(number, call), order["calls"]))
+        case "forked":
+            return [json.load(pipe) for pipe in [in_a_child(number, call) for call in order["calls"]]]
         case method:
             return getattr(subject, method)(*order["args"], **order["options"])
 
 
-for line in sys.stdin:
+def in_a_child(number, order):
+    """Gives the pipe on which the result will come."""
+    reading, writing = os.pipe()
+    if os.fork() == 0:
+        with open(writing, "w") as pipe:
+            json.dump(result_of(number, order), pipe, default=dataclasses.asdict)
+        os._exit(0)
+    os.close(writing)
+    return open(reading)
+
+
+def result_of(number, order):
     try:
-        report = {"answer": perform(json.loads(line))}
+        return {"answer": perform(number, order)}
     except Refused as error:
-        report = {"refused": error.code}
+        return {"refused": error.code}
     except Unknown as error:
-        report = {"unknown": error.id}
-    print(json.dumps(report, default=dataclasses.asdict), flush=True)
+        return {"unknown": error.id, "last": error.last, "token": error.token}
+    except Exception:
+        traceback.print_exc()
+        os._exit(1)
+
+
+def obey(order):
+    sent_us = time.time_ns() // 1000
+    result = result_of(order["session"], order)
+    report = {"tag": order["tag"], "sent_us": sent_us, "answered_us": time.time_ns() // 1000 + 1, "result": result}
+    with printing:
+        print(json.dumps(report, default=dataclasses.asdict), flush=True)
+
+
+for line in sys.stdin:
+    threading.Thread(target=obey, args=(json.loads(line),), daemon=True).start()

@@ -5,38 +5,58 @@ import { createInterface } from "node:readline";
 import { Client, Refused, Unknown } from "../../typescript/dist/index.js";
 import { trusting } from "../../typescript/dist/tls.js";
 
-let subject, watch;
+const sessions = new Map();
+let lastClient;
 
-async function perform({ op, args, options, ...order }) {
+async function perform(number, { op, args, options, ...order }) {
+  const session = sessions.get(number);
   switch (op) {
     case "open": {
-      const urls = order.nodes.map((node) => `${order.ca_file ? "https" : "http"}://${node.http}`);
-      const fetch = order.ca_file && trusting(order.ca_file);
-      const client = new Client(urls, { deadlineMs: order.deadline * 1000, credential: order.credential, fetch });
-      subject = client[order.kind === "counter" ? "counter" : "session"](order.name, { token: order.token });
+      if (order.nodes) {
+        const urls = order.nodes.map((node) => `${order.ca_file ? "https" : "http"}://${node.http}`);
+        const fetch = order.ca_file && trusting(order.ca_file);
+        lastClient = new Client(urls, { deadlineMs: order.deadline * 1000, credential: order.credential, fetch });
+      }
+      const subject = lastClient[order.kind === "counter" ? "counter" : "session"](order.name, { token: order.token });
+      sessions.set(number, { client: lastClient, subject });
       return {};
     }
     case "token":
-      return subject.token;
-    case "next":
-      watch ??= subject.watch();
-      return (await watch.next()).value;
+      return session.subject.token;
+    case "new_id":
+      return session.client.newId();
+    case "next": {
+      // A generator that has thrown is over.
+      const watch = session.watch ?? session.subject.watch();
+      session.watch = undefined;
+      const { value } = await watch.next();
+      session.watch = watch;
+      return value;
+    }
     case "together":
-      return Promise.all(order.calls.map(perform));
-    default:
-      return Object.keys(options).length > 0 ? subject[op](...args, options) : subject[op](...args);
+      return Promise.all(order.calls.map((call) => perform(number, call)));
+    default: {
+      // JSON cannot carry these.
+      const values = args.map((arg) => arg?.number === undefined ? arg : Number(arg.number));
+      return Object.keys(options).length > 0 ? session.subject[op](...values, options) : session.subject[op](...values);
+    }
   }
 }
 
-function toReport(error) {
+function toResult(error) {
   if (error instanceof Refused) return { refused: error.code };
-  if (error instanceof Unknown) return { unknown: error.id };
+  if (error instanceof Unknown) return { unknown: error.id, last: error.last, token: error.token };
   throw error;
 }
 
 const plain = (_, value) => (value instanceof Map ? Object.fromEntries(value) : value);
 
-for await (const line of createInterface({ input: process.stdin })) {
-  const report = await perform(JSON.parse(line)).then((answer) => ({ answer: answer ?? null }), toReport);
-  console.log(JSON.stringify(report, plain));
+async function obey(order) {
+  const began = Date.now();
+  const result = await perform(order.session, order).then((answer) => ({ answer: answer ?? null }), toResult);
+  const ended = Date.now();
+  const sent = order.op === "next" && result.answer ? ended : began;
+  console.log(JSON.stringify({ tag: order.tag, sent_us: sent * 1000, answered_us: (ended + 1) * 1000, result }, plain));
 }
+
+for await (const line of createInterface({ input: process.stdin })) void obey(JSON.parse(line));

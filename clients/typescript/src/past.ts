@@ -36,7 +36,7 @@ export interface Place {
 
 export class Past {
   /** In the order of the marks. */
-  readonly #marks = new Map<string, number>();
+  #marks = new Map<string, number>();
   #mark = NOTHING_SENT;
   #shown?: Carried;
   #resumed?: string;
@@ -125,8 +125,10 @@ export class Past {
   async #joinAll(join: (many: Carried) => Promise<string>): Promise<Carried> {
     const [tokens, sent] = [[...this.#marks.keys()], this.#mark];
     while (tokens.length > 1) tokens.push(await join({ token: tokens.splice(0, MAX_TOKENS_JOINED).join(","), sent }));
-    for (const token of tokens) this.#take(sent, token, false);
-    return { token: tokens.join(), sent };
+    const [token, newer] = [tokens.join(), [...this.#marks].filter(([, mark]) => mark > sent)];
+    // It takes the place of those that it was joined from, unless they are gone by now.
+    if (newer.length < this.#marks.size) this.#marks = new Map([[token, sent], ...newer.filter(([it]) => it !== token)]);
+    return { token, sent };
   }
 
   #take(sent: number, token: string, showsList: boolean): void {

@@ -1,6 +1,8 @@
 //! Puts the Rust client under the suite in `clients/conformance`, whose `driver.py` describes the orders.
 
-use std::time::Duration;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -8,7 +10,7 @@ use tokio::task::JoinSet;
 use trellis_client::api::{
     Claim, CounterDecided, CounterOutcome, Decided, Edited, Item, List, Outcome, Shown, Sync,
 };
-use trellis_client::{Access, Client, Counter, Error, Operation, Options, Route, Session};
+use trellis_client::{Access, Client, Counter, Error, Operation, Options, Route, Session, Watch};
 
 #[derive(Clone)]
 enum Subject {
@@ -16,54 +18,111 @@ enum Subject {
     Counter(Counter),
 }
 
+#[derive(Default)]
+struct Opened {
+    last_client: Option<(Client, Route)>,
+    subjects: HashMap<Value, (Client, Subject)>,
+    watches: HashMap<Value, Watch>,
+}
+
+/// One thread, so that no call can end while a watch hands a list over.
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
-    let (mut subject, mut watch) = (None, None);
+    let opened = Arc::<Mutex<Opened>>::default();
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::exit(1);
+    }));
     while let Some(line) = lines.next_line().await.unwrap() {
-        let order: Value = serde_json::from_str(&line).unwrap();
-        let result = match (text(&order["op"]), &subject) {
-            ("open", _) => open(&order).await.map(|opened| subject = Some(opened)).map(|()| json!({})),
-            ("next", Some(Subject::List(session))) => {
-                watch.get_or_insert_with(|| session.watch()).next().await.map(shown)
-            }
-            ("together", Some(subject)) => {
-                let calls = order["calls"].as_array().unwrap().iter();
-                let calls: JoinSet<_> = calls.map(|call| perform(subject.clone(), call.clone())).collect();
-                calls.join_all().await.into_iter().collect()
-            }
-            _ => perform(subject.clone().unwrap(), order).await,
-        };
-        println!("{}", report(result));
+        let (order, opened): (Value, _) = (serde_json::from_str(&line).unwrap(), opened.clone());
+        tokio::spawn(async move {
+            let began = now_us();
+            let result = obey(&opened, &order).await;
+            let ended = now_us();
+            let sent = if order["op"] == "next" && result.is_ok() { ended } else { began };
+            println!(
+                "{}",
+                json!({"tag": order["tag"], "sent_us": sent, "answered_us": ended + 1, "result": report(result)})
+            );
+        });
     }
+}
+
+fn now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_micros() as u64
 }
 
 fn report(result: Result<Value, Error>) -> Value {
     match result {
         Ok(answer) => json!({"answer": answer}),
         Err(Error::Refused(error)) => json!({"refused": error.code().name()}),
-        Err(Error::Unknown { id, .. }) => json!({"unknown": id}),
+        Err(Error::Unknown { id, token, last }) => {
+            json!({"unknown": id, "last": last.code().name(), "token": token})
+        }
     }
 }
 
-async fn open(order: &Value) -> Result<Subject, Error> {
-    let nodes = order["nodes"].as_array().unwrap();
+async fn obey(opened: &Mutex<Opened>, order: &Value) -> Result<Value, Error> {
+    let number = &order["session"];
+    if order["op"] == "open" {
+        return open(opened, order).await.map(|()| json!({}));
+    }
+    let (client, subject) = opened.lock().unwrap().subjects[number].clone();
+    match (text(&order["op"]), subject) {
+        ("new_id", _) => Ok(client.new_id().into()),
+        ("next", Subject::List(session)) => {
+            let mut watch = opened.lock().unwrap().watches.remove(number).unwrap_or_else(|| session.watch());
+            let next = watch.next().await;
+            opened.lock().unwrap().watches.insert(number.clone(), watch);
+            next.map(shown)
+        }
+        ("together", subject) => {
+            let calls = order["calls"].as_array().unwrap().iter();
+            let calls: JoinSet<_> = calls.map(|call| perform(subject.clone(), call.clone())).collect();
+            calls.join_all().await.into_iter().collect()
+        }
+        ("abandon", subject) => {
+            let patience = Duration::from_secs_f64(order["after"].as_f64().unwrap());
+            Ok(tokio::time::timeout(patience, perform(subject, order["call"].clone())).await.is_err().into())
+        }
+        (_, subject) => perform(subject, order.clone()).await,
+    }
+}
+
+async fn open(opened: &Mutex<Opened>, order: &Value) -> Result<(), Error> {
+    let (client, route) = match order["nodes"].as_array() {
+        Some(nodes) => connect(nodes, order).await?,
+        None => opened.lock().unwrap().last_client.clone().unwrap(),
+    };
+    let (name, token) = (text(&order["name"]), text(&order["token"]));
+    let subject = match text(&order["kind"]) {
+        "counter" => Subject::Counter(client.counter(name).via(route.clone()).resume(token)),
+        _ => Subject::List(client.session(name).via(route.clone()).resume(token)),
+    };
+    let mut opened = opened.lock().unwrap();
+    opened.subjects.insert(order["session"].clone(), (client.clone(), subject));
+    opened.last_client = Some((client, route));
+    Ok(())
+}
+
+async fn connect(nodes: &[Value], order: &Value) -> Result<(Client, Route), Error> {
     let addresses: Vec<_> = nodes.iter().map(|node| text(&node["grpc"])).collect();
     let deadline = Duration::from_secs_f64(order["deadline"].as_f64().unwrap());
     let access = match order["ca_file"].as_str() {
         Some(file) => Access::secured(std::fs::read(file).unwrap(), text(&order["credential"])),
         None => Access::default(),
     };
-    let client = Client::connect(&addresses, Options { access, deadline, ..Options::default() }).await?;
-    let route = match &nodes[..] {
+    let mut options = Options { access, deadline, ..Options::default() };
+    if order["is_patient"] == true {
+        // A test that counts attempts must not have a node left because the machine is busy.
+        options.patience = Duration::from_secs(30);
+    }
+    let route = match nodes {
         [only] => Route::Node(text(&only["name"]).into()),
         _ => Route::Near(text(&nodes[0]["region"]).into()),
     };
-    let (name, token) = (text(&order["name"]), text(&order["token"]));
-    Ok(match text(&order["kind"]) {
-        "counter" => Subject::Counter(client.counter(name).via(route).resume(token)),
-        _ => Subject::List(client.session(name).via(route).resume(token)),
-    })
+    Ok((Client::connect(&addresses, options).await?, route))
 }
 
 async fn perform(subject: Subject, order: Value) -> Result<Value, Error> {

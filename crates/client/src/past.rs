@@ -102,7 +102,7 @@ impl Past {
                 text = join(text).await.inspect_err(|error| _ = is_lost(error).then(|| self.lose(sent)))?
                     + &rest;
             }
-            self.state().tokens.answered(sent, text.as_str());
+            self.state().tokens.replace_sent(sent, &text);
             *joined = (text, sent);
         }
         Ok(joined.clone())
@@ -197,7 +197,7 @@ mod tests {
         };
         let (first, second) = tokio::join!(past.to_send(join), past.to_send(join));
         assert_eq!((first.unwrap().0, second.unwrap().0, joins.get()), ("all100".into(), "all100".into(), 1));
-        assert_eq!(past.token(), "meanwhile,all100");
+        assert_eq!(past.token(), "all100,meanwhile");
     }
 
     #[tokio::test]

@@ -69,6 +69,14 @@ impl Tokens {
         self.held.drain(..count);
     }
 
+    /// Puts one token in place of those that it was joined from, unless they are gone by now.
+    pub(crate) fn replace_sent(&mut self, sent: Sent, joined: &str) {
+        if self.held.first().is_some_and(|(mark, _)| *mark <= sent) {
+            self.drop_sent(sent);
+            self.held.insert(0, (sent, joined.into()));
+        }
+    }
+
     /// Whether every token that has come since `sent` is one of `these`.
     pub(crate) fn has_only_since(&self, sent: Sent, these: &[&str]) -> bool {
         let mut newer = self.held.iter().rev().take_while(|(mark, _)| *mark > sent);

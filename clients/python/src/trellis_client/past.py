@@ -91,10 +91,8 @@ class Past:
                     tokens, sent = list(self._marks), self._mark
                 while len(tokens) > 1:
                     tokens[:MAX_TOKENS_JOINED] = [join(",".join(tokens[:MAX_TOKENS_JOINED]), sent)]
-                with self._lock:
-                    for token in tokens:
-                        self._take(sent, token, shows_list=False)
                 self._joined = "".join(tokens), sent
+                self._replace(*self._joined)
             return self._joined
 
     def glance(self, read: Callable[[], str], until: float) -> str:
@@ -145,6 +143,16 @@ class Past:
         self._drop(sent)
         if shows_list:
             self._shown = token, self._mark
+
+    def _replace(self, joined: str, sent: int) -> None:
+        """Puts one token in place of those that it was joined from, unless they are gone by now."""
+        with self._lock:
+            replaced = [token for token, _ in takewhile(lambda held: held[1] <= sent, self._marks.items())]
+            if replaced and self._marks.get(joined, sent) <= sent:
+                self._marks[joined] = sent
+                self._marks.move_to_end(joined, last=False)
+            for token in set(replaced) - {joined}:
+                del self._marks[token]
 
     def _drop(self, sent: int) -> None:
         while self._marks and next(iter(self._marks.values())) <= sent:

@@ -64,7 +64,10 @@ impl Fate {
                 });
                 None
             }
-            Self::Node(code, pause) if code != ErrorCode::Unknown => {
+            Self::Node(code, pause) => {
+                if code == ErrorCode::Unknown {
+                    asking.await;
+                }
                 tokio::time::sleep(pause).await;
                 None
             }
