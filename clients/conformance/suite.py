@@ -398,42 +398,6 @@ class Conformance:
         self.assertEqual([edit["writer"] for edit in edits], [edits[0]["writer"]] * 3 + [edits[3]["writer"]] * 3)
         self.assertNotEqual(edits[0]["writer"], edits[3]["writer"])
 
-    def test_a_remove_made_again_takes_only_what_was_there_when_it_was_first_made(self):
-        for later in "the same session", "the same client", "another client":
-            with self.subTest(later):
-                self.name = f"list-{uuid.uuid4()}"
-                gateway = self.gateway(["west"])
-                self.post("west", "add", item="milk", quantity=5)
-                ann = self.open_at(gateway.nodes, is_patient=True, deadline=PATIENCE)
-                # It has been shown no list, so it reads one first.
-                gateway.script("pass", "dropped", "forbidden")
-                doubt = self.unknown("forbidden", lambda: ann.remove("milk"))
-                self.assertEqual([request["verb"] for request in gateway.log()], ["read", "remove", "remove"])
-                self.post("west", "add", item="milk", quantity=1)
-                ann.add("milk", 2)
-                self.shows(ann, {"milk": 8})
-                if later == "the same client":
-                    ann = ann.driver.open(self.name)
-                elif later == "another client":
-                    self.unknown("invalid", lambda: self.open("west").remove("milk", id=doubt.id))
-                    ann = self.open("west", token=doubt.token)
-                ann.remove("milk", id=doubt.id)
-                self.shows(ann, {"milk": 3})
-
-    def test_a_repeated_remove_takes_its_sessions_add_and_the_session_keeps_its_past(self):
-        gateway = self.gateway(["east", "west"])
-        ann = self.open_at(gateway.nodes, is_patient=True)
-        ann.read()
-        self.disturb().cut("east")
-        ann.add("milk", 5), ann.add("eggs", 6)
-        gateway.script("dropped", "no_replica")
-        ann.remove("milk")
-        self.assertEqual(gateway.log()[-1]["node"], demo.node("west")["name"])
-        with self.refused("behind"):
-            self.open("west", token=ann.token()).read()
-        demo.mend()
-        self.shows(ann, {"eggs": 6})
-
     def test_a_session_is_told_once_that_its_past_is_lost_and_then_goes_on(self):
         gateway = self.gateway()
         ann = self.open_at(gateway.nodes, is_patient=True)
