@@ -33,6 +33,11 @@ pub enum Standing {
 }
 
 impl Standing {
+    /// Only an operator can make it a member again.
+    pub fn is_out(self) -> bool {
+        matches!(self, Self::Dismissed | Self::Removed)
+    }
+
     /// Nothing waits for such a node.
     pub fn is_absent(self) -> bool {
         matches!(self, Self::Lost | Self::Dismissed | Self::Removed)

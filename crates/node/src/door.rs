@@ -50,9 +50,9 @@ impl<'a> Door<'a> {
     }
 
     pub fn check(&self, request: &request::Call) -> Result<Call, Error> {
-        let checked = match (self.is_closed, self.node.membership.is_astray()) {
+        let checked = match (self.is_closed, self.node.membership.why_closed()) {
             (true, _) => Err(errors::stopping()),
-            (_, true) => Err(errors::astray()),
+            (_, Some(why)) => Err(errors::closed(why)),
             _ => self.rules.check(request),
         };
         let call = checked.map_err(|error| self.refuse(error))?;

@@ -39,8 +39,8 @@ pub fn stopping() -> Error {
     Error::new(ErrorCode::NoReplica, "this node is stopping; ask another")
 }
 
-pub fn astray() -> Error {
-    Error::new(ErrorCode::NoReplica, "this node has the data folder of another cluster; ask another")
+pub fn closed(why: &str) -> Error {
+    Error::new(ErrorCode::NoReplica, why)
 }
 
 pub fn refused(refusal: Refusal) -> Error {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use tokio::sync::{Semaphore, watch};
-use trellis_map::{Place, Standing};
+use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
 use trellis_replica::{Limits, Settings};
 use trellis_security::Signer;
@@ -134,6 +134,7 @@ impl Node {
 
     /// Makes `map` the one that the transport, the workers and clients go by.
     pub fn adopt(&self, map: ClusterMap) {
+        self.membership.note_map(self.id, &map);
         self.transport.set_addresses(map.peer_addresses());
         self.transport.set_opens_all_lanes(!map.members.contains_key(&self.id));
         self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
@@ -146,12 +147,12 @@ impl Node {
         *self.phase.borrow() == Phase::Serving
             && !self.disk.is_full()
             && !self.is_removed()
-            && !self.membership.is_astray()
+            && self.membership.why_closed().is_none()
     }
 
     /// It still passes requests on, for the sake of clients with old maps.
     pub fn is_removed(&self) -> bool {
-        matches!(self.map.borrow().standing(self.id), Standing::Dismissed | Standing::Removed)
+        self.map.borrow().standing(self.id).is_out()
     }
 
     pub fn clock(&self) -> Clock {

@@ -342,6 +342,7 @@ fn a_machine_that_was_replaced_under_its_name_only_hands_over_when_it_boots() {
 
     start_waiting(&cluster, &[WEST]);
     assert_eq!(get(&cluster.url(WEST, "/readyz")).status, 503);
+    lists[0].post(WEST, "add", json!({"item": "tea"})).expect_error("no_replica");
     concurrently(&lists, |list| {
         assert_eq!(list.decide(EAST, "claim", claim.clone())["outcome"]["verdict"], "won")
     });
@@ -366,6 +367,26 @@ fn of_two_copies_of_a_folder_one_steps_aside_and_hands_over() {
     await_probe(&stray, "/v1/status", true);
     assert!(!stray.passes("/readyz"));
     assert_eq!(view(&cluster)["members"].as_array().unwrap().len(), 3);
+}
+
+/// As when a name in the DNS is given to a new machine, and the old one boots with the same config.
+#[test]
+fn an_old_machine_that_nobody_can_dial_still_hands_over() {
+    let cluster = Cluster::of(three_regions());
+    let (west, old) = (cluster.node(WEST).unwrap(), cluster.elsewhere(WEST).unwrap());
+    cluster.cut(&[WEST]);
+    let lists = lists_with_milk(&cluster, west);
+    cluster.kill(WEST).unwrap();
+    cluster.network().heal();
+    fs::rename(&west.data, &old.data).unwrap();
+    cluster.restart(WEST);
+    cluster.wait_until_ready().unwrap();
+
+    let listen = ["--listen-peer", &old.peer.to_string()].map(String::from);
+    let old = Node { peer: west.peer, ..old };
+    let stray = cluster.start_stray(old, cluster.founders(), &[&listen[0], &listen[1]]).unwrap();
+    concurrently(&lists, |list| list.settles_on(json!({"milk": 1})));
+    add_at(&stray.node, "picnic").expect_error("no_replica");
 }
 
 #[test]

@@ -127,8 +127,8 @@ async fn answer_single(
 async fn get_map(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
     let map = node.map.borrow().clone();
     // A client would follow the map of a stray folder into another cluster.
-    let map = (!node.membership.is_astray()).then(|| crate::map::for_clients(&map, node.id));
-    answer(map.ok_or_else(crate::errors::astray), request).await
+    let refusal = node.membership.why_closed().map(crate::errors::closed);
+    answer(refusal.map_or_else(|| Ok(crate::map::for_clients(&map, node.id)), Err), request).await
 }
 
 async fn init(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {

@@ -42,12 +42,11 @@ fn verdict(obstacle: Option<String>) -> (StatusCode, String) {
 
 fn obstacle_to_edits(node: &Node) -> Option<String> {
     let obstacle = match (node.disk.is_full(), node.is_removed()) {
-        _ if node.membership.is_astray() => crate::membership::ASTRAY,
         (true, _) => "the disk is full",
         (_, true) => "the node has been removed from the cluster; `trellis node add` takes it back",
         _ => "the node is stopping",
     };
-    (!node.takes_edits()).then(|| obstacle.into())
+    (!node.takes_edits()).then(|| node.membership.why_closed().unwrap_or(obstacle).into())
 }
 
 async fn takes_edits(State(node): Shared) -> impl IntoResponse {

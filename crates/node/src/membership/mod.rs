@@ -45,8 +45,10 @@ use crate::node::Node;
 const QUEUED_MESSAGES: usize = 4096;
 const LOOK_FOR_FOUNDING_EVERY: Duration = Duration::from_millis(100);
 
-pub const ASTRAY: &str = "the nodes that this one's config names are of another cluster than its data folder, so it \
-                          takes no requests; stop it, and give it its own folder or an empty one";
+const SUPERSEDED: &str =
+    "another machine now runs as this node, and this one only hands over its edits; ask another";
+const ASTRAY: &str = "the nodes that this one's config names are of another cluster than its data folder, so it \
+                          takes no requests; ask another, and have an operator give it its own folder or an empty one";
 
 pub type Mailbox = mpsc::Receiver<(NodeId, Message)>;
 
@@ -58,6 +60,8 @@ pub struct Membership {
     is_founding: AtomicBool,
     /// See [`ASTRAY`].
     is_astray: AtomicBool,
+    /// It is out of the cluster, and another machine has its name.
+    is_superseded: AtomicBool,
     mailbox: mpsc::Sender<(NodeId, Message)>,
     /// The uptime at which each node last said anything here.
     heard_at: Mutex<BTreeMap<NodeId, Duration>>,
@@ -76,6 +80,7 @@ impl Membership {
             folder,
             is_founding: AtomicBool::new(place.is_founding),
             is_astray: AtomicBool::new(false),
+            is_superseded: AtomicBool::new(false),
             mailbox: sender,
             heard_at: Mutex::default(),
             latest_heard_of: Mutex::default(),
@@ -84,8 +89,16 @@ impl Membership {
         (membership, mailbox)
     }
 
-    pub fn is_astray(&self) -> bool {
-        self.is_astray.load(Relaxed)
+    /// Why this node answers no client, if so. It does not even pass requests on: those who ask a copy of a node, such
+    /// as one that was made for a rehearsal, may not mean the cluster that the copy has found.
+    pub fn why_closed(&self) -> Option<&'static str> {
+        let (is_astray, is_superseded) = (self.is_astray.load(Relaxed), self.is_superseded.load(Relaxed));
+        is_astray.then_some(ASTRAY).or(is_superseded.then_some(SUPERSEDED))
+    }
+
+    pub fn note_map(&self, node: NodeId, map: &ClusterMap) {
+        let is_renamed = map.member(node).is_some_and(|it| it.name != self.reception.config().name);
+        self.is_superseded.store(is_renamed && map.standing(node).is_out(), Relaxed);
     }
 
     /// Only the membership thread calls this.
@@ -96,7 +109,7 @@ impl Membership {
 
     fn introduce(&self, node: NodeId, map: &ClusterMap) {
         let aside = Role::Aside { cluster: map.charter.id };
-        self.reception.set_role(if self.is_astray() { aside } else { map.role_of(node) });
+        self.reception.set_role(if self.is_astray.load(Relaxed) { aside } else { map.role_of(node) });
     }
 
     /// Takes a frame from the transport.
