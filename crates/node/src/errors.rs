@@ -97,6 +97,11 @@ pub fn refused(refusal: Refusal) -> Error {
             "no replica in reach has all that the token covers; \
              ask the region that gave it, try again later, or drop it to read an older state",
         ),
+        Refusal::Damaged => (
+            ErrorCode::Behind,
+            "this node's copy of the list is damaged, and no replica in reach has made up for it; try another \
+             node, and have an operator look at `trellis status` if this lasts",
+        ),
         Refusal::DiskFull => (
             ErrorCode::DiskFull,
             "this node's disk is full; ask another region, and have an operator make room",

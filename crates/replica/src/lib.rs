@@ -9,6 +9,7 @@
 //! | `order` | Ordered operations: offers, witnesses, the leader, Raft |
 //! | `life` | A replica's life in its seat: rejoining after a start, and handing over |
 //! | `disk` | Log records, checkpoints and recovery |
+//! | `repair` | Finding what the disk has lost, and getting it back from the peers |
 //!
 //! State lives at three levels. [`Context`](host::context::Context) is shared by a host's shards, a
 //! [`Replica`](replica::Replica) is one shard's protocol state, and a [`Slot`](object::slot::Slot) is one
@@ -21,6 +22,7 @@ mod message;
 mod object;
 mod order;
 mod placement;
+mod repair;
 mod replica;
 mod request;
 mod shard;
@@ -37,6 +39,7 @@ pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
 pub use placement::{Seat, Seats, ShardId, Succession, Tenant};
+pub use repair::DamageStatus;
 pub use request::{
     Action, Answer, EditBytes, Frontier, Outcome, Refusal, Request, RequestId, SyncLevel, Ticket, View,
 };

@@ -14,6 +14,7 @@ use crate::life::rejoin::Rejoined;
 use crate::life::succession::Promises;
 use crate::order::group::RaftMessage;
 use crate::order::offer::{Attempt, Offer, Report, Verdict};
+use crate::repair::RepairMessage;
 use crate::spread::baseline::BaselineId;
 use crate::spread::fetch::{Fetch, Fetched};
 use crate::spread::listing::{Query, Reply};
@@ -83,6 +84,8 @@ pub enum Message<'a> {
     Inquiry(Origin),
     /// They will not: it holds nothing of the shard.
     Disowned(Origin),
+
+    Repair(Box<RepairMessage>),
 
     /// Sent on this lane at this uptime, to be sent back on it.
     Probe(Lane, Duration),

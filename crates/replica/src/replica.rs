@@ -19,6 +19,7 @@ use crate::order::election::Election;
 use crate::order::group::Group;
 use crate::order::holds::Holds;
 use crate::order::recall::Office;
+use crate::repair::Damage;
 use crate::spread::baseline::Baselines;
 use crate::spread::catch_up::CatchUp;
 use crate::spread::history::StoredAhead;
@@ -64,18 +65,23 @@ pub struct Replica {
     pub crowded: BTreeSet<Key>,
 
     pub checkpoints: Checkpoints,
+    pub damage: Damage,
 }
 
 pub fn node_of(origin: Origin) -> NodeId {
     NodeId((origin.0 >> ORIGIN_NODE_SHIFT) as u16)
 }
 
+fn new_origin(cx: &mut Context) -> Origin {
+    let chance = cx.rng.random::<u64>() >> (64 - ORIGIN_NODE_SHIFT);
+    Origin(u64::from(cx.settings.node.0) << ORIGIN_NODE_SHIFT | chance)
+}
+
 impl Replica {
     pub fn new(cx: &mut Context, id: ShardId) -> Self {
-        let chance = cx.rng.random::<u64>() >> (64 - ORIGIN_NODE_SHIFT);
         Self {
             id,
-            origin: Origin(u64::from(cx.settings.node.0) << ORIGIN_NODE_SHIFT | chance),
+            origin: new_origin(cx),
             tasks: VecDeque::new(),
             watched: BTreeSet::new(),
             tenancy: Tenancy::default(),
@@ -97,6 +103,7 @@ impl Replica {
             unfolded: BTreeSet::new(),
             crowded: BTreeSet::new(),
             checkpoints: Checkpoints::new(cx),
+            damage: Damage::default(),
         }
     }
 
@@ -108,7 +115,13 @@ impl Replica {
         }
     }
 
+    /// Its life goes on, so its votes and holds still count. Answers to its earlier fetches do not.
+    pub fn draw_new_origin(&mut self, cx: &mut Context) {
+        (self.origin, self.sent) = (new_origin(cx), Sent::default());
+    }
+
     pub fn write(&mut self, cx: &mut Context, record: &Record) {
+        self.open_generation(cx);
         cx.outbox.write(self.id, self.checkpoints.generation, record);
         self.checkpoints.note_write(cx.outbox.newest());
     }

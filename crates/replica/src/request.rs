@@ -159,5 +159,7 @@ pub enum Refusal {
     SessionLost,
     Behind,
     DiskFull,
+    /// This disk has lost the object, and has not got it back from a peer.
+    Damaged,
     TokenTooOld,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Health, NodeId};
 
-use crate::disk::job::JobResult;
+use crate::disk::job::{JobResult, Loaded};
 use crate::host::context::Context;
 use crate::message::Message;
 use crate::object::cache::Cache;
@@ -103,6 +103,7 @@ impl<O: Object> Shard<O> {
             (Message::Surveyed(key, question, frontier), Some(seat)) => {
                 self.visit(cx, &key, |visit| visit.on_surveyed(seat, question, frontier));
             }
+            (Message::Repair(message), _) => self.on_repair(cx, from, *message),
             (Message::Disowned(origin), _) => replica.disowned.note(cx, from, origin),
 
             // Whatever follows would be written to the log.
@@ -148,11 +149,17 @@ impl<O: Object> Shard<O> {
     }
 
     pub fn finished(&mut self, cx: &mut Context, result: JobResult) {
-        self.last_input = cx.now();
+        // A scrub that finds nothing must not keep a quiet shard awake.
+        if !matches!(result, JobResult::Repair(_)) {
+            self.last_input = cx.now();
+        }
         match result {
             JobResult::Loaded(rows) => {
-                for (key, row) in rows {
-                    for task in self.cache.loaded(cx, &key, row.as_deref()) {
+                for (key, loaded) in rows {
+                    if matches!(loaded, Loaded::Lost(_)) && !self.replica.tenancy.is_gone() {
+                        self.replica.note_lost_object(&key);
+                    }
+                    for task in self.cache.loaded(cx, &key, loaded.into_row().as_deref()) {
                         self.run(cx, &key, task);
                     }
                 }
@@ -160,6 +167,7 @@ impl<O: Object> Shard<O> {
             JobResult::Continue(key, task) => self.run(cx, &key, task),
             JobResult::Scanned(to, page) => self.replica.on_scanned(cx, to, page),
             JobResult::Cancelled => cx.counters.scans_cancelled += 1,
+            JobResult::Repair(result) => self.repair_finished(cx, *result),
             JobResult::Checkpointed => self.checkpointed(cx),
             JobResult::Erased => self.erased(cx),
         }
@@ -228,6 +236,7 @@ impl<O: Object> Shard<O> {
             && (cx.now() >= self.next_look.0
                 || self.replica.checkpoints.is_drafting()
                 || self.awaits_leader
+                || self.is_dozing(cx) && self.replica.damage.exists()
                 || cx.now() >= self.next_chores
                 || self.is_dozing(cx) && cx.since(self.last_input) < DOZE_AFTER
                 || news && (self.health != self.current_health(cx) || self.replica.is_restless(cx)))
@@ -267,6 +276,7 @@ impl<O: Object> Shard<O> {
             self.replica.tick_progress(cx, arrived);
             self.replica.tick_catch_up(cx, may_pull);
             self.replica.tick_holds(cx);
+            self.tick_repair(cx);
             self.tick_checkpoint(cx);
             self.tick_departure(cx);
             self.replica.group.propose_deferred();
@@ -295,7 +305,7 @@ impl<O: Object> Shard<O> {
             origin: replica.origin,
             seat: replica.tenancy.seat,
             rejoined: replica.is_rejoined(),
-            settled: replica.is_settled(),
+            settled: replica.is_settled() && !replica.damage.exists(),
             refilling: replica.is_refilling(),
             ordering: replica.can_order(cx),
             stalled: self.is_stalled(cx),
@@ -311,6 +321,8 @@ impl<O: Object> Shard<O> {
             catch_up_stalled_for: replica.catch_up_stalled_for(cx),
             unfolded: replica.untidy(),
             collection_waits_for: replica.tenancy.seats().minus(replica.voters(cx, Health::Well)),
+            damage: replica.damage.status(),
+            has_forgotten: replica.standing.disk.forgot.is_some(),
             pending: replica.holds.len() + replica.strays.len() + self.cache.pending(),
         }
     }
@@ -319,7 +331,7 @@ impl<O: Object> Shard<O> {
 impl Replica {
     fn is_at_ease(&self, cx: &Context) -> bool {
         let is_changing = self.is_moving() || self.election.is_handing_over() || self.is_taking_office();
-        let is_behind = self.is_catching_up() || self.streams.has_gap();
+        let is_behind = self.is_catching_up() || self.streams.has_gap() || self.damage.exists();
         self.is_settled() && self.can_order(cx) && !is_changing && !is_behind && !cx.disk_full
     }
 
@@ -329,6 +341,7 @@ impl Replica {
         let departing = self.tenancy.seat.is_none();
         unsettled
             || departing
+            || self.damage.exists()
             || self.untidy() > 0
             || self.is_catching_up()
             || self.holds.len() + self.strays.len() > 0

@@ -1,15 +1,13 @@
 //! Start-up: the hosts as the last run left them, from the store's bases and then the log.
 //!
-//! One thread reads the disk, and every host takes its own shards' part on a thread of its own.
+//! One thread reads the log, and every host takes its own shards' part on a thread of its own.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 
 use anyhow::{Context, Result};
 use trellis_lattice::Malformed;
-use trellis_replica::store::{Store, Table};
 use trellis_storage::{DataFolder, FileDisk, Log, LogOptions, ObjectStore, Reading};
 
 use crate::worker::Host;
@@ -18,13 +16,7 @@ use crate::worker::Host;
 const PARCEL_BYTES: usize = 1 << 20;
 const QUEUED_PARCELS: usize = 4;
 
-#[derive(Clone, Copy)]
-enum Source {
-    Base,
-    Log(Reading),
-}
-
-type Parcel = Arc<Vec<(Source, Vec<u8>)>>;
+type Parcel = Arc<Vec<(Reading, Vec<u8>)>>;
 
 pub fn recover(folder: &DataFolder, store: &ObjectStore, hosts: &mut [Host]) -> Result<Log<FileDisk>> {
     let options = LogOptions::new(hosts.len());
@@ -33,7 +25,7 @@ pub fn recover(folder: &DataFolder, store: &ObjectStore, hosts: &mut [Host]) -> 
         for host in hosts {
             let (sender, parcels) = sync_channel(QUEUED_PARCELS);
             senders.push(sender);
-            takers.push(scope.spawn(move || take(host, parcels)));
+            takers.push(scope.spawn(move || take(host, store, parcels)));
         }
         let send = move |parcel: Vec<_>| {
             let parcel = Arc::new(parcel);
@@ -49,17 +41,11 @@ pub fn recover(folder: &DataFolder, store: &ObjectStore, hosts: &mut [Host]) -> 
                 bytes = 0;
             }
         };
-        let scanned = store.scan(Table::Bases, &[0; 4][..]..&[0xff; 4][..], false, &mut |_, base| {
-            add(Source::Base, base);
-            ControlFlow::Continue(())
-        });
-        scanned?;
-        let (log, found) =
-            folder.open_log(options, &mut |reading, batch| add(Source::Log(reading), batch))?;
+        let (log, found) = folder.open_log(options, &mut |reading, batch| add(reading, batch))?;
         send(parcel);
         drop(send);
         for taker in takers {
-            taker.join().expect("a panic ends the process").context(
+            taker.join().expect("a panic ends the process")?.context(
                 "the data folder holds records that this build cannot read; run the build that wrote them",
             )?;
         }
@@ -74,15 +60,16 @@ pub fn recover(folder: &DataFolder, store: &ObjectStore, hosts: &mut [Host]) -> 
     })
 }
 
-fn take(host: &mut Host, parcels: Receiver<Parcel>) -> Result<(), Malformed> {
-    for parcel in parcels {
-        for (source, bytes) in parcel.iter() {
-            match source {
-                Source::Base => host.restore(bytes)?,
-                Source::Log(Reading::Replay) => host.replay(bytes)?,
-                Source::Log(Reading::Salvage) => host.salvage(bytes),
+fn take(host: &mut Host, store: &ObjectStore, parcels: Receiver<Parcel>) -> Result<Result<(), Malformed>> {
+    Ok(host.open(store)?.and_then(|()| {
+        for parcel in parcels {
+            for (reading, batch) in parcel.iter() {
+                match reading {
+                    Reading::Replay => host.replay(batch)?,
+                    Reading::Salvage => host.salvage(batch),
+                }
             }
         }
-    }
-    Ok(())
+        Ok(())
+    }))
 }

@@ -64,6 +64,7 @@ impl<O: Object> Shard<O> {
     pub fn come_up_to(&mut self, cx: &mut Context, reach: &Reach) -> bool {
         let (replica, group) = (&self.replica, &self.replica.group);
         let mut covers = replica.checkpoints.replaying == 0
+            && !replica.damage.exists()
             && replica.streams.have().covers(&reach.have)
             && replica.copied() >= reach.index
             && group.applied_end() >= reach.log;
@@ -150,7 +151,8 @@ pub fn export<S: Store>(
         }
         flow = take(Item::Retired(retired));
     }
-    if flow.is_continue() && base.as_ref().is_none_or(|base| base.state.is_some()) {
+    let is_whole = |state: &State| !state.damage.has_provisional_objects();
+    if flow.is_continue() && base.as_ref().is_none_or(|base| base.state.as_ref().is_some_and(is_whole)) {
         let _ = take(Item::Horizon(base.map_or(0, |base| base.horizon)));
     }
     Ok(())
@@ -197,11 +199,13 @@ impl Founding {
                     strays: Vec::new(),
                     lives: Lives::new(self.regions).all().to_vec(),
                     // So every seat must answer before the first election, which only a restored one can win.
-                    disk: DiskState { founded: false, filled: true },
+                    disk: DiskState { founded: false, filled: true, forgot: None },
                     present: 0,
                     raft,
                     holds: Vec::new(),
                     unfolded: Vec::new(),
+                    damage: Default::default(),
+                    unsalvaged: Vec::new(),
                 };
                 let base = Base { shard: self.shard, generation: 1, horizon, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Seen};
 
 use super::job::{Job, Work, base_row, object_key, outcome_rows};
+use super::record::Record;
+use super::recover::Chain;
 use super::salvage::Salvage;
 use crate::host::context::Context;
 use crate::host::prefetch::prefetch_objects;
@@ -16,6 +19,8 @@ use crate::object::cache::Evicted;
 use crate::object::history::EXPIRY_SLACK_MILLIS;
 use crate::order::offer::Offer;
 use crate::order::raft_log::RaftLog;
+use crate::repair::StoredDamage;
+use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::store::{Row, Table};
 use crate::{BatchId, PREFETCHED, ShardId, wire};
@@ -46,6 +51,9 @@ pub struct State {
     pub raft: RaftLog,
     pub holds: Vec<Offer>,
     pub unfolded: Vec<Key>,
+    pub damage: StoredDamage,
+    /// The edits that wait to be salvaged.
+    pub unsalvaged: Vec<Bytes>,
 }
 
 impl Base {
@@ -65,6 +73,11 @@ pub struct Checkpoints {
     /// What every object had before any of those records.
     pub replays_onto: Seen,
     pub salvage: Salvage,
+    pub chain: Chain,
+    /// The generation whose first record has been written.
+    pub opened: Option<u64>,
+    /// The generation that will hold the last object that was repaired.
+    pub repaired_by: u64,
     /// The first batch with a record of this generation.
     first_batch: Option<BatchId>,
     draft: Option<Draft>,
@@ -95,6 +108,9 @@ impl Checkpoints {
             replaying: 0,
             replays_onto: Seen::default(),
             salvage: Salvage::default(),
+            chain: Chain::default(),
+            opened: None,
+            repaired_by: 0,
             first_batch: None,
             draft: None,
             writing: None,
@@ -126,7 +142,27 @@ impl Checkpoints {
     /// The first batch that this shard could not recover without. Batch 0 stands for earlier runs.
     pub fn needs_log_from(&self) -> Option<BatchId> {
         let writing = self.writing.as_ref().and_then(|writing| writing.first_batch);
-        self.is_salvaging().then_some(BatchId(0)).or(writing).or(self.first_batch)
+        writing.or(self.first_batch)
+    }
+}
+
+impl Replica {
+    /// Writes the record that begins this generation, unless that has been done.
+    pub fn open_generation(&mut self, cx: &mut Context) {
+        let checkpoints = &mut self.checkpoints;
+        if checkpoints.opened != Some(checkpoints.generation) {
+            let was_broken = std::mem::replace(&mut checkpoints.chain, Chain::Whole) == Chain::Broken;
+            let base = if was_broken { checkpoints.stored } else { checkpoints.generation };
+            cx.outbox.write(self.id, checkpoints.generation, &Record::Continues(base));
+            checkpoints.opened = Some(checkpoints.generation);
+            checkpoints.note_write(cx.outbox.newest());
+        }
+    }
+
+    /// Sees to it that the next checkpoint is not skipped, and returns its generation.
+    pub fn want_checkpoint(&mut self, cx: &mut Context) -> u64 {
+        self.open_generation(cx);
+        self.checkpoints.generation + 1
     }
 }
 
@@ -198,6 +234,8 @@ impl<O: Object> Shard<O> {
 
     fn cut_checkpoint(&mut self, cx: &mut Context, Draft { mut rows, histories, .. }: Draft) {
         let (id, replica) = (self.replica.id, &mut self.replica);
+        // Or a log that begins with the next generation would not show that it can continue this one.
+        replica.open_generation(cx);
         let checkpoints = &mut replica.checkpoints;
         cx.counters.checkpoints += 1;
         (checkpoints.generation, checkpoints.last) = (checkpoints.generation + 1, cx.now());
@@ -214,6 +252,8 @@ impl<O: Object> Shard<O> {
             raft: replica.group.log().after(replica.group.applied()),
             holds: replica.holds.to_vec(),
             unfolded: replica.unfolded.iter().cloned().collect(),
+            damage: replica.damage.to_stored(),
+            unsalvaged: replica.checkpoints.salvage.to_vec(),
         };
         let base = Base {
             shard: id,

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Point};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::job::{object_key, shard_end};
+use super::job::{OutcomeRow, decode_outcome, object_key, shard_end};
+use crate::object::history::Kept;
 use crate::object::slot::{Head, decode_row};
 use crate::shard::Shard;
-use crate::store::{Store, Table};
-use crate::{Frontier, ShardId};
+use crate::store::{Hole, Store, Table};
+use crate::{Frontier, Outcome, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
@@ -26,7 +27,7 @@ pub struct Digest {
 }
 
 impl Digest {
-    fn of(head: &Head, object: &impl Object) -> Self {
+    pub(crate) fn of(head: &Head, object: &impl Object) -> Self {
         let hash = |point| {
             let mut view = Vec::new();
             object.view(point, &mut view);
@@ -61,6 +62,47 @@ impl Digest {
         })?;
         Ok(digests)
     }
+}
+
+/// What an outcome's rows add to the sum of its object. Replicas may differ in who they know to have been heard.
+fn outcome_hash(kept: &Kept) -> u64 {
+    let Outcome { id, position, stamp, bytes, .. } = &kept.outcome;
+    xxh3_64_with_seed(bytes, xxh3_64_with_seed(&id.0, *stamp) ^ position)
+}
+
+/// For each object that `through` gives a position for, a sum of its stored outcomes up to there and of their index.
+/// It leaves out the ids from before `oldest_id_millis`, and reads all the shard's outcomes.
+pub fn sum_outcomes<S: Store>(
+    store: &S,
+    shard: ShardId,
+    oldest_id_millis: u64,
+    through: impl Fn(&Key) -> Option<u64>,
+    holes: &mut Vec<Hole>,
+) -> Result<BTreeMap<Key, u64>, S::Error> {
+    let (mut sums, mut current) = (BTreeMap::<Key, u64>::new(), None::<(Key, Option<u64>)>);
+    holes.extend(store.scan_remains(
+        Table::Outcomes,
+        &object_key(shard, &[])..&shard_end(shard),
+        &mut |row_key, value| {
+            let Some(row) = OutcomeRow::of(row_key, value) else { return ControlFlow::Continue(()) };
+            if current.as_ref().is_none_or(|(key, _)| key.as_bytes() != row.owner) {
+                current = Key::from_bytes(row.owner).map(|key| (key.clone(), through(&key)));
+            }
+            if let Some((key, Some(through))) = &current
+                && row.position <= *through
+                && row.id_millis >= oldest_id_millis
+            {
+                let hash = if row.is_index {
+                    xxh3_64_with_seed(row_key, row.position)
+                } else {
+                    outcome_hash(&decode_outcome(value))
+                };
+                *sums.entry(key.clone()).or_default() ^= hash;
+            }
+            ControlFlow::Continue(())
+        },
+    )?);
+    Ok(sums)
 }
 
 impl<O: Object> Shard<O> {

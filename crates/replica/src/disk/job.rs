@@ -8,9 +8,11 @@ use trellis_mesh::NodeId;
 
 use crate::object::history::Kept;
 use crate::object::task::Task;
+use crate::repair::outcomes::read_stretch;
+use crate::repair::{RepairResult, RepairWork};
 use crate::spread::history::Run;
 use crate::spread::listing::{Page, Scan};
-use crate::store::{Row, Store, Table};
+use crate::store::{Hole, Row, Store, Table};
 use crate::{Outcome, RequestId, ShardId, wire};
 
 pub struct Job {
@@ -56,6 +58,7 @@ pub enum Work {
         rows: Vec<Row>,
         expired: u64,
     },
+    Repair(Box<RepairWork>),
     /// Replaces the shard by this tombstone, in one step, so that no crash can leave a part of it behind.
     Erase(Vec<u8>),
 }
@@ -64,10 +67,13 @@ pub enum Work {
 pub struct Done {
     pub(crate) shard: ShardId,
     pub(crate) result: JobResult,
+    /// Those that the job met. Its result allows for them.
+    pub(crate) holes: Vec<Hole>,
 }
 
 pub enum JobResult {
-    Loaded(Vec<(Key, Option<Bytes>)>),
+    Loaded(Vec<(Key, Loaded)>),
+    Repair(Box<RepairResult>),
     Continue(Key, Task),
     Scanned(NodeId, Page),
     /// Nobody waited for it any more.
@@ -76,12 +82,45 @@ pub enum JobResult {
     Erased,
 }
 
+pub enum Loaded {
+    Sound(Option<Bytes>),
+    /// The latest row may be lost. This is an older one, if there is any.
+    Lost(Option<Bytes>),
+}
+
+impl Loaded {
+    pub fn into_row(self) -> Option<Bytes> {
+        let (Self::Sound(row) | Self::Lost(row)) = self;
+        row
+    }
+}
+
+/// Adds the holes that hide the object to `holes`.
+pub fn load<S: Store>(
+    store: &S,
+    shard: ShardId,
+    key: &Key,
+    holes: &mut Vec<Hole>,
+) -> Result<Loaded, S::Error> {
+    let key = object_key(shard, key.as_bytes());
+    match store.get(Table::Objects, &key) {
+        Ok(row) => return Ok(Loaded::Sound(row)),
+        Err(error) => holes.extend(S::holes_behind(error)?),
+    }
+    let (end, mut older) = ([&key[..], &[0]].concat(), None);
+    store.scan_remains(Table::Objects, &key..&end, &mut |_, row| {
+        older = Some(Bytes::copy_from_slice(row));
+        ControlFlow::Break(())
+    })?;
+    Ok(Loaded::Lost(older))
+}
+
 pub fn object_key(shard: ShardId, key: &[u8]) -> Vec<u8> {
     [&shard.0.to_be_bytes(), key].concat()
 }
 
 /// The length keeps the outcomes of one object together, whatever other names begin like its own.
-fn outcome_key(shard: ShardId, key: &Key, position: u64) -> Vec<u8> {
+pub fn outcome_key(shard: ShardId, key: &Key, position: u64) -> Vec<u8> {
     let key = key.as_bytes();
     [&shard.0.to_be_bytes()[..], &(key.len() as u16).to_be_bytes(), key, &position.to_be_bytes()].concat()
 }
@@ -102,6 +141,25 @@ pub fn outcome_owner(row_key: &[u8]) -> Option<&[u8]> {
     let (length, rest) = row_key.get(size_of::<ShardId>()..)?.split_first_chunk()?;
     let (name, position) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
     (position.len() == size_of::<u64>()).then_some(name)
+}
+
+/// What both rows of an outcome say of it.
+pub struct OutcomeRow<'a> {
+    pub owner: &'a [u8],
+    pub position: u64,
+    pub id_millis: u64,
+    pub is_index: bool,
+}
+
+impl<'a> OutcomeRow<'a> {
+    pub fn of(row_key: &'a [u8], value: &[u8]) -> Option<Self> {
+        let (length, rest) = row_key.get(size_of::<ShardId>()..)?.split_first_chunk()?;
+        let (owner, rest) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
+        let (id_millis, pointer) = value.split_first_chunk()?;
+        let position = rest.try_into().map(u64::from_be_bytes);
+        let (position, is_index) = (position.or_else(|_| wire::decode(pointer)).ok()?, position.is_err());
+        Some(Self { owner, position, id_millis: u64::from_be_bytes(*id_millis), is_index })
+    }
 }
 
 /// The outcome by its position, and its position by its id. Both start with the id's time, and expire together.
@@ -140,7 +198,9 @@ pub fn decode_outcome(value: &[u8]) -> Kept {
 
 impl Job {
     pub fn kind(&self) -> JobKind {
-        match self.work {
+        match &self.work {
+            Work::Repair(work) if work.writes() => JobKind::Write,
+            Work::Repair(_) => JobKind::Bulk,
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
             Work::Scan(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
@@ -148,40 +208,37 @@ impl Job {
     }
 
     pub fn run<S: Store>(self, store: &S) -> Result<Done, S::Error> {
-        let shard = self.shard;
+        let (shard, mut holes) = (self.shard, Vec::new());
         let result = match self.work {
             Work::Load(keys) => {
-                let load =
-                    |key: Key| Ok((store.get(Table::Objects, &object_key(shard, key.as_bytes()))?, key));
-                JobResult::Loaded(
-                    keys.into_iter()
-                        .map(|key| load(key).map(|(row, key)| (key, row)))
-                        .collect::<Result<_, _>>()?,
+                let load = |key: Key| load(store, shard, &key, &mut holes).map(|loaded| (key, loaded));
+                JobResult::Loaded(keys.into_iter().map(load).collect::<Result<_, _>>()?)
+            }
+            Work::Find { key, id, through } => match find_outcome(store, shard, &key, id) {
+                Ok(found) => {
+                    let found = found.filter(|outcome| outcome.position <= through);
+                    JobResult::Continue(key, Task::Found(id, through, found.map(Box::new)))
+                }
+                Err(error) => {
+                    holes = S::holes_behind(error)?;
+                    JobResult::Continue(key, Task::Unfindable(id))
+                }
+            },
+            Work::History { key, to, after, through, most_bytes } => {
+                let mut stretch =
+                    read_stretch(store, shard, (&key, after + 1..through + 1), most_bytes, &mut holes)?;
+                // A run says that it has every outcome, so it ends before the first that may be lost.
+                let through = stretch.doubtful.first().map_or(stretch.end, |lost| lost.start) - 1;
+                stretch.outcomes.retain(|kept| kept.outcome.position <= through);
+                JobResult::Continue(
+                    key,
+                    Task::HistoryRead(to, Run { after, through, outcomes: stretch.outcomes }),
                 )
             }
-            Work::Find { key, id, through } => {
-                let found =
-                    find_outcome(store, shard, &key, id)?.filter(|outcome| outcome.position <= through);
-                JobResult::Continue(key, Task::Found(id, through, found.map(Box::new)))
-            }
-            Work::History { key, to, after, through, most_bytes } => {
-                let (mut run, mut bytes) = (Run { after, through, outcomes: Vec::new() }, 0);
-                let (first, end) =
-                    (outcome_key(shard, &key, after + 1), outcome_key(shard, &key, through + 1));
-                store.scan(Table::Outcomes, &first..&end, false, &mut |_, value| {
-                    let kept = decode_outcome(value);
-                    bytes += value.len();
-                    if bytes >= most_bytes {
-                        run.through = kept.outcome.position;
-                    }
-                    run.outcomes.push(kept);
-                    stop_if(bytes >= most_bytes)
-                })?;
-                JobResult::Continue(key, Task::HistoryRead(to, run))
-            }
             Work::Scan(scan) => scan
-                .run(store, shard)?
+                .run(store, shard, &mut holes)?
                 .map_or(JobResult::Cancelled, |(to, page)| JobResult::Scanned(to, page)),
+            Work::Repair(work) => JobResult::Repair(Box::new(work.run(store, shard, &mut holes)?)),
             Work::Stage { key, from, through, outcomes } => {
                 store.write(outcomes.iter().flat_map(|kept| outcome_rows(shard, &key, kept)).collect())?;
                 JobResult::Continue(key, Task::Staged(from, through))
@@ -196,12 +253,8 @@ impl Job {
                 JobResult::Erased
             }
         };
-        Ok(Done { shard, result })
+        Ok(Done { shard, result, holes })
     }
-}
-
-fn stop_if(stop: bool) -> ControlFlow<()> {
-    if stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }
 
 pub fn shard_end(shard: ShardId) -> [u8; 4] {

@@ -5,7 +5,6 @@ use trellis_lattice::{Malformed, Object};
 
 use super::checkpoint::Base;
 use super::record::Record;
-use crate::BatchId;
 use crate::host::context::Context;
 use crate::life::tenancy::Presence;
 use crate::object::cache::Evicted;
@@ -14,10 +13,24 @@ use crate::object::visit::Visit;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::stream::Change;
+use crate::{BatchId, wire};
 
 /// No shard lives to count this far, so counting on from one that passes cannot overflow.
 fn plausible(generation: u64) -> Result<u64, Malformed> {
     if generation < 1 << 62 { Ok(generation) } else { Err(Malformed) }
+}
+
+/// Whether the log's records of a shard continue what the store has of it.
+///
+/// A store that is older than its log lacks the records that the log has let go of. Replaying the later ones on it
+/// would give a replica that claims every edit and has only some.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Chain {
+    #[default]
+    Unknown,
+    Whole,
+    /// The store is then taken for an old disk, and the records are salvaged.
+    Broken,
 }
 
 impl Replica {
@@ -42,6 +55,10 @@ impl Replica {
         self.standing.disk = state.disk;
         cx.expiry.corroborate(state.present);
         self.unfolded.extend(state.unfolded);
+        for encoded in state.unsalvaged {
+            self.salvage(cx, &wire::decode(&encoded)?);
+        }
+        self.damage.restore(state.damage)?;
         for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {
             self.holds.insert(offer, true, cx.now());
         }
@@ -73,9 +90,22 @@ impl<O: Object> Shard<O> {
             return Ok(());
         }
         replica.tenancy.presence = Presence::Closed;
-        replica.checkpoints.generation = replica.checkpoints.generation.max(plausible(generation)?);
-        replica.checkpoints.note_write(BatchId(0));
+        let checkpoints = &mut replica.checkpoints;
+        checkpoints.note_write(BatchId(0));
+        if checkpoints.chain != Chain::Whole
+            && !matches!(record, Record::Continues(base) if base == checkpoints.stored)
+        {
+            // A later generation, so that the next start skips these records once there is a checkpoint.
+            checkpoints.generation = checkpoints.generation.max(plausible(generation)? + 1);
+            checkpoints.chain = Chain::Broken;
+            replica.note_forgotten();
+            replica.salvage_record(cx, generation, record);
+            return Ok(());
+        }
+        checkpoints.generation = checkpoints.generation.max(plausible(generation)?);
+        (checkpoints.chain, checkpoints.opened) = (Chain::Whole, Some(checkpoints.generation));
         match record {
+            Record::Continues(_) => {}
             Record::Change(change) => {
                 replica.streams.replayed(change.dot);
                 replica.replay_on(change.key.clone(), Replay::Change(change.to_bytes()));

@@ -15,10 +15,12 @@ use bytes::Bytes;
 use trellis_lattice::{Dot, Key, Object};
 
 use super::record::Record;
+use crate::BatchId;
 use crate::host::context::Context;
 use crate::object::edit_ids::EditId;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
+use crate::order::raft_log::LogEnd;
 use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
 
@@ -30,23 +32,70 @@ pub struct Salvage {
     edits: BTreeMap<Key, VecDeque<Bytes>>,
     /// The objects whose turn has not come.
     unbegun: Vec<Key>,
+    /// Where in the Raft log each term began, as far as the salvaged records show.
+    terms: Vec<LogEnd>,
 }
 
 impl Salvage {
     pub fn is_done(&self) -> bool {
         self.edits.is_empty()
     }
+
+    pub fn to_vec(&self) -> Vec<Bytes> {
+        self.edits.values().flatten().cloned().collect()
+    }
 }
 
 impl Replica {
+    /// This disk has lost records of the shard, or may have.
+    pub fn note_forgotten(&mut self) {
+        self.standing.disk.forgot.get_or_insert_default();
+    }
+
+    /// Takes what it can from a record that cannot be replayed.
+    ///
+    /// Rejoining allows for one forgetful disk. With several, the others may not know of an operation that was decided,
+    /// and would give its turn away again. So holds are kept, and no log that lacks a known commit gets a vote.
+    pub fn salvage_record(&mut self, cx: &Context, generation: u64, record: Record) {
+        match record {
+            Record::Change(change) => self.salvage(cx, &change),
+            _ if generation < self.checkpoints.stored || self.tenancy.is_gone() => {}
+            Record::Hold(offer) if offer.bid.is_some() => _ = self.holds.insert(offer, true, cx.now()),
+            Record::Entries { first, entries } => {
+                let terms = &mut self.checkpoints.salvage.terms;
+                terms.retain(|began| began.index < first);
+                terms.extend(
+                    entries.iter().zip(first..).map(|((term, _), index)| LogEnd { term: *term, index }),
+                );
+                terms.dedup_by_key(|began| began.term);
+            }
+            Record::Hard(hard) => {
+                let began = self.checkpoints.salvage.terms.iter().rfind(|began| began.index <= hard.commit);
+                let committed = began.map(|began| LogEnd { term: began.term, index: hard.commit });
+                self.standing.disk.forgot = self.standing.disk.forgot.max(committed);
+            }
+            _ => {}
+        }
+    }
+
     pub fn salvage(&mut self, cx: &Context, change: &Change) {
         if node_of(change.dot.origin) == cx.settings.node && !self.tenancy.is_gone() {
-            let Salvage { edits, unbegun } = &mut self.checkpoints.salvage;
+            // The log keeps it until a checkpoint does.
+            self.checkpoints.note_write(BatchId(0));
+            let Salvage { edits, unbegun, .. } = &mut self.checkpoints.salvage;
             let edits = edits.entry(change.key.clone()).or_default();
             if edits.is_empty() {
                 unbegun.push(change.key.clone());
             }
-            edits.push_back(change.to_bytes());
+            // Both a checkpoint and the log may have it. An origin's dots rise, so a new one is soon known for new.
+            let same_origin = edits
+                .iter()
+                .rev()
+                .map(|it| Change::from_bytes(it).dot)
+                .filter(|dot| dot.origin == change.dot.origin);
+            if !same_origin.take_while(|dot| dot.number >= change.dot.number).any(|dot| dot == change.dot) {
+                edits.push_back(change.to_bytes());
+            }
         }
     }
 
@@ -55,7 +104,7 @@ impl Replica {
         if self.checkpoints.salvage.unbegun.is_empty() || !caught_up || !cx.can_write() {
             return;
         }
-        let (have, Salvage { edits, unbegun }) = (self.streams.have(), &mut self.checkpoints.salvage);
+        let (have, Salvage { edits, unbegun, .. }) = (self.streams.have(), &mut self.checkpoints.salvage);
         while edits.len().saturating_sub(unbegun.len()) < OBJECTS_AT_ONCE
             && let Some(key) = unbegun.pop()
         {
@@ -72,6 +121,7 @@ impl<O: Object> Visit<'_, O> {
     /// The edits that were acknowledged here, and that the object has yet to get back.
     pub fn unsalvaged(&self) -> impl Iterator<Item = (EditId, Dot)> {
         let edits = self.replica.checkpoints.salvage.edits.get(&self.slot.key).into_iter().flatten();
+        let edits = edits.chain(self.replica.own_unmerged_changes(self.cx, &self.slot.key));
         let changes = edits.map(|encoded| Change::from_bytes(encoded));
         changes.map(|change| (change.id, change.dot)).filter(|(_, dot)| !self.has(*dot))
     }
@@ -88,7 +138,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn advance_salvage(&mut self) {
-        let Some(since) = self.slot.busy().salvaging_since.filter(|_| self.cx.can_write()) else { return };
+        // A provisional object cannot tell which edits it has had.
+        let may_go_on = self.cx.can_write() && !self.replica.damage.is_provisional(&self.slot.key);
+        let Some(since) = self.slot.busy().salvaging_since.filter(|_| may_go_on) else { return };
         let key = self.slot.key.clone();
         let mut edits = self.replica.checkpoints.salvage.edits.remove(&key).unwrap_or_default();
         while edits.front().is_some_and(|encoded| self.rescue(&Change::from_bytes(encoded), since)) {
@@ -112,9 +164,9 @@ impl<O: Object> Visit<'_, O> {
             self.touch();
             self.cx.counters.salvaged_edits += 1;
         } else {
-            // Some peer may yet have what it built on.
+            // Some peer may yet have what it built on, and so may a replaced node that has not handed over.
             let others = self.replica.tenancy.others();
-            if !self.hear_from(others, since).covers(others) {
+            if !self.replica.undrained().is_empty() || !self.hear_from(others, since).covers(others) {
                 return false;
             }
             // A turn that was decided in one round trip may be in no peer's object yet, only among their holds.

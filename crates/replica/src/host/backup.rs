@@ -26,8 +26,12 @@ impl<O: Object> Host<O> {
     }
 
     /// Whether the store has that generation. If not, a checkpoint begins as soon as one can.
+    /// A damaged shard has no generation whole, until a checkpoint has followed its repair.
     pub fn store_through(&mut self, id: ShardId, generation: u64) -> bool {
-        self.with_seated(id, |shard, cx| shard.store_through(cx, generation)) == Some(true)
+        self.with_seated(id, |shard, cx| {
+            let generation = generation.max(shard.replica.checkpoints.repaired_by);
+            shard.store_through(cx, generation) && !shard.replica.damage.exists()
+        }) == Some(true)
     }
 
     fn with_seated<T>(

@@ -15,6 +15,7 @@ pub mod settings;
 pub mod status;
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use trellis_lattice::{Key, Malformed, Object};
@@ -23,11 +24,14 @@ use trellis_mesh::{Clock, Lane, NodeId, Peers};
 use self::context::Context;
 use self::prefetch::{Batch, Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
 use crate::disk::checkpoint::Base;
-use crate::disk::record::Record;
+use crate::disk::job::JobResult;
 use crate::message::Message;
+use crate::repair::RepairResult;
+use crate::repair::scrub::Scrubber;
 use crate::shard::{Shard, Stirred};
 use crate::spread::listing::{Query, Reply};
 use crate::spread::pull::Need;
+use crate::store::{Hole, Store, Table};
 use crate::{
     Action, Answer, BatchId, Done, ObjectStatus, Output, Refusal, Request, Settings, ShardId, Status, Tenant,
     wire,
@@ -57,6 +61,7 @@ pub struct Host<O> {
     malformed: Vec<NodeId>,
     /// The batch by which every shard had been founded.
     founded_by: Option<BatchId>,
+    scrubber: Scrubber,
 }
 
 impl<O: Object> Host<O> {
@@ -75,10 +80,30 @@ impl<O: Object> Host<O> {
             released: None,
             malformed: Vec::new(),
             founded_by: None,
+            scrubber: Scrubber::default(),
         }
     }
 
-    /// Start-up, first: each row of [`Table::Bases`](crate::store::Table), whichever host it is for.
+    /// Start-up, first: takes its shards' bases from the store, and notes what the store has lost of them.
+    pub fn open<S: Store>(&mut self, store: &S) -> Result<Result<(), Malformed>, S::Error> {
+        let mut restored = Ok(());
+        let scanned = store.scan(Table::Bases, &[0; 4][..]..&[0xff; 4][..], false, &mut |_, row| {
+            restored = restored.and(self.restore(row));
+            ControlFlow::Continue(())
+        });
+        let mut holes = scanned.map(|()| Vec::new()).or_else(S::holes_behind)?;
+        holes.extend(store.holes());
+        holes.sort_by(|a, b| a.keys.start.cmp(&b.keys.start));
+        let shard_of = |hole: &Hole| hole.keys.start.first_chunk().map(|id| ShardId(u32::from_be_bytes(*id)));
+        for holes in holes.chunk_by(|a, b| shard_of(a) == shard_of(b)) {
+            if let Some(id) = shard_of(&holes[0]).filter(|id| self.create(*id)) {
+                self.with(id, |shard, cx| shard.note_holes(cx, holes.to_vec()));
+            }
+        }
+        Ok(restored)
+    }
+
+    /// Takes one row of [`Table::Bases`], whichever host it is for.
     pub fn restore(&mut self, row: &[u8]) -> Result<(), Malformed> {
         let base: Base = wire::decode(row)?;
         self.cx.expiry.restore(base.horizon);
@@ -100,10 +125,14 @@ impl<O: Object> Host<O> {
 
     /// In place of `replay`, for the batches that follow damage in the log.
     pub fn salvage(&mut self, batch: &[u8]) {
+        if batch.is_empty() {
+            // The place of the damage, which may have held records of any shard.
+            self.shards.iter_mut().flatten().for_each(|shard| shard.replica.note_forgotten());
+        }
         for (id, piece) in wire::split(batch).flatten() {
-            if let Ok((_, Record::Change(change))) = wire::decode::<(u64, _)>(wire::body(piece)) {
+            if let Ok((generation, record)) = wire::decode(wire::body(piece)) {
                 self.create(id);
-                self.with(id, |shard, cx| shard.replica.salvage(cx, &change));
+                self.with(id, |shard, cx| shard.replica.salvage_record(cx, generation, record));
             }
         }
     }
@@ -157,6 +186,13 @@ impl<O: Object> Host<O> {
     pub fn vouch(&mut self) {
         for at in 0..self.shards.len() {
             self.with_index(at, |shard, cx| shard.replica.vouch(cx));
+        }
+    }
+
+    /// An operator gives up what is damaged here and has no copy left anywhere.
+    pub fn accept_loss(&mut self) {
+        for at in 0..self.shards.len() {
+            self.with_index(at, |shard, cx| shard.replica.accept_loss(cx));
         }
     }
 
@@ -249,7 +285,15 @@ impl<O: Object> Host<O> {
     }
 
     pub fn finished(&mut self, done: Done) {
-        self.with(done.shard, |shard, cx| shard.finished(cx, done.result));
+        if let JobResult::Repair(result) = &done.result
+            && let RepairResult::Scrubbed(scrubbed) = &**result
+        {
+            self.scrubber.note_read(&self.cx, scrubbed.bytes);
+        }
+        self.with(done.shard, |shard, cx| {
+            shard.note_holes(cx, done.holes);
+            shard.finished(cx, done.result);
+        });
     }
 
     /// Starts or stops reporting an object's changes in [`Output::changed`].
@@ -417,6 +461,8 @@ impl<O: Object> Host<O> {
         let news = std::mem::take(&mut self.has_news);
         self.probe_lanes();
         self.count_pinned();
+        let open = self.shards.iter().flatten().filter(|shard| shard.replica.is_open());
+        self.scrubber.tick(&mut self.cx, open.map(|shard| shard.replica.id));
         let over_budget = self.cx.cached_bytes > self.cx.room_for_objects();
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
         let mut due = Vec::new();

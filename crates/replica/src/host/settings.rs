@@ -67,6 +67,11 @@ pub struct Limits {
     pub history_bytes: usize,
     /// The least and the most objects that a catch-up has in flight.
     pub bulk_window: (usize, usize),
+    /// The least time between the scrubs of two shards, and what all of a node's hosts may read for them.
+    pub scrub_pause: Duration,
+    pub scrub_bytes_per_second: u64,
+    /// Objects that are compared with a peer after each scrub of their shard.
+    pub compared_objects: usize,
     /// A lane that carries less than this is not probed.
     pub bytes_between_probes: usize,
     /// How long an edit's id is remembered.
@@ -100,6 +105,9 @@ impl Default for Limits {
             listed_objects: 32_768,
             history_bytes: 1 << 20,
             bulk_window: (256, 4096),
+            scrub_pause: Duration::from_secs(1),
+            scrub_bytes_per_second: 4 << 20,
+            compared_objects: 8192,
             bytes_between_probes: 4096,
             edit_id_life: Duration::from_secs(65),
             salvage_timeout: Duration::from_secs(600),
@@ -134,6 +142,7 @@ impl Limits {
             listed_objects: 4,
             history_bytes: 1500,
             bulk_window: (1, 2),
+            compared_objects: 3,
             bytes_between_probes: 100,
             ..Self::default()
         }

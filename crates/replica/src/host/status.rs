@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use trellis_lattice::Origin;
 
-use crate::{Seat, Seats, ShardId};
+use crate::{DamageStatus, Seat, Seats, ShardId};
 
 macro_rules! counters {
     ($(#[doc = $help:literal] $name:ident,)*) => {
@@ -121,6 +121,20 @@ counters! {
     evictions,
     /// Searches of the store for an outcome.
     outcome_lookups,
+    /// Times that the scrub has been through all of a host's shards.
+    scrub_passes,
+    /// Stretches of the store that were found lost, beyond what parity could mend.
+    holes_found,
+    /// Those that hide nothing any more.
+    holes_repaired,
+    /// Objects that were lost or incomplete here, and were made whole from the peers.
+    objects_repaired,
+    /// Objects whose summaries were sent to a peer, to be compared.
+    objects_compared,
+    /// Objects and outcomes that a comparison showed to be missing or wrong here, with no damage to explain it.
+    differences_repaired,
+    /// Objects of which a peer had other contents, with the same edits or turns.
+    contradictions_found,
     /// Checkpoints of one shard.
     checkpoints,
     /// Objects written by checkpoints.
@@ -129,7 +143,8 @@ counters! {
 
 impl Counters {
     /// The names of those that no crash, cut or delay moves: only a defect does, or a peer that lies.
-    pub const ALARMS: [&str; 2] = ["messages_rejected", "entries_out_of_turn"];
+    pub const ALARMS: [&str; 4] =
+        ["messages_rejected", "entries_out_of_turn", "differences_repaired", "contradictions_found"];
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -181,6 +196,9 @@ pub struct ShardStatus {
     /// Objects that wait to be folded or to retire origins, and the seats that hold that back.
     pub unfolded: usize,
     pub collection_waits_for: Seats,
+    pub damage: DamageStatus,
+    /// Its log was damaged, or its store is older than its log, and it has not yet made up for that.
+    pub has_forgotten: bool,
     /// Holds, parked tasks and objects on which something waits. Zero when all is quiet.
     pub pending: usize,
 }

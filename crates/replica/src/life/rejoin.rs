@@ -55,6 +55,8 @@ pub struct DiskState {
     pub founded: bool,
     /// It has had every object. Until then, one that it lacks may be anything but empty.
     pub filled: bool,
+    /// It is known to have lost records, and has not yet made up for them. They had this entry as committed.
+    pub forgot: Option<LogEnd>,
 }
 
 #[derive(Default)]
@@ -170,12 +172,13 @@ impl Replica {
         self.learn_lives(cx, lives);
         let Some(me) = self.tenancy.seat.filter(|_| self.standing.announced) else { return };
         let is_inheriting = self.may_yet_inherit(cx, me);
+        let forgotten = self.standing.disk.forgot.unwrap_or_default();
         let answer = Rejoined {
             lives: self.lives.all().to_vec(),
             founded: self.standing.disk.founded || self.is_rejoined() || self.is_founder(cx),
             term: self.group.term(),
-            log: if is_inheriting { self.promised_log() } else { self.own_log() },
-            promised: self.promised_log(),
+            log: if is_inheriting { self.promised_log() } else { self.own_log() }.max(forgotten),
+            promised: self.promised_log().max(forgotten),
             is_blank: !self.standing.disk.founded,
             founder: self.is_founder(cx),
             present: cx.expiry.present(),
@@ -253,6 +256,7 @@ impl Replica {
 
     /// Rejoins, bound by what the seat may have promised before. A life that has already can only lower its bar.
     pub(super) fn take_up_promises(&mut self, cx: &mut Context, term: u64, bar: LogEnd, holds: Vec<Offer>) {
+        let bar = bar.max(self.standing.disk.forgot.unwrap_or_default());
         if self.is_rejoined() {
             self.standing.bar = self.standing.bar.map(|earlier| earlier.min(bar));
             return;
@@ -284,6 +288,7 @@ impl Replica {
             || self.group.log().end().index > 0
             || answers().any(|it| it.founded || it.log.index > 0)
             || founders >= self.majority()
+            || self.damage.is_accepted()
     }
 
     /// The offers that an earlier life may have held, by the same answers as the bar. None if it takes one more.
@@ -322,11 +327,21 @@ impl Replica {
     /// An operator's word that the disk has forgotten nothing stands in for the peers' answers. It says
     /// nothing of a seat in which this disk has never been a full member, such as one that it has just been given.
     pub fn vouch(&mut self, cx: &mut Context) {
-        if self.standing.announced && self.standing.disk.founded {
+        if self.standing.announced && self.standing.disk.founded && self.standing.disk.forgot.is_none() {
             self.standing.bar = None;
             if !self.is_rejoined() {
                 self.rejoin(cx, 0);
             }
+        }
+    }
+
+    /// On an operator's word that the committed entries which this disk has lost are on no other either.
+    /// It rejoins as a new life, since the answers that it has may speak of those entries.
+    pub fn give_up_lost_entries(&mut self, cx: &mut Context) {
+        if self.standing.bar.is_some() && self.group.leader().is_none() {
+            let forgot = self.standing.disk.forgot.map(|_| LogEnd::default());
+            self.set_disk_state(cx, DiskState { forgot, ..self.standing.disk });
+            self.begin_life(cx, self.tenancy.seat);
         }
     }
 
@@ -338,8 +353,16 @@ impl Replica {
         let met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
         let alone = in_reach.is_empty() && !self.tenancy.others().is_empty();
         *verified |= !alone && targets.iter().all(|(seat, target)| met(target) || !in_reach.has(*seat));
-        let (DiskState { founded, filled }, has_log) = (self.standing.disk, self.standing.bar.is_none());
+        let (DiskState { founded, filled, forgot }, has_log) =
+            (self.standing.disk, self.standing.bar.is_none());
         let has_objects = self.standing.verified && self.follows_streams();
-        self.set_disk_state(cx, DiskState { founded: founded || has_log, filled: filled || has_objects });
+        self.set_disk_state(
+            cx,
+            DiskState {
+                founded: founded || has_log,
+                filled: filled || has_objects,
+                forgot: forgot.filter(|_| !has_log),
+            },
+        );
     }
 }

@@ -166,7 +166,7 @@ impl Replica {
             None => self.set_disk_state(cx, DiskState::default()),
             Some(seat) if is_new && self.lives.of(seat).since != since => {
                 let filled = self.sources.has_copy && self.follows_streams();
-                self.set_disk_state(cx, DiskState { founded: false, filled });
+                self.set_disk_state(cx, DiskState { founded: false, filled, forgot: None });
             }
             Some(_) => {}
         }
@@ -244,6 +244,7 @@ impl Replica {
         };
         self.tenancy.seat.is_none()
             && self.strays.len() == 0
+            && !self.damage.withholds_progress(self.id)
             && !self.checkpoints.is_salvaging()
             && self.tenancy.seats().iter().filter(has_all).count() >= self.majority()
     }

@@ -77,6 +77,10 @@ impl<O: Object> Cache<O> {
         self.slots.len()
     }
 
+    pub fn loading(&self) -> impl Iterator<Item = &Key> {
+        self.parked.keys()
+    }
+
     pub fn pending(&self) -> usize {
         self.parked.len() + self.lists.busy.len()
     }

@@ -110,6 +110,8 @@ pub struct Lookups {
 
 enum Lookup {
     Searching,
+    /// The store may have lost it. Nothing is known until that is repaired, so it is asked again from this time.
+    Unfindable(Duration),
     Found(Box<Outcome>),
     AbsentThrough(u64),
 }
@@ -137,6 +139,13 @@ pub enum Recorded {
 }
 
 impl<O: Object> Visit<'_, O> {
+    pub fn note_unfindable(&mut self, id: RequestId) {
+        const SEARCH_AGAIN: Duration = Duration::from_millis(200);
+        if let Some(lookup) = self.slot.busy().lookups.by_id.get_mut(&id) {
+            *lookup = Lookup::Unfindable(self.cx.now() + SEARCH_AGAIN);
+        }
+    }
+
     /// Whether an operation was taken under this id, up to the object's present position.
     pub fn recorded(&mut self, id: RequestId) -> Recorded {
         if let Some(outcome) = self.slot.history.find_recent(id) {
@@ -151,7 +160,8 @@ impl<O: Object> Visit<'_, O> {
             Some(Lookup::Searching) => return Recorded::NotKnownYet,
             Some(Lookup::Found(outcome)) => return Recorded::Yes(Outcome::clone(outcome)),
             Some(Lookup::AbsentThrough(searched)) if *searched >= through => return Recorded::No,
-            Some(Lookup::AbsentThrough(_)) => {}
+            Some(Lookup::Unfindable(next)) if self.cx.now() < *next => return Recorded::NotKnownYet,
+            Some(Lookup::AbsentThrough(_) | Lookup::Unfindable(_)) => {}
             None => lookups.begun.push_back((self.cx.now(), id)),
         }
         lookups.by_id.insert(id, Lookup::Searching);

@@ -53,7 +53,17 @@ impl<O: Object> Slot<O> {
 
     /// Adds dots and baselines that the object has merged, and lets go of those that the shard now remembers.
     pub fn remember(&mut self, replica: &Replica, dots: &Seen, baselines: &[BaselineId]) {
-        let old = self.unspoken.take().unwrap_or_default();
+        let mut old = self.unspoken.take().unwrap_or_default();
+        if replica.damage.is_provisional(&self.key) {
+            // The shard's `have` does not hold for it, so it must remember all by itself.
+            let baselines = std::mem::take(&mut old.baselines).into_iter().chain(baselines.iter().copied());
+            baselines
+                .filter_map(|id| replica.baselines.get(id))
+                .chain([dots])
+                .for_each(|it| _ = old.dots.join(it));
+            old.dots.retain(|dot| dot.is_edit() && !self.seen().has(dot));
+            return self.unspoken = (!old.dots.is_empty()).then_some(old);
+        }
         let is_unspoken = |dot: &Dot| {
             dot.is_edit() && !self.seen().has(*dot) && dot.number > replica.merged_everywhere(dot.origin)
         };
@@ -86,7 +96,18 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn has(&self, dot: Dot) -> bool {
         self.has_merged(dot)
-            || self.slot.has_retired() && dot.number <= self.replica.merged_everywhere(dot.origin)
+            || self.slot.has_retired()
+                && dot.number <= self.replica.merged_everywhere(dot.origin)
+                && !self.replica.damage.is_provisional(&self.slot.key)
+    }
+
+    /// The shard's `have`, unless the object has lost some of that.
+    fn merged_with_shard(&self) -> Seen {
+        if self.replica.damage.is_provisional(&self.slot.key) {
+            Seen::default()
+        } else {
+            self.replica.all_merged_everywhere()
+        }
     }
 
     pub fn has_all(&self, seen: &Seen) -> bool {
@@ -102,7 +123,7 @@ impl<O: Object> Visit<'_, O> {
         if !self.slot.has_retired() {
             return Seen::default();
         }
-        let mut retired = self.replica.all_merged_everywhere();
+        let mut retired = self.merged_with_shard();
         self.unspoken().for_each(|dots| _ = retired.join(dots));
         retired
     }
@@ -112,7 +133,7 @@ impl<O: Object> Visit<'_, O> {
         if !self.slot.has_retired() {
             return Unspoken::default();
         }
-        let (have, most) = (self.replica.all_merged_everywhere(), self.cx.settings.limits.spelled_origins);
+        let (have, most) = (self.merged_with_shard(), self.cx.settings.limits.spelled_origins);
         let (baseline, dots) = self.replica.baselines.abbreviate(have, most);
         let mut retired = Unspoken { dots, baselines: baseline.into_iter().collect() };
         if let Some(unspoken) = &self.slot.unspoken {

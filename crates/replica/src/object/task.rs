@@ -9,6 +9,8 @@ use crate::host::context::REQUEST_LIFE;
 use crate::message::Confirmed;
 use crate::order::entry::Entry;
 use crate::order::offer::{Offer, Report, Verdict};
+use crate::repair::object::Testimony;
+use crate::repair::{Case, Coverage};
 use crate::spread::fetch::{Fetch, Fetched};
 use crate::spread::history::Run;
 use crate::spread::survey::Question;
@@ -49,6 +51,15 @@ pub enum Task {
     Fold,
     /// The store was searched for an id, up to a position.
     Found(RequestId, u64, Option<Box<Outcome>>),
+    /// The search met a hole.
+    Unfindable(RequestId),
+
+    /// It is provisional, and may be due to ask the peers again.
+    Repair,
+    /// Its name lies in a hole.
+    Examine,
+    Testify(NodeId, Option<Case>, Coverage),
+    Testimony(NodeId, Option<Case>, Box<Testimony>),
 
     Replay(Replay),
     /// It has edits of this node's behind damage in the log.

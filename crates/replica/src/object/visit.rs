@@ -19,7 +19,11 @@ pub struct Visit<'a, O> {
 }
 
 impl<O: Object> Visit<'_, O> {
-    pub fn run(&mut self, task: Task) {
+    pub fn run(&mut self, mut task: Task) {
+        if self.replica.damage.is_provisional(&self.slot.key) {
+            let Some(screened) = self.screen(task) else { return };
+            task = screened;
+        }
         if matches!(task, Task::Request(..) | Task::Offer(_) | Task::Serve(..)) {
             self.begin_salvage();
         }
@@ -31,7 +35,10 @@ impl<O: Object> Visit<'_, O> {
             Task::Survey(from, question) => self.on_survey(from, question),
             Task::Serve(to, fetch) => self.serve(to, fetch, None),
             Task::HistoryRead(to, run) => self.on_history_read(to, run),
-            Task::Fetched { from, fetched, salvaging } => self.on_fetched(from, fetched, salvaging),
+            Task::Fetched { from, fetched, salvaging } => {
+                self.on_fetched(from, fetched, salvaging);
+                self.advance_repair();
+            }
             Task::Staged(from, through) => self.on_staged(from, through),
             Task::Pull(id) => self.pull(id),
             Task::Seek(frontier) if self.covers(&frontier) => {}
@@ -46,6 +53,12 @@ impl<O: Object> Visit<'_, O> {
             Task::Recover(term, offers) => self.recover(term, offers),
             Task::Fold => self.start_fold(),
             Task::Found(id, through, outcome) => self.slot.busy().lookups.found(id, through, outcome),
+            Task::Unfindable(id) => self.note_unfindable(id),
+
+            Task::Repair => self.advance_repair(),
+            Task::Examine => self.examine(),
+            Task::Testify(to, case, coverage) => self.testify(to, case, coverage),
+            Task::Testimony(from, case, testimony) => self.on_testimony(from, case, testimony),
 
             Task::Replay(replay) => self.replay(replay),
             Task::Salvage => self.begin_salvage(),

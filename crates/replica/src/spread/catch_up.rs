@@ -207,15 +207,25 @@ impl Replica {
         let (now, snapshot) = (cx.now(), self.group.awaited_snapshot());
         let arriving = self.tenancy.is_successor(cx.settings.node) && !self.sources.has_copy;
         let wants_edits = self.tenancy.seat.is_some() || self.tenancy.is_successor(cx.settings.node);
-        let mut useful = Vec::new();
+        let (mut useful, mut damaged) = (Vec::new(), Vec::new());
         for source in self.sources.known.iter_mut().filter(|source| wants_edits && cx.reaches(source.node)) {
             source.ahead.take_if(|(had, _)| had.iter().all(|dot| self.streams.is_coming(dot, now)));
-            if source.ahead.as_ref().is_some_and(|(_, at)| now > *at + GRACE)
+            let is_ahead = source.ahead.as_ref().filter(|(_, at)| now > *at + GRACE);
+            if source.progress.damaged {
+                let is_here = |dot| {
+                    self.streams.is_coming(dot, now) || source.drained.as_ref().is_some_and(|it| it.has(dot))
+                };
+                damaged.extend(is_ahead.filter(|(had, _)| !had.iter().all(is_here)).map(|_| source.node));
+            } else if is_ahead.is_some()
                 || snapshot.is_some_and(|index| source.progress.copied >= index)
                 || arriving && source.progress.rejoined
             {
                 useful.push(source.node);
             }
+        }
+        // No catch-up from a damaged peer is conclusive, so it is asked only for what no other has.
+        if useful.is_empty() {
+            useful = damaged;
         }
         useful.retain(|node| !self.has_better_source(cx, *node));
         useful.sort_unstable_by_key(|node| (cx.health(*node), *node));
@@ -227,8 +237,20 @@ impl Replica {
         let is_well = |node| cx.health(node) == Health::Well;
         let snapshot = self.group.awaited_snapshot().filter(|_| !is_well(node));
         snapshot.is_some_and(|index| {
-            self.sources.known.iter().any(|it| is_well(it.node) && it.progress.copied >= index)
+            self.sources
+                .known
+                .iter()
+                .any(|it| is_well(it.node) && !it.progress.damaged && it.progress.copied >= index)
         })
+    }
+
+    /// Objects that were ticked off, outcomes that were stored ahead and pages that were listed may be among what
+    /// the disk has lost.
+    pub fn forget_transfers(&mut self, cx: &mut Context) {
+        self.break_off_catch_up(cx);
+        (self.catch_up.paused, self.catch_up.rest) = (None, None);
+        self.stored_ahead = Default::default();
+        self.listings.clear();
     }
 
     fn pause_catch_up(&mut self) {
@@ -288,6 +310,13 @@ impl Replica {
         let Some(reached) = pull.reached() else {
             return self.catch_up.ended_ranges.push((pull.goal().keys.clone(), true));
         };
+        if !pull.is_conclusive() {
+            // What it brought is ahead of the streams, and is passed on as such.
+            if let Some(source) = self.sources.known.iter_mut().find(|source| source.node == pull.source()) {
+                source.drained = pull.target().map(|to| to.have.clone());
+            }
+            return;
+        }
         self.write(cx, &Record::CaughtUp(reached.clone()));
         self.caught_up(&reached);
         // If an earlier source was behind this one, the keys that came from there need another round.

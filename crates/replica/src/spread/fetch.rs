@@ -58,6 +58,8 @@ pub struct Fetched {
     pub index: u64,
     pub horizon: u64,
     pub ids: Vec<EditId>,
+    /// The sender has lost the object, so it may have had more than this.
+    pub is_partial: bool,
     pub body: Body,
 }
 
@@ -153,6 +155,10 @@ impl<O: Object> Visit<'_, O> {
     /// `stored` is what the store has been read for, if it has.
     pub fn serve(&mut self, to: NodeId, fetch: Box<Fetch>, stored: Option<Run>) {
         let is_ahead = self.slot.head.turn > fetch.frontier.turn;
+        let would_retire = self.slot.seen().retirements() > fetch.frontier.seen.retirements();
+        if would_retire && self.replica.cannot_share(&self.slot.key, self.slot.seen()) {
+            return;
+        }
         let has_news = is_ahead || !fetch.frontier.seen.covers(self.slot.seen());
         if has_news && self.is_still_sending(to, fetch.lane) {
             return;
@@ -188,6 +194,7 @@ impl<O: Object> Visit<'_, O> {
             index: slot.head.index,
             horizon: self.cx.expiry.horizon(),
             ids: slot.ids.newest(self.cx, if fetch.echo.bulk { usize::MAX } else { IDS_IN_HASTE }, u32::MAX),
+            is_partial: self.replica.is_unusable(&slot.key),
             body,
         };
         let salvaging = self.awaits_salvage();
@@ -216,6 +223,14 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn on_fetched(&mut self, from: NodeId, fetched: Box<Fetched>, salvaging: bool) {
         let (echo, server) = (fetched.echo, fetched.server);
+        // It could bring back dots that are retired here, and a provisional object would not know them.
+        let is_older = fetched.seen.retirements() < self.slot.seen().retirements();
+        if is_older
+            && !matches!(fetched.body, Body::Nothing)
+            && self.replica.damage.is_provisional(&self.slot.key)
+        {
+            return;
+        }
         if let Body::Outcomes(run) = fetched.body {
             return self.store_history(from, run);
         }
@@ -227,7 +242,9 @@ impl<O: Object> Visit<'_, O> {
             return self.ask_again_at_once(from);
         }
         let Ok(changed) = self.merge_fetched(&fetched) else { return };
-        if let Some(seat) = self.replica.tenancy.seat_of(from).filter(|_| self.slot.busy.is_some()) {
+        if let Some(seat) =
+            self.replica.tenancy.seat_of(from).filter(|_| self.slot.busy.is_some() && !fetched.is_partial)
+        {
             let fetching = &mut self.slot.busy().fetching;
             if fetching.answered[seat.index()] < Some(echo.sent) {
                 fetching.answered[seat.index()] = Some(echo.sent);

@@ -116,7 +116,10 @@ impl<O: Object> Visit<'_, O> {
         let reads = &mut self.slot.busy().history_jobs.reads;
         if let Some(at) = reads.iter().position(|(peer, _)| *peer == to) {
             let (_, fetch) = reads.swap_remove(at);
-            self.serve(to, fetch, Some(run));
+            // An empty run means that the first outcome may be lost. The peer must wait, or ask another.
+            if run.through > run.after {
+                self.serve(to, fetch, Some(run));
+            }
         }
     }
 

@@ -23,7 +23,7 @@ use crate::message::Message;
 use crate::object::slot::{Head, decode_row};
 use crate::replica::Replica;
 use crate::shard::Shard;
-use crate::store::{Store, Table};
+use crate::store::{Hole, Store, Table};
 use crate::{Frontier, Limits, ShardId, wire};
 
 /// How far every object of a shard has come: it has these edits, and the Raft entries up to this index.
@@ -135,6 +135,8 @@ pub struct Heading {
     /// What a replica has once it covers every object of every page.
     pub to: Mark,
     pub last_pass: Pass,
+    /// If not, the lister's disk is damaged. Its objects are worth having, but some may be missing.
+    pub is_conclusive: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -172,6 +174,7 @@ struct Listing {
     /// Scans hold it weakly, so that those of an ended listing are skipped.
     selection: Arc<Selection>,
     last_pass: Pass,
+    is_conclusive: bool,
     /// By key.
     in_memory: Vec<Summary>,
     is_scanning: bool,
@@ -205,8 +208,11 @@ impl Listing {
             bytes += wire::size(summary);
             objects.push(summary.clone());
         }
-        let heading =
-            (from.key == start).then(|| Heading { to: self.selection.to.clone(), last_pass: self.last_pass });
+        let heading = (from.key == start).then(|| Heading {
+            to: self.selection.to.clone(),
+            last_pass: self.last_pass,
+            is_conclusive: self.is_conclusive,
+        });
         let next = match rest.first() {
             Some(next) => Some(Cursor { pass: Pass::Memory, key: next.key.as_bytes().to_vec() }),
             None => (self.last_pass == Pass::Store).then_some(Cursor { pass: Pass::Store, key: start }),
@@ -227,26 +233,34 @@ pub struct Scan {
 
 impl Scan {
     /// Whom the page is for, and the page. None if nobody waits for it any more.
-    pub fn run<S: Store>(self, store: &S, shard: ShardId) -> Result<Option<(NodeId, Page)>, S::Error> {
+    pub fn run<S: Store>(
+        self,
+        store: &S,
+        shard: ShardId,
+        holes: &mut Vec<Hole>,
+    ) -> Result<Option<(NodeId, Page)>, S::Error> {
         let Some(selection) = self.selection.upgrade() else { return Ok(None) };
         let end = selection.scope.keys.end.as_ref();
         let end = end.map_or_else(|| shard_end(shard).to_vec(), |end| object_key(shard, end));
         let (mut objects, mut next, mut listed, mut read) = (Vec::new(), None, 0, 0);
-        store.scan(Table::Objects, &object_key(shard, &self.from_key)..&end, false, &mut |key, row| {
-            let key = &key[size_of::<ShardId>()..];
-            if listed >= self.listing_bytes || read >= self.scan_bytes {
-                next = Some(Cursor { pass: Pass::Store, key: key.to_vec() });
-                return ControlFlow::Break(());
-            }
-            read += row.len();
-            let ((head, seen), _) = decode_row(row).expect("the store returns what was written to it");
-            if let Some(key) = Key::from_bytes(key).filter(|_| selection.includes(&seen, head.index)) {
-                let summary = Summary::new(key, &head, seen, false);
-                listed += wire::size(&summary);
-                objects.push(summary);
-            }
-            ControlFlow::Continue(())
-        })?;
+        let scanned =
+            store.scan(Table::Objects, &object_key(shard, &self.from_key)..&end, false, &mut |key, row| {
+                let key = &key[size_of::<ShardId>()..];
+                if listed >= self.listing_bytes || read >= self.scan_bytes {
+                    next = Some(Cursor { pass: Pass::Store, key: key.to_vec() });
+                    return ControlFlow::Break(());
+                }
+                read += row.len();
+                let ((head, seen), _) = decode_row(row).expect("the store returns what was written to it");
+                if let Some(key) = Key::from_bytes(key).filter(|_| selection.includes(&seen, head.index)) {
+                    let summary = Summary::new(key, &head, seen, false);
+                    listed += wire::size(&summary);
+                    objects.push(summary);
+                }
+                ControlFlow::Continue(())
+            });
+        // A hole that is new ends the listing. One that was known is why its heading promises nothing.
+        holes.extend(scanned.map(|()| Vec::new()).or_else(S::holes_behind)?);
         let from = Cursor { pass: Pass::Store, key: self.from_key };
         Ok(Some((self.to, Page { listing: self.listing, heading: None, from, next, objects })))
     }
@@ -255,6 +269,7 @@ impl Scan {
 impl Replica {
     /// A scan that ran while the shard was being erased has found only a part of it. Its listing is gone by then.
     pub fn on_scanned(&mut self, cx: &mut Context, to: NodeId, mut page: Page) {
+        page.objects.retain(|it| !self.cannot_share(&it.key, &it.frontier.seen));
         let Some(listing) = self.listings.0.get_mut(&to).filter(|it| it.id == page.listing) else { return };
         listing.is_scanning = false;
         page.objects
@@ -324,6 +339,7 @@ impl<O: Object> Shard<O> {
                 Summary::new(slot.key.clone(), &slot.head, slot.seen().clone(), slot.ids.is_fresh(cx))
             })
             .collect();
+        in_memory.retain(|it| !replica.cannot_share(&it.key, &it.frontier.seen));
         in_memory.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         let only_in_store = [&self.cache.evicted, &replica.checkpoints.restored];
         let needs_store = only_in_store.iter().any(|all| selection.includes(&all.seen, all.index));
@@ -332,6 +348,7 @@ impl<O: Object> Shard<O> {
             id: ListingId { server: replica.origin, number: cx.rng.random() },
             selection: Arc::new(selection),
             last_pass: if needs_store { Pass::Store } else { Pass::Memory },
+            is_conclusive: !replica.damage.withholds_progress(replica.id),
             in_memory,
             is_scanning: false,
             wanted_at: cx.now(),

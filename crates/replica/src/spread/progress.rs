@@ -31,6 +31,8 @@ pub struct Progress {
     pub rejoined: bool,
     /// It began with an empty disk, and has yet to get every object.
     pub refilling: bool,
+    /// Its disk has lost rows, so some object may lack what `have` and `copied` say.
+    pub damaged: bool,
     pub wants_reply: bool,
 }
 
@@ -44,6 +46,8 @@ pub struct Source {
     pub ahead: Option<(Seen, Duration)>,
     /// Where its stream was last asked to go on from.
     pub asked_from: Option<Dot>,
+    /// It was damaged, and all that it could give of this has been fetched.
+    pub drained: Option<Seen>,
 }
 
 #[derive(Default)]
@@ -86,6 +90,7 @@ impl Replica {
             seated: self.tenancy.seat.is_some(),
             rejoined: self.is_rejoined(),
             refilling: self.is_refilling(),
+            damaged: self.damage.withholds_progress(self.id),
             wants_reply: false,
         }
     }
@@ -100,6 +105,7 @@ impl Replica {
                 !mine.seated || counts && (theirs.copied, theirs.lives) == (mine.copied, mine.lives)
             };
             theirs.have == mine.have
+                && !theirs.damaged
                 && self
                     .tenancy
                     .seat_of(node)
@@ -184,10 +190,19 @@ impl Replica {
         let earlier = earlier.map(|at| self.sources.known.swap_remove(at));
         let owed_reply = progress.wants_reply || earlier.as_ref().is_some_and(|source| source.owed_reply);
         let asked_from = earlier.as_ref().and_then(|source| source.asked_from);
+        let drained = earlier.as_ref().and_then(|source| source.drained.clone()).filter(|_| progress.damaged);
         let still_ahead =
             earlier.and_then(|source| source.ahead).filter(|(had, _)| progress.have.covers(had));
         let ahead = still_ahead.or_else(|| Some((progress.have.clone(), cx.now())));
-        self.sources.known.push(Source { node, progress, heard: cx.now(), owed_reply, ahead, asked_from });
+        self.sources.known.push(Source {
+            node,
+            progress,
+            heard: cx.now(),
+            owed_reply,
+            ahead,
+            asked_from,
+            drained,
+        });
     }
 
     /// How many edits the furthest peer in reach has that are lacking here.

@@ -240,12 +240,21 @@ impl Pull {
     /// What the objects have that lie before everything that is still to do. For a finished one, that is all of them.
     pub fn reached(&self) -> Option<Mark> {
         let (Kind::Changes(earlier), Some(to)) = (&self.goal.kind, self.target()) else { return None };
+        if !self.is_conclusive() {
+            return Some(Mark::default());
+        }
         Some(earlier.as_ref().map_or_else(|| to.clone(), |earlier| earlier.meet(to)))
+    }
+
+    pub fn is_conclusive(&self) -> bool {
+        self.listing.as_ref().is_some_and(|(_, heading)| heading.is_conclusive)
     }
 
     /// What another source would have to add. The keys before the first unfinished one are not listed again.
     pub fn rest(&self) -> Goal {
-        let Some((_, heading)) = &self.listing else { return self.goal.clone() };
+        let Some((_, heading)) = self.listing.as_ref().filter(|_| self.is_conclusive()) else {
+            return self.goal.clone();
+        };
         let unlisted = self.next_page.as_ref().map(|next| match next.pass == heading.last_pass {
             true => &next.key[..],
             false => &self.goal.keys.start[..],
@@ -279,7 +288,11 @@ mod tests {
     fn page(from: Cursor, names: &[&str], next: Option<Cursor>) -> Page {
         let summary =
             |name| Summary { key: key(name), frontier: Frontier::default(), index: 0, fresh_ids: false };
-        let heading = Some(Heading { to: Mark { index: 9, ..Mark::default() }, last_pass: Pass::Store });
+        let heading = Some(Heading {
+            to: Mark { index: 9, ..Mark::default() },
+            last_pass: Pass::Store,
+            is_conclusive: true,
+        });
         Page { listing: LISTING, heading, from, next, objects: names.iter().copied().map(summary).collect() }
     }
 

@@ -122,7 +122,7 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::NotAllHeard => ErrorCode::NotAllHeard,
         Refusal::SessionUnreachable => ErrorCode::SessionUnreachable,
         Refusal::SessionLost => ErrorCode::SessionLost,
-        Refusal::Behind => ErrorCode::Behind,
+        Refusal::Behind | Refusal::Damaged => ErrorCode::Behind,
         Refusal::DiskFull => ErrorCode::DiskFull,
     }
 }

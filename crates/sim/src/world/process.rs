@@ -1,14 +1,12 @@
 //! One life of one node: the real hosts, mesh, log and store, wired together as the node's shell wires them.
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
 use trellis_lattice::{AnyObject, Malformed};
 use trellis_map::ClusterMap;
 use trellis_mesh::{Condition, Mesh, NodeId, Now, Region};
-use trellis_replica::store::{Store, Table};
 use trellis_replica::{BatchId, Done, Host, Job, Output, Request, Settings, ShardStatus};
 use trellis_storage::{
     Log, LogError, LogOptions, ObjectStore, Reading, Recovery, SharedSimulatedDisk, SimulatedDisk,
@@ -86,14 +84,8 @@ impl Process {
         let mut hosts: Vec<_> =
             (0..shape.hosts).map(settings).map(|it| Host::new(it, mesh.clock(now))).collect();
         let store = store::open(store, shape, dice).map_err(store_failed)?;
-        let mut bases = Vec::new();
-        let scanned = store.scan(Table::Bases, &[0; 4][..]..&[0xff; 4][..], false, &mut |_, base| {
-            bases.push(base.to_vec());
-            ControlFlow::Continue(())
-        });
-        scanned.map_err(store_failed)?;
-        for row in bases {
-            hosts.iter_mut().try_for_each(|host| host.restore(&row)).map_err(unreadable("base row"))?;
+        for host in &mut hosts {
+            host.open(&store).map_err(store_failed)?.map_err(unreadable("base row"))?;
         }
         let mut replayed = Ok(());
         let mut read = |how: Reading, batch: &[u8]| {

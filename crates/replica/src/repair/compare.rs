@@ -1,0 +1,230 @@
+//! Comparing replicas in the background, for the gaps that no checksum shows.
+//!
+//! After each scrub of a shard, a replica sends one peer a page of summaries from its store, and the next page goes
+//! to another. Replicas that take edits are seldom equal, so a summary that differs proves nothing: the peer only
+//! answers with a testimony on that object. Two things are proof. The peer has an edit or an entry that this
+//! replica's progress claims for every object, and the object lacks it. Or both have other contents at one point.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Dot, Key, Object};
+use trellis_mesh::{Health, Lane, NodeId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::object::Testimony;
+use super::outcomes::Positions;
+use super::{Coverage, RepairMessage, RepairWork};
+use crate::disk::digest::sum_outcomes;
+use crate::disk::job::{object_key, shard_end};
+use crate::host::context::Context;
+use crate::object::slot::decode_row;
+use crate::object::task::Task;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+use crate::spread::listing::Mark;
+use crate::store::{Hole, Store, Table};
+use crate::{Digest, ShardId};
+
+/// Between two pages of a shard in which nothing happens.
+const IDLE_PAUSE: Duration = Duration::from_secs(60);
+
+/// Where the comparison of one shard has got to.
+#[derive(Default)]
+pub struct Comparison {
+    next_key: Vec<u8>,
+    passes: usize,
+    /// How far the replica had come when it sent the last page, and the time.
+    last: Option<(Mark, Duration)>,
+}
+
+/// The stored objects from one key up to the next.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page {
+    from: Vec<u8>,
+    next: Option<Vec<u8>>,
+    /// Outcomes of older ids are left out, since replicas drop them at different times.
+    oldest_id_millis: u64,
+    summaries: Vec<Summary>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Summary {
+    #[serde(with = "postcard::fixint::le")]
+    name: u64,
+    #[serde(with = "postcard::fixint::le")]
+    state: u32,
+    position: u64,
+    /// Of the outcomes up to that position.
+    outcomes: u32,
+}
+
+pub struct Differences {
+    objects: Vec<Key>,
+    outcomes: Vec<Positions>,
+}
+
+/// A stored object: the hash of its state, and its position.
+type Stored = BTreeMap<Key, (u32, u64)>;
+
+/// Also returns the key before which it stopped, if `max` were reached.
+fn read_objects<S: Store>(
+    store: &S,
+    shard: ShardId,
+    (from, end): (&[u8], Option<&[u8]>),
+    max: usize,
+    holes: &mut Vec<Hole>,
+) -> Result<(Stored, Option<Vec<u8>>), S::Error> {
+    let (mut objects, mut next) = (Stored::new(), None);
+    let end = end.map_or_else(|| shard_end(shard).to_vec(), |end| object_key(shard, end));
+    holes.extend(store.scan_remains(Table::Objects, &object_key(shard, from)..&end, &mut |key, row| {
+        let name = &key[size_of::<ShardId>()..];
+        if objects.len() == max {
+            next = Some(name.to_vec());
+            return ControlFlow::Break(());
+        }
+        if let (Some(key), Ok(((head, _), object))) = (Key::from_bytes(name), decode_row(row)) {
+            objects.insert(key, (xxh3_64_with_seed(object, head.turn) as u32, head.position));
+        }
+        ControlFlow::Continue(())
+    })?);
+    Ok((objects, next))
+}
+
+pub struct Summarize {
+    page: Page,
+    max_objects: usize,
+}
+
+impl Summarize {
+    pub(super) fn run<S: Store>(
+        self,
+        store: &S,
+        shard: ShardId,
+        holes: &mut Vec<Hole>,
+    ) -> Result<Page, S::Error> {
+        let Self { mut page, max_objects } = self;
+        let (objects, next) = read_objects(store, shard, (&page.from, None), max_objects, holes)?;
+        let through = |key: &Key| objects.get(key).map(|(_, position)| *position);
+        let sums = sum_outcomes(store, shard, page.oldest_id_millis, through, holes)?;
+        let summary = |(key, (state, position)): (&Key, &(u32, u64))| Summary {
+            name: xxh3_64(key.as_bytes()),
+            state: *state,
+            position: *position,
+            outcomes: sums.get(key).map_or(0, |sum| *sum as u32),
+        };
+        (page.summaries, page.next) = (objects.iter().map(summary).collect(), next);
+        Ok(page)
+    }
+}
+
+impl Page {
+    /// Holds the peer's page against this store.
+    pub(super) fn compare<S: Store>(
+        self,
+        store: &S,
+        shard: ShardId,
+        holes: &mut Vec<Hole>,
+    ) -> Result<Differences, S::Error> {
+        // The peer may lack any number of objects. The rest are found once it has these.
+        let max = 2 * self.summaries.len() + 1024;
+        let (own, _) = read_objects(store, shard, (&self.from, self.next.as_deref()), max, holes)?;
+        let theirs: BTreeMap<u64, &Summary> = self.summaries.iter().map(|it| (it.name, it)).collect();
+        let mut differences = Differences { objects: Vec::new(), outcomes: Vec::new() };
+        let mut comparable = BTreeMap::new();
+        for (key, (state, position)) in own {
+            let summary = theirs.get(&xxh3_64(key.as_bytes()));
+            if summary.is_none_or(|it| it.state != state) {
+                differences.objects.push(key.clone());
+            }
+            comparable
+                .extend(summary.filter(|it| (1..=position).contains(&it.position)).map(|it| (key, *it)));
+        }
+        let through = |key: &Key| comparable.get(key).map(|it| it.position);
+        let sums = sum_outcomes(store, shard, self.oldest_id_millis, through, holes)?;
+        for (key, summary) in comparable {
+            if sums.get(&key).map_or(0, |sum| *sum as u32) != summary.outcomes {
+                differences.outcomes.push((key, 1..summary.position + 1));
+            }
+        }
+        Ok(differences)
+    }
+}
+
+impl Replica {
+    /// A replica that knows itself to be behind or damaged would only find what it is already making up for.
+    fn is_worth_comparing(&self) -> bool {
+        self.is_settled() && !self.is_catching_up() && !self.damage.exists()
+    }
+
+    pub(super) fn begin_comparison(&mut self, cx: &mut Context) {
+        let is_due = |(mark, at): &(Mark, Duration)| *mark != self.mark() || cx.since(*at) >= IDLE_PAUSE;
+        if self.damage.comparison.last.as_ref().is_none_or(is_due)
+            && self.is_worth_comparing()
+            && !self.peers_in_reach(cx).is_empty()
+        {
+            let (from, oldest_id_millis) =
+                (self.damage.comparison.next_key.clone(), cx.expiry.expired_before());
+            let page = Page { from, next: None, oldest_id_millis, summaries: Vec::new() };
+            let max_objects = cx.settings.limits.compared_objects;
+            self.run_repair(cx, RepairWork::Summarize(Summarize { page, max_objects }));
+        }
+    }
+
+    pub(super) fn send_summaries(&mut self, cx: &mut Context, page: Page) {
+        let well = self.seats_at_least(cx, Health::Well).and(self.tenancy.others());
+        let peers: Vec<_> =
+            well.iter().map(|seat| self.tenancy.node(seat)).filter(|it| !cx.is_jammed(*it)).collect();
+        let (is_worthwhile, mark, comparison) =
+            (self.is_worth_comparing(), self.mark(), &mut self.damage.comparison);
+        if is_worthwhile && !peers.is_empty() {
+            let to = peers[(comparison.passes + self.id.0 as usize) % peers.len()];
+            comparison.last = Some((mark, cx.now()));
+            comparison.passes += usize::from(page.next.is_none());
+            comparison.next_key = page.next.clone().unwrap_or_default();
+            cx.counters.objects_compared += page.summaries.len() as u64;
+            self.send_repair(cx, to, Lane::Bulk, RepairMessage::Compare(page));
+        }
+    }
+
+    pub(super) fn on_compare(&mut self, cx: &mut Context, from: NodeId, page: Page) {
+        if self.is_worth_comparing() {
+            self.run_repair(cx, RepairWork::Compare(from, page));
+        }
+    }
+
+    pub(super) fn report_differences(&mut self, cx: &mut Context, to: NodeId, differences: Differences) {
+        if !self.is_worth_comparing() || !cx.can_load() {
+            return;
+        }
+        let testify = |key| (key, Task::Testify(to, None, Coverage::Behind));
+        self.tasks.extend(differences.objects.into_iter().map(testify));
+        if !differences.outcomes.is_empty() {
+            self.send_repair(cx, to, Lane::Bulk, RepairMessage::OutcomesDiffer(differences.outcomes));
+        }
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub(super) fn check_against(&mut self, theirs: &Testimony) {
+        let (frontier, head) = (&theirs.digest.frontier, &self.slot.head);
+        let is_claimed = |dot: Dot| dot.is_edit() && dot.number <= self.replica.streams.have_of(dot.origin);
+        let lacks_edit = frontier.seen.iter().any(|dot| is_claimed(dot) && !self.has(dot));
+        let lacks_entry =
+            (head.index + 1..=self.replica.copied()).contains(&theirs.index) && head.turn < frontier.turn;
+        if self.replica.checkpoints.replaying > 0 {
+            return;
+        }
+        if lacks_edit || lacks_entry {
+            self.cx.counters.differences_repaired += 1;
+            self.doubt(false);
+        } else if head.turn == frontier.turn
+            && Digest::of(head, &self.slot.object).contradicts(&theirs.digest)
+        {
+            self.cx.counters.contradictions_found += 1;
+            self.doubt(true);
+        }
+    }
+}

@@ -1,0 +1,445 @@
+//! Getting back what the disk has lost, and finding what is missing though nobody knows it.
+//!
+//! A replica's progress says that *every* object has certain edits and entries. Once a row is lost, that is false
+//! for its object, and all that relies on it could go wrong: a read would show an empty list, a leader would give a
+//! turn away twice, and a peer would copy the gap and call itself caught up. So, until the loss is made good:
+//!
+//! - The [`object`] is *provisional*. It takes edits and merges changes, but answers and orders nothing.
+//! - The replica makes its edits under a new origin. The lost row may have held the old origin's latest dots, and
+//!   a later dot of that origin would pass for covering them.
+//! - Peers may copy objects from it, but conclude nothing from that ([`Damage::withholds_progress`]).
+//!
+//! The store knows a [`Hole`] only by a range and some hashes, so [`names`] asks the peers which objects those
+//! are. [`outcomes`] does the same for lost outcomes. [`scrub`] finds holes before a request does, and [`compare`]
+//! finds what no checksum can.
+//!
+//! Each repair ends in one of two ways. A peer that has not lost the same rows has come as far as this replica had.
+//! Or all peers have answered, one of them has every entry, and so the edits that are still missing exist nowhere.
+//! If neither happens, no copy is left, and only an operator ends the wait ([`Replica::accept_loss`]).
+
+pub mod compare;
+pub mod names;
+pub mod object;
+pub mod outcomes;
+pub mod scrub;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Malformed, Object, Seen};
+use trellis_mesh::{Lane, NodeId};
+
+use self::compare::{Comparison, Differences, Page};
+use self::names::{NameSearch, Names, NamesWanted};
+use self::object::{Provisional, Testimony};
+use self::outcomes::{OutcomeSearch, Positions, Supplied};
+use crate::ShardId;
+use crate::disk::job::{Job, Work, object_key};
+use crate::host::context::Context;
+use crate::message::Message;
+use crate::object::task::Task;
+use crate::replica::Replica;
+use crate::shard::Shard;
+use crate::spread::listing::Mark;
+use crate::spread::stream::Change;
+use crate::store::{Hole, Scrubbed, Store, Table};
+
+/// Beyond the round trip. Each further time that a question is asked, the wait is doubled, up to the longest.
+const ASK_AGAIN: Duration = Duration::from_millis(250);
+const MAX_DOUBLINGS: u32 = 5;
+
+/// Tells the answers about the present damage from those about an earlier state of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Case(u64);
+
+/// How far a peer had come, against the mark of the replica that asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Coverage {
+    Behind,
+    /// It has all the Raft entries, but not all the edits.
+    Entries,
+    Everything,
+}
+
+impl Coverage {
+    fn of(own: &Mark, wanted: &Mark) -> Self {
+        match (own.index >= wanted.index, own.have.covers(&wanted.have)) {
+            (false, _) => Self::Behind,
+            (true, false) => Self::Entries,
+            (true, true) => Self::Everything,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RepairMessage {
+    Inspect(Case, Key, Mark),
+    /// Without a case, it is sent because a comparison showed a difference.
+    Testimony(Option<Case>, Key, Testimony),
+    NamesWanted(Case, NamesWanted),
+    Names(Case, Names),
+    OutcomesWanted(Case, Vec<Positions>),
+    Outcomes(Case, Supplied),
+    Compare(Page),
+    OutcomesDiffer(Vec<Positions>),
+}
+
+/// What a repair asks of the store.
+pub enum RepairWork {
+    Scrub,
+    Names(names::Scan),
+    /// Replaces the holes of each id.
+    Narrow(Case, Vec<(u64, Vec<Hole>)>),
+    FindMissing(outcomes::FindMissing),
+    Supply(outcomes::Supply),
+    StoreOutcomes(outcomes::Restore),
+    Summarize(compare::Summarize),
+    Compare(NodeId, Page),
+}
+
+pub enum RepairResult {
+    Scrubbed(Scrubbed),
+    Names(NodeId, Case, Names),
+    Narrowed(Case, Vec<Hole>),
+    Missing(Case, Vec<Positions>),
+    Supplied(NodeId, Case, Supplied),
+    OutcomesStored(Case, u64),
+    Summarized(Page),
+    Compared(NodeId, Differences),
+}
+
+impl RepairWork {
+    pub fn writes(&self) -> bool {
+        matches!(self, Self::Narrow(..) | Self::FindMissing(_) | Self::StoreOutcomes(_))
+    }
+
+    /// Adds the holes that it meets to `holes`.
+    pub fn run<S: Store>(
+        self,
+        store: &S,
+        shard: ShardId,
+        holes: &mut Vec<Hole>,
+    ) -> Result<RepairResult, S::Error> {
+        Ok(match self {
+            Self::Scrub => RepairResult::Scrubbed(store.scrub(shard.0)?),
+            Self::Names(scan) => scan.run(store, shard, holes)?,
+            Self::Narrow(case, changes) => {
+                let mut left = Vec::new();
+                for (id, rest) in changes {
+                    left = store.narrow(shard.0, id, rest)?;
+                }
+                RepairResult::Narrowed(case, left)
+            }
+            Self::FindMissing(search) => search.run(store, shard, holes)?,
+            Self::Supply(supply) => supply.run(store, shard, holes)?,
+            Self::StoreOutcomes(restore) => restore.run(store, shard)?,
+            Self::Summarize(summarize) => RepairResult::Summarized(summarize.run(store, shard, holes)?),
+            Self::Compare(from, page) => RepairResult::Compared(from, page.compare(store, shard, holes)?),
+        })
+    }
+}
+
+/// Paces one question, so that a slow answer is not buried under repeats and a lost one is not awaited for ever.
+#[derive(Default)]
+struct Retry {
+    next: Duration,
+    times: u32,
+}
+
+impl Retry {
+    fn is_due(&self, cx: &Context) -> bool {
+        cx.now() >= self.next
+    }
+
+    fn note_asked(&mut self, cx: &Context, round_trip: Duration) {
+        self.next = cx.now() + (ASK_AGAIN + round_trip) * (1 << self.times);
+        self.times = MAX_DOUBLINGS.min(self.times + 1);
+    }
+}
+
+/// What a checkpoint keeps of the damage. The holes themselves are the store's to keep.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoredDamage {
+    /// Each provisional object, with the changes that it has yet to merge.
+    objects: Vec<(Key, Vec<Bytes>)>,
+    orphaned_holes: Vec<u64>,
+}
+
+impl StoredDamage {
+    pub fn has_provisional_objects(&self) -> bool {
+        !self.objects.is_empty()
+    }
+}
+
+/// All that one replica knows to be wrong with its copy of the shard.
+#[derive(Default)]
+pub struct Damage {
+    /// By id. A hole that is partly repaired may be in several parts.
+    holes: BTreeMap<u64, Vec<Hole>>,
+    /// Holes whose objects no peer has ever heard of. Nothing can be got back, and nothing is hidden from the peers.
+    orphaned_holes: Vec<u64>,
+    objects: BTreeMap<Key, Provisional>,
+    /// Dots that were merged ahead of their streams when the damage was found.
+    strays: Seen,
+    /// With all that the lost rows can have held. None until the replica knows that.
+    case: Option<(Case, Mark)>,
+    /// Objects within holes that are being read in.
+    unexamined: usize,
+    name_search: Option<NameSearch>,
+    outcome_search: OutcomeSearch,
+    /// The generation of a checkpoint that replaces the lost base.
+    base_rewritten_by: Option<u64>,
+    is_narrowing: bool,
+    is_accepted: bool,
+    comparison: Comparison,
+}
+
+/// How a shard's repairs stand.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct DamageStatus {
+    /// Stretches of the store that are lost and not yet repaired.
+    pub holes: usize,
+    /// Objects that are known to be affected.
+    pub objects: usize,
+    /// Every peer has been asked, and some of it has no copy left.
+    pub is_lost: bool,
+}
+
+impl Damage {
+    #[inline]
+    pub fn is_provisional(&self, key: &Key) -> bool {
+        !self.objects.is_empty() && self.objects.contains_key(key)
+    }
+
+    /// Whether there is anything to repair.
+    pub fn exists(&self) -> bool {
+        !self.holes.is_empty() || !self.objects.is_empty() || self.outcome_search.wants_any()
+    }
+
+    /// Whether some object may lack what this replica's progress says that all of them have.
+    pub fn withholds_progress(&self, shard: ShardId) -> bool {
+        let hides_objects =
+            |hole: &Hole| hole.table == Table::Objects && !self.orphaned_holes.contains(&hole.id);
+        let is_orphan = |key: &Key| {
+            let key = object_key(shard, key.as_bytes());
+            self.holes_of(Table::Objects).any(|hole| hole.matches(&key))
+        };
+        self.holes.values().flatten().any(hides_objects) || !self.objects.keys().all(is_orphan)
+    }
+
+    pub fn status(&self) -> DamageStatus {
+        let is_lost = !self.orphaned_holes.is_empty()
+            || self.objects.values().any(Provisional::is_lost)
+            || self.name_search.as_ref().is_some_and(NameSearch::is_lost)
+            || self.outcome_search.is_lost();
+        DamageStatus { holes: self.holes.len(), objects: self.objects.len(), is_lost }
+    }
+
+    pub fn to_stored(&self) -> StoredDamage {
+        StoredDamage {
+            objects: self.objects.iter().map(|(key, it)| (key.clone(), it.changes().to_vec())).collect(),
+            orphaned_holes: self.orphaned_holes.clone(),
+        }
+    }
+
+    pub fn restore(&mut self, stored: StoredDamage) -> Result<(), Malformed> {
+        let mut changes = stored.objects.iter().flat_map(|(_, changes)| changes);
+        changes.try_for_each(|encoded| crate::wire::decode::<Change>(encoded).map(drop))?;
+        self.objects
+            .extend(stored.objects.into_iter().map(|(key, changes)| (key, Provisional::with(changes))));
+        self.orphaned_holes = stored.orphaned_holes;
+        Ok(())
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.is_accepted
+    }
+
+    fn holes_of(&self, table: Table) -> impl Iterator<Item = &Hole> {
+        self.holes.values().flatten().filter(move |hole| hole.table == table)
+    }
+
+    fn is_current(&self, case: Case) -> bool {
+        self.case.as_ref().is_some_and(|(current, _)| *current == case)
+    }
+}
+
+impl Replica {
+    /// An operator's word that what no replica has any more is to be given up. It holds for the present damage
+    /// only, and takes effect for each part of it once every other seat has answered.
+    pub fn accept_loss(&mut self, cx: &mut Context) {
+        self.give_up_lost_entries(cx);
+        if self.damage.exists() {
+            (self.damage.is_accepted, self.damage.case) = (true, None);
+            self.damage.orphaned_holes.clear();
+        }
+    }
+
+    /// Stops relying on anything that was begun while the replica took itself for whole.
+    fn note_new_damage(&mut self, cx: &mut Context) {
+        (self.damage.case, self.damage.is_accepted) = (None, false);
+        for (_, seen) in self.strays.to_vec() {
+            self.damage.strays.join(&seen);
+        }
+        self.draw_new_origin(cx);
+        self.forget_transfers(cx);
+        self.sources.speak_soon();
+    }
+
+    /// A mark that is taken later than the loss covers more, so it is safe to wait for one that is complete.
+    fn open_case(&mut self, cx: &mut Context) {
+        let is_complete =
+            self.checkpoints.replaying == 0 && !(self.tenancy.seat.is_some() && self.is_refilling());
+        if self.damage.case.is_none() && is_complete {
+            let mut mark = self.mark();
+            mark.have.join(&self.damage.strays);
+            self.damage.case = Some((Case(cx.rng.random()), mark));
+            self.damage.objects.values_mut().for_each(Provisional::forget_answers);
+            self.damage.name_search = None;
+            self.damage.outcome_search.restart();
+            self.damage.is_narrowing = false;
+        }
+    }
+
+    fn send_repair(&self, cx: &mut Context, to: NodeId, lane: Lane, message: RepairMessage) {
+        self.send(cx, to, lane, &Message::Repair(Box::new(message)));
+    }
+
+    fn run_repair(&self, cx: &mut Context, work: RepairWork) {
+        cx.outbox.run(Job { shard: self.id, work: Work::Repair(Box::new(work)) });
+    }
+
+    fn narrow(&mut self, cx: &mut Context, case: Case, changes: Vec<(u64, Vec<Hole>)>) {
+        self.damage.is_narrowing = true;
+        self.run_repair(cx, RepairWork::Narrow(case, changes));
+    }
+}
+
+impl<O: Object> Shard<O> {
+    /// Takes note of holes that a read has met. It must come before anything is done with what was read.
+    pub fn note_holes(&mut self, cx: &mut Context, holes: Vec<Hole>) {
+        let mut new = BTreeMap::<u64, Vec<Hole>>::new();
+        for hole in holes.into_iter().filter(|hole| !self.replica.damage.holes.contains_key(&hole.id)) {
+            let parts = new.entry(hole.id).or_default();
+            if !parts.contains(&hole) {
+                parts.push(hole);
+            }
+        }
+        if new.is_empty() || self.replica.tenancy.is_gone() {
+            return;
+        }
+        cx.counters.holes_found += new.len() as u64;
+        // The copy in memory may be the only one left.
+        let is_hit = |key: &&Key| {
+            let key = object_key(self.replica.id, key.as_bytes());
+            new.values().flatten().any(|hole| hole.table == Table::Objects && hole.matches(&key))
+        };
+        let cached = self.cache.slots.values().map(|slot| &slot.key);
+        // One that is on its way in may have been read just before the damage.
+        let in_memory: Vec<Key> = cached.chain(self.cache.loading()).filter(is_hit).cloned().collect();
+        for key in in_memory {
+            self.replica.damage.unexamined += 1;
+            self.run(cx, &key, Task::Examine);
+        }
+        self.replica.damage.holes.append(&mut new);
+        self.replica.damage.base_rewritten_by = None;
+        self.replica.note_new_damage(cx);
+    }
+
+    /// Takes the store's word for all the holes that the shard has.
+    fn set_holes(&mut self, cx: &mut Context, holes: Vec<Hole>) {
+        let damage = &mut self.replica.damage;
+        damage.holes.retain(|id, parts| {
+            *parts = holes.iter().filter(|hole| hole.id == *id).cloned().collect();
+            cx.counters.holes_repaired += u64::from(parts.is_empty());
+            !parts.is_empty()
+        });
+        damage.orphaned_holes.retain(|id| damage.holes.contains_key(id));
+        self.note_holes(cx, holes);
+    }
+
+    pub fn tick_repair(&mut self, cx: &mut Context) {
+        if !self.replica.damage.exists() {
+            let comparison = std::mem::take(&mut self.replica.damage.comparison);
+            self.replica.damage = Damage { comparison, ..Damage::default() };
+            return;
+        }
+        self.replica.open_case(cx);
+        self.replica.tick_provisional_objects(cx);
+        let Some((case, mark)) = self.replica.damage.case.clone() else { return };
+        if cx.can_write() && !self.replica.damage.is_narrowing {
+            self.tick_name_search(cx, case, &mark);
+            self.tick_outcome_search(cx, case);
+            self.replace_lost_base(cx, case);
+        }
+    }
+
+    /// Memory has all that the base said, or else the shard began anew at the start. So any checkpoint will do.
+    fn replace_lost_base(&mut self, cx: &mut Context, case: Case) {
+        let lost: Vec<_> =
+            self.replica.damage.holes_of(Table::Bases).map(|hole| (hole.id, Vec::new())).collect();
+        if lost.is_empty() {
+            return;
+        }
+        let generation = match self.replica.damage.base_rewritten_by {
+            Some(generation) => generation,
+            None => self.replica.want_checkpoint(cx),
+        };
+        self.replica.damage.base_rewritten_by = Some(generation);
+        if self.store_through(cx, generation) {
+            self.replica.narrow(cx, case, lost);
+        }
+    }
+
+    pub fn on_repair(&mut self, cx: &mut Context, from: NodeId, message: RepairMessage) {
+        // Until the log is replayed, objects lack some of what the replica's progress says that they have.
+        if self.replica.checkpoints.replaying > 0 || !cx.can_load() {
+            return;
+        }
+        match message {
+            RepairMessage::Inspect(case, key, mark) => {
+                let coverage = Coverage::of(&self.replica.mark(), &mark);
+                self.run(cx, &key, Task::Testify(from, Some(case), coverage));
+            }
+            RepairMessage::Testimony(case, key, testimony) => {
+                self.run(cx, &key, Task::Testimony(from, case, Box::new(testimony)));
+            }
+            RepairMessage::NamesWanted(case, wanted) => self.list_names(cx, from, case, wanted),
+            RepairMessage::Names(case, names) => self.on_names(cx, from, case, names),
+            RepairMessage::OutcomesWanted(case, wanted) => self.supply_outcomes(cx, from, case, wanted),
+            RepairMessage::Outcomes(case, supplied) => self.replica.on_outcomes(cx, from, case, supplied),
+            RepairMessage::Compare(page) => self.replica.on_compare(cx, from, page),
+            RepairMessage::OutcomesDiffer(positions) => self.replica.damage.outcome_search.doubt(positions),
+        }
+    }
+
+    pub fn repair_finished(&mut self, cx: &mut Context, result: RepairResult) {
+        if !self.replica.is_open() {
+            return;
+        }
+        match result {
+            RepairResult::Scrubbed(Scrubbed { holes, .. }) => {
+                self.set_holes(cx, holes);
+                self.replica.begin_comparison(cx);
+            }
+            RepairResult::Names(to, case, names) if to == cx.settings.node => {
+                self.on_names(cx, to, case, names)
+            }
+            RepairResult::Names(to, case, names) => self.replica.send_names(cx, to, case, names),
+            RepairResult::Narrowed(case, holes) => {
+                self.replica.damage.is_narrowing &= !self.replica.damage.is_current(case);
+                self.set_holes(cx, holes);
+            }
+            RepairResult::Missing(case, missing) => self.replica.on_missing(case, missing),
+            RepairResult::Supplied(to, case, supplied) => {
+                self.replica.send_repair(cx, to, Lane::Bulk, RepairMessage::Outcomes(case, supplied));
+            }
+            RepairResult::OutcomesStored(case, missing) => self.replica.on_outcomes_stored(cx, case, missing),
+            RepairResult::Summarized(page) => self.replica.send_summaries(cx, page),
+            RepairResult::Compared(to, differences) => self.replica.report_differences(cx, to, differences),
+        }
+    }
+}

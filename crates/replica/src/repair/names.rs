@@ -1,0 +1,298 @@
+//! Closing a hole among the objects, by learning which objects it hid.
+//!
+//! Every name that this replica or a peer has within the hole is read in, which makes the object provisional or
+//! shows it to be sound. Once a checkpoint has recorded that, the hole hides nothing more and the store may forget
+//! it. A peer cannot speak for the keys within its own holes, so what is left of a hole is its meet with theirs.
+
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Object};
+use trellis_mesh::{Lane, NodeId};
+
+use super::{Case, Coverage, RepairMessage, RepairResult, RepairWork, Retry};
+use crate::disk::job::{object_key, shard_end};
+use crate::host::context::Context;
+use crate::object::task::Task;
+use crate::replica::Replica;
+use crate::shard::Shard;
+use crate::spread::listing::Mark;
+use crate::store::{Hole, Store, Table, fingerprint};
+use crate::{Seats, ShardId};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NamesWanted {
+    within: Vec<Hole>,
+    from: Vec<u8>,
+    mark: Mark,
+}
+
+/// Every name that the sender has within the holes, from one key up to the next.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Names {
+    from: Vec<u8>,
+    next: Option<Vec<u8>>,
+    keys: Vec<Key>,
+    /// The sender's own.
+    holes: Vec<Hole>,
+    coverage: Coverage,
+    /// If this changes, the sender's earlier pages may have left out what it has since found lost or erased.
+    server: trellis_lattice::Origin,
+}
+
+/// The store's part of one page.
+pub struct Scan {
+    to: NodeId,
+    case: Case,
+    within: Vec<Hole>,
+    max_names: usize,
+    names: Names,
+}
+
+impl Scan {
+    pub(super) fn run<S: Store>(
+        self,
+        store: &S,
+        shard: ShardId,
+        holes: &mut Vec<Hole>,
+    ) -> Result<RepairResult, S::Error> {
+        let Self { to, case, within, max_names, mut names } = self;
+        let (from, end) = (object_key(shard, &names.from), shard_end(shard).to_vec());
+        let start = within.iter().map(|hole| &hole.keys.start).min().map_or(&from, |first| first.max(&from));
+        let end = within.iter().map(|hole| &hole.keys.end).max().map_or(&end, |last| last.min(&end));
+        let mut count = 0;
+        names.holes = store.scan_remains(Table::Objects, start..end, &mut |key, _| {
+            let name = &key[size_of::<ShardId>()..];
+            if count == max_names {
+                names.next = Some(name.to_vec());
+                return ControlFlow::Break(());
+            }
+            if within.iter().any(|hole| hole.matches(key)) {
+                names.keys.extend(Key::from_bytes(name));
+                count += 1;
+            }
+            ControlFlow::Continue(())
+        })?;
+        holes.extend(names.holes.iter().cloned());
+        Ok(RepairResult::Names(to, case, names))
+    }
+}
+
+/// One round of asking about all the holes, first this replica's own store and then each peer in turn.
+pub struct NameSearch {
+    holes: Vec<Hole>,
+    /// What is still hidden, going by the peers that have everything, and by those that have every entry.
+    hidden: Vec<Hole>,
+    hidden_turns: Vec<Hole>,
+    /// Of the lost rows, those whose names nobody has given.
+    unnamed: Vec<u16>,
+    has_own_names: bool,
+    answered: Seats,
+    asking: Option<Asking>,
+    /// The generation of the checkpoint that will hold all that was examined.
+    stored_by: Option<u64>,
+    /// Once it is over: when to begin another, and whether it found something to have no copy.
+    ended: Option<(Retry, bool)>,
+    was_lost: bool,
+}
+
+struct Asking {
+    node: NodeId,
+    from: Vec<u8>,
+    retry: Retry,
+    /// From its pages so far.
+    told: Option<Names>,
+}
+
+impl NameSearch {
+    fn new(holes: Vec<Hole>, was_lost: bool) -> Self {
+        Self {
+            unnamed: holes.iter().flat_map(|hole| hole.fingerprints.iter().flatten().copied()).collect(),
+            hidden: holes.clone(),
+            hidden_turns: holes.clone(),
+            holes,
+            has_own_names: false,
+            answered: Seats::NONE,
+            asking: None,
+            stored_by: None,
+            ended: None,
+            was_lost,
+        }
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        self.ended.as_ref().map_or(self.was_lost, |(_, is_lost)| *is_lost)
+    }
+
+    fn note_whole_answer(&mut self, told: &Names) {
+        let meet = |own: &[Hole]| {
+            own.iter().flat_map(|own| told.holes.iter().filter_map(|it| own.meet(it))).collect()
+        };
+        if told.coverage == Coverage::Everything {
+            self.hidden = meet(&self.hidden);
+        }
+        if told.coverage >= Coverage::Entries {
+            self.hidden_turns = meet(&self.hidden_turns);
+        }
+    }
+
+    /// What is left of one hole, and whether that is only rows which no peer ever had.
+    fn rest_of(&self, id: u64, has_heard_all: bool) -> (Vec<Hole>, bool) {
+        let parts = |holes: &[Hole]| holes.iter().filter(|hole| hole.id == id).cloned().collect::<Vec<_>>();
+        if !has_heard_all {
+            return (parts(&self.hidden), false);
+        }
+        let unnamed = |hole: Hole| {
+            let lost = Hole { fingerprints: Some(self.unnamed.clone()), ..hole.clone() };
+            hole.fingerprints.as_ref().and_then(|_| hole.meet(&lost))
+        };
+        let mut rest = parts(&self.hidden_turns);
+        let is_orphaned = rest.is_empty();
+        let is_new =
+            |hole: &Hole| !parts(&self.hidden_turns).iter().any(|it| hole.meet(it).as_ref() == Some(hole));
+        rest.extend(parts(&self.hidden).into_iter().filter_map(unnamed).filter(is_new));
+        let is_orphaned = is_orphaned && !rest.is_empty();
+        (rest, is_orphaned)
+    }
+}
+
+impl Replica {
+    pub(super) fn send_names(&self, cx: &mut Context, to: NodeId, case: Case, mut names: Names) {
+        if names.server == self.origin {
+            // Those hide only what no other replica has.
+            names.holes.retain(|hole| !self.damage.orphaned_holes.contains(&hole.id));
+            self.send_repair(cx, to, Lane::Bulk, RepairMessage::Names(case, names));
+        }
+    }
+}
+
+impl<O: Object> Shard<O> {
+    /// Memory goes first: whatever leaves it afterwards is in the store by the time of the scan.
+    pub(super) fn list_names(&mut self, cx: &mut Context, to: NodeId, case: Case, wanted: NamesWanted) {
+        let (NamesWanted { within, from, mark }, replica) = (wanted, &self.replica);
+        let cached = self.cache.slots.values().filter(|slot| slot.head.turn > 0 || !slot.seen().is_empty());
+        let is_within = |key: &&Key| {
+            let key = object_key(replica.id, key.as_bytes());
+            within.iter().any(|hole| hole.matches(&key))
+        };
+        // An object that is provisional here may have no row yet, and the asker must not take it for absent.
+        let provisional = replica.damage.objects.keys().filter(|_| to != cx.settings.node);
+        let in_memory = cached.map(|slot| &slot.key).chain(provisional).filter(|_| from.is_empty());
+        let keys = in_memory.filter(is_within).cloned().collect();
+        let (coverage, server) = (Coverage::of(&replica.mark(), &mark), replica.origin);
+        let names = Names { from, next: None, keys, holes: Vec::new(), coverage, server };
+        let max_names = cx.settings.limits.listed_objects;
+        replica.run_repair(cx, RepairWork::Names(Scan { to, case, within, max_names, names }));
+    }
+
+    pub(super) fn on_names(&mut self, cx: &mut Context, from: NodeId, case: Case, mut names: Names) {
+        let replica = &mut self.replica;
+        let is_current = replica.damage.is_current(case);
+        let Some(search) = replica.damage.name_search.as_mut().filter(|_| is_current) else { return };
+        let Some(asking) = search.asking.take_if(|it| it.node == from && it.from == names.from) else {
+            return;
+        };
+        for key in std::mem::take(&mut names.keys) {
+            let named = fingerprint(&object_key(replica.id, key.as_bytes()));
+            search.unnamed.retain(|lost| *lost != named);
+            replica.damage.unexamined += 1;
+            replica.tasks.push_back((key, Task::Examine));
+        }
+        if let Some(earlier) = asking.told {
+            if earlier.server != names.server {
+                return;
+            }
+            // Memory was listed with the first page, so only how far the peer had come by then counts.
+            names.coverage = earlier.coverage;
+            let further = earlier.holes.into_iter().filter(|hole| !names.holes.contains(hole));
+            names.holes.extend(further.collect::<Vec<_>>());
+        }
+        if let Some(next) = names.next.take() {
+            search.asking =
+                Some(Asking { node: from, from: next, retry: Retry::default(), told: Some(names) });
+        } else if from == cx.settings.node {
+            search.has_own_names = true;
+        } else if let Some(seat) = replica.tenancy.seat_of(from) {
+            search.answered = search.answered.with(seat);
+            search.note_whole_answer(&names);
+        }
+    }
+
+    pub(super) fn tick_name_search(&mut self, cx: &mut Context, case: Case, mark: &Mark) {
+        let (replica, me) = (&mut self.replica, cx.settings.node);
+        let in_reach = replica.peers_in_reach(cx);
+        let round_trip = replica.round_trip(cx, in_reach);
+        let damage = &mut replica.damage;
+        let is_open = |hole: &&Hole| !damage.orphaned_holes.contains(&hole.id);
+        let open: Vec<Hole> = damage.holes_of(Table::Objects).filter(is_open).cloned().collect();
+        if open.is_empty() {
+            return damage.name_search = None;
+        }
+        let search = damage.name_search.get_or_insert_with(|| NameSearch::new(open.clone(), false));
+        match &search.ended {
+            Some((pause, _)) if !pause.is_due(cx) => return,
+            Some((_, is_lost)) => *search = NameSearch::new(open, *is_lost),
+            None => {}
+        }
+        let unanswered = damage.objects.values().filter(|it| !it.has_any_answer()).count();
+        let is_flooded = unanswered > cx.settings.limits.listed_objects && !in_reach.is_empty();
+        if damage.unexamined > 0 || is_flooded || !cx.can_load() {
+            return;
+        }
+
+        search.asking.take_if(|asking| !cx.reaches(asking.node));
+        if search.asking.is_none() && search.stored_by.is_none() {
+            let peer = in_reach.minus(search.answered).iter().next().filter(|_| !search.hidden.is_empty());
+            let node =
+                if search.has_own_names { peer.map(|seat| replica.tenancy.node(seat)) } else { Some(me) };
+            search.asking =
+                node.map(|node| Asking { node, from: Vec::new(), retry: Retry::default(), told: None });
+        }
+        let Some(asking) = &mut search.asking else { return self.end_name_search(cx, case) };
+        if asking.retry.is_due(cx) {
+            asking.retry.note_asked(cx, round_trip);
+            let wanted =
+                NamesWanted { within: search.holes.clone(), from: asking.from.clone(), mark: mark.clone() };
+            match asking.node {
+                node if node == me => self.list_names(cx, me, case, wanted),
+                node => replica.send_repair(cx, node, Lane::Bulk, RepairMessage::NamesWanted(case, wanted)),
+            }
+        }
+    }
+
+    fn end_name_search(&mut self, cx: &mut Context, case: Case) {
+        let Some(mut search) = self.replica.damage.name_search.take() else { return };
+        let has_heard_all = search.answered.covers(self.replica.tenancy.others());
+        let is_given_up = has_heard_all && self.replica.damage.is_accepted;
+        let mut ids: Vec<u64> = search.holes.iter().map(|hole| hole.id).collect();
+        ids.dedup();
+        let rest_of = |id| {
+            if is_given_up { (id, (Vec::new(), false)) } else { (id, search.rest_of(id, has_heard_all)) }
+        };
+        let rests: Vec<_> = ids.into_iter().map(rest_of).collect();
+        let is_same = rests.iter().flat_map(|(_, (rest, _))| rest).eq(&search.holes);
+        let is_stored = is_same || {
+            let generation = search.stored_by.unwrap_or_else(|| self.replica.want_checkpoint(cx));
+            search.stored_by = Some(generation);
+            self.store_through(cx, generation)
+        };
+        if is_stored {
+            let is_lost = has_heard_all && rests.iter().any(|(_, (rest, _))| !rest.is_empty());
+            let mut pause =
+                Retry { times: if is_lost { super::MAX_DOUBLINGS } else { 2 }, ..Retry::default() };
+            pause.note_asked(cx, std::time::Duration::ZERO);
+            search.ended = Some((pause, is_lost));
+            let orphaned = rests.iter().filter(|(_, (_, is_orphaned))| *is_orphaned).map(|(id, _)| *id);
+            if is_same && orphaned.clone().next().is_some() {
+                self.replica.damage.orphaned_holes.extend(orphaned);
+                self.replica.want_checkpoint(cx);
+                self.checkpoint(cx);
+            } else if !is_same {
+                // Only the store's narrowed hole may be called orphaned, which the next round will do.
+                search.ended = Some((Retry::default(), false));
+                self.replica.narrow(cx, case, rests.into_iter().map(|(id, (rest, _))| (id, rest)).collect());
+            }
+        }
+        self.replica.damage.name_search = Some(search);
+    }
+}

@@ -1,0 +1,381 @@
+//! A provisional object: one whose latest state this replica has lost.
+//!
+//! It starts from an older row if there is one, and empty otherwise. Either is a state that the object really had,
+//! so edits and changes merge into it as into any other. But it may lack turns that were decided, and edits that
+//! were acknowledged. So whatever would show it or order on it waits, as if the store were slow, while each peer
+//! says how far its own copy has come and this replica fetches as much.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Object, Point, Seen};
+use trellis_mesh::{Lane, NodeId};
+
+use super::{Case, Coverage, RepairMessage, Retry};
+use crate::disk::job::object_key;
+use crate::disk::record::Record;
+use crate::host::context::Context;
+use crate::object::history::History;
+use crate::object::slot::Head;
+use crate::object::task::{Replay, Task};
+use crate::object::visit::Visit;
+use crate::order::entry::Entry;
+use crate::replica::{Replica, node_of};
+use crate::spread::stream::Change;
+use crate::store::Table;
+use crate::{Action, Digest, Refusal, Seat, Seats};
+
+/// How long a request waits for the repair, beyond two round trips.
+const TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_OBJECTS_PER_TICK: usize = 512;
+
+/// What a peer says of its own copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub(super) digest: Digest,
+    pub(super) index: u64,
+    /// [`Coverage::Behind`] if its own copy may lack turns.
+    coverage: Coverage,
+}
+
+#[derive(Default)]
+pub struct Provisional {
+    /// It has every turn, and every edit of the peers in reach. So it serves, like a replica on one side of a cut.
+    is_usable: bool,
+    /// All peers have answered, and none has a copy that could stand in.
+    is_lost: bool,
+    /// A peer has other contents at the same point, and the rest must say who is right.
+    is_disputed: bool,
+    testimonies: [Option<Box<Testimony>>; Seat::MOST],
+    retry: Retry,
+    /// From the log. They build on what was lost.
+    changes: Vec<Bytes>,
+    /// Those that Raft has committed meanwhile, with their indexes.
+    entries: VecDeque<(u64, Box<Entry>)>,
+    waiting: Vec<(Duration, Task)>,
+}
+
+impl Provisional {
+    pub(super) fn with(changes: Vec<Bytes>) -> Self {
+        Self { changes, ..Self::default() }
+    }
+
+    pub(super) fn changes(&self) -> &[Bytes] {
+        &self.changes
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
+    pub(super) fn has_any_answer(&self) -> bool {
+        self.testimonies.iter().any(Option::is_some)
+    }
+
+    pub(super) fn forget_answers(&mut self) {
+        (self.testimonies, self.retry) = Default::default();
+    }
+}
+
+impl Replica {
+    /// The object's row has just been found lost.
+    pub fn note_lost_object(&mut self, key: &Key) {
+        self.damage.objects.entry(key.clone()).or_default().is_usable = false;
+        self.tasks.push_back((key.clone(), Task::Repair));
+    }
+
+    /// Whether the object may lack a turn, or an edit that a peer in reach has.
+    #[inline]
+    pub fn is_unusable(&self, key: &Key) -> bool {
+        !self.damage.objects.is_empty() && self.damage.objects.get(key).is_some_and(|it| !it.is_usable)
+    }
+
+    /// Whether it is provisional and has retired origins. The shard's progress is no guide to which dots those were,
+    /// so a peer that adopted it could not tell its own edits from retired ones.
+    pub fn cannot_share(&self, key: &Key, seen: &Seen) -> bool {
+        seen.retirements() > 0 && self.damage.is_provisional(key)
+    }
+
+    /// The changes of this node's own that wait for what the object lost.
+    pub fn own_unmerged_changes(&self, cx: &Context, key: &Key) -> impl Iterator<Item = &Bytes> {
+        let node = cx.settings.node;
+        let changes = self.damage.objects.get(key).into_iter().flat_map(|it| &it.changes);
+        changes.filter(move |encoded| node_of(Change::from_bytes(encoded).dot.origin) == node)
+    }
+
+    pub(super) fn tick_provisional_objects(&mut self, cx: &Context) {
+        let can_ask = self.damage.case.is_some();
+        let is_due = |it: &Provisional| !it.waiting.is_empty() || can_ask && it.retry.is_due(cx);
+        let due = self.damage.objects.iter().filter(|(_, it)| is_due(it)).take(MAX_OBJECTS_PER_TICK);
+        self.tasks.extend(due.map(|(key, _)| (key.clone(), Task::Repair)));
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    fn provisional(&mut self) -> &mut Provisional {
+        self.replica.damage.objects.get_mut(&self.slot.key).expect("only a provisional object is repaired")
+    }
+
+    /// Gives a task on a provisional object back if it can run as usual.
+    pub fn screen(&mut self, task: Task) -> Option<Task> {
+        let (now, most) = (self.cx.now(), self.cx.settings.limits.waiters);
+        match task {
+            Task::Replay(replay) => {
+                // A delta or an entry needs the very state that was lost. The peers and Raft still have them.
+                if let Replay::Change(encoded) = replay {
+                    self.replica.damage.strays.add(Change::from_bytes(&encoded).dot);
+                    self.provisional().changes.push(encoded);
+                    self.merge_waiting_changes(false);
+                }
+                self.replica.checkpoints.replaying -= 1;
+            }
+            _ if self.provisional().is_usable => return Some(task),
+            // Raft must not wait for it, or one lost object would stop its shard. So it counts as applied.
+            Task::Apply(index, entry) => {
+                self.replica.group.unapplied.remove(&index);
+                let entries = &mut self.provisional().entries;
+                entries.push_back((index, entry));
+                if entries.len() > most {
+                    // A later mark takes them in.
+                    entries.clear();
+                    self.replica.damage.case = None;
+                }
+            }
+            Task::Request(_, Action::Edit { .. }) => return Some(task),
+            Task::Request(caller, _) if self.provisional().waiting.len() >= most => {
+                self.refuse(&caller, Refusal::Overloaded);
+            }
+            Task::Offer(_) | Task::Report(..) | Task::Confirmed(..)
+                if self.provisional().waiting.len() >= most => {}
+            Task::Request(..)
+            | Task::Offer(_)
+            | Task::Report(..)
+            | Task::Confirmed(..)
+            | Task::Recover(..) => {
+                self.provisional().waiting.push((now, task));
+                self.release_waiting();
+            }
+            // Each comes again if it is still wanted.
+            Task::Stale(..) | Task::Fold | Task::Survey(..) => {}
+            // These only merge, or say how little the object has.
+            Task::Change(_)
+            | Task::Touch
+            | Task::Serve(..)
+            | Task::HistoryRead(..)
+            | Task::Fetched { .. }
+            | Task::Staged(..)
+            | Task::Pull(_)
+            | Task::Seek(_)
+            | Task::Verdict(_)
+            | Task::Found(..)
+            | Task::Unfindable(_)
+            | Task::Repair
+            | Task::Examine
+            | Task::Testify(..)
+            | Task::Testimony(..)
+            | Task::Salvage => return Some(task),
+        }
+        None
+    }
+
+    /// A hole may have hidden the object's row. If it is sound in memory, it only has to be written again.
+    pub fn examine(&mut self) {
+        let is_empty = self.slot.frontier(Point::Merged) == Default::default();
+        self.slot.changed |= !is_empty && !self.replica.damage.is_provisional(&self.slot.key);
+        self.replica.damage.unexamined = self.replica.damage.unexamined.saturating_sub(1);
+    }
+
+    /// Makes a sound object provisional, since a peer has shown that it lacks something or differs.
+    pub(super) fn doubt(&mut self, is_disputed: bool) {
+        self.replica.note_new_damage(self.cx);
+        self.replica
+            .damage
+            .objects
+            .insert(self.slot.key.clone(), Provisional { is_disputed, ..Provisional::default() });
+        self.slot.changed = true;
+    }
+
+    pub fn testify(&mut self, to: NodeId, case: Option<Case>, coverage: Coverage) {
+        let coverage = match self.replica.damage.objects.get(&self.slot.key) {
+            None if self.lacks_a_turn() => Coverage::Behind,
+            None => coverage,
+            Some(own) if own.is_usable => coverage.min(Coverage::Entries),
+            Some(_) => Coverage::Behind,
+        };
+        let digest = Digest::of(&self.slot.head, &self.slot.object);
+        let testimony = Testimony { digest, index: self.slot.head.index, coverage };
+        let lane = if case.is_some() { Lane::Order } else { Lane::Bulk };
+        self.replica.send_repair(
+            self.cx,
+            to,
+            lane,
+            RepairMessage::Testimony(case, self.slot.key.clone(), testimony),
+        );
+    }
+
+    pub fn on_testimony(&mut self, from: NodeId, case: Option<Case>, testimony: Box<Testimony>) {
+        let is_provisional = self.replica.damage.is_provisional(&self.slot.key);
+        match (case, self.replica.tenancy.seat_of(from)) {
+            (None, Some(_)) if !is_provisional => self.check_against(&testimony),
+            (Some(case), Some(seat)) if is_provisional && self.replica.damage.is_current(case) => {
+                self.provisional().testimonies[seat.index()] = Some(testimony);
+                self.advance_repair();
+            }
+            _ => {}
+        }
+    }
+
+    /// Looks at how the repair stands, and asks for what it lacks.
+    pub fn advance_repair(&mut self) {
+        if !self.replica.damage.is_provisional(&self.slot.key) {
+            return;
+        }
+        self.replica.open_case(self.cx);
+        if self.replica.damage.case.is_some() && self.cx.can_write() {
+            self.merge_waiting_changes(true);
+            if self.weigh_testimonies() {
+                return self.finish_repair();
+            }
+            self.ask_for_testimonies();
+        }
+        self.release_waiting();
+    }
+
+    /// Returns whether the object has all that any replica has of what it lost.
+    fn weigh_testimonies(&mut self) -> bool {
+        let (others, in_reach) = (self.replica.tenancy.others(), self.replica.peers_in_reach(self.cx));
+        let testimonies = self.provisional().testimonies.clone();
+        let testimonies: Vec<_> =
+            others.iter().filter_map(|seat| Some((seat, &**testimonies[seat.index()].as_ref()?))).collect();
+        let testimonies = testimonies.iter().copied();
+        if self.provisional().is_disputed && self.is_outvoted(testimonies.clone().map(|(_, it)| it)) {
+            self.discard();
+        }
+        let merged = testimonies.clone().filter(|(_, it)| self.covers(&it.digest.frontier));
+        let best = merged.clone().map(|(_, it)| it.coverage).max().unwrap_or(Coverage::Behind);
+        let heard: Seats = merged.map(|(seat, _)| seat).collect();
+
+        // The best copy alone is usually enough, and each that is asked sends the whole object.
+        let ahead = testimonies.filter(|(seat, _)| in_reach.minus(heard).has(*seat));
+        if let Some((seat, _)) = ahead.max_by_key(|(_, it)| (it.coverage, it.digest.frontier.turn)) {
+            self.hear_from(Seats::NONE.with(seat), self.cx.now().saturating_sub(super::ASK_AGAIN));
+        }
+
+        let (has_heard_all, is_accepted) = (heard.covers(others), self.replica.damage.is_accepted);
+        if best > Coverage::Behind {
+            self.take_waiting_entries();
+        }
+        let may_be_orphan = self.may_be_orphan();
+        let own = self.provisional();
+        let has_turns = best > Coverage::Behind && own.entries.is_empty() && !may_be_orphan;
+        let is_whole = has_turns && (has_heard_all || best == Coverage::Everything && !own.is_disputed);
+        own.is_usable |= has_turns && heard.covers(in_reach);
+        own.is_lost = has_heard_all && !own.is_usable && best == Coverage::Behind;
+        is_whole || has_heard_all && is_accepted
+    }
+
+    /// Whether a row of this name seems to be lost, and yet nobody has anything of the object. It is then not empty,
+    /// unless the search for names finds that another object had the same fingerprint.
+    fn may_be_orphan(&self) -> bool {
+        let key = object_key(self.replica.id, self.slot.key.as_bytes());
+        let mut holes = self.replica.damage.holes_of(Table::Objects);
+        self.slot.frontier(Point::Merged) == Default::default()
+            && holes.any(|hole| hole.fingerprints.is_some() && hole.matches(&key))
+    }
+
+    /// Whether a majority of the seats have all that this replica has, and other contents.
+    fn is_outvoted<'t>(&self, testimonies: impl Iterator<Item = &'t Testimony>) -> bool {
+        let own = Digest::of(&self.slot.head, &self.slot.object);
+        let against =
+            testimonies.filter(|it| it.digest.contradicts(&own) && it.digest.frontier.covers(&own.frontier));
+        against.count() >= self.replica.majority()
+    }
+
+    fn discard(&mut self) {
+        self.cx.counters.differences_repaired += 1;
+        let slot = &mut *self.slot;
+        (slot.object, slot.head, slot.unspoken) = (O::empty(&slot.key), Head::default(), None);
+        (slot.history, slot.heard_after, slot.changed) = (History::stored(&slot.head), 0, true);
+        let own = self.provisional();
+        (own.is_disputed, own.is_usable) = (false, false);
+    }
+
+    fn ask_for_testimonies(&mut self) {
+        let (key, in_reach) = (self.slot.key.clone(), self.replica.peers_in_reach(self.cx));
+        let round_trip = self.replica.round_trip(self.cx, in_reach);
+        let Some((case, mark)) = self.replica.damage.case.clone() else { return };
+        let own = self.replica.damage.objects.get_mut(&key).expect("it is being repaired");
+        if own.retry.is_due(self.cx) {
+            own.retry.note_asked(self.cx, round_trip);
+            for seat in in_reach.iter() {
+                let inspect = RepairMessage::Inspect(case, key.clone(), mark.clone());
+                self.replica.send_repair(self.cx, self.replica.tenancy.node(seat), Lane::Order, inspect);
+            }
+        }
+    }
+
+    fn finish_repair(&mut self) {
+        let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
+        self.cx.counters.objects_repaired += 1;
+        let is_own =
+            |encoded: &&Bytes| node_of(Change::from_bytes(encoded).dot.origin) == self.cx.settings.node;
+        self.cx.counters.unsalvageable_edits += own.changes.iter().filter(is_own).count() as u64;
+        self.slot.changed |= self.slot.frontier(Point::Merged) != Default::default();
+        self.replica.checkpoints.repaired_by = self.replica.want_checkpoint(self.cx);
+        self.replica.sources.speak_soon();
+        // An older row may have had edits that no peer has.
+        self.note_strays();
+        own.waiting.into_iter().for_each(|(_, task)| self.run(task));
+    }
+
+    /// One that is merged only now is logged again, since the log may have let go of the first copy.
+    fn merge_waiting_changes(&mut self, logs: bool) {
+        let mut changes = std::mem::take(&mut self.provisional().changes);
+        changes.retain(|encoded| {
+            let change = Change::from_bytes(encoded);
+            let fits = !self.has(change.dot) && self.covers(&change.author);
+            if fits {
+                if logs {
+                    self.replica.write(self.cx, &Record::Change(change.clone()));
+                }
+                self.merge_change(&change);
+            }
+            !self.has(change.dot)
+        });
+        self.provisional().changes = changes;
+    }
+
+    /// Only once it has every entry up to the mark. The log may repeat a turn that is taken, in other words, and an
+    /// object that has lost that turn would take the repeat.
+    fn take_waiting_entries(&mut self) {
+        let marked = self.replica.damage.case.as_ref().map_or(0, |(_, mark)| mark.index);
+        self.provisional().entries.retain(|(index, _)| *index > marked);
+        loop {
+            let next = self.slot.head.turn + 1;
+            let due = self.provisional().entries.pop_front_if(|(_, entry)| entry.turn <= next);
+            let Some((index, entry)) = due else { return };
+            self.on_committed(index, entry);
+        }
+    }
+
+    /// Runs what has waited if the object is usable, and otherwise gives up on what has waited in vain.
+    fn release_waiting(&mut self) {
+        let in_reach = self.replica.peers_in_reach(self.cx);
+        let timeout = TIMEOUT + 2 * self.replica.round_trip(self.cx, in_reach);
+        let is_alone = in_reach.is_empty() && !self.cx.is_greeting();
+        let Provisional { is_usable, is_lost, .. } = *self.provisional();
+        for (since, task) in std::mem::take(&mut self.provisional().waiting) {
+            let is_in_vain = is_lost || is_alone || self.cx.since(since) > timeout;
+            match task {
+                _ if is_usable => self.run(task),
+                // A new leader cannot open its term without this, and must not skip it while a copy may turn up.
+                Task::Recover(term, _) if is_lost => self.recover(term, Vec::new()),
+                Task::Request(caller, _) if is_in_vain => self.refuse(&caller, Refusal::Damaged),
+                Task::Offer(_) | Task::Report(..) | Task::Confirmed(..) if is_in_vain => {}
+                _ => self.provisional().waiting.push((since, task)),
+            }
+        }
+    }
+}

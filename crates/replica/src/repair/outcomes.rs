@@ -1,0 +1,397 @@
+//! Getting lost outcomes back.
+//!
+//! Without its outcome, a retried operation would run again. So a lookup that meets a hole gives no answer, and the
+//! holes stay until every outcome that they may have held is stored again, or known to have expired.
+//!
+//! Outcomes are the same at every replica, and an object has one for each position. So the positions that may be
+//! lost can be worked out here, and any peer may supply any of them. No replica need have a whole history.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Object};
+use trellis_mesh::{Lane, NodeId};
+
+use super::{Case, RepairMessage, RepairResult, RepairWork, Retry};
+use crate::disk::job::{
+    decode_outcome, load, object_key, outcome_key, outcome_owner, outcome_rows, shard_end,
+};
+use crate::host::context::Context;
+use crate::object::history::{EXPIRY_SLACK_MILLIS, Kept};
+use crate::object::slot::decode_row;
+use crate::replica::Replica;
+use crate::shard::Shard;
+use crate::store::{Hole, Store, Table};
+use crate::{Seats, ShardId};
+
+/// A longer stretch without rows is not tried against a hole's fingerprints position by position.
+const MAX_TRIED_POSITIONS: u64 = 1 << 22;
+const MAX_ASKED_AT_ONCE: usize = 1024;
+
+/// Of one object's outcomes.
+pub type Positions = (Key, Range<u64>);
+
+/// The parts of a stretch without rows in which a hole may have held some.
+fn doubtful(shard: ShardId, key: &Key, absent: Range<u64>, holes: &[Hole]) -> Vec<Range<u64>> {
+    // Keys rise with positions.
+    let first_from = |bound: &[u8]| {
+        let Range { mut start, mut end } = absent;
+        while start < end {
+            let middle = start + (end - start) / 2;
+            if *outcome_key(shard, key, middle) < *bound { start = middle + 1 } else { end = middle }
+        }
+        start
+    };
+    let mut found = Vec::new();
+    for hole in holes.iter().filter(|hole| hole.table == Table::Outcomes && !absent.is_empty()) {
+        let within =
+            first_from(&hole.keys.start)..first_from(&hole.keys.end).max(first_from(&hole.keys.start));
+        if hole.fingerprints.is_some() && within.end - within.start <= MAX_TRIED_POSITIONS {
+            let matching = within.filter(|position| hole.matches(&outcome_key(shard, key, *position)));
+            found.extend(matching.map(|position| position..position + 1));
+        } else if !within.is_empty() {
+            found.push(within);
+        }
+    }
+    found.sort_by_key(|range| range.start);
+    found.dedup_by(|later, kept| {
+        let touches = later.start <= kept.end;
+        kept.end = if touches { kept.end.max(later.end) } else { kept.end };
+        touches
+    });
+    found
+}
+
+/// The stretches of `all` that lie between the rising positions in `present`.
+fn absent(all: Range<u64>, present: impl Iterator<Item = u64>) -> impl Iterator<Item = Range<u64>> {
+    let mut start = all.start;
+    let ends = present.filter(move |position| (all.start..all.end).contains(position)).chain([all.end]);
+    ends.map(move |end| std::mem::replace(&mut start, end.saturating_add(1))..end).filter(|it| !it.is_empty())
+}
+
+/// What the store has of some positions.
+pub struct Stretch {
+    pub outcomes: Vec<Kept>,
+    /// The reading stopped before this position.
+    pub end: u64,
+    /// Where outcomes may be lost. Any other that is absent has expired.
+    pub doubtful: Vec<Range<u64>>,
+    pub bytes: usize,
+}
+
+/// Reads about `max_bytes` of them at most. An outcome never changes, so one beneath a hole is as good as any.
+pub fn read_stretch<S: Store>(
+    store: &S,
+    shard: ShardId,
+    (key, positions): (&Key, Range<u64>),
+    max_bytes: usize,
+    holes: &mut Vec<Hole>,
+) -> Result<Stretch, S::Error> {
+    let mut stretch = Stretch { outcomes: Vec::new(), end: positions.end, doubtful: Vec::new(), bytes: 0 };
+    let keys = outcome_key(shard, key, positions.start)..outcome_key(shard, key, positions.end.min(1 << 62));
+    let met = store.scan_remains(Table::Outcomes, &keys.start..&keys.end, &mut |_, value| {
+        let kept = decode_outcome(value);
+        stretch.bytes += value.len();
+        let is_full = stretch.bytes >= max_bytes;
+        stretch.end = if is_full { kept.outcome.position + 1 } else { stretch.end };
+        stretch.outcomes.push(kept);
+        if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
+    let present = stretch.outcomes.iter().map(|kept| kept.outcome.position);
+    let absent = absent(positions.start..stretch.end, present).filter(|_| !met.is_empty());
+    stretch.doubtful = absent.flat_map(|absent| doubtful(shard, key, absent, &met)).collect();
+    holes.extend(met);
+    Ok(stretch)
+}
+
+/// Works out which outcomes the holes may have held, and writes again the rows of those that are still here.
+pub struct FindMissing {
+    case: Case,
+    holes: Vec<Hole>,
+    /// Of the objects whose outcomes have been stored ahead of their rows.
+    stored_through: BTreeMap<Key, u64>,
+}
+
+impl FindMissing {
+    pub(super) fn run<S: Store>(
+        self,
+        store: &S,
+        shard: ShardId,
+        met: &mut Vec<Hole>,
+    ) -> Result<RepairResult, S::Error> {
+        let Self { case, holes, mut stored_through } = self;
+        let (first, end) = (object_key(shard, &[]), shard_end(shard));
+        met.extend(store.scan_remains(Table::Objects, &first..&end, &mut |key, row| {
+            if let (Some(key), Ok(((head, _), _))) = (Key::from_bytes(&key[first.len()..]), decode_row(row)) {
+                let through = stored_through.entry(key).or_default();
+                *through = head.position.max(*through);
+            }
+            ControlFlow::Continue(())
+        })?);
+        let (mut present, mut rows) = (BTreeMap::<Key, Vec<u64>>::new(), Vec::new());
+        met.extend(store.scan_remains(Table::Outcomes, &first..&end, &mut |key, value| {
+            if let Some(key) = outcome_owner(key).and_then(Key::from_bytes) {
+                let kept = decode_outcome(value);
+                let [_, index] = outcome_rows(shard, &key, &kept);
+                rows.extend(holes.iter().any(|hole| hole.matches(&index.key)).then_some(index));
+                present.entry(key).or_default().push(kept.outcome.position);
+            }
+            ControlFlow::Continue(())
+        })?);
+        store.write(rows)?;
+        let mut missing = Vec::new();
+        for (key, through) in stored_through {
+            for absent in absent(1..through + 1, present.get(&key).into_iter().flatten().copied()) {
+                missing.extend(doubtful(shard, &key, absent, &holes).into_iter().map(|it| (key.clone(), it)));
+            }
+        }
+        Ok(RepairResult::Missing(case, missing))
+    }
+}
+
+/// A peer's answer. Each outcome that was asked for is in it, is among the unknown, or has expired.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Supplied {
+    asked: Vec<Positions>,
+    outcomes: Vec<(Key, Kept)>,
+    unknown: Vec<Positions>,
+    /// Some of the unknown did not fit, or are not in its store yet.
+    has_more: bool,
+    horizon: u64,
+}
+
+pub struct Supply {
+    to: NodeId,
+    case: Case,
+    max_bytes: usize,
+    supplied: Supplied,
+}
+
+impl Supply {
+    pub(super) fn run<S: Store>(
+        self,
+        store: &S,
+        shard: ShardId,
+        holes: &mut Vec<Hole>,
+    ) -> Result<RepairResult, S::Error> {
+        let Self { to, case, mut max_bytes, mut supplied } = self;
+        for (key, positions) in &supplied.asked {
+            // The row first: outcomes are stored with it or before it.
+            let row = load(store, shard, key, holes)?.into_row();
+            let stored = row.and_then(|row| Some(decode_row(&row).ok()?.0.0.position)).unwrap_or(0);
+            let mut unknown = vec![positions.clone()];
+            if max_bytes > 0 && !positions.is_empty() {
+                let stretch = read_stretch(store, shard, (key, positions.clone()), max_bytes, holes)?;
+                max_bytes = max_bytes.saturating_sub(stretch.bytes);
+                let present = stretch.outcomes.iter().map(|kept| kept.outcome.position);
+                unknown = stretch.doubtful;
+                unknown.iter_mut().for_each(|range| range.end = range.end.min(stored + 1));
+                unknown.extend(absent(positions.start.max(stored + 1)..stretch.end, present));
+                unknown.push(stretch.end..positions.end);
+                supplied.outcomes.extend(stretch.outcomes.into_iter().map(|kept| (key.clone(), kept)));
+            }
+            supplied.has_more |= max_bytes == 0;
+            supplied
+                .unknown
+                .extend(unknown.into_iter().filter(|it| !it.is_empty()).map(|it| (key.clone(), it)));
+        }
+        Ok(RepairResult::Supplied(to, case, supplied))
+    }
+}
+
+/// Stores those of a peer's outcomes that are missing here.
+pub struct Restore {
+    case: Case,
+    outcomes: Vec<(Key, Kept)>,
+    horizon: u64,
+}
+
+impl Restore {
+    pub(super) fn run<S: Store>(self, store: &S, shard: ShardId) -> Result<RepairResult, S::Error> {
+        let (mut rows, mut unexplained) = (Vec::new(), 0);
+        for (key, kept) in &self.outcomes {
+            let mut was_absent = false;
+            for row in outcome_rows(shard, key, kept) {
+                match store.get(row.table, &row.key).map_err(S::holes_behind) {
+                    Ok(Some(_)) => continue,
+                    Ok(None) => was_absent = true,
+                    Err(holes) => drop(holes?),
+                }
+                rows.push(row);
+            }
+            if was_absent && kept.outcome.id.unix_millis() >= self.horizon {
+                // The object may have been copied from a peer that had rightly dropped it.
+                let row = load(store, shard, key, &mut Vec::new())?.into_row();
+                let head = row.and_then(|row| Some(decode_row(&row).ok()?.0.0));
+                unexplained += u64::from(head.is_some_and(|head| !head.is_too_old(kept.outcome.id)));
+            }
+        }
+        store.write(rows)?;
+        Ok(RepairResult::OutcomesStored(self.case, unexplained))
+    }
+}
+
+#[derive(Default)]
+pub struct OutcomeSearch {
+    stage: Stage,
+    /// The holes that will be closed once nothing is wanted.
+    holes: Vec<u64>,
+    wanted: Vec<Positions>,
+    /// Where a comparison showed a difference. They are asked for in the next search.
+    doubted: Vec<Positions>,
+    /// In this round: the seats that have said all that they can, and how many of the wanted the next has seen.
+    exhausted: Seats,
+    passed: usize,
+    /// The last round asked every seat.
+    was_in_vain: bool,
+    is_lost: bool,
+    retry: Retry,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Idle,
+    FindingMissing,
+    Asking,
+    Storing,
+}
+
+impl OutcomeSearch {
+    pub(super) fn wants_any(&self) -> bool {
+        !self.doubted.is_empty() || self.stage != Stage::Idle
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
+    pub(super) fn restart(&mut self) {
+        *self = Self { doubted: std::mem::take(&mut self.doubted), ..Self::default() };
+    }
+
+    pub(super) fn doubt(&mut self, positions: Vec<Positions>) {
+        if self.doubted.is_empty() {
+            self.doubted = positions;
+        }
+    }
+
+    fn batch(&self) -> &[Positions] {
+        &self.wanted[self.passed..self.wanted.len().min(self.passed + MAX_ASKED_AT_ONCE)]
+    }
+}
+
+impl Replica {
+    pub(super) fn on_missing(&mut self, case: Case, missing: Vec<Positions>) {
+        if self.damage.is_current(case) {
+            (self.damage.outcome_search.wanted, self.damage.outcome_search.stage) = (missing, Stage::Asking);
+        }
+    }
+
+    pub(super) fn on_outcomes(&mut self, cx: &mut Context, from: NodeId, case: Case, supplied: Supplied) {
+        let Supplied { asked, outcomes, mut unknown, has_more, horizon } = supplied;
+        let (is_current, search) = (self.damage.is_current(case), &mut self.damage.outcome_search);
+        let is_awaited =
+            is_current && search.stage == Stage::Asking && search.batch() == asked && cx.can_write();
+        let Some(seat) = self.tenancy.seat_of(from).filter(|_| is_awaited) else { return };
+        // A peer whose clock is ahead may have dropped outcomes that still count here.
+        if horizon > cx.expiry.horizon() + EXPIRY_SLACK_MILLIS / 2 {
+            let supplied =
+                |key| outcomes.iter().filter(move |(of, _)| of == key).map(|(_, it)| it.outcome.position);
+            let rest = asked
+                .iter()
+                .flat_map(|(key, all)| absent(all.clone(), supplied(key)).map(|it| (key.clone(), it)));
+            unknown = rest.collect();
+        }
+        let (first, made_progress) = (search.passed, unknown != asked);
+        search.passed += if has_more && made_progress { 0 } else { unknown.len() };
+        search.wanted.splice(first..first + asked.len(), unknown);
+        if search.passed == search.wanted.len() {
+            (search.exhausted, search.passed) = (search.exhausted.with(seat), 0);
+        }
+        (search.stage, search.retry) = (Stage::Storing, Retry::default());
+        self.run_repair(
+            cx,
+            RepairWork::StoreOutcomes(Restore { case, outcomes, horizon: cx.expiry.expired_before() }),
+        );
+    }
+
+    pub(super) fn on_outcomes_stored(&mut self, cx: &mut Context, case: Case, unexplained: u64) {
+        cx.counters.differences_repaired += unexplained;
+        if self.damage.is_current(case) {
+            self.damage.outcome_search.stage = Stage::Asking;
+        }
+    }
+}
+
+impl<O: Object> Shard<O> {
+    pub(super) fn supply_outcomes(
+        &mut self,
+        cx: &mut Context,
+        to: NodeId,
+        case: Case,
+        asked: Vec<Positions>,
+    ) {
+        // They are served from the store, so the next question should find them there.
+        let is_only_in_memory = |(key, positions): &Positions| {
+            let slot = self.cache.get(key).filter(|slot| slot.saved_by > self.replica.checkpoints.stored);
+            slot.is_some_and(|slot| positions.start <= slot.head.position)
+        };
+        if asked.iter().any(is_only_in_memory) {
+            self.checkpoint(cx);
+        }
+        let (outcomes, unknown, horizon) = (Vec::new(), Vec::new(), cx.expiry.horizon());
+        let supplied = Supplied { asked, outcomes, unknown, has_more: false, horizon };
+        let max_bytes = cx.settings.limits.history_bytes;
+        self.replica.run_repair(cx, RepairWork::Supply(Supply { to, case, max_bytes, supplied }));
+    }
+
+    pub(super) fn tick_outcome_search(&mut self, cx: &mut Context, case: Case) {
+        let replica = &mut self.replica;
+        let (others, in_reach) = (replica.tenancy.others(), replica.peers_in_reach(cx));
+        let round_trip = replica.round_trip(cx, in_reach);
+        let holes: Vec<Hole> = replica.damage.holes_of(Table::Outcomes).cloned().collect();
+        let search = &mut replica.damage.outcome_search;
+        match search.stage {
+            Stage::Idle if replica.damage.unexamined > 0 => {}
+            Stage::Idle if !holes.is_empty() => {
+                (search.stage, search.holes) =
+                    (Stage::FindingMissing, holes.iter().map(|hole| hole.id).collect());
+                let unstored =
+                    self.cache.slots.values().filter(|slot| slot.saved_by > replica.checkpoints.stored);
+                let stored_through =
+                    unstored.map(|slot| (slot.key.clone(), slot.history.stored_through)).collect();
+                replica.run_repair(cx, RepairWork::FindMissing(FindMissing { case, holes, stored_through }));
+            }
+            Stage::Idle if !search.doubted.is_empty() => {
+                (search.stage, search.wanted) = (Stage::Asking, std::mem::take(&mut search.doubted));
+            }
+            // The second: they have expired in the meantime.
+            Stage::Asking if search.wanted.is_empty() || holes.is_empty() && !search.holes.is_empty() => {
+                let closed: Vec<_> = search.holes.iter().map(|id| (*id, Vec::new())).collect();
+                search.restart();
+                if !closed.is_empty() {
+                    replica.narrow(cx, case, closed);
+                }
+            }
+            Stage::Asking if search.retry.is_due(cx) => {
+                search.retry.note_asked(cx, round_trip);
+                if let Some(seat) = in_reach.minus(search.exhausted).iter().next() {
+                    let wanted = RepairMessage::OutcomesWanted(case, search.batch().to_vec());
+                    return replica.send_repair(cx, replica.tenancy.node(seat), Lane::Bulk, wanted);
+                }
+                let has_heard_all = std::mem::take(&mut search.exhausted).covers(others);
+                // A peer may only just have begun to store them, so one round proves nothing.
+                let was_in_vain = std::mem::replace(&mut search.was_in_vain, has_heard_all);
+                (search.is_lost, search.passed) = (has_heard_all && was_in_vain, 0);
+                search.retry.times = if search.is_lost { super::MAX_DOUBLINGS } else { 2 };
+                search.retry.note_asked(cx, round_trip);
+                if search.holes.is_empty() || search.is_lost && replica.damage.is_accepted {
+                    search.wanted.clear();
+                }
+            }
+            _ => {}
+        }
+    }
+}
