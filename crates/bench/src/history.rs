@@ -121,9 +121,18 @@ impl Recorder {
         self.sink.send(Fault::DiskLost { node: node.into(), since_us, at_us: self.sink.micros(at) });
     }
 
-    pub fn disk_away(&self, node: &str, since: Instant, at: Instant) {
-        let (since_us, at_us) = (self.sink.micros(since), self.sink.micros(at));
-        self.sink.send(Fault::DiskAway { node: node.into(), since_us, at_us });
+    /// The benchmark cannot tell which of the node's edits had spread, so the checker is left to.
+    pub fn disk_damaged(&self, node: &str, at: Instant) {
+        self.sink.send(Fault::DiskDamaged { node: node.into(), since_us: 0, at_us: self.sink.micros(at) });
+    }
+
+    pub fn refilled(&self, node: &str, at: Instant) {
+        self.sink.send(Fault::Refilled { node: node.into(), at_us: self.sink.micros(at) });
+    }
+
+    pub fn healthy(&self, since: Instant, until: Instant) {
+        self.sink
+            .send(Fault::Healthy { since_us: self.sink.micros(since), until_us: self.sink.micros(until) });
     }
 
     /// Waits for the file to be complete, which it is once every observer has been dropped.

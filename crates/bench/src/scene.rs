@@ -50,6 +50,15 @@ impl<'a> Scene<'a> {
         self.timing.warm + Duration::from_secs_f64(seconds)
     }
 
+    /// Whether nothing at all is done to the cluster. Only of one that the benchmark started can that be known.
+    pub fn is_healthy(&self) -> bool {
+        let scenario = &self.plan.scenario;
+        self.cluster.is_some()
+            && scenario.faults.is_empty()
+            && scenario.random_faults.is_none()
+            && scenario.cluster.bandwidth_mbit.is_none()
+    }
+
     pub fn seconds_now(&self) -> f64 {
         Instant::now().saturating_duration_since(self.timing.warm).as_secs_f64()
     }

@@ -56,11 +56,19 @@ pub struct Machines<'a> {
     copies: BTreeMap<String, Instant>,
     /// Its flipped bits may come to light at any time, so its disk must be the next to go.
     tainted: Option<String>,
+    /// It got an old or empty disk, and has not been seen to make up for that.
+    refilling: Option<String>,
 }
 
 impl<'a> Machines<'a> {
     pub fn new(saboteur: &'a Saboteur<'a>) -> Self {
-        Self { saboteur, operator: Operator::new(saboteur), copies: BTreeMap::new(), tainted: None }
+        Self {
+            saboteur,
+            operator: Operator::new(saboteur),
+            copies: BTreeMap::new(),
+            tainted: None,
+            refilling: None,
+        }
     }
 
     /// Returns once all nodes have been started again.
@@ -68,6 +76,7 @@ impl<'a> Machines<'a> {
         let (saboteur, cluster) = (self.saboteur, self.saboteur.cluster);
         let node = cluster.founders().choose(rng).context("the cluster has no node")?.name.clone();
         let one = std::slice::from_ref(&node);
+        self.look_for_refill()?;
         match kind {
             MachineKind::Kill => {
                 saboteur.announce("kill", one);
@@ -177,12 +186,21 @@ impl<'a> Machines<'a> {
         self.tainted.take().map_or(Ok(()), |node| self.wipe(&node))
     }
 
-    fn wipe(&self, node: &str) -> Result<()> {
+    fn wipe(&mut self, node: &str) -> Result<()> {
         self.spoil("empty_disk", node, None, |cluster| cluster.wipe_disk(node))
     }
 
+    fn look_for_refill(&mut self) -> Result<()> {
+        if let Some(node) = &self.refilling
+            && self.saboteur.note_if_refilled(node)?
+        {
+            self.refilling = None;
+        }
+        Ok(())
+    }
+
     fn spoil(
-        &self,
+        &mut self,
         kind: &str,
         node: &str,
         since: Option<Instant>,
@@ -194,10 +212,17 @@ impl<'a> Machines<'a> {
             saboteur.object(format_args!("the cluster does not settle: {error:#}"));
             return Ok(());
         }
+        self.look_for_refill()?;
         saboteur.announce(kind, one);
         saboteur.each(one, LocalCluster::kill)?;
         damage(saboteur.cluster)?;
-        saboteur.lose_disk(node, since)?;
+        // Flipped bits may come to light at any time, so nothing says when they have been made up for.
+        self.refilling = Some(node.to_owned()).filter(|node| self.tainted.as_ref() != Some(node));
+        if self.refilling.is_some() {
+            saboteur.lose_disk(node, since)?
+        } else {
+            saboteur.damage_disk(node)?
+        }
         saboteur.each(one, LocalCluster::start)
     }
 }

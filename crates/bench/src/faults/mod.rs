@@ -22,11 +22,14 @@ pub use members::FULLEST;
 pub use random::RandomFaults;
 pub use saboteur::LostDisks;
 use saboteur::Saboteur;
-pub use timed::{Fault, LEADER, TimedFault, last_moments, validate};
+pub use timed::{Fault, LEADER, TimedFault, validate};
 
 /// Returns the faults with the times at which they really began.
 pub fn inflict(scene: &Scene, violations: &mut Violations) -> Result<Vec<TimedFault>> {
     let saboteur = scene.cluster.map(|cluster| Saboteur::new(scene, cluster));
+    if let Some(recorder) = scene.plan.recorder.as_ref().filter(|_| scene.is_healthy()) {
+        recorder.healthy(scene.timing.start, scene.timing.end);
+    }
     let faults = std::thread::scope(|scope| {
         let random = saboteur.as_ref().zip(scene.plan.scenario.random_faults.as_ref());
         let random = random.map(|(saboteur, spec)| scope.spawn(|| spec.inflict(saboteur)));

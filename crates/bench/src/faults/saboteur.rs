@@ -1,33 +1,49 @@
 //! Doing damage to a local cluster, and owning up to it: the checks excuse only what they have been told.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use trellis_api::Member;
 use trellis_demo::LocalCluster;
 
 use super::members::Spares;
+use crate::nodes;
 use crate::population::Region;
 use crate::report::Violations;
 use crate::scene::Scene;
 
-/// The regions in which a disk has lost synced writes.
+/// The regions in which a disk has lost synced writes. Time here is the number of such losses that have been made
+/// up for.
 #[derive(Default)]
-pub struct LostDisks(AtomicU8);
+pub struct LostDisks {
+    now: AtomicU32,
+    /// For each region, what was written before this time may have met a bad disk.
+    harmed_until: [AtomicU32; u8::BITS as usize],
+}
 
 impl LostDisks {
+    pub fn now(&self) -> u32 {
+        self.now.load(SeqCst)
+    }
+
     pub fn add(&self, region: Region) {
-        self.0.fetch_or(1 << region, SeqCst);
+        self.harmed_until[usize::from(region)].store(u32::MAX, SeqCst);
     }
 
-    pub fn any(&self) -> bool {
-        self.0.load(SeqCst) != 0
+    pub fn make_up_for(&self, region: Region) {
+        self.harmed_until[usize::from(region)].store(self.now() + 1, SeqCst);
+        self.now.fetch_add(1, SeqCst);
     }
 
-    pub fn include(&self, region: Region) -> bool {
-        self.0.load(SeqCst) & 1 << region != 0
+    pub fn any_since(&self, time: u32) -> bool {
+        self.harmed_until.iter().any(|until| until.load(SeqCst) > time)
+    }
+
+    pub fn include(&self, region: Region, since: u32) -> bool {
+        self.harmed_until[usize::from(region)].load(SeqCst) > since
     }
 }
 
@@ -86,10 +102,33 @@ impl<'a> Saboteur<'a> {
 
     /// Call it while the node is down. `since` is when the disk that it will get was copied, if it was.
     pub fn lose_disk(&self, node: &str, since: Option<Instant>) -> Result<()> {
-        let plan = self.scene.plan;
-        plan.region_named(&self.cluster.node(node)?.region).inspect(|region| plan.lost_disks.add(*region));
-        plan.recorder.iter().for_each(|recorder| recorder.disk_lost(node, since, Instant::now()));
+        self.scene.plan.lost_disks.add(self.region_of(node)?);
+        self.scene.plan.recorder.iter().for_each(|recorder| recorder.disk_lost(node, since, Instant::now()));
         Ok(())
+    }
+
+    pub fn damage_disk(&self, node: &str) -> Result<()> {
+        self.scene.plan.lost_disks.add(self.region_of(node)?);
+        self.scene.plan.recorder.iter().for_each(|recorder| recorder.disk_damaged(node, Instant::now()));
+        Ok(())
+    }
+
+    /// Whether the node says that it has made up for its disk. If so, that excuses nothing more.
+    pub fn note_if_refilled(&self, node: &str) -> Result<bool> {
+        let member = Member { http: self.cluster.node(node)?.http.to_string(), ..Member::default() };
+        let is_refilled = nodes::status(&self.scene.http, &member).is_ok_and(|status| status.unsettled == 0);
+        if is_refilled {
+            self.scene.plan.lost_disks.make_up_for(self.region_of(node)?);
+            self.scene.plan.recorder.iter().for_each(|recorder| recorder.refilled(node, Instant::now()));
+        }
+        Ok(is_refilled)
+    }
+
+    fn region_of(&self, node: &str) -> Result<Region> {
+        self.scene
+            .plan
+            .region_named(&self.cluster.node(node)?.region)
+            .context("the node is in no region of the scenario")
     }
 
     pub fn object(&self, what: std::fmt::Arguments<'_>) {

@@ -1,6 +1,5 @@
 //! The faults that a scenario lists, each at its time.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -17,10 +16,6 @@ use crate::{cast, nodes};
 pub const LEADER: &str = "$leader";
 /// Someone else's fault may come a little early, and then the leader could no longer be named.
 const NAME_AHEAD: Duration = Duration::from_secs(1);
-/// For how long before its loss a node may have taken edits that reached nobody else.
-const LAST_MOMENTS: Duration = Duration::from_secs(5);
-/// By how much someone else's fault may be late.
-const LATE: Duration = Duration::from_secs(1);
 const STUTTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +31,8 @@ pub struct TimedFault {
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
     Kill(Vec<String>),
-    /// Nodes that are killed, and stay down until they have been replaced. Their last edits come back with them.
+    /// Nodes that are killed, and stay down until they have been replaced. Their last edits come back with them, and
+    /// until then claims must name their regions in `unheard`.
     Lose(Vec<String>),
     /// Without a name, all that are down.
     Start(Vec<String>),
@@ -130,27 +126,6 @@ pub(super) fn stutter(saboteur: &Saboteur, names: &[String], beat: Duration, unt
     Ok(())
 }
 
-/// The nodes that will be lost, and when each may take edits that reach no other. The loss can come late, and a dead
-/// node takes none, so that time ends only when the node is due to start again.
-pub fn last_moments<'a>(scene: &'a Scene) -> impl Iterator<Item = (&'a str, Range<Instant>)> {
-    let faults = &scene.plan.scenario.faults;
-    let is_named = |fault: &Fault, member: &Member| {
-        fault.names().is_empty()
-            || fault.names().iter().any(|name| [&member.name, &member.region].contains(&name))
-    };
-    let losses = faults.iter().enumerate().filter(|(_, timed)| matches!(timed.fault, Fault::Lose(_)));
-    losses.flat_map(move |(index, loss)| {
-        scene.map.members.iter().filter(move |member| is_named(&loss.fault, member)).map(move |member| {
-            let starts = |later: &&TimedFault| {
-                matches!(later.fault, Fault::Start(_)) && is_named(&later.fault, member)
-            };
-            let back =
-                faults[index..].iter().find(starts).map_or(scene.timing.end, |start| scene.at(start.at_s));
-            (member.name.as_str(), scene.at(loss.at_s) - LAST_MOMENTS..back)
-        })
-    })
-}
-
 /// Finds a misspelt name before the lists are loaded.
 pub fn validate(faults: &[TimedFault], members: &[Member]) -> Result<()> {
     for name in faults
@@ -205,10 +180,6 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
                 *at_s = scene.seconds_now();
             }
             None => eprintln!("-- due: {} {}", fault.kind(), fault.names().join(" ")),
-        }
-        if let (Fault::Lose(names), Some(recorder)) = (&*fault, &scene.plan.recorder) {
-            let now = Instant::now();
-            names.iter().for_each(|name| recorder.disk_away(name, now - LAST_MOMENTS, now + LATE));
         }
     }
     Ok(faults)

@@ -65,6 +65,10 @@ pub struct Ledger {
     checkouts_under_way: u32,
     /// A disk that it relies on has lost synced writes, so it objects to nothing any more.
     excused: bool,
+    /// Until it has seen a write, the list is as it was loaded onto every replica, and no one disk can change that.
+    is_written: bool,
+    /// By the time of `LostDisks`, it saw no write before this.
+    written_since: u32,
     order: ordered::Order,
 }
 
@@ -193,6 +197,8 @@ impl Ledger {
             unlearnt_below: (!fresh).then_some(first_serial),
             checkouts_under_way: 0,
             excused: false,
+            is_written: !fresh,
+            written_since: 0,
             order: ordered::Order::new(fresh && population.away(side.household).is_none()),
         }
     }
@@ -203,10 +209,14 @@ impl Ledger {
 
     /// To be called before each answer is entered, with the region that gave it.
     pub fn allow_for(&mut self, lost: &LostDisks, answered_in: Option<Region>) {
-        self.excused |= lost.any()
+        if !self.is_written {
+            return self.written_since = lost.now();
+        }
+        let since = self.written_since;
+        self.excused |= lost.any_since(since)
             && (self.strayed
-                || lost.include(self.side.region)
-                || answered_in.is_some_and(|it| lost.include(it)));
+                || lost.include(self.side.region, since)
+                || answered_in.is_some_and(|it| lost.include(it, since)));
     }
 
     pub fn is_excused(&self) -> bool {
@@ -275,6 +285,7 @@ impl Ledger {
         if let Some(at) = self.item_of(intent) {
             self.items[at].busy = true;
         }
+        self.is_written |= intent != Intent::Read;
         self.checkouts_under_way += u32::from(matches!(intent, Intent::Checkout { .. }));
         Ticket { intent, session, sent: self.tick(), seen_position, decided_position: self.order.position }
     }

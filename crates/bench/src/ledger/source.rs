@@ -15,8 +15,6 @@ pub struct Source {
     node: Node,
     /// As bits.
     regions: u8,
-    /// A node took it in its last moments, and the one that replaces it answers for the region without it.
-    stranded: bool,
 }
 
 /// Whose earlier edits an answer is bound to include.
@@ -32,20 +30,16 @@ pub enum Heard {
 
 impl Source {
     /// Of no edits at all.
-    pub const NONE: Self = Self { node: ANY_NODE, regions: 0, stranded: false };
+    pub const NONE: Self = Self { node: ANY_NODE, regions: 0 };
     /// The node that answered may have passed the call on, to any region.
-    pub const UNKNOWN: Self = Self { node: NO_ONE_NODE, regions: u8::MAX, stranded: false };
+    pub const UNKNOWN: Self = Self { node: NO_ONE_NODE, regions: u8::MAX };
 
     pub const fn replica(node: Node, region: Region) -> Self {
-        Self { node, regions: 1 << region, stranded: false }
+        Self { node, regions: 1 << region }
     }
 
     pub fn before_the_run(region: Region) -> Self {
         Self::replica(ANY_NODE, region)
-    }
-
-    pub fn stranded(self) -> Self {
-        Self { stranded: true, ..self }
     }
 
     pub fn and(self, other: Self) -> Self {
@@ -54,7 +48,7 @@ impl Source {
             (ours, theirs) if ours == theirs => ours,
             _ => NO_ONE_NODE,
         };
-        Self { node, regions: self.regions | other.regions, stranded: self.stranded || other.stranded }
+        Self { node, regions: self.regions | other.regions }
     }
 
     pub fn is_within(self, region: Region) -> bool {
@@ -67,7 +61,7 @@ impl Source {
             Heard::Replica(replica) => {
                 self.regions == replica.regions && self.and(replica).node != NO_ONE_NODE
             }
-            Heard::Regions(regions) => !self.stranded && self.regions & !regions == 0,
+            Heard::Regions(regions) => self.regions & !regions == 0,
             Heard::Everything => true,
         }
     }

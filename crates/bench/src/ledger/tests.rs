@@ -261,13 +261,25 @@ fn while_shards_can_move_an_objection_is_held_back_only_if_it_rests_on_the_node(
 }
 
 #[test]
-fn a_lost_nodes_last_edits_are_owed_to_no_one_elses_claim_but_must_show_in_the_end() {
+fn a_replaced_nodes_edits_are_owed_to_every_claim_that_heard_its_region() {
     let mut story = Story::new(0);
-    let (milk, eggs) = (story.add(2), story.ledger.new_serial());
-    story.edit(ANN, eggs, 6, HERE.stranded());
-    assert!(!story.reads(BOB, HERE, &[(milk, 2)], 0));
-    assert!(story.ends_with(&[(milk, 2), (eggs, 6)], 0));
-    assert!(!story.ends_with(&[(milk, 2)], 0));
-    assert!(story.claims(BOB, milk, Verdict::Won, BOB, 1));
-    assert!(!story.claims(ANN, milk, Verdict::Lost, BOB, 2));
+    let (milk, _eggs) = (story.add(2), story.add(6));
+    assert!(story.reads(BOB, NEXT_DOOR, &[(milk, 2)], 0));
+    assert!(!story.claims(BOB, milk, Verdict::Won, BOB, 1));
+}
+
+#[test]
+fn a_lost_disk_excuses_only_lists_that_were_written_before_it_was_made_up_for() {
+    let (lost, mut written, mut only_read) = (LostDisks::default(), Story::new(0), Story::new(0));
+    written.add(2);
+    lost.add(0);
+    for story in [&mut written, &mut only_read] {
+        story.ledger.allow_for(&lost, Some(0));
+    }
+    assert!(written.ledger.is_excused() && !only_read.ledger.is_excused());
+    lost.make_up_for(0);
+    only_read.ledger.allow_for(&lost, Some(0));
+    only_read.add(2);
+    only_read.ledger.allow_for(&lost, Some(0));
+    assert!(!only_read.reads(ANN, HERE, &[], 0));
 }

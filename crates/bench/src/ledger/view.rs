@@ -45,6 +45,7 @@ impl Item {
 impl Ledger {
     /// Checks the list in the answer to a read or an ordered operation.
     pub fn shown(&mut self, ticket: &Ticket, list: &api::List, heard: Heard, checks: &mut Checks) {
+        self.is_written |= list.position > 0;
         if list.position < ticket.seen_position {
             let (shown, seen) = (list.position, ticket.seen_position);
             self.violated(

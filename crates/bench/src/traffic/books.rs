@@ -12,6 +12,7 @@ use super::sources::{Credited, Sources};
 use crate::ledger::{Checks, Heard, Intent, Ledger, Ticket};
 use crate::plan::Plan;
 use crate::population::{Population, Side};
+use crate::scene::Scene;
 use crate::seats::Handovers;
 
 pub struct Books {
@@ -19,14 +20,17 @@ pub struct Books {
     pub by_side: HashMap<Side, u32>,
     pub checks: Checks,
     earlier_runs: u32,
+    is_healthy: bool,
     sources: Sources,
 }
 
 impl Books {
     /// Growing a table of millions would hold up the thread's calls, so it starts at its `expected` size.
-    pub(super) fn new(earlier_runs: u32, expected: usize, sources: Sources) -> Self {
+    pub(super) fn new(scene: &Scene, expected: usize) -> Self {
+        let (earlier_runs, is_healthy, sources) =
+            (scene.timing.earlier_runs, scene.is_healthy(), Sources::new(scene));
         let (ledgers, by_side) = (Vec::with_capacity(expected), HashMap::with_capacity(expected));
-        Self { ledgers, by_side, checks: Checks::default(), earlier_runs, sources }
+        Self { ledgers, by_side, checks: Checks::default(), earlier_runs, is_healthy, sources }
     }
 
     pub fn open(&mut self, population: &Population, side: Side) -> u32 {
@@ -109,6 +113,8 @@ impl Books {
         let ledger = &mut self.ledgers[ledger as usize];
         if matches!(error.code(), ErrorCode::Invalid | ErrorCode::IdReused | ErrorCode::IdExpired) {
             ledger.violated(&mut self.checks, format_args!("a sound request was refused with {error}"));
+        } else if self.is_healthy && error.code() == ErrorCode::NoMajority {
+            ledger.violated(&mut self.checks, format_args!("a healthy cluster said {error}"));
         }
         ledger.failed(ticket, matches!(error, Error::Unknown { .. }));
     }

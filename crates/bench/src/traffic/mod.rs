@@ -31,7 +31,6 @@ pub use books::Books;
 use races::Races;
 pub use races::{RaceResult, judge_races};
 use shoppers::Shoppers;
-use sources::Sources;
 
 /// A thread that is behind still reads its answers after this many calls.
 const CALLS_PER_TURN: usize = 256;
@@ -138,7 +137,7 @@ pub async fn drive(scene: &Scene<'_>, thread: Part) -> Result<Driven> {
         overlaps: crate::cast::overlaps(scene),
         session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,
         arrivals,
-        books: Books::new(timing.earlier_runs, shoppers.sessions_within(end), Sources::new(scene)),
+        books: Books::new(scene, shoppers.sessions_within(end)),
         shoppers,
         races: Races::new(plan, thread, timing.earlier_runs, end),
         tally: Tally::default(),

@@ -4,13 +4,11 @@
 //! handover is noticed late, the last moments' edits and objections are kept, to be taken back if need be.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use trellis_api::{Member, shard_of};
 
-use crate::faults::last_moments;
 use crate::ledger::{Node, Source};
 use crate::plan::Plan;
 use crate::population::Region;
@@ -42,8 +40,6 @@ pub struct Sources {
     pub shards_can_move: bool,
     shards: u32,
     nodes: HashMap<String, Node>,
-    /// For each node that will be lost: when the edits that it takes may reach no other.
-    last_moments: Vec<(Node, Range<Instant>)>,
     /// The seats that have changed hands. An heir has the time from which it answers for itself.
     changed: HashMap<Seat, Option<Instant>>,
     pub handovers_known: usize,
@@ -55,9 +51,7 @@ impl Sources {
     pub fn new(scene: &Scene) -> Self {
         let (shards_can_move, shards) =
             (scene.plan.scenario.can_move_shards(), scene.map.shards.len() as u32);
-        let mut sources = Self { shards_can_move, shards, ..Self::default() };
-        sources.last_moments = last_moments(scene).map(|(name, span)| (sources.node(name), span)).collect();
-        sources
+        Self { shards_can_move, shards, ..Self::default() }
     }
 
     fn node(&mut self, name: &str) -> Node {
@@ -73,10 +67,7 @@ impl Sources {
 
     fn source(&self, seat: Seat, region: Region, now: Instant) -> Source {
         let is_first_hand = self.changed.get(&seat).is_none_or(|from| from.is_some_and(|from| from <= now));
-        let source = if is_first_hand { Source::replica(seat.node, region) } else { Source::UNKNOWN };
-        let is_doomed =
-            self.last_moments.iter().any(|(node, span)| *node == seat.node && span.contains(&now));
-        if is_doomed { source.stranded() } else { source }
+        if is_first_hand { Source::replica(seat.node, region) } else { Source::UNKNOWN }
     }
 
     pub fn credit(&mut self, edit: Credited) {
@@ -140,16 +131,5 @@ mod tests {
         let is_known = |seat, after_s| sources.source(seat, 0, noticed + seconds(after_s)) != Source::UNKNOWN;
         assert!(!is_known(old, 60) && !is_known(heir, 1));
         assert!(is_known(heir, 6) && is_known(other, 1) && is_known(next_shard, 1));
-    }
-
-    #[test]
-    fn only_a_lost_nodes_last_edits_are_stranded() {
-        let start = Instant::now();
-        let last_moments = vec![(0, start + seconds(5)..start + seconds(10))];
-        let sources = Sources { last_moments, ..Sources::default() };
-        for (node, at_s, is_stranded) in [(0, 4, false), (0, 6, true), (0, 11, false), (1, 6, false)] {
-            let source = sources.source(Seat { shard: 0, node }, 0, start + seconds(at_s));
-            assert_eq!(source != Source::replica(node, 0), is_stranded);
-        }
     }
 }
