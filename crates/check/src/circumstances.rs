@@ -8,6 +8,7 @@ const NUMBER_MEMORY_US: u64 = 30 * 86_400_000_000;
 
 pub struct Circumstances {
     uncertainty_us: u64,
+    pub zero_us: u64,
     pub node_clocks_skewed: bool,
     no_replica_excused: bool,
     shards_move: bool,
@@ -105,6 +106,7 @@ impl Circumstances {
         }
         Self {
             uncertainty_us: setup.clock_uncertainty_us,
+            zero_us: setup.zero_us,
             node_clocks_skewed: setup.node_clocks_skewed,
             no_replica_excused: setup.no_replica_excused,
             shards_move: setup.shards_move,

@@ -87,6 +87,8 @@ impl From<Fault> for Record {
 pub struct Setup {
     /// The most that the clocks of two recorders may differ. Zero when one clock timed everything.
     pub clock_uncertainty_us: u64,
+    /// The history's time zero, in microseconds since 1970. The time in an id is read by it.
+    pub zero_us: u64,
     /// The nodes' clocks may at some time have differed by more than half the shortest round trip,
     /// so stamps need not follow real time across lists.
     pub node_clocks_skewed: bool,
@@ -112,6 +114,7 @@ impl Setup {
     pub fn merge(&mut self, other: &Self) {
         let shorter = |ours: Option<u64>, theirs: Option<u64>| ours.into_iter().chain(theirs).min();
         self.clock_uncertainty_us = self.clock_uncertainty_us.max(other.clock_uncertainty_us);
+        self.zero_us = self.zero_us.max(other.zero_us);
         self.node_clocks_skewed |= other.node_clocks_skewed;
         self.no_replica_excused |= other.no_replica_excused;
         self.old_edits |= other.old_edits;

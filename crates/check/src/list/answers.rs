@@ -13,6 +13,8 @@ const LONGEST_NAME: usize = 256;
 const LONGEST_WRITER: usize = 64;
 const NUMBERS: std::ops::Range<u64> = 1..1 << 53;
 const LARGEST_AMOUNT: i64 = 1_000_000_000;
+/// By how much a node's sound clock may be ahead of the recorder's.
+const CLOCK_ERROR_US: u64 = 2_000_000;
 const MOST_ITEMS: usize = 50_000;
 /// Longer tokens than this, in all, may fairly be turned away for their size.
 const MODEST_TOKEN: usize = 4096;
@@ -143,12 +145,16 @@ impl<'a> Causes<'a> {
         let made = uuid::Uuid::try_parse(&attempt.id).ok().and_then(|id| id.get_timestamp());
         let made_us =
             made.map(|time| time.to_unix()).map(|(s, ns)| s.saturating_mul(1_000_000) + u64::from(ns / 1000));
-        let born_us = self.under_id(attempt).iter().map(|other| other.sent_us).chain(made_us).min();
+        let first_sent_us =
+            self.under_id(attempt).iter().map(|other| other.sent_us).min().unwrap_or(attempt.sent_us);
+        let since_1970 = |us: u64| us.saturating_add(self.run.zero_us);
+        let born_us = made_us.unwrap_or(u64::MAX).min(since_1970(first_sent_us));
         let memory_us =
             if attempt.call.is_edit() { self.run.edit_memory_us } else { self.run.outcome_memory_us };
         // The id was made by another clock than the node's. No leap of any clock excuses more than this.
-        let allowance_us = memory_us / if self.run.node_clocks_skewed { 2 } else { 20 };
-        self.run.latest(attempt.answered_us).saturating_sub(born_us.unwrap_or(0)) < memory_us - allowance_us
+        let allowance_us =
+            if self.run.node_clocks_skewed { memory_us / 2 } else { CLOCK_ERROR_US.min(memory_us / 20) };
+        since_1970(self.run.latest(attempt.answered_us)).saturating_sub(born_us) < memory_us - allowance_us
     }
 
     /// Whether the id's outcome, or a later position, had been shown to the session or before the attempt was sent.

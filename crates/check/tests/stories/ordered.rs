@@ -85,7 +85,7 @@ fn a_repeated_operation_runs_once_and_keeps_its_outcome() {
             ("& bob east outcome #x -> not_found", None),
             ("bob east outcome #y -> not_found", None),
             ("bob east outcome #x -> not_found", Some(ErrorsJustified)),
-            ("wait 3000; ann east claim milk #x -> id_expired", Some(ErrorsJustified)),
+            ("wait 3590; ann east claim milk #x -> id_expired", Some(ErrorsJustified)),
             ("ann east outcome #x -> not_found", Some(ErrorsJustified)),
             ("final -> milk=5 @0", Some(OutcomesNeverChange)),
         ],

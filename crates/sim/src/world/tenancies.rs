@@ -52,7 +52,7 @@ impl World {
         believed.is_some()
             && believed == since(self.map.tenants(shard))
             && !self.tenancies.heirs.contains(&(node, shard))
-            && !is_new_by_own_map
+            && !(is_new_by_own_map && self.machine(node).has_forgotten)
     }
 
     /// A new tenant is like a node with an old disk until it is settled.

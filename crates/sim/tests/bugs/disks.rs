@@ -89,6 +89,7 @@ fn a_retry_is_not_acknowledged_for_a_first_copy_that_salvage_may_lose() {
         settle
         bob@west again       -> ok
         bob@east read        -> eggs 6, milk 1, tea 1
+        cat@east read        -> eggs 6, milk 1, tea 1
     ",
     );
 }

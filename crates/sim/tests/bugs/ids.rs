@@ -69,3 +69,34 @@ fn a_slow_store_is_not_blamed_on_the_majority() {
     ",
     );
 }
+
+#[test]
+fn a_claim_never_runs_after_its_id_was_called_expired() {
+    tell(
+        "
+        ann@east add milk 1    -> ok
+        wait 500
+        hold Offer from east
+        ann@east claim milk session aged 3598
+        await Offer from east to west
+        crash east
+        wait 3000
+        ann@north again        -> id_expired
+        pass Offer
+        wait 3000
+        bob@north claim milk   -> won 1, unheard east
+    ",
+    );
+}
+
+#[test]
+fn a_minority_calls_no_id_expired() {
+    tell(
+        "
+        cut east
+        wait 3000
+        ann@east claim milk aged 7200  -> no_majority
+        ann@west again                 -> id_expired
+    ",
+    );
+}
