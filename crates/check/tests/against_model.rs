@@ -76,6 +76,7 @@ fn each_planted_mistake_breaks_its_promise() {
         (Mistake::CopyOutlivesEdit, Promise::EditsCountOnce),
         (Mistake::OnlySeenTakesAll, Promise::EditsSurvive),
         (Mistake::RemoveLeavesLowerNumbers, Promise::RemovalsHold),
+        (Mistake::RepeatHeardAll, Promise::ClaimsSeeSynced),
         (Mistake::TokenTooOldAtOnce, Promise::ErrorsJustified),
         (Mistake::MinoritySaysNotFound, Promise::MinorityRefuses),
     ];

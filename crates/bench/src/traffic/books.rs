@@ -93,13 +93,11 @@ impl Books {
                 }
             }
             Answer::Decided(decided) if echoes(&decided.id, &decided.token) => {
-                // On a repeated request, `unheard` need not be that of the attempt that took effect.
-                let all = if *repeated { 0 } else { u8::MAX };
                 let heard = decided
                     .unheard
                     .iter()
                     .filter_map(|name| plan.region_named(name))
-                    .fold(all, |heard, region| heard & !(1 << region));
+                    .fold(u8::MAX, |heard, region| heard & !(1 << region));
                 ledger.decided(ticket, decided, Heard::Regions(heard), checks);
             }
             _ => {

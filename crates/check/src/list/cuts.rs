@@ -5,7 +5,7 @@ use trellis_api::ErrorCode;
 use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::circumstances::{Circumstances, Side};
-use crate::history::{Answer, Attempt, Call, Code, SyncLevel};
+use crate::history::{Answer, Attempt, Call, Code, Text};
 use crate::{Promise, Report};
 
 /// How far back a session's past is searched before it is taken to have heard the news.
@@ -50,20 +50,34 @@ pub fn check_minorities(timeline: &Timeline, steps: &Steps, run: &Circumstances,
 
 /// Whatever was asked and answered during a cut cannot have heard the other side, and must say so.
 pub fn check_unheard(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &mut Report) {
-    let operations = steps.taken.values().filter_map(|step| step.first_hand).map(|at| timeline.attempts[at]);
-    let reads = timeline.attempts.iter().copied();
-    let reads = reads.filter(|read| read.call == Call::OrderedRead && read.answer.list().is_some());
-    for attempt in operations.chain(reads).filter(|it| it.call.sync() != Some(SyncLevel::Session)) {
-        let lasts = |side: &&Side| !side.is_minority() && run.precedes(attempt.answered_us, side.until_us);
-        for side in run.sides_of(attempt).filter(lasts) {
-            let named = side.others.iter().all(|region| attempt.answer.unheard().contains(region));
-            report.demand(Promise::UnheardIsTrue, named, || {
-                (
-                    format!("{} lay across a cut, and cannot have been heard", side.others.join(", ")),
-                    [attempt],
-                )
-            });
+    let mut demand = |sent: &[&Attempt], answer: &Attempt, unheard: &[Text]| {
+        let lasts = |side: &&Side| !side.is_minority() && run.precedes(answer.answered_us, side.until_us);
+        let sides = sent.iter().take(1).flat_map(|first| run.sides_of(first)).filter(lasts);
+        for side in sides.filter(|side| sent.iter().all(|it| run.is_sent_into(it, side))) {
+            report.demand(
+                Promise::UnheardIsTrue,
+                side.others.iter().all(|region| unheard.contains(region)),
+                || {
+                    let same_id = timeline
+                        .attempts
+                        .iter()
+                        .copied()
+                        .filter(|it| !it.id.is_empty() && it.id == answer.id);
+                    let what =
+                        format!("{} lay across a cut, and cannot have been heard", side.others.join(", "));
+                    (what, same_id.take(6).chain([answer]))
+                },
+            );
         }
+    };
+    for step in steps.taken.values() {
+        let causes: Vec<_> = step.causes.iter().map(|&at| timeline.attempts[at]).collect();
+        step.unheard.iter().for_each(|unheard| demand(&causes, timeline.attempts[step.answer], unheard));
+    }
+    for (_, read) in
+        timeline.iter().filter(|(_, read)| read.call == Call::OrderedRead && read.answer.list().is_some())
+    {
+        demand(&[read], read, read.answer.unheard());
     }
 }
 

@@ -120,12 +120,12 @@ impl<'a> Walk<'a> {
         // Any of the causes may be the one that ran, so only what they all ask for is demanded.
         let pasts = step.causes.iter().map(|&cause| self.past_of(cause));
         let past = pasts.reduce(Knowledge::meet).unwrap_or_else(|| self.nothing());
-        let sources = match (step.causes.iter().filter_map(|&at| attempts[at].call.sync()).min(), first_hand)
-        {
-            (Some(SyncLevel::All), _) => Sources::Heard { unheard: &[] },
-            (Some(SyncLevel::Reachable), Some(answer)) => Sources::Heard { unheard: answer.unheard() },
-            _ => Sources::None,
-        };
+        let sources =
+            match (step.causes.iter().filter_map(|&at| attempts[at].call.sync()).min(), &step.unheard) {
+                (Some(SyncLevel::All), _) => Sources::Heard { unheard: &[] },
+                (_, Some(unheard)) => Sources::Heard { unheard },
+                _ => Sources::None,
+            };
         let list = first_hand.and_then(Answer::list).filter(|list| list.position == step.outcome.position);
         let contents = match (&step.outcome.receipt, list, step.call, step.outcome.verdict) {
             (Some(receipt), ..) => Contents::Receipt(&receipt.items),

@@ -8,7 +8,7 @@ use trellis_api::ErrorCode;
 
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Answer, Attempt, Call, Code, Outcome};
+use crate::history::{Answer, Attempt, Call, Code, Outcome, SyncLevel, Text};
 use crate::{Promise, Report};
 
 pub struct Steps<'a> {
@@ -29,8 +29,11 @@ pub struct Step<'a> {
     pub causes: SmallVec<[usize; 2]>,
     pub sent_us: u64,
     /// The attempt that was surely answered by the step itself and not from a record of it, so
-    /// that its `list` and `unheard` are the step's own.
+    /// that its `list` is the step's own.
     pub first_hand: Option<usize>,
+    /// The regions that every answer names as unheard, if there is one and every cause asked for more than its session.
+    /// A repeat's `unheard` is as much a promise as the first answer's.
+    pub unheard: Option<Vec<Text>>,
 }
 
 impl<'a> Steps<'a> {
@@ -115,9 +118,23 @@ impl<'a> Steps<'a> {
             }
             _ => None,
         };
+        let gathers = |at: usize| attempts[at].call.sync() > Some(SyncLevel::Session);
+        let told = requests().filter(|&at| gathers(at) && attempts[at].answer.outcome().is_some());
+        let unheard = told.map(|at| attempts[at].answer.unheard().to_vec());
+        let unheard =
+            unheard.reduce(|ours, theirs| ours.into_iter().filter(|it| theirs.contains(it)).collect());
+        let unheard = unheard.filter(|_| causes.iter().all(|&at| gathers(at)));
         match self.taken.entry(outcome.position) {
             Entry::Vacant(free) => {
-                free.insert(Step { call: &request.call, outcome, answer, causes, sent_us, first_hand });
+                free.insert(Step {
+                    call: &request.call,
+                    outcome,
+                    answer,
+                    causes,
+                    sent_us,
+                    first_hand,
+                    unheard,
+                });
                 report.kept(Promise::ExactlyOnce, 1);
             }
             Entry::Occupied(rival) => {

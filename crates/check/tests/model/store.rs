@@ -40,6 +40,7 @@ pub enum Mistake {
     RemoveLeavesLowerNumbers,
     TokenTooOldAtOnce,
     MinoritySaysNotFound,
+    RepeatHeardAll,
 }
 
 #[derive(Default)]
@@ -56,6 +57,7 @@ pub struct Store {
     /// The claims and the round after each position.
     log: Vec<(BTreeMap<Text, Text>, u64)>,
     outcomes: HashMap<Text, Outcome>,
+    unheard: HashMap<Text, Vec<Text>>,
     tokens: HashMap<Text, State>,
     tokens_made: u64,
 }
@@ -224,7 +226,8 @@ impl Store {
         stamp: u64,
     ) -> Result<Answer, ErrorCode> {
         let sync = request.call.sync().expect("an ordered operation has a sync level");
-        let mut unheard = Vec::new();
+        let recorded = self.unheard.get(&request.id).filter(|_| !self.makes(Mistake::RepeatHeardAll));
+        let mut unheard = recorded.cloned().unwrap_or_default();
         let is_repeat = self.outcomes.contains_key(&request.id);
         if !is_repeat || self.makes(Mistake::ForgetOrderedId) {
             let gathered = self.gather(node, &session, sync);
@@ -232,6 +235,7 @@ impl Store {
                 self.step(request, stamp);
             }
             (self.agreed, unheard) = gathered?;
+            self.unheard.insert(request.id.clone(), unheard.clone());
             self.step(request, stamp);
             self.replicas[node].join(&self.agreed);
         }

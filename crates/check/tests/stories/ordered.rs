@@ -239,3 +239,18 @@ fn a_healthy_cluster_has_a_majority() {
         ],
     );
 }
+
+#[test]
+fn a_repeat_is_held_to_its_own_unheard() {
+    judge(
+        &format!("{MILK}\nbob east claim milk #x -> absent unheard=west"),
+        &[
+            ("bob north claim milk #x -> absent @1 unheard=west", None),
+            ("bob north claim milk #x -> absent @1", Some(ClaimsSeeSynced)),
+        ],
+    );
+    judge(
+        "bob east claim milk #x -> unknown",
+        &[(&format!("{MILK}; bob north claim milk #x -> absent"), None)],
+    );
+}
