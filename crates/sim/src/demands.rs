@@ -47,11 +47,19 @@ impl World {
             if !self.run_until(LOOK_EVERY, TIME_TO_NOTICE, moved_on)? {
                 self.vouch_where_a_region_is_gone();
             }
-            let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER - TIME_TO_NOTICE, moved_on)?;
+            let in_time = self.run_until(LOOK_EVERY, self.time_to_recover() - TIME_TO_NOTICE, moved_on)?;
             demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());
         }
         self.is_founded = true;
         Ok(())
+    }
+
+    /// With pages of one or two outcomes, a replica may need a round trip for each that it lacks.
+    fn time_to_recover(&self) -> Duration {
+        let pages = if self.shape.has(Feature::SmallPages) { self.clients.decided.len() as u32 } else { 0 };
+        let round_trip =
+            self.shape.round_trips_ms.iter().flatten().max().map_or(Duration::ZERO, |it| ms(*it));
+        TIME_TO_RECOVER + (round_trip + self.shape.job_time) * pages
     }
 
     /// A replica that has restarted must hear from enough others. Of three regions that is both, so once a disk
@@ -195,7 +203,7 @@ impl World {
 
     /// Waits until all replicas of each object give one answer to a read, and returns what they show.
     fn demand_convergence(&mut self) -> Checked<Vec<View>> {
-        let deadline = self.now() + TIME_TO_RECOVER;
+        let deadline = self.now() + self.time_to_recover();
         let mut views = Vec::new();
         for key in self.clients.keys.clone() {
             views.push(loop {
@@ -223,7 +231,7 @@ impl World {
     /// With no requests, nothing may stay pending, and replicas must stop talking.
     pub fn demand_rest(&mut self) -> Checked {
         let rests = |world: &World| world.now() >= world.last_frame_at + ms(1000) && world.is_idle();
-        let rested = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, rests)?;
+        let rested = self.run_until(LOOK_EVERY, self.time_to_recover(), rests)?;
         let what =
             if self.is_idle() { "idle replicas keep talking" } else { "work is left pending for ever" };
         demand!(rested, what, "{}", self.describe_nodes());

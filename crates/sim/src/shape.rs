@@ -317,6 +317,10 @@ fn draw_mix(dice: &mut Dice) -> Mix {
     for weight in [change, set, remove, release, checkout, read, ordered_read, get_outcome, repeat] {
         *weight *= dice.one_of(&[0, 1, 1, 1, 4]);
     }
+    let Mix { hide, crowd, late_repeat, numbered, hold_back, stranded, .. } = &mut mix;
+    for chance in [hide, crowd, late_repeat, numbered, hold_back, stranded] {
+        *chance = f64::min(*chance * dice.one_of(&[0.0, 1.0, 1.0, 2.0]), 1.0);
+    }
     // Claims that meet no edit take the fast path, so some runs have little else.
     mix.claim *= dice.one_of(&[0, 1, 1, 1, 4, 20]);
     mix
