@@ -72,7 +72,7 @@ impl World {
     }
 
     /// Heals a bare majority of regions, perhaps only by way of one of them, and leaves the rest as the
-    /// storm left them, or worse. Every list whose replicas there are settled must go on taking claims.
+    /// storm left them, or worse. Every list whose replicas there are settled, or have never restarted, must go on taking claims.
     pub fn demand_order_from_a_majority(&mut self) -> Checked {
         let mut regions = self.dice.shuffled(0..self.shape.regions);
         let others = regions.split_off(self.shape.majority());
@@ -102,13 +102,23 @@ impl World {
         if let Some(&node) = beyond.iter().find(is_able).filter(|_| is_cut_off) {
             self.demand_refusal(node, &key)?;
         }
-        if inside.iter().all(|node| self.is_settled(*node, shard)) {
+        // A node that has restarted must hear from a fourth region. One that a move has seated need not.
+        let has_run_throughout = |node: &NodeId| {
+            self.machine(*node).life <= 1 && self.is_running(*node) && !self.machine(*node).has_been_a_twin
+        };
+        let none_restarted = self.is_founded && core.iter().all(has_run_throughout);
+        if none_restarted || inside.iter().all(|node| self.is_settled(*node, shard)) {
             self.trace.counts.add("demand: order from a bare majority", 1);
-            let undecided = self.claim_at(&key, &inside, TIME_TO_DECIDE)?;
-            // A seat that changed hands meanwhile was no settled replica.
+            let mut undecided = self.claim_at(&key, &inside, TIME_TO_DECIDE)?;
             let replicas = self.replicas_of(&key);
+            if inside.iter().any(|node| !replicas.contains(node)) {
+                let heirs: Vec<_> =
+                    replicas.iter().copied().filter(|node| none_restarted && core.contains(node)).collect();
+                undecided = self.claim_at(&key, &heirs, TIME_TO_DECIDE)?;
+                undecided.retain(|(node, _)| self.map.is_seated(*node, shard));
+            }
             demand!(
-                undecided.is_empty() || inside.iter().any(|node| !replicas.contains(node)),
+                undecided.is_empty(),
                 "a connected majority did not order",
                 "{undecided:?}\n{}",
                 self.describe_nodes()

@@ -53,7 +53,10 @@ fn live(world: &mut World) -> Checked {
     world.start_sessions();
     world.begin_storm();
     world.run_for(world.shape.storm)?;
-    if !is_calm && world.shape.regions > 1 && world.dice.chance(0.4) {
+    if !is_calm
+        && world.shape.regions > 1
+        && world.dice.chance(if world.shape.has(Feature::Moves) { 0.8 } else { 0.4 })
+    {
         world.demand_order_from_a_majority()?;
     }
     world.end_storm()?;

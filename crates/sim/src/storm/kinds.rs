@@ -244,9 +244,10 @@ impl World {
         Ok(())
     }
 
-    /// The operator vouches only for a disk that is sound.
+    /// The operator never vouches for a disk that may be an old one, since no node could tell. For one that is empty,
+    /// or has lost its store, the node must know better.
     fn vouch_for(&mut self, node: NodeId) -> Checked {
-        if self.forgetful != Some(node) {
+        if self.forgetful != Some(node) || !self.machine(node).may_be_old {
             self.trace.event(self.now(), || format!("n{} is vouched for", node.0));
             self.plan(node, ms(0), Step::Input(Input::Vouch));
         }

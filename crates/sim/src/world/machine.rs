@@ -36,6 +36,8 @@ pub struct Machine {
     /// Until then a newer map is on its way here.
     pub map_due: Duration,
     pub has_forgotten: bool,
+    /// The last harm to its disk may have left no trace.
+    pub may_be_old: bool,
     /// In all its lives, and at the last start.
     pub logged_bytes: u64,
     pub replayed_bytes: u64,
@@ -88,6 +90,7 @@ impl Machine {
             map,
             map_due: Duration::ZERO,
             has_forgotten: false,
+            may_be_old: false,
             logged_bytes: 0,
             replayed_bytes: 0,
             life: 0,
@@ -240,6 +243,7 @@ impl World {
         self.forgetful = Some(node);
         let machine = &mut self.machines[usize::from(node.0)];
         machine.has_forgotten = true;
+        machine.may_be_old = !matches!(how, Forgetting::Wipe | Forgetting::DropStore);
         let mut lost_since = Duration::ZERO;
         match how {
             Forgetting::Wipe => {
