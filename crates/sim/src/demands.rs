@@ -107,14 +107,17 @@ impl World {
             self.machine(*node).life <= 1 && self.is_running(*node) && !self.machine(*node).has_been_a_twin
         };
         let none_restarted = self.is_founded && core.iter().all(has_run_throughout);
-        if none_restarted || inside.iter().all(|node| self.is_settled(*node, shard)) {
+        let are_settled = inside.iter().all(|node| self.is_settled(*node, shard));
+        if none_restarted || are_settled {
+            // A new tenant may have to catch up before its vote is of any use.
+            let limit = if are_settled { TIME_TO_DECIDE } else { self.time_to_recover() };
             self.trace.counts.add("demand: order from a bare majority", 1);
-            let mut undecided = self.claim_at(&key, &inside, TIME_TO_DECIDE)?;
+            let mut undecided = self.claim_at(&key, &inside, limit)?;
             let replicas = self.replicas_of(&key);
             if inside.iter().any(|node| !replicas.contains(node)) {
                 let heirs: Vec<_> =
                     replicas.iter().copied().filter(|node| none_restarted && core.contains(node)).collect();
-                undecided = self.claim_at(&key, &heirs, TIME_TO_DECIDE)?;
+                undecided = self.claim_at(&key, &heirs, self.time_to_recover())?;
                 undecided.retain(|(node, _)| self.map.is_seated(*node, shard));
             }
             demand!(

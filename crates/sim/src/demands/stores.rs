@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 use trellis_replica::backup::{Item, export};
+use trellis_replica::store::{Store, Table};
 use trellis_replica::{Outcome, RequestId, Seats, ShardId};
 
 use super::TIME_TO_RECOVER;
@@ -85,7 +86,11 @@ impl World {
         let mut stored = Stored::default();
         let exported = export(&process.store, shard, |item| {
             match item {
-                Item::Object(key, _, bytes) => drop(stored.object_bytes.insert(key, bytes.len())),
+                Item::Object(key, ..) => {
+                    let row =
+                        process.store.get(Table::Objects, &[&shard.0.to_be_bytes(), key.as_bytes()].concat());
+                    stored.object_bytes.insert(key, row.ok().flatten().map_or(0, |row| row.len()));
+                }
                 // Who was heard is no part of an outcome.
                 Item::Outcome(key, kept) => {
                     stored

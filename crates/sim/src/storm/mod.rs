@@ -42,6 +42,12 @@ pub struct Storm {
     rotten: BTreeSet<(NodeId, String)>,
 }
 
+impl Storm {
+    pub fn is_lasting(&self) -> bool {
+        self.lasting
+    }
+}
+
 impl World {
     /// Whether every shard may meet with a disk that forgets at any moment, so that no other must.
     pub fn is_rotting(&self) -> bool {

@@ -18,6 +18,7 @@ use crate::failure::{Checked, Failure, demand};
 use crate::shape::{REGIONS, Shape};
 
 /// A machine with an empty folder that asks for a number.
+#[derive(Debug)]
 pub struct Newcomer {
     intent: Intent,
     folder: Folder,
@@ -256,6 +257,7 @@ impl World {
                 self.start(node)?;
             }
         }
-        self.admit_newcomers(false)
+        // A new machine would be on neither side of the cut that is being held.
+        if self.storm.is_lasting() { Ok(()) } else { self.admit_newcomers(false) }
     }
 }

@@ -139,6 +139,14 @@ impl World {
 
     pub fn describe_nodes(&self) -> String {
         let mut text = format!("at {:?}: {:?}\n{:?}\n", self.now(), self.map.shards, self.troubles.all());
+        let stopped: Vec<_> = self
+            .shape
+            .nodes()
+            .filter(|node| !self.is_running(*node))
+            .map(|node| (node, self.map.standing(node), self.is_gone(node)))
+            .collect();
+        writeln!(text, "not running, and whether for good: {stopped:?}\n{:?}", self.newcomers)
+            .expect("a string takes any text");
         for node in self.shape.nodes() {
             for shard in self.statuses(node).flat_map(|status| status.shards) {
                 let standing = (self.map.standing(node), self.machine(node).map.epoch);

@@ -99,7 +99,7 @@ impl World {
             }
             // In time the operator says that the disk of a replaced machine is gone.
             for node in diskless {
-                if self.newcomers.is_empty() && self.dice.chance(0.1) {
+                if self.dice.chance(0.1) {
                     let _ = self.change_map(&Change::Dismiss { node, destroyed: true });
                 }
             }
