@@ -193,13 +193,15 @@ impl World {
                 self.change_map(&change).expect("it was tried on this map");
             }
             match folder.enter(&intent, &self.map) {
-                Ok(Entry::Take(place)) if self.machine(place.node).life == 0 => {
+                Ok(Entry::Take(place)) if self.machine(place.node).is_vacant => {
                     let node = place.node;
                     self.trace.counts.add("world: nodes joined", 1);
                     let machine = self.machine_mut(node);
                     (machine.intent, machine.folder) = (intent, folder);
                     machine.take_place(place);
-                    self.start(node)?;
+                    if !self.is_down(node) {
+                        self.start(node)?;
+                    }
                 }
                 // The name is free once its last node has gone.
                 _ => self.newcomers.push(Newcomer { intent, folder }),
