@@ -471,3 +471,31 @@ impl Replica {
         self.forget_met_snapshot();
     }
 }
+
+#[test]
+fn a_message_is_impossible_if_its_terms_go_back_or_its_numbers_could_overflow() {
+    use MessageType::{MsgAppend, MsgAppendResponse, MsgSnapshot};
+    let message = |term, at: (u64, u64), entries: &[u64]| RaftMessage {
+        kind: 0,
+        term,
+        at: LogEnd { term: at.0, index: at.1 },
+        commit: 0,
+        reject: None,
+        era: 0,
+        entries: entries.iter().map(|term| (*term, Default::default())).collect(),
+    };
+    assert!(
+        message(3, (2, 7), &[2, 3]).is_possible(MsgAppend) && message(1, (0, 0), &[1]).is_possible(MsgAppend)
+    );
+    for (at, entries) in [((0, 7), &[][..]), ((4, 7), &[]), ((2, 7), &[1]), ((2, 7), &[4]), ((0, 0), &[0])] {
+        assert!(!message(3, at, entries).is_possible(MsgAppend), "{at:?} {entries:?}");
+    }
+    let snapshot = |at, era| RaftMessage { era, ..message(3, at, &[]) }.is_possible(MsgSnapshot);
+    assert_eq!([snapshot((3, 7), 3), snapshot((3, 7), 4), snapshot((0, 7), 3)], [true, false, false]);
+    let answer = |term, index, reject| {
+        RaftMessage { reject, ..message(term, (0, index), &[]) }.is_possible(MsgAppendResponse)
+    };
+    assert!(answer(3, 7, Some(7)));
+    assert_eq!([answer(0, 7, None), answer(MAX_COUNT, 7, None)], [false; 2]);
+    assert_eq!([answer(3, MAX_COUNT, None), answer(3, 7, Some(MAX_COUNT))], [false; 2]);
+}

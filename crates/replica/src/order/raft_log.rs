@@ -165,3 +165,59 @@ impl Storage for RaftLog {
         Ok(self.snapshot_at(self.start))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn logged(terms: &[u64]) -> Vec<Logged> {
+        terms.iter().map(|term| (*term, Bytes::from_static(b"four"))).collect()
+    }
+
+    /// Index 5 of term 1 is in the objects, and 6 to 8 are of terms 1, 2 and 2.
+    fn log() -> RaftLog {
+        let mut log = RaftLog::default();
+        log.skip_to(LogEnd { term: 1, index: 5 }, 1);
+        log.append(6, logged(&[1, 2, 2])).unwrap();
+        log
+    }
+
+    #[test]
+    fn an_append_replaces_the_tail_and_neither_leaves_a_gap_nor_reaches_before_the_start() {
+        let end_after = |first| {
+            let mut log = log();
+            log.append(first, logged(&[3])).ok().map(|()| (log.end().term, log.end().index))
+        };
+        assert_eq!([5, 6, 7, 9, 10].map(end_after), [None, Some((3, 6)), Some((3, 7)), Some((3, 9)), None]);
+    }
+
+    #[test]
+    fn trimming_keeps_the_term_of_the_last_entry_dropped() {
+        let log = log().after(7);
+        assert_eq!((log.first_index(), log.last_index()), (Ok(8), Ok(8)));
+        let (gone, unknown) = (StorageError::Compacted.into(), StorageError::Unavailable.into());
+        assert_eq!([6, 7, 8, 9].map(|index| log.term(index)), [Err(gone), Ok(2), Ok(2), Err(unknown)]);
+    }
+
+    #[test]
+    fn entries_are_read_up_to_a_size_and_at_least_one() {
+        let count =
+            |low, most| log().entries(low, 9, most, GetEntriesContext::empty(false)).ok().map(|it| it.len());
+        assert_eq!([count(5, 99), count(6, 0), count(6, 8), count(6, 99)], [None, Some(1), Some(2), Some(3)]);
+    }
+
+    #[test]
+    fn a_log_is_sound_only_if_it_has_its_commit() {
+        let is_sound = |commit| RaftLog { hard: Hard { commit, ..Hard::default() }, ..log() }.is_sound();
+        assert_eq!([4, 5, 8, 9].map(is_sound), [false, true, true, false]);
+    }
+
+    #[test]
+    fn term_vote_and_commit_never_go_back() {
+        let hard = |(term, vote, commit)| Hard { term, vote, commit };
+        assert!(hard((2, 3, 5)).may_follow(hard((2, raft::INVALID_ID, 5))));
+        let follows = |next| hard(next).may_follow(hard((2, 3, 5)));
+        assert_eq!([(2, 3, 6), (3, 0, 5), (3, 1, 5)].map(follows), [true; 3]);
+        assert_eq!([(1, 3, 5), (2, 1, 5), (2, 0, 5), (3, 3, 4)].map(follows), [false; 4]);
+    }
+}
