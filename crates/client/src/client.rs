@@ -73,10 +73,17 @@ impl Client {
             .await
     }
 
+    /// For a tool that names its calls and repeats them by itself, as the benchmark does to test the nodes. The first
+    /// attempt goes out exactly as given, and a refusal says nothing of earlier calls under the same name.
+    #[doc(hidden)]
+    pub async fn call_verbatim(&self, submission: Submission) -> Result<Answer, Error> {
+        self.call_on(Terms::verbatim(Instant::now(), self.deadline), submission).await
+    }
+
     pub(crate) async fn call_on(&self, terms: Terms, mut submission: Submission) -> Result<Answer, Error> {
         // It is made here, so that it can be named even if the pipeline is gone.
-        let asks_for_outcome = submission.call.asks_for_outcome();
-        if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && !asks_for_outcome) {
+        let needs_id = !submission.call.asks_for_outcome() && !terms.is_verbatim;
+        if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && needs_id) {
             *id = self.new_id();
         }
         let (id, is_given) = (submission.call.id().unwrap_or_default().to_owned(), terms.is_given);

@@ -27,6 +27,8 @@ pub(crate) struct Terms {
     pub made: Moment,
     /// The caller gave the id, so an earlier call under it may have had an effect.
     pub is_given: bool,
+    /// The caller answers for the call's name and for its earlier copies, so no id is made for it.
+    pub is_verbatim: bool,
     /// For `only_seen`: the token of the last list that was shown before the call was made.
     pub seen: Option<Arc<str>>,
 }
@@ -35,7 +37,17 @@ impl Terms {
     pub fn new(call: &Call, clock: &Clock, now: Instant, patience: Duration) -> Self {
         let given = call.id().filter(|id| !id.is_empty()).and_then(parse_id);
         let made = given.map_or_else(|| Moment::at(now), |id| clock.moment_of(id));
-        Self { deadline: now + patience, made, is_given: given.is_some(), seen: None }
+        Self { deadline: now + patience, made, is_given: given.is_some(), is_verbatim: false, seen: None }
+    }
+
+    pub fn verbatim(now: Instant, patience: Duration) -> Self {
+        Self {
+            deadline: now + patience,
+            made: Moment::at(now),
+            is_given: false,
+            is_verbatim: true,
+            seen: None,
+        }
     }
 }
 

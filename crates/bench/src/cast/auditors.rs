@@ -1,7 +1,7 @@
 //! Sessions that make life hard for the store and easy for `trellis check`.
 //!
 //! A few share each list, from all parts of the run. They edit the same items, compete for them, roam from node to
-//! node, repeat requests and use every `sync` level. They judge nothing themselves: the history does.
+//! node, send edits again, late and out of order, and use every `sync` level. They judge nothing themselves: the history does.
 
 use std::time::{Duration, Instant};
 
@@ -64,7 +64,7 @@ impl Auditors {
         while Instant::now() < scene.timing.end {
             let workload::Plan { node, call } = session.next(since_1970().as_millis() as u64);
             let route = Route::Node(nodes[(node + nodes_left) % nodes.len()].name.as_str().into());
-            let result = client.call(Submission { call, route, session: number }).await;
+            let result = client.call_verbatim(Submission { call, route, session: number }).await;
             nodes_left +=
                 usize::from(result.as_ref().is_err_and(|error| error.code() == ErrorCode::NoReplica));
             let answer = match result {

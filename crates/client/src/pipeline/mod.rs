@@ -128,8 +128,8 @@ impl<T> Pipeline<T> {
     }
 
     pub(crate) fn submit_on(&mut self, terms: Terms, mut submission: Submission, context: T, now: Instant) {
-        let asks_for_outcome = submission.call.asks_for_outcome();
-        if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && !asks_for_outcome) {
+        let needs_id = !submission.call.asks_for_outcome() && !terms.is_verbatim;
+        if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && needs_id) {
             *id = self.clock.new_id();
         }
         if let Err(error) = self.admit(&submission) {
