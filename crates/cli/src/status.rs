@@ -64,6 +64,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     } else {
         write_table(&mut out, &nodes)?;
         awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
+        nodes.iter().filter_map(cannot_rejoin).try_for_each(|advice| writeln!(out, "{advice}"))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
     Ok(if verdict.is_none_or(|verdict| verdict.is_clean()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -127,6 +128,18 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
         progress.into_iter().chain(notes(status)).collect::<Vec<_>>().join("; "),
     ];
     (style, cells)
+}
+
+/// Only an operator can end this, if the regions that are missing stay away.
+fn cannot_rejoin(Asked { member, status, .. }: &Asked) -> Option<String> {
+    let status = status.as_ref().ok()?;
+    (status.rejoining > 0 && status.peers.iter().any(|peer| peer.health == "down")).then(|| {
+        format!(
+            "{} has restarted, and counts once it hears from enough other regions. If those cannot be brought back, \
+             and its disk is surely no old copy, POST /v1/admin/vouch to {}.",
+            member.name, member.http
+        )
+    })
 }
 
 fn notes(status: &NodeStatus) -> Vec<String> {

@@ -349,6 +349,25 @@ fn a_machine_that_was_replaced_under_its_name_only_hands_over_when_it_boots() {
 }
 
 #[test]
+fn status_tells_how_to_admit_a_new_machine_when_the_others_cannot_rejoin_without_it() {
+    let cluster = Cluster::of(three_regions());
+    let list = cluster.list().session();
+    list.add(EAST, "milk", 1);
+    list.claim(EAST, "milk", "ann");
+    cluster.kill_all();
+    start_waiting(&cluster, &[CENTRAL, EAST]);
+    let new = cluster.start_stray(cluster.elsewhere(WEST).unwrap(), cluster.founders(), &[]).unwrap();
+    await_probe(&new, "/readyz", false);
+    let status = trellis(cluster.dir(), &format!("status --nodes {}", cluster.grpc(EAST)));
+    for node in [CENTRAL, EAST] {
+        status.prints(0, &format!("POST /v1/admin/vouch to {}", cluster.node(node).unwrap().http));
+        post(&cluster.url(node, "/v1/admin/vouch"), String::new()).expect_ok();
+    }
+    await_probe(&new, "/readyz/ordered", true);
+    assert_eq!(list.claim(CENTRAL, "milk", "bob")["outcome"]["holder"], "ann");
+}
+
+#[test]
 fn of_two_copies_of_a_folder_one_steps_aside_and_hands_over() {
     let cluster = Cluster::of(three_regions());
     cluster.kill(WEST).unwrap();

@@ -37,6 +37,9 @@ const AWAITING_INIT: &str =
 const AWAITING_FOUNDERS: &str =
     "this node is restored, and waits for the other founders; `trellis init` tells what is lacking";
 
+const AWAITING_MAP: &str = "the cluster's map has yet to name this node, which takes a majority of the regions \
+                            without it; if this lasts, `trellis status` tells what they lack";
+
 pub struct Arrival<'a> {
     pub reception: &'a Reception,
     pub data: &'a DataFolder,
@@ -243,10 +246,7 @@ impl Arrival<'_> {
                 if let Some(member) = members.iter().choose(&mut rand::rng()) {
                     let _ = self.reception.ask(member, Some(Plea::Change(change)), SURVEY_PATIENCE).await;
                 }
-                Ok(Step::Wait(
-                    "the cluster's map has yet to name this node, which takes a majority of the regions"
-                        .into(),
-                ))
+                Ok(Step::Wait(AWAITING_MAP.into()))
             }
             Err(Unfit::Refused(passing @ Refusal::BeingReplaced(_))) => Ok(Step::Wait(passing.to_string())),
             Err(Unfit::Refused(refusal)) => bail!("cannot join: {refusal}"),
