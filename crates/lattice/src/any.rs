@@ -3,7 +3,7 @@
 use crate::counter::{self, Counter};
 use crate::list::{self, List};
 use crate::register::{self, Register};
-use crate::{Dot, Key, Malformed, Object, Point, Rejected, Seen};
+use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Rejected, Seen, Submission};
 
 #[derive(Clone, Debug)]
 pub enum AnyObject {
@@ -64,19 +64,12 @@ impl Object for AnyObject {
         dispatch!(self, object => object.view(point, out), Self::Unknown(_) => ())
     }
 
-    fn prepare(
-        &self,
-        edit: &[u8],
-        session: &Seen,
-        covers_session: bool,
-        change: &mut Vec<u8>,
-    ) -> Result<(), Rejected> {
-        dispatch!(self, object => object.prepare(edit, session, covers_session, change),
-            Self::Unknown(_) => Err(Rejected::Malformed))
+    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected> {
+        dispatch!(self, object => object.prepare(submission, change), Self::Unknown(_) => Err(Rejected::Malformed))
     }
 
-    fn apply(&mut self, dot: Dot, id: u64, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
-        dispatch!(self, object => object.apply(dot, id, author, change), Self::Unknown(_) => Err(Malformed))
+    fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        dispatch!(self, object => object.apply(dot, author, change), Self::Unknown(_) => Err(Malformed))
     }
 
     fn unagreed(&self, delta: &mut Vec<u8>) {
@@ -95,16 +88,28 @@ impl Object for AnyObject {
         dispatch!(self, object => object.agree(delta), Self::Unknown(_) => Err(Malformed))
     }
 
-    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
-        dispatch!(self, object => object.step(operation, outcome), Self::Unknown(_) => Err(Malformed))
+    fn has_room_for(&self, operation: &[u8]) -> bool {
+        dispatch!(self, object => object.has_room_for(operation), Self::Unknown(_) => true)
     }
 
-    fn wants_folding(&self) -> bool {
-        dispatch!(self, object => object.wants_folding(), Self::Unknown(_) => false)
+    fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+        dispatch!(self, object => object.step(turn, operation, outcome), Self::Unknown(_) => Err(Malformed))
     }
 
-    fn fold(&mut self, stable: &Seen) {
-        dispatch!(self, object => object.fold(stable), Self::Unknown(_) => ())
+    fn garbage(&self) -> Garbage {
+        dispatch!(self, object => object.garbage(), Self::Unknown(_) => Garbage::None)
+    }
+
+    fn cut(&self, stable: &Cut, is_ended: impl Fn(Dot) -> bool) -> Option<Cut> {
+        dispatch!(self, object => object.cut(stable, is_ended), Self::Unknown(_) => None)
+    }
+
+    fn collect(&mut self, turn: u64, cut: &Cut) {
+        dispatch!(self, object => object.collect(turn, cut), Self::Unknown(_) => ())
+    }
+
+    fn idle_origins(&self) -> usize {
+        dispatch!(self, object => object.idle_origins(), Self::Unknown(_) => 0)
     }
 
     fn retire(&mut self, last_dots: &Seen) {

@@ -1,11 +1,13 @@
 //! A counter: additions merge freely, while resetting and taking from it are ordered.
 //!
-//! The additions are the dots of one item in a bag. A reset drops the agreed ones. A take leaves them be,
-//! so that a late copy of one still counts once, and adds to an agreed total that is subtracted.
+//! The additions are the edits of one item in a bag. A reset removes the agreed ones. A take leaves them be,
+//! and adds to an agreed total that is subtracted.
 
-use crate::bag::{Bag, Change, Kind};
+use crate::bag::{Bag, Kind};
 use crate::wire::{Put, Reader, clamp};
-use crate::{Dot, EditBytes, Key, MAX_AMOUNT, Malformed, Object, Point, Rejected, Seen};
+use crate::{
+    Cut, Dot, EditBytes, Garbage, Key, MAX_AMOUNT, Malformed, Object, Point, Rejected, Seen, Submission,
+};
 
 /// The first letter of a counter's key.
 pub const KIND: char = 'c';
@@ -52,23 +54,13 @@ impl Object for Counter {
         out.put_signed(self.value(point));
     }
 
-    fn prepare(&self, edit: &[u8], _: &Seen, _: bool, change: &mut Vec<u8>) -> Result<(), Rejected> {
-        Edit::decode(edit).map_err(|_| Rejected::Malformed)?;
-        change.put(edit);
-        Ok(())
+    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected> {
+        let Edit::Add(amount) = Edit::decode(submission.edit).map_err(|_| Rejected::Malformed)?;
+        self.additions.prepare(submission, ITEM, Kind::Count, amount, change)
     }
 
-    fn apply(&mut self, dot: Dot, id: u64, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
-        if change.is_empty() {
-            return self.additions.pass(dot);
-        }
-        let Edit::Add(amount) = Edit::decode(change)?;
-        self.additions.apply(
-            dot,
-            id,
-            author,
-            &Change { item: ITEM, clears: None, puts: Some((Kind::Add, amount)) },
-        )
+    fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        self.additions.apply(dot, author, change)
     }
 
     fn unagreed(&self, delta: &mut Vec<u8>) {
@@ -87,11 +79,11 @@ impl Object for Counter {
         self.additions.join(delta, Point::Agreed, &Seen::default())
     }
 
-    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+    fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         let value = self.value(Point::Agreed);
         let taken = match Operation::decode(operation)? {
             Operation::Reset => {
-                self.additions.clear_agreed();
+                self.additions.clear_agreed(turn);
                 self.taken = 0;
                 value
             }
@@ -106,12 +98,20 @@ impl Object for Counter {
         Ok(())
     }
 
-    fn wants_folding(&self) -> bool {
-        self.additions.wants_folding()
+    fn garbage(&self) -> Garbage {
+        self.additions.garbage()
     }
 
-    fn fold(&mut self, stable: &Seen) {
-        self.additions.fold(stable);
+    fn cut(&self, stable: &Cut, is_ended: impl Fn(Dot) -> bool) -> Option<Cut> {
+        self.additions.cut(stable, is_ended)
+    }
+
+    fn collect(&mut self, turn: u64, cut: &Cut) {
+        self.additions.collect(turn, cut);
+    }
+
+    fn idle_origins(&self) -> usize {
+        self.additions.idle_origins()
     }
 
     fn retire(&mut self, last_dots: &Seen) {

@@ -19,8 +19,8 @@ mod wire;
 
 pub use any::AnyObject;
 pub use key::Key;
-pub use name::Numbered;
-pub use object::{Malformed, Object, Point, Rejected};
+pub use name::{EditName, Numbered};
+pub use object::{Cut, Garbage, Malformed, Object, Point, Rejected, Submission};
 pub use prefetch::prefetch;
 pub use version::{Dot, Origin, Seen};
 

@@ -1,7 +1,7 @@
 //! What tells one edit from another, whichever replicas take copies of it.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// An edit's place among its writer's edits to one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,5 +16,47 @@ pub struct Numbered {
 impl Numbered {
     pub fn new(writer: &str, number: u64) -> Self {
         Self { writer: xxh3_64(writer.as_bytes()), number }
+    }
+}
+
+/// Copies with one name are one edit. An id names an edit, or else its writer and number do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EditName {
+    /// A hash of the id. It is 0 without one, and once the id has been forgotten.
+    pub(crate) id: u64,
+    pub(crate) numbered: Option<Numbered>,
+    /// It never had an id.
+    pub(crate) by_number: bool,
+}
+
+impl EditName {
+    pub fn new(id: Option<&[u8]>, numbered: Option<Numbered>) -> Self {
+        let by_number = id.is_none() && numbered.is_some();
+        Self { id: id.map_or(0, |id| xxh3_64(id).max(1)), numbered, by_number }
+    }
+
+    /// The name in a change that [`Object::prepare`](crate::Object::prepare) wrote.
+    pub fn of_change(change: &[u8]) -> Option<Self> {
+        crate::bag::name_of_change(change)
+    }
+
+    pub fn is_same(self, other: Self) -> bool {
+        self.key().is_some() && self.key() == other.key()
+    }
+
+    /// Equal for copies of one edit.
+    #[inline]
+    pub(crate) fn key(self) -> Option<u64> {
+        match self.numbered {
+            Some(it) if self.by_number => Some(xxh3_64_with_seed(&it.number.to_le_bytes(), it.writer)),
+            _ => (self.id != 0).then_some(self.id),
+        }
+    }
+
+    /// Whether this is the later of two edits of one writer. None unless they are that.
+    #[inline]
+    pub(crate) fn follows(self, other: Self) -> Option<bool> {
+        let (mine, theirs) = self.numbered.zip(other.numbered)?;
+        (mine.writer == theirs.writer).then_some(mine.number > theirs.number)
     }
 }

@@ -1,11 +1,13 @@
 //! All that the protocol knows of an object.
 
-use crate::{Dot, Key, Seen};
+use serde::{Deserialize, Serialize};
+
+use crate::{Dot, EditName, Key, Origin, Seen};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
 /// `merged` is everything that this replica has heard. `agreed` moves only by [`agree`](Self::agree),
-/// [`step`](Self::step), [`fold`](Self::fold) and [`retire`](Self::retire), which every replica calls in one
+/// [`step`](Self::step), [`collect`](Self::collect) and [`retire`](Self::retire), which every replica calls in one
 /// order with the same bytes, so it passes through the same states everywhere,
 /// whatever `merged` holds.
 ///
@@ -27,37 +29,38 @@ pub trait Object: Sized + Send + 'static {
     fn seen(&self, point: Point) -> &Seen;
     fn view(&self, point: Point, out: &mut Vec<u8>);
 
-    /// Turns a client's edit into a change that means the same at every replica. `session` is what
-    /// the client has seen, and `covers_session` says that this replica has all of that and its steps.
-    fn prepare(
-        &self,
-        edit: &[u8],
-        session: &Seen,
-        covers_session: bool,
-        change: &mut Vec<u8>,
-    ) -> Result<(), Rejected>;
+    /// Turns a client's edit into a change that means the same at every replica. Only caches change here.
+    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected>;
 
     /// Joins one change into `merged`, which covers `author`, all that its author had seen, and lacks `dot`.
-    /// Changes with one `id` count once. An empty change only adds its dot to what is seen.
-    fn apply(&mut self, dot: Dot, id: u64, author: &Seen, change: &[u8]) -> Result<(), Malformed>;
+    /// Changes with one [`EditName`] count once. An empty change only adds its dot to what is seen.
+    fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed>;
 
     /// Writes the delta `merged − agreed`. It can be joined wherever `agreed` is this one or a later one.
     fn unagreed(&self, delta: &mut Vec<u8>);
     /// About how many edits that delta has to name. Costs the same however large it is.
     fn unagreed_edits(&self) -> usize;
     /// Joins a delta into `merged`. `retired` covers all that this object has retired, and nothing that it lacks.
-    /// Removals that wait for such dots are dropped, even if the delta is empty.
     fn merge(&mut self, delta: &[u8], retired: &Seen) -> Result<(), Malformed>;
     /// Joins a delta into both points. It must have been made since the last retirement.
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed>;
 
-    /// Takes an ordered operation on `agreed`, and joins the result into `merged`.
-    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
+    /// Whether the object has room for what the operation would store. A step itself never refuses.
+    fn has_room_for(&self, _operation: &[u8]) -> bool {
+        true
+    }
+    /// Takes an ordered operation of the entry for `turn` on `agreed`, and joins the result into `merged`.
+    fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
 
-    /// Whether so many edits have piled up in one place that [`fold`](Self::fold) is worth an entry.
-    fn wants_folding(&self) -> bool;
-    /// Sums up piles of agreed edits within `stable`, which every later removal will cover.
-    fn fold(&mut self, stable: &Seen);
+    /// Costs the same however large the object is.
+    fn garbage(&self) -> Garbage;
+    /// The part of `stable` that concerns this object, unless collecting up to it would do nothing.
+    /// `is_ended` says that a dot which the object does not name as seen can never arrive.
+    fn cut(&self, stable: &Cut, is_ended: impl Fn(Dot) -> bool) -> Option<Cut>;
+    /// Forgets and folds, in the entry for `turn`. No quantity changes, now or with any later edit.
+    fn collect(&mut self, turn: u64, cut: &Cut);
+    /// How many retired origins it still keeps for nothing. Any retirement lets go of them.
+    fn idle_origins(&self) -> usize;
     /// Takes these agreed dots out of what is [`seen`](Self::seen), and counts one more under
     /// [`Origin::RETIRED`](crate::Origin::RETIRED). From then on the caller must know them for seen.
     fn retire(&mut self, last_dots: &Seen);
@@ -73,9 +76,64 @@ pub enum Point {
 #[error("malformed bytes")]
 pub struct Malformed;
 
+/// A client's edit, with all that its meaning depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct Submission<'a> {
+    pub edit: &'a [u8],
+    pub name: EditName,
+    /// It takes only from what `token` covers, and from its writer's lower numbers.
+    pub only_seen: bool,
+    /// As the client sent it. Retired dots must not be replaced by their retirement, which covers more.
+    pub token: &'a Seen,
+    /// The dots that the session has seen and the object has not.
+    pub ahead: &'a Seen,
+    /// The later of the session's turn and the object's.
+    pub turn: u64,
+    /// The object has all that the session has seen, steps included.
+    pub covers_session: bool,
+    /// The replica has lost its disk and could not get the object, so it cannot tell what has been folded.
+    pub lacks_object: bool,
+    /// Of the dot that the change will get.
+    pub origin: Origin,
+}
+
 /// Why an edit was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rejected {
     Malformed,
     TooLarge,
+    /// The object has it already, so it is as good as taken.
+    Repeated,
+    /// Another edit has its name.
+    NameReused,
+    /// It says `only_seen`, and its token lacks edits that are being summed with others.
+    TokenTooOld,
+}
+
+/// A point that every replica has passed.
+///
+/// Forgetting too early counts an edit twice or brings a removed item back. So whoever puts a cut in an entry
+/// promises that `agreed`, after that entry's delta, has every edit that any replica made before it passed the cut.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Every replica has had these edits for as long as a client may send them again.
+    pub seen: Seen,
+    /// Every replica has taken this turn.
+    pub turn: u64,
+    /// Dots that some removal has seen, and that can never arrive.
+    pub ended: Seen,
+    /// How many of an item's newest edits are never folded. None while nothing may be.
+    pub unfolded: Option<u32>,
+    /// In days since 1970, the least and the most that the date can be. They age the numbers of writers.
+    pub days: (u32, u32),
+}
+
+/// How much an object holds that [`Object::collect`] may come to drop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Garbage {
+    None,
+    /// It can wait for an entry that is made anyway.
+    Little,
+    /// It is worth entries of its own, until there is none.
+    Much,
 }

@@ -26,11 +26,6 @@ impl Points {
         }
     }
 
-    /// The last dot of each origin that has an unagreed edit.
-    pub fn unagreed(&self) -> Seen {
-        self.merged.iter().filter(|&dot| !self.agreed.has(dot)).collect()
-    }
-
     pub fn heap_bytes(&self) -> usize {
         match self.merged.iter().len() {
             ..=2 => 0,

@@ -2,7 +2,7 @@
 
 use crate::points::Points;
 use crate::wire::{Put, Reader};
-use crate::{Dot, Key, Malformed, Object, Point, Rejected, Seen};
+use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Rejected, Seen, Submission};
 
 /// The first letter of a register's key.
 pub const KIND: char = 'r';
@@ -52,11 +52,11 @@ impl Object for Register {
         out.put(&self.value);
     }
 
-    fn prepare(&self, _: &[u8], _: &Seen, _: bool, _: &mut Vec<u8>) -> Result<(), Rejected> {
+    fn prepare(&mut self, _: &Submission, _: &mut Vec<u8>) -> Result<(), Rejected> {
         Err(Rejected::Malformed)
     }
 
-    fn apply(&mut self, dot: Dot, _: u64, _: &Seen, change: &[u8]) -> Result<(), Malformed> {
+    fn apply(&mut self, dot: Dot, _: &Seen, change: &[u8]) -> Result<(), Malformed> {
         if change.is_empty() && dot.is_edit() && self.seen.merged.add(dot) { Ok(()) } else { Err(Malformed) }
     }
 
@@ -76,7 +76,7 @@ impl Object for Register {
         self.join(delta, Point::Agreed)
     }
 
-    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+    fn step(&mut self, _: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         let Operation { expected, value } = Operation::decode(operation)?;
         let stored = expected == self.version && expected < u64::MAX;
         if stored {
@@ -88,11 +88,19 @@ impl Object for Register {
         Ok(())
     }
 
-    fn wants_folding(&self) -> bool {
-        false
+    fn garbage(&self) -> Garbage {
+        Garbage::None
     }
 
-    fn fold(&mut self, _: &Seen) {}
+    fn cut(&self, _: &Cut, _: impl Fn(Dot) -> bool) -> Option<Cut> {
+        None
+    }
+
+    fn collect(&mut self, _: u64, _: &Cut) {}
+
+    fn idle_origins(&self) -> usize {
+        0
+    }
 
     /// Without edits it has no origins.
     fn retire(&mut self, _: &Seen) {}

@@ -31,6 +31,8 @@ impl Dot {
 pub struct Seen(SmallVec<[Dot; 2]>);
 
 impl Seen {
+    pub const NONE: Self = Self(SmallVec::new_const());
+
     pub fn get(&self, origin: Origin) -> u64 {
         // An object's vector has a few origins. An old shard's has hundreds, and two are often compared.
         let from = if self.0.len() > 16 { self.0.partition_point(|dot| dot.origin < origin) } else { 0 };

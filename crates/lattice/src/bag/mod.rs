@@ -1,81 +1,101 @@
 //! A bag of named quantities, as two points in one lattice. Lists and counters are built on it.
 //!
-//! Every edit that adds to an item or sets it is a dot of that item. A removal takes away the dots that it
-//! had seen and leaves nothing behind: a dot that is seen but not held has been removed. The two points
-//! share one copy of the dots, each of which is marked with the points at which it is live.
+//! Every edit, a removal too, is a *row* of its item, and a join is a union of rows. What an item shows is a function
+//! of its rows. Both points share one copy of them: a row is agreed if `agreed` has seen its dot. Only an entry takes
+//! rows away, and a dot that is seen is never taken again, so no stale delta brings one back.
 //!
-//! - [`pile`] has the dots of one item, and [`tally`] adds them up;
-//! - [`shelf`] keeps the piles in a table, in the form that [`packed`] gives them;
-//! - [`early`] holds removals that outran their dots;
+//! - [`row`] is one edit, [`prepare`] makes it, and [`names`] tells whether it is a repeat;
+//! - [`tally`] says which edits stand, and [`sum`] adds those up;
+//! - [`pile`] has the rows of one item, and [`shelf`] keeps the piles in the form that [`packed`] gives them;
 //! - [`delta`] takes differences and joins them;
+//! - [`collect`] drops what no replica needs any more, by [`forget`] and [`fold`];
 //! - [`retired`] keeps the version vectors short.
 
+mod collect;
 mod delta;
-mod early;
+mod fold;
+mod forget;
+mod names;
 mod packed;
 mod pile;
+mod prepare;
 mod retired;
+mod row;
 mod shelf;
+mod sum;
 mod tally;
+mod writers;
 
-use early::Early;
-pub(crate) use pile::Kind;
-use pile::{Entry, Standing};
+use collect::Collected;
+use names::NameIndex;
+use packed::Coder;
+pub(crate) use packed::name_of_change;
 use retired::Retired;
+pub(crate) use row::Kind;
+use row::{Clear, Context, Row};
 use shelf::Shelf;
+use smallvec::{SmallVec, smallvec};
 
 use crate::points::Points;
-use crate::table::Stamp;
-use crate::wire::{Reader, is_text};
+use crate::wire::{Put, Reader, is_text};
 use crate::{Dot, Malformed, Point, Seen};
 
 /// The longest name of an item, in bytes.
 pub const MAX_NAME: usize = 256;
+/// A list that shows this many items takes no new one. Merging never refuses.
+pub const MAX_ITEMS: usize = 50_000;
+/// Nor does a list whose items would take more bytes than this. Items at zero count, and removed ones do not.
+pub const MAX_ITEM_BYTES: usize = 16 << 20;
+/// What an item counts for beside its name. The rest of its rows is only kept for other replicas, or for late tokens.
+pub const ITEM_OVERHEAD: usize = 64;
 
 #[inline]
 pub(crate) fn is_name(bytes: &[u8]) -> bool {
     (1..=MAX_NAME).contains(&bytes.len()) && is_text(bytes)
 }
 
-/// What one edit does to one item.
-pub(crate) struct Change<'a> {
-    pub item: &'a [u8],
-    /// First removes the item's dots that the author had seen, and those that this covers.
-    pub clears: Option<Seen>,
-    /// Then becomes a dot of the item.
-    pub puts: Option<(Kind, i64)>,
-}
-
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bag {
     seen: Points,
     shelf: Shelf,
-    agreed_early: Early,
-    merged_early: Early,
+    /// How many rows are not agreed, and how many no collection has looked at as old.
+    fresh: u32,
+    young: u32,
+    /// The checkouts that some row, here or on its way, may still need to be told of. Oldest first.
+    clears: Vec<Clear>,
+    collected: Option<Box<Collected>>,
     retired: Retired,
+    names: Option<Box<NameIndex>>,
 }
 
 impl Bag {
     pub fn decode(mut reader: Reader) -> Result<Self, Malformed> {
         let seen = Points::read(&mut reader)?;
-        let agreed_early = Early::read(&mut reader, &seen.agreed)?;
-        let merged_early = Early::read(&mut reader, &seen.merged)?;
         let retired = Retired::read(&mut reader, &seen)?;
-        Ok(Self { shelf: Shelf::decode(reader.0, &seen)?, seen, agreed_early, merged_early, retired })
+        let mut count = || u32::try_from(reader.number()?).map_err(|_| Malformed);
+        let (fresh, young) = (count()?, count()?);
+        let (clears, collected) = (read_clears(&mut reader)?, Collected::read(&mut reader, &seen.agreed)?);
+        let mut bag = Self { seen, retired, fresh, young, clears, collected, ..Self::default() };
+        bag.shelf = Shelf::decode(reader, bag.context())?;
+        Ok(bag)
     }
 
     /// Must come last in an object's bytes.
     pub fn encode(&self, out: &mut Vec<u8>) {
         self.seen.write(out);
-        self.agreed_early.write(out);
-        self.merged_early.write(out);
         self.retired.write(&self.seen, out);
+        out.put_number(self.fresh.into());
+        out.put_number(self.young.into());
+        put_clears(&self.clears, out);
+        Collected::write(self.collected.as_deref(), &self.seen.agreed, out);
         self.shelf.encode(&self.seen.merged, out);
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let early = self.agreed_early.heap_bytes() + self.merged_early.heap_bytes();
-        self.seen.heap_bytes() + self.shelf.heap_bytes() + self.retired.heap_bytes() + early
+        let beside = self.collected.as_ref().map_or(0, |it| it.heap_bytes())
+            + self.names.as_ref().map_or(0, |it| it.heap_bytes())
+            + self.clears.capacity() * size_of::<Clear>();
+        self.seen.heap_bytes() + self.shelf.heap_bytes() + self.retired.heap_bytes() + beside
     }
 
     pub fn prefetch(&self) {
@@ -86,106 +106,107 @@ impl Bag {
         self.retired.outer().unwrap_or(&self.seen).at(point)
     }
 
-    /// How many items `merged` shows.
-    pub fn shown(&self) -> usize {
-        self.shelf.shown()
+    fn context(&self) -> Context<'_> {
+        Context {
+            agreed: &self.seen.agreed,
+            merged: &self.seen.merged,
+            retired: &self.retired,
+            clears: &self.clears,
+        }
     }
 
-    /// The quantity that `merged` shows, if the item has any dot. A sum below zero shows as 0.
-    pub fn quantity(&self, item: &[u8]) -> Option<i64> {
-        self.shelf.quantity(item, &self.seen.merged)
+    fn shelf_mut(&mut self) -> (Context<'_>, &mut Shelf) {
+        let Self { seen: Points { agreed, merged }, retired, clears, shelf, .. } = self;
+        (Context { agreed, merged, retired, clears }, shelf)
     }
 
+    /// Below zero if decreases outweigh what they decreased.
     pub fn sum(&self, item: &[u8], point: Point) -> i128 {
-        self.shelf.sum(item, &self.seen.merged, point)
+        let cx = self.context();
+        let (summary, pile) = self.shelf.get(item, cx.merged);
+        let is_as_merged = point == Point::Merged || pile.count_fresh(cx.agreed) == 0;
+        if is_as_merged && (summary.quantity > 0 || !summary.stands) {
+            return summary.quantity.into();
+        }
+        pile.tally(cx, point, |_, tally| tally.value())
     }
 
     /// Writes the sized name and the quantity of each item that shows, with ASCII numbers.
     pub fn view(&self, point: Point, out: &mut Vec<u8>) {
-        self.shelf.view(&self.seen.merged, point, out);
+        self.shelf.view(self.context(), if self.fresh == 0 { Point::Merged } else { point }, out);
     }
 
     pub fn unagreed_edits(&self) -> usize {
-        self.shelf.unagreed() + self.merged_early.len().saturating_sub(self.agreed_early.len())
+        self.fresh as usize
     }
 
-    /// Sees an edit that changes no item.
-    pub fn pass(&mut self, dot: Dot) -> Result<(), Malformed> {
-        self.see_next(dot)?;
-        self.merged_early.forget_through(dot);
-        Ok(())
-    }
-
+    /// An empty change is only seen.
     #[inline]
-    pub fn apply(&mut self, dot: Dot, id: u64, author: &Seen, change: &Change) -> Result<(), Malformed> {
-        let Change { item, ref clears, puts } = *change;
-        let removed_early = self.merged_early.removes(item, dot);
-        self.pass(dot)?;
-        if let Some(beyond) = clears {
-            self.merged_early.keep(item, beyond, &self.seen.merged);
-        }
-        let puts = puts.filter(|_| !removed_early && !clears.as_ref().is_some_and(|beyond| beyond.has(dot)));
-        let stamp = Stamp { news: &Seen::from_iter([dot]), all: &self.seen.merged };
-        self.shelf.update(item, stamp, |pile| {
-            if let Some(beyond) = clears {
-                let reach = |seen, origin| self.retired.reach(seen, origin);
-                pile.remove(Point::Merged, |run| reach(author, run.origin).max(reach(beyond, run.origin)));
-            }
-            if let Some((kind, amount)) = puts {
-                let id = if kind == Kind::Add { id } else { 0 };
-                pile.push(dot.origin, Standing::Fresh, Entry { number: dot.number, id, amount, kind });
-            }
-        });
-        Ok(())
-    }
-
-    /// Removes every agreed dot from both points. What is seen stays, so no delta brings them back.
-    pub fn clear_agreed(&mut self) {
-        let stamp = Stamp { news: &Seen::default(), all: &self.seen.merged };
-        let clear = |_: &[u8], (), pile: &mut pile::Pile| {
-            pile.remove(Point::Agreed, |run| self.seen.agreed.get(run.origin));
-        };
-        self.shelf.sweep(None, stamp, |_, _| Some(()), clear);
-    }
-
-    pub fn wants_folding(&self) -> bool {
-        self.shelf.tall().any(|(_, pile)| pile.wants_folding())
-    }
-
-    pub fn fold(&mut self, stable: &Seen) {
-        let stamp = Stamp { news: &Seen::default(), all: &self.seen.merged };
-        let tall: Vec<_> = self.shelf.tall().map(|(item, _)| item.clone()).collect();
-        for item in tall {
-            self.shelf.update(&item, stamp, |pile| pile.fold(stable));
-        }
-    }
-
-    #[inline]
-    fn see_next(&mut self, dot: Dot) -> Result<(), Malformed> {
-        if self.seen.merged.has(dot) || !dot.is_edit() {
+    pub fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        let mut rest = Reader(change);
+        let row =
+            (!change.is_empty()).then(|| Coder::new(author).read_content(&mut rest, dot)).transpose()?;
+        let is_sound = row.as_ref().is_none_or(|row| row.kind != Kind::Fold && is_name(rest.0));
+        if self.seen.merged.has(dot) || !dot.is_edit() || !is_sound {
             return Err(Malformed);
         }
         self.see(std::iter::once(dot));
         self.retired.see(dot);
+        if let Some(row) = row {
+            self.insert(rest.0, smallvec![row]);
+        }
         Ok(())
     }
 
-    /// The only way in which `merged` may gain an origin, since packed dots depend on the origins' places.
+    /// Stores rows whose dots `merged` has just seen, as fresh ones.
+    #[inline]
+    fn insert(&mut self, item: &[u8], mut rows: SmallVec<[Row; 1]>) {
+        // A replica with an empty disk cannot refuse a copy of an edit whose row is long gone.
+        rows.retain(|row| !row.name.by_number || !self.collected().has_forgotten(row.name));
+        if rows.is_empty() {
+            return;
+        }
+        if let Some(index) = &mut self.names {
+            rows.iter().for_each(|row| index.note(row.name));
+        }
+        self.fresh = self.fresh.saturating_add(rows.len() as u32);
+        self.young = self.young.saturating_add(rows.len() as u32);
+        let (cx, shelf) = self.shelf_mut();
+        shelf.insert(cx, item, rows);
+    }
+
+    /// Removes every agreed edit.
+    pub fn clear_agreed(&mut self, turn: u64) {
+        self.clears.reserve_exact(usize::from(self.clears.is_empty()));
+        self.clears.push(Clear { turn, seen: self.seen.agreed.clone() });
+        let (cx, shelf) = self.shelf_mut();
+        shelf.clear(cx);
+    }
+
+    /// The only way in which `merged` may gain an origin, since packed rows depend on the origins' places.
     #[inline]
     fn see(&mut self, dots: impl Iterator<Item = Dot>) {
         let mut old = None;
         for dot in dots {
-            let merged = &mut self.seen.merged;
-            if old.is_none()
-                && merged.get(dot.origin) == 0
-                && merged.iter().any(|known| known.origin > dot.origin)
-            {
-                old = Some(merged.clone());
+            if old.is_none() && self.seen.merged.get(dot.origin) == 0 {
+                old = Some(self.seen.merged.clone());
             }
-            merged.add(dot);
+            self.seen.merged.add(dot);
         }
         if let Some(old) = old {
             self.shelf.repack(&old, &self.seen.merged);
         }
     }
+}
+
+fn put_clears(clears: &[Clear], out: &mut Vec<u8>) {
+    out.put_number(clears.len() as u64);
+    for clear in clears {
+        out.put_number(clear.turn);
+        out.put_seen(&clear.seen);
+    }
+}
+
+fn read_clears(reader: &mut Reader) -> Result<Vec<Clear>, Malformed> {
+    (0..reader.number()?).map(|_| Ok(Clear { turn: reader.number()?, seen: reader.seen()? })).collect()
 }

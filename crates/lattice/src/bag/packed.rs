@@ -1,127 +1,241 @@
-//! Dots as bytes, the same in memory, on disk and in a delta.
+//! Rows as bytes, the same in memory, on disk and in a delta.
 //!
-//! A dot is a head, its number, its amount unless that is the *usual* one, and its id if it is an addition.
-//! The head holds its form, its standing, and the place of its origin in a version vector that is stored
-//! beside it. The usual amount is the item's quantity in a list, and 1 in a delta.
+//! A packed row is its size, its dot and its content. A change is a row's content and its item's name.
+//! A dot names its origin by its place in a version vector that is stored beside it, if it has one there.
+//! A row's depth and writer are written against those of the row before.
 
-use super::pile::{Entry, Kind, Pile, Standing};
-use crate::points::Points;
+use smallvec::SmallVec;
+
+use super::row::{Blind, Detail, Kind, Parts, Row};
 use crate::wire::{Put, Reader};
-use crate::{Dot, Malformed, Origin, Seen};
+use crate::{Dot, EditName, Malformed, Numbered, Origin, Seen};
 
-const USUAL_ADD: u64 = 0;
-const ADD: u64 = 1;
-const SET: u64 = 2;
-const FOLDED: u64 = 3;
+const KINDS: [Kind; 6] = [Kind::Add, Kind::Change, Kind::Set, Kind::Remove, Kind::Count, Kind::Fold];
+const KIND: u8 = 7;
+const HAS_ID: u8 = 1 << 3;
+const NUMBERED: u8 = 1 << 4;
+const BY_NUMBER: u8 = 1 << 5;
+const SAME_WRITER: u8 = 1 << 6;
+/// It says `only_seen`, or saw more than its own origin's rows.
+const HAS_SAW: u8 = 1 << 7;
 
+/// Writes or reads the rows of one item, in order.
 #[derive(Clone, Copy)]
-pub(super) struct PackedDot {
-    pub origin: Origin,
-    pub standing: Standing,
-    pub entry: Entry,
+pub(super) struct Coder<'a> {
+    origins: &'a Seen,
+    writer: u64,
+    depth: u64,
 }
 
-impl PackedDot {
-    pub fn dot(&self) -> Dot {
-        Dot { origin: self.origin, number: self.entry.number }
+impl<'a> Coder<'a> {
+    pub fn new(origins: &'a Seen) -> Self {
+        Self { origins, writer: 0, depth: 0 }
+    }
+
+    #[inline]
+    pub fn put(&mut self, out: &mut impl Put, row: &Row) {
+        let mut bytes = SmallVec::<[u8; 64]>::new();
+        self.put_dot(&mut bytes, row.dot);
+        self.put_content(&mut bytes, row);
+        out.put_sized(&bytes);
+    }
+
+    #[inline]
+    pub fn put_content(&mut self, out: &mut impl Put, row: &Row) {
+        let EditName { id, numbered, by_number } = row.name;
+        let saw = || {
+            row.saw
+                .iter()
+                .filter(|dot| !sees_own_origin(row.kind, row.only_seen) || dot.origin != row.dot.origin)
+        };
+        let saw_count = saw().count() as u64;
+        let same_writer = numbered.is_some_and(|it| it.writer == self.writer);
+        let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
+        let has_saw = saw_count > 0 || row.only_seen;
+        let naming = flag(id != 0, HAS_ID) | flag(numbered.is_some(), NUMBERED) | flag(by_number, BY_NUMBER);
+        out.put_byte(row.kind as u8 | naming | flag(same_writer, SAME_WRITER) | flag(has_saw, HAS_SAW));
+        if id != 0 {
+            out.put(&id.to_le_bytes());
+        }
+        if let Some(Numbered { writer, number }) = numbered {
+            if !same_writer {
+                out.put(&writer.to_le_bytes());
+            }
+            out.put_number(number);
+            self.writer = writer;
+        }
+        out.put_number(row.depth.wrapping_sub(std::mem::replace(&mut self.depth, row.depth)));
+        if row.kind != Kind::Remove {
+            out.put_signed(row.amount);
+        }
+        if has_saw {
+            out.put_number(saw_count << 1 | u64::from(row.only_seen));
+            saw().for_each(|dot| self.put_dot(out, dot));
+        }
+        self.put_detail(out, &row.detail);
+    }
+
+    #[inline]
+    fn put_detail(&self, out: &mut impl Put, detail: &Detail) {
+        match detail {
+            Detail::None => {}
+            Detail::Increases(sum) => out.put_signed(*sum),
+            Detail::Blind(blind) => {
+                out.put_number(0);
+                out.put_number(blind.turn);
+                out.put_signed(blind.shrunk);
+                out.put_number(blind.had.iter().len() as u64);
+                blind.had.iter().for_each(|dot| self.put_dot(out, dot));
+            }
+            Detail::Named { parts, overdraft } => {
+                out.put_number(parts.len() as u64 + 1);
+                out.put_signed(*overdraft);
+                for (dot, part) in parts {
+                    self.put_dot(out, *dot);
+                    out.put_signed(*part);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn put_dot(&self, out: &mut impl Put, dot: Dot) {
+        match self.origins.iter().position(|known| known.origin == dot.origin) {
+            Some(place) => out.put_number(place as u64 + 1),
+            None => {
+                out.put_number(0);
+                out.put(&dot.origin.0.to_le_bytes());
+            }
+        }
+        out.put_number(dot.number);
+    }
+
+    #[inline(always)]
+    fn read_dot(&self, reader: &mut Reader) -> Result<Dot, Malformed> {
+        let origin = match usize::try_from(reader.number()?).map_err(|_| Malformed)? {
+            0 => Origin(reader.fixed()?),
+            place => self.origins.iter().nth(place - 1).ok_or(Malformed)?.origin,
+        };
+        Ok(Dot { origin, number: reader.number()? })
+    }
+
+    #[inline]
+    fn read_dots(&self, reader: &mut Reader, count: u64) -> Result<Seen, Malformed> {
+        let mut seen = Seen::default();
+        for _ in 0..count {
+            seen.add(self.read_dot(reader)?);
+        }
+        Ok(seen)
+    }
+
+    #[inline(always)]
+    pub fn read_name(&mut self, reader: &mut Reader) -> Result<(u8, EditName), Malformed> {
+        let head = reader.byte()?;
+        let id = if head & HAS_ID == 0 { 0 } else { reader.fixed()? };
+        if head & (NUMBERED | SAME_WRITER) == NUMBERED {
+            self.writer = reader.fixed()?;
+        }
+        let numbered = match head & NUMBERED {
+            0 => None,
+            _ => Some(Numbered { writer: self.writer, number: reader.number()? }),
+        };
+        Ok((head, EditName { id, numbered, by_number: head & BY_NUMBER != 0 && numbered.is_some() }))
+    }
+
+    #[inline]
+    pub fn read_content(&mut self, reader: &mut Reader, dot: Dot) -> Result<Row, Malformed> {
+        let (head, name) = self.read_name(reader)?;
+        let kind = *KINDS.get(usize::from(head & KIND)).ok_or(Malformed)?;
+        self.depth = self.depth.wrapping_add(reader.number()?);
+        let amount = if kind == Kind::Remove { 0 } else { reader.signed()? };
+        let saw = if head & HAS_SAW == 0 { 0 } else { reader.number()? };
+        let (only_seen, mut saw) = (saw & 1 == 1, self.read_dots(reader, saw >> 1)?);
+        if sees_own_origin(kind, only_seen) {
+            saw.add(Dot { number: dot.number.saturating_sub(1), ..dot });
+        }
+        let detail = match kind {
+            Kind::Fold => Detail::Increases(reader.signed()?),
+            Kind::Change if amount < 0 => self.read_decrease(reader)?,
+            Kind::Add | Kind::Set if amount < 1 => return Err(Malformed),
+            _ => Detail::None,
+        };
+        Ok(Row { dot, depth: self.depth, kind, amount, name, only_seen, saw, detail })
+    }
+
+    fn read_decrease(&self, reader: &mut Reader) -> Result<Detail, Malformed> {
+        let Some(count) = reader.number()?.checked_sub(1) else {
+            let (turn, shrunk, count) = (reader.number()?, reader.signed()?, reader.number()?);
+            return Ok(Detail::Blind(Box::new(Blind { had: self.read_dots(reader, count)?, turn, shrunk })));
+        };
+        let (overdraft, mut parts) = (reader.signed()?, Parts::new());
+        for _ in 0..count {
+            parts.push((self.read_dot(reader)?, reader.signed()?));
+        }
+        Ok(Detail::Named { parts, overdraft })
     }
 }
 
-/// Yields dots in the order of their origins, then their numbers.
+/// Such a row saw all its origin's earlier ones, which goes without saying.
+fn sees_own_origin(kind: Kind, only_seen: bool) -> bool {
+    !only_seen && kind != Kind::Fold
+}
+
+/// The packed rows of one item. Iterating stops at the first that is malformed.
 #[derive(Clone, Copy)]
 pub(super) struct Packed<'a> {
     pub bytes: &'a [u8],
-    pub origins: &'a Seen,
-    pub usual: i64,
+    /// Ready to write the row that follows those that were read.
+    pub coder: Coder<'a>,
 }
 
-impl Packed<'_> {
+impl<'a> Packed<'a> {
+    pub fn new(bytes: &'a [u8], origins: &'a Seen) -> Self {
+        Self { bytes, coder: Coder::new(origins) }
+    }
+
     #[inline(always)]
-    fn read(&mut self) -> Result<PackedDot, Malformed> {
-        let mut reader = Reader(self.bytes);
-        let (head, number) = (reader.number()?, reader.number()?);
-        let (kind, amount, id) = match head & 3 {
-            USUAL_ADD => (Kind::Add, self.usual, reader.fixed()?),
-            ADD => (Kind::Add, reader.signed()?, reader.fixed()?),
-            SET => (Kind::Set, reader.signed()?, 0),
-            _ => (Kind::Folded, reader.signed()?, 0),
-        };
-        let standing = match head >> 2 & 3 {
-            0 => Standing::Dropped,
-            1 => Standing::Agreed,
-            2 => Standing::Fresh,
-            _ => return Err(Malformed),
-        };
-        let place = usize::try_from(head >> 4).map_err(|_| Malformed)?;
-        let origin = self.origins.iter().nth(place).ok_or(Malformed)?.origin;
-        self.bytes = reader.0;
-        Ok(PackedDot { origin, standing, entry: Entry { number, id, amount, kind } })
-    }
-
-    /// Checks bytes from outside: the dots make runs, and stand where `points` says, no lower than `lowest`.
-    /// Returns how many there are.
-    #[inline]
-    pub fn check(mut self, points: &Points, lowest: Standing) -> Result<usize, Malformed> {
-        let (mut count, mut last) = (0, None::<PackedDot>);
-        while !self.bytes.is_empty() {
-            let next = self.read()?;
-            let dot = next.dot();
-            let follows = |last: PackedDot| {
-                last.dot() < dot && (last.origin != next.origin || last.standing <= next.standing)
-            };
-            let stands =
-                next.standing >= lowest && (next.standing == Standing::Fresh) != points.agreed.has(dot);
-            if !(stands && dot.number > 0 && points.merged.has(dot) && last.is_none_or(follows)) {
-                return Err(Malformed);
-            }
-            (count, last) = (count + 1, Some(next));
-        }
-        Ok(count)
+    fn read_dot(&mut self) -> Result<(Dot, Reader<'a>), Malformed> {
+        let mut rest = Reader(self.bytes);
+        let mut row = Reader(rest.sized()?);
+        self.bytes = rest.0;
+        Ok((self.coder.read_dot(&mut row)?, row))
     }
 
     #[inline]
-    pub fn unpack_into(self, pile: &mut Pile) {
-        for dot in self {
-            pile.push(dot.origin, dot.standing, dot.entry);
-        }
+    pub fn read(&mut self) -> Result<Row, Malformed> {
+        let (dot, mut content) = self.read_dot()?;
+        self.coder.read_content(&mut content, dot)
+    }
+
+    /// Much faster than reading whole rows.
+    #[inline]
+    pub fn dots(mut self) -> impl Iterator<Item = Dot> + 'a {
+        std::iter::from_fn(move || Some(self.read_dot().ok()?.0))
+    }
+
+    #[inline]
+    pub fn names(mut self) -> impl Iterator<Item = (Dot, EditName)> + 'a {
+        std::iter::from_fn(move || {
+            let (dot, mut content) = self.read_dot().ok()?;
+            Some((dot, self.coder.read_name(&mut content).ok()?.1))
+        })
     }
 }
 
 impl Iterator for Packed<'_> {
-    type Item = PackedDot;
+    type Item = Row;
 
-    #[inline(always)]
-    fn next(&mut self) -> Option<PackedDot> {
-        self.read().ok()
+    #[inline]
+    fn next(&mut self) -> Option<Row> {
+        if self.bytes.is_empty() { None } else { self.read().ok() }
     }
 }
 
-/// `origins` has seen the dot.
-#[inline]
-pub(super) fn put_dot(out: &mut impl Put, origins: &Seen, usual: i64, dot: PackedDot) {
-    let PackedDot { origin, standing, entry } = dot;
-    let place = origins.iter().take_while(|known| known.origin < origin).count() as u64;
-    let form = match entry.kind {
-        Kind::Add if entry.amount == usual => USUAL_ADD,
-        Kind::Add => ADD,
-        Kind::Set => SET,
-        Kind::Folded => FOLDED,
-    };
-    out.put_number(place << 4 | (standing as u64) << 2 | form);
-    out.put_number(entry.number);
-    if form != USUAL_ADD {
-        out.put_signed(entry.amount);
-    }
-    if entry.kind == Kind::Add {
-        out.put(&entry.id.to_le_bytes());
-    }
+pub(super) fn put_rows<'a>(out: &mut impl Put, origins: &Seen, rows: impl IntoIterator<Item = &'a Row>) {
+    let mut coder = Coder::new(origins);
+    rows.into_iter().for_each(|row| coder.put(out, row));
 }
 
-#[inline]
-pub(super) fn put_pile(out: &mut impl Put, origins: &Seen, usual: i64, pile: &Pile) {
-    for run in pile.runs() {
-        for (standing, &entry) in run.entries() {
-            put_dot(out, origins, usual, PackedDot { origin: run.origin, standing, entry });
-        }
-    }
+pub(crate) fn name_of_change(change: &[u8]) -> Option<EditName> {
+    Some(Coder::new(&Seen::default()).read_name(&mut Reader(change)).ok()?.1)
 }

@@ -1,275 +1,208 @@
-//! The dots of one item, at both points at once.
-//!
-//! Whatever removes a dot has seen all the earlier dots of its origin, and removes those too. Agreement
-//! also goes in each origin's order. So the dots of one origin, its *run*, are three stretches:
-//!
-//! ```text
-//!   dropped | agreed | fresh
-//!   ----------------             live in `agreed`
-//!             --------------     live in `merged`
-//! ```
-//!
-//! and everything that happens to an item moves one of the two borders, cuts the front, or appends.
+//! The rows of one item, at both points at once: those whose dots `agreed` has seen are agreed.
 
-use foldhash::HashSet;
-use smallvec::SmallVec;
+use std::borrow::Cow;
 
-use super::tally::{self, Tally};
+use super::packed::Packed;
+use super::row::{Context, Detail, Kind, Row};
+use super::sum::Scene;
+use super::tally::Tally;
 use crate::wire::clamp;
-use crate::{Dot, Origin, Point, Seen};
+use crate::{Dot, EditName, Point, Seen};
 
-/// An item with more dots than this is *tall*: it is kept unpacked, with running sums, and is worth folding.
+/// An item with more rows than this is *tall*: it is kept unpacked, with running tallies.
 pub(super) const TALL: usize = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Kind {
-    Add,
-    Set,
-    /// The sum of many additions. It has no id.
-    Folded,
+/// What `merged` makes of an item.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Summary {
+    /// A sum below zero shows as 0.
+    pub quantity: i64,
+    /// Some edit of it stands.
+    pub stands: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Standing {
-    Dropped,
-    Agreed,
-    Fresh,
-}
+impl Summary {
+    pub fn of(tally: &Tally) -> Self {
+        Self { quantity: clamp(tally.value()).max(0), stands: !tally.standing().is_empty() }
+    }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Entry {
-    pub number: u64,
-    pub id: u64,
-    pub amount: i64,
-    pub kind: Kind,
-}
+    /// After one more row that came after all the others, as nearly every row does. That needs no tally.
+    #[inline]
+    fn followed_by(self, cx: Context, row: &Row) -> Option<Self> {
+        let plus = |amount| Self {
+            quantity: self.quantity.saturating_add(amount).max(0),
+            stands: self.stands || row.counts(),
+        };
+        match (row.kind, &row.detail) {
+            (Kind::Remove | Kind::Set, _) => Some(Self { quantity: row.amount, stands: row.counts() }),
+            (Kind::Add | Kind::Change, Detail::None) => Some(plus(row.amount)),
+            (Kind::Change, Detail::Named { parts, overdraft }) => {
+                let is_bought = |dot| cx.clears.last().is_some_and(|clear| clear.seen.has(dot));
+                let standing = parts.iter().filter(|(dot, _)| !is_bought(*dot));
+                Some(plus(
+                    standing.fold(overdraft.saturating_neg(), |sum, (_, part)| sum.saturating_sub(*part)),
+                ))
+            }
+            _ => None,
+        }
+    }
 
-impl Entry {
-    /// Equal for twins. Only additions need one: the largest of two equal sets counts once anyway.
-    pub fn twin_key(&self) -> Option<(u64, i64)> {
-        (self.kind == Kind::Add).then_some((self.id, self.amount))
+    /// The summary once `new` is appended to the packed rows, if that is all there is to it.
+    /// Leaves `rows` ready to write it.
+    #[inline]
+    pub fn appending(self, cx: Context, rows: &mut Packed, new: &Row) -> Option<Self> {
+        let mut count = 0;
+        for row in rows.by_ref() {
+            let is_twin = new.twin_key().is_some() && row.twin_key() == new.twin_key();
+            if is_twin || row.depth >= new.depth || !cx.knows(new, &row) || cx.knows(&row, new) {
+                return None;
+            }
+            count += 1;
+        }
+        self.followed_by(cx, new).filter(|_| count < TALL)
     }
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Run {
-    pub origin: Origin,
-    /// `dropped <= agreed <= entries.len()`, the two borders.
-    dropped: usize,
-    agreed: usize,
-    entries: SmallVec<[Entry; 2]>,
-}
-
-impl Run {
-    #[inline]
-    pub fn live(&self, point: Point) -> &[Entry] {
-        match point {
-            Point::Agreed => &self.entries[..self.agreed],
-            Point::Merged => &self.entries[self.dropped..],
-        }
-    }
-
-    pub fn fresh(&self) -> &[Entry] {
-        &self.entries[self.agreed..]
-    }
-
-    pub fn last_dropped(&self) -> Option<Dot> {
-        self.entries[..self.dropped].last().map(|entry| Dot { origin: self.origin, number: entry.number })
-    }
-
-    pub fn last(&self) -> Option<Dot> {
-        self.entries.last().map(|entry| Dot { origin: self.origin, number: entry.number })
-    }
-
-    #[inline]
-    pub fn entries(&self) -> impl Iterator<Item = (Standing, &Entry)> {
-        let standing = |at| match at {
-            _ if at < self.dropped => Standing::Dropped,
-            _ if at < self.agreed => Standing::Agreed,
-            _ => Standing::Fresh,
-        };
-        self.entries.iter().enumerate().map(move |(at, entry)| (standing(at), entry))
-    }
-
-    #[inline]
-    fn count_through(&self, number: u64) -> usize {
-        self.entries.partition_point(|entry| entry.number <= number)
-    }
-
-    /// The number of the last dot that is live at `point` and no later than `number`, or 0.
-    pub fn last_through(&self, point: Point, number: u64) -> u64 {
-        let live = self.live(point);
-        live[..live.partition_point(|entry| entry.number <= number)].last().map_or(0, |entry| entry.number)
-    }
-}
-
-#[derive(Clone, Debug, Default)]
-struct Tallies {
+pub(super) struct Tall {
+    /// In the order of their arrival.
+    rows: Vec<Row>,
+    /// Those that are not agreed.
+    fresh: Vec<usize>,
+    extent: Extent,
     agreed: Tally,
     merged: Tally,
 }
 
+/// How far an item's rows go.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Pile {
-    /// In the order of the origins. A run may be empty.
-    runs: SmallVec<[Run; 2]>,
-    tallies: Option<Box<Tallies>>,
+pub(super) struct Extent {
+    pub dots: Seen,
+    pub depth: u64,
 }
 
-impl Pile {
-    pub fn runs(&self) -> &[Run] {
-        &self.runs
+impl Extent {
+    fn include(&mut self, row: &Row) {
+        row.dots().for_each(|dot| _ = self.dots.add(dot));
+        self.depth = self.depth.max(row.depth);
+    }
+}
+
+impl Tall {
+    pub fn new(cx: Context, rows: Vec<Row>) -> Self {
+        let (agreed, fresh): (Vec<_>, _) = (0..rows.len()).partition(|at| cx.agreed.has(rows[*at].dot));
+        let (scene, mut extent) = (Scene { rows: &rows, cx }, Extent::default());
+        rows.iter().for_each(|row| extent.include(row));
+        let (agreed, merged) = (Tally::of(scene, agreed.into_iter()), Tally::of(scene, 0..rows.len()));
+        Self { rows, fresh, extent, agreed, merged }
     }
 
     pub fn len(&self) -> usize {
-        self.runs.iter().map(|run| run.entries.len()).sum()
+        self.rows.len()
     }
 
-    /// How many things a delta has to say about this item.
-    pub fn unagreed(&self) -> usize {
-        self.runs.iter().map(|run| run.fresh().len() + usize::from(run.dropped > 0)).sum()
+    pub fn summary(&self) -> Summary {
+        Summary::of(&self.merged)
     }
 
-    #[inline]
-    pub fn sum(&self, point: Point) -> i128 {
-        match (&self.tallies, point, &self.runs[..]) {
-            (Some(tallies), Point::Agreed, _) => tallies.agreed.sum(),
-            (Some(tallies), Point::Merged, _) => tallies.merged.sum(),
-            (None, _, [run]) => tally::sum(run.live(point).iter()),
-            (None, _, runs) => tally::sum(runs.iter().flat_map(|run| run.live(point))),
+    /// Takes rows into `merged`. Those that `agreed` has seen follow with [`agree`](Self::agree).
+    pub fn extend(&mut self, cx: Context, new: impl Iterator<Item = Row>) {
+        let first = self.rows.len();
+        self.rows.extend(new.inspect(|row| self.extent.include(row)));
+        self.fresh.extend(first..self.rows.len());
+        self.merged.extend(Scene { rows: &self.rows, cx }, first..self.rows.len());
+    }
+
+    /// Follows `agreed`, which has seen more.
+    pub fn agree(&mut self, cx: Context) {
+        let rows = &self.rows;
+        let mut agreed: Vec<_> = self.fresh.extract_if(.., |at| cx.agreed.has(rows[*at].dot)).collect();
+        agreed.sort_unstable_by_key(|at| rows[*at].place());
+        self.agreed.extend(Scene { rows, cx }, agreed.into_iter());
+    }
+
+    /// Follows a checkout.
+    pub fn refresh(&mut self, cx: Context) {
+        self.agreed.refresh(Scene { rows: &self.rows, cx });
+        self.merged.refresh(Scene { rows: &self.rows, cx });
+    }
+}
+
+/// An item's rows, in whichever form they are kept.
+#[derive(Clone, Copy)]
+pub(super) enum Pile<'a> {
+    Packed(Packed<'a>),
+    Tall(&'a Tall),
+}
+
+impl<'a> Pile<'a> {
+    pub fn rows(self) -> Cow<'a, [Row]> {
+        match self {
+            Self::Packed(packed) => Cow::Owned(packed.collect()),
+            Self::Tall(tall) => Cow::Borrowed(&tall.rows),
         }
     }
 
-    /// From now on, [`sum`](Self::sum) takes constant time.
-    pub fn keep_tallies(&mut self) {
-        self.tallies.get_or_insert_with(|| {
-            let mut tallies = Box::<Tallies>::default();
-            for run in &self.runs {
-                run.live(Point::Agreed).iter().for_each(|entry| tallies.agreed.include(entry));
-                run.live(Point::Merged).iter().for_each(|entry| tallies.merged.include(entry));
-            }
-            tallies
-        });
-    }
-
-    #[inline]
-    fn run_of(&mut self, origin: Origin) -> usize {
-        self.runs.binary_search_by_key(&origin, |run| run.origin).unwrap_or_else(|at| {
-            self.runs.insert(at, Run { origin, dropped: 0, agreed: 0, entries: SmallVec::new() });
-            at
-        })
-    }
-
-    /// Appends a dot that is later than the rest of its run, and stands no further left.
-    #[inline]
-    pub fn push(&mut self, origin: Origin, standing: Standing, entry: Entry) {
-        let at = self.run_of(origin);
-        let run = &mut self.runs[at];
-        run.entries.push(entry);
-        run.dropped += usize::from(standing == Standing::Dropped);
-        run.agreed += usize::from(standing != Standing::Fresh);
-        if let Some(tallies) = &mut self.tallies {
-            if standing != Standing::Fresh {
-                tallies.agreed.include(&entry);
-            }
-            if standing != Standing::Dropped {
-                tallies.merged.include(&entry);
-            }
-        }
-    }
-
-    /// Removes from each run the dots up to the number that `floor` gives for it:
-    /// from `merged`, and from `agreed` too if that is the point.
-    #[inline]
-    pub fn remove(&mut self, point: Point, mut floor: impl FnMut(&Run) -> u64) {
-        for at in 0..self.runs.len() {
-            let through = floor(&self.runs[at]);
-            if through > 0 {
-                self.remove_from_run(at, point, through);
+    /// Shows `look` the rows, with their tally at one point.
+    pub fn tally<T>(self, cx: Context, point: Point, look: impl FnOnce(Scene, &Tally) -> T) -> T {
+        let rows = self.rows();
+        let scene = Scene { rows: &rows, cx };
+        match (self, point) {
+            (Self::Tall(tall), Point::Agreed) => look(scene, &tall.agreed),
+            (Self::Tall(tall), Point::Merged) => look(scene, &tall.merged),
+            (Self::Packed(_), _) => {
+                let members =
+                    (0..rows.len()).filter(|at| point == Point::Merged || cx.agreed.has(rows[*at].dot));
+                look(scene, &Tally::of(scene, members))
             }
         }
     }
 
-    fn remove_from_run(&mut self, at: usize, point: Point, through: u64) {
-        let run = &mut self.runs[at];
-        let end = run.count_through(through);
-        let kept_by_agreed = if point == Point::Agreed { 0 } else { end.min(run.agreed) };
-        if let Some(tallies) = &mut self.tallies {
-            run.entries[run.dropped.min(end)..end].iter().for_each(|entry| tallies.merged.exclude(entry));
-            run.entries[kept_by_agreed..end.min(run.agreed)]
-                .iter()
-                .for_each(|entry| tallies.agreed.exclude(entry));
-        }
-        run.dropped = run.dropped.max(end.min(run.agreed));
-        if kept_by_agreed < end {
-            let lost_to_agreed = end.min(run.agreed) - kept_by_agreed;
-            run.entries.drain(kept_by_agreed..end);
-            run.dropped -= lost_to_agreed;
-            run.agreed -= lost_to_agreed;
+    #[inline]
+    pub fn extent(self) -> Extent {
+        match self {
+            Self::Tall(tall) => tall.extent.clone(),
+            Self::Packed(packed) => {
+                let mut extent = Extent::default();
+                packed.for_each(|row| extent.include(&row));
+                extent
+            }
         }
     }
 
-    /// Makes live in `agreed` a dot that is later than all its origin's agreed ones.
-    /// `is_news` says that `merged` has neither seen it nor removed it ahead of time.
     #[inline]
-    pub fn agree(&mut self, origin: Origin, entry: Entry, is_news: bool) -> Standing {
-        let at = self.run_of(origin);
-        let standing = match self.runs[at].fresh().first() {
-            None if is_news => {
-                self.push(origin, Standing::Fresh, entry);
-                Standing::Agreed
-            }
-            Some(next) if *next == entry => Standing::Agreed,
-            _ => {
-                self.remove_from_run(at, Point::Merged, entry.number);
-                let run = &mut self.runs[at];
-                run.entries.insert(run.agreed, entry);
-                run.dropped += 1;
-                Standing::Dropped
-            }
+    pub fn count_fresh(self, agreed: &Seen) -> usize {
+        match self {
+            Self::Packed(packed) => packed.dots().filter(|dot| !agreed.has(*dot)).count(),
+            Self::Tall(tall) => tall.fresh.len(),
+        }
+    }
+
+    #[inline]
+    pub fn for_each_name(self, mut visit: impl FnMut(Dot, EditName)) {
+        match self {
+            Self::Packed(packed) => packed.names().for_each(|(dot, name)| visit(dot, name)),
+            Self::Tall(tall) => tall.rows.iter().for_each(|row| visit(row.dot, row.name)),
+        }
+    }
+
+    pub fn has_twin_of(self, row: &Row) -> bool {
+        match self {
+            Self::Packed(mut packed) => packed.any(|other| other.twin_key() == row.twin_key()),
+            Self::Tall(tall) => !tall.merged.copies_of(row).is_empty(),
+        }
+    }
+}
+
+impl Tall {
+    /// The rows that `since` lacks, in the order in which they are stored.
+    pub fn beyond(&self, agreed: &Seen, since: &Seen) -> Vec<&Row> {
+        let mut rows: Vec<_> = match since.covers(agreed) {
+            true => self.fresh.iter().map(|at| &self.rows[*at]).collect(),
+            false => self.rows.iter().collect(),
         };
-        self.runs[at].agreed += 1;
-        if let Some(tallies) = &mut self.tallies {
-            tallies.agreed.include(&entry);
-        }
-        standing
-    }
-
-    /// Whether folding could save more than [`TALL`] dots, once they are all agreed and stable.
-    pub fn wants_folding(&self) -> bool {
-        self.runs.iter().map(|run| run.entries.len().saturating_sub(2)).sum::<usize>() > TALL
-    }
-
-    /// Sums each origin's agreed additions within `stable` into the last of them. Which dots are summed,
-    /// and to what, depends on `agreed` alone. In `merged` the sum shares the fate of that last dot.
-    pub fn fold(&mut self, stable: &Seen) {
-        if self.runs.iter().map(|run| run.agreed).sum::<usize>() <= TALL {
-            return;
-        }
-        let stable_count = |run: &Run| run.count_through(stable.get(run.origin)).min(run.agreed);
-        let unstable = self.runs.iter().flat_map(|run| &run.entries[stable_count(run)..run.agreed]);
-        let twinned_outside: HashSet<_> = unstable.filter_map(Entry::twin_key).collect();
-        let folds = |entry: &Entry| {
-            entry.kind != Kind::Set && entry.twin_key().is_none_or(|key| !twinned_outside.contains(&key))
-        };
-        let mut counted = HashSet::default();
-        for run in std::mem::take(self).runs {
-            let last = run.entries[..stable_count(&run)].iter().rposition(folds);
-            let mut sum = 0;
-            for (at, (standing, entry)) in run.entries().enumerate() {
-                if Some(at) > last || !folds(entry) {
-                    self.push(run.origin, standing, *entry);
-                    continue;
-                }
-                if entry.twin_key().is_none_or(|key| counted.insert(key)) {
-                    sum += i128::from(entry.amount);
-                }
-                if Some(at) == last {
-                    let folded =
-                        Entry { number: entry.number, id: 0, amount: clamp(sum), kind: Kind::Folded };
-                    self.push(run.origin, standing, folded);
-                }
-            }
-        }
+        rows.retain(|row| !since.has(row.dot));
+        rows.sort_unstable_by_key(|row| row.place());
+        rows
     }
 }

@@ -3,17 +3,16 @@
 //! A retirement is a step of `agreed`. It takes some origins' last dots out of both version vectors, and
 //! counts itself under [`Origin::RETIRED`], so that one dot stands for all that has been retired up to it.
 //!
-//! An origin that has no dot left is forgotten outright. One that has is an *elder*. Its dots keep their
+//! An origin that has no row left is forgotten outright. One that has is an *elder*. Its dots keep their
 //! names, because a removal from before the retirement may still turn up, and it stays in the inner vectors
 //! that packed dots and deltas go by. A removal that has seen its retirement has seen its dots.
 
 use super::Bag;
-use super::pile::Standing;
-use super::shelf::Stored;
+use super::row::Row;
+use super::shelf::Redo;
 use crate::points::Points;
-use crate::table::Stamp;
 use crate::wire::{Put, Reader};
-use crate::{Dot, Malformed, Origin, Point, Seen};
+use crate::{Dot, Malformed, Origin, Seen};
 
 /// Nearly every bag has retired nothing, and pays one pointer and no stored byte for it.
 #[derive(Clone, Debug, Default)]
@@ -51,8 +50,22 @@ impl Retired {
     /// The last dot of `origin` that `seen` covers, by name or by its retirement.
     #[inline]
     pub fn reach(&self, seen: &Seen, origin: Origin) -> u64 {
-        let covered = |(dot, by): &&(Dot, u64)| dot.origin == origin && *by <= seen.retirements();
-        self.elders().iter().filter(covered).map(|(dot, _)| dot.number).fold(seen.get(origin), u64::max)
+        self.stood_for(seen)
+            .filter(|dot| dot.origin == origin)
+            .fold(seen.get(origin), |last, dot| last.max(dot.number))
+    }
+
+    /// The elders that `seen` covers by their retirements.
+    #[inline]
+    pub fn stood_for(&self, seen: &Seen) -> impl Iterator<Item = Dot> {
+        let retirements = seen.retirements();
+        self.elders().iter().take_while(move |(_, by)| *by <= retirements).map(|(dot, _)| *dot)
+    }
+
+    /// The elders that have made no edit since, and whose origins are not `in_use`.
+    pub fn idle_elders(&self, agreed: &Seen, in_use: &Seen) -> Seen {
+        let is_idle = |dot: &Dot| agreed.get(dot.origin) == dot.number && in_use.get(dot.origin) == 0;
+        self.elders().iter().map(|(dot, _)| *dot).filter(is_idle).collect()
     }
 
     #[inline]
@@ -103,49 +116,48 @@ impl Bag {
         let mut elders = self.retired.elders().to_vec();
         let is_due = |dot: &Dot| dot.is_edit() && self.seen.agreed.has(*dot);
         elders.extend(last_dots.iter().filter(is_due).map(|dot| (dot, mark.number)));
-        self.seen.join(&Seen::from_iter([mark]), Point::Agreed);
+        self.see(std::iter::once(mark));
+        self.seen.agreed.add(mark);
         self.retired = Retired::new(elders, &self.seen);
-        self.end_early_removals(mark);
-        self.forget_spent_elders();
-    }
 
-    /// Carries out the removals whose sessions had seen this retirement before this bag did.
-    fn end_early_removals(&mut self, mark: Dot) {
-        let stamp = Stamp { news: &self.seen.merged, all: &self.seen.merged };
-        for (point, early) in
-            [(Point::Agreed, &mut self.agreed_early), (Point::Merged, &mut self.merged_early)]
-        {
-            for (item, floor) in early.iter().filter(|(_, floor)| floor.has(mark)) {
-                self.shelf.update(item, stamp, |pile| {
-                    pile.remove(point, |run| self.retired.reach(floor, run.origin))
-                });
-            }
-            early.forget_through(mark);
-        }
-    }
-
-    fn forget_spent_elders(&mut self) {
-        let mut spent: Seen = self.retired.elders().iter().map(|(dot, _)| *dot).collect();
-        spent.retain(|dot| self.seen.agreed.get(dot.origin) == dot.number);
-        let mut spare = |origin| spent.retain(|dot| dot.origin != origin);
-        self.shelf.visit(&self.seen.merged, None, |_, stored| match stored {
-            Stored::Packed(dots) => {
-                dots.filter(|it| it.standing != Standing::Fresh).for_each(|it| spare(it.origin))
-            }
-            Stored::Tall(pile) => {
-                pile.runs()
-                    .iter()
-                    .filter(|run| !run.live(Point::Agreed).is_empty())
-                    .for_each(|run| spare(run.origin));
-            }
+        let mut in_use = Seen::default();
+        self.shelf.visit(&self.seen.merged, None, |_, pile| {
+            let rows = pile.rows();
+            let agreed = rows.iter().filter(|row| self.seen.agreed.has(row.dot));
+            agreed.flat_map(Row::dots).for_each(|dot| _ = in_use.add(dot));
         });
+        let idle = self.retired.idle_elders(&self.seen.agreed, &in_use);
+        self.drop_mentions(&idle);
 
         let old = self.seen.merged.clone();
-        self.seen.agreed.retain(|dot| !spent.has(dot));
-        self.seen.merged.retain(|dot| !spent.has(dot));
-        self.shelf.repack(&old, &self.seen.merged);
-        self.shelf.rebuild(&self.seen);
-        let elders = self.retired.elders().iter().filter(|(dot, _)| !spent.has(*dot));
+        self.seen.agreed.retain(|dot| !idle.has(dot));
+        self.seen.merged.retain(|dot| !idle.has(dot));
+        let elders = self.retired.elders().iter().filter(|(dot, _)| !idle.has(*dot));
         self.retired = Retired::new(elders.copied().collect(), &self.seen);
+        if let Some(collected) = &mut self.collected {
+            collected.retire(&self.seen.agreed);
+        }
+        let (cx, shelf) = self.shelf_mut();
+        shelf.repack(&old, cx.merged);
+        shelf.rebuild(cx);
+    }
+
+    /// A removal that saw an origin which is forgotten would seem to wait for it. This also counts every item anew,
+    /// since a row whose session had seen this retirement before this bag did now knows the elders.
+    fn drop_mentions(&mut self, idle: &Seen) {
+        let (cx, shelf) = self.shelf_mut();
+        shelf.sweep(cx, true, |_, _, pile| {
+            let mut rows = pile.rows().into_owned();
+            let is_touched = |row: &Row| {
+                row.saw.iter().any(|dot| idle.has(dot) || !dot.is_edit()) || row.blind().is_some()
+            };
+            if !rows.iter().any(is_touched) {
+                return Redo::Keep;
+            }
+            rows.iter_mut()
+                .filter(|row| cx.agreed.has(row.dot))
+                .for_each(|row| row.saw.retain(|dot| !idle.has(dot)));
+            Redo::Rows(rows, None)
+        });
     }
 }

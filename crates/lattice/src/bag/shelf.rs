@@ -1,82 +1,67 @@
-//! Where a bag keeps its piles: one row of a table for each item that has a dot.
+//! Where a bag keeps its piles: the items that show in one table, and all others in a second.
 //!
-//! A row's body is the quantity that `merged` shows, so that a read adds nothing up, then the packed dots.
-//! A pile is unpacked on the stack for the moment that it changes. A tall pile would make that slow, so it
-//! stays unpacked beside the table, and its row has only the quantity.
-//!
-//! Packed dots name their origins by place in `merged`'s version vector, which callers pass as `origins`.
+//! So a read costs the same however much is remembered of removed items. An item's entry in a table is a number,
+//! then its packed rows. Among the items that show, the number is the quantity, so that a read adds nothing up.
+//! Among the others it is 1 if some edit still stands. A tall pile stays unpacked beside the tables.
 
 use std::collections::BTreeMap;
 
-use super::is_name;
-use super::packed::{Packed, put_dot, put_pile};
-use super::pile::{Entry, Pile, Standing, TALL};
-use crate::points::Points;
-use crate::table::{Body, Name, Row, Rows, Stamp, Table, Verdict, put_row};
+use smallvec::SmallVec;
+
+use super::packed::{Packed, put_rows};
+use super::pile::{Pile, Summary, TALL, Tall};
+use super::row::{Context, Row};
+use super::sum::Scene;
+use super::tally::Tally;
+use super::{ITEM_OVERHEAD, is_name};
+use crate::table::{Body, Name, Rows, Stamp, Table, Verdict, put_row};
 use crate::wire::{Put, Reader, clamp};
 use crate::{Malformed, Point, Seen};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Shelf {
-    table: Table,
+    shown: Table,
+    hidden: Table,
     ledger: Ledger,
 }
 
-/// What is kept about the rows, and must change with them.
+/// What is kept about the items, and must change with them.
 #[derive(Clone, Debug, Default)]
 struct Ledger {
     shown: u32,
-    unagreed: u32,
+    at_zero: u32,
+    /// Of the items that have a standing edit: their names, and [`ITEM_OVERHEAD`] for each.
+    weight: usize,
     tall: Option<Box<TallPiles>>,
 }
 
 #[derive(Clone, Debug, Default)]
 struct TallPiles {
-    piles: BTreeMap<Name, Box<Pile>>,
-    dots: usize,
+    piles: BTreeMap<Name, Box<Tall>>,
+    rows: usize,
 }
 
-/// An item's dots, in whichever form they are kept.
-#[derive(Clone, Copy)]
-pub(super) enum Stored<'a> {
-    Packed(Packed<'a>),
-    Tall(&'a Pile),
-}
-
-impl Stored<'_> {
-    fn sum(self, point: Point) -> i128 {
-        let mut pile = Pile::default();
-        match self {
-            Self::Packed(packed) => packed.unpack_into(&mut pile),
-            Self::Tall(tall) => return tall.sum(point),
-        }
-        pile.sum(point)
-    }
-
-    /// False only if no dot lies between the two points of `span`.
-    #[inline]
-    pub fn may_meet(self, span: &Points) -> bool {
-        match self {
-            Self::Packed(mut packed) => {
-                packed.any(|it| !span.agreed.has(it.dot()) && span.merged.has(it.dot()))
-            }
-            Self::Tall(pile) => {
-                pile.runs().iter().filter_map(|run| run.last()).any(|dot| !span.agreed.has(dot))
-            }
-        }
-    }
-}
-
-/// Shown quantities are never negative, and are stored as ASCII numbers for views to copy.
-fn shown(sum: i128) -> i64 {
-    clamp(sum).max(0)
+/// What a sweep makes of an item.
+pub(super) enum Redo {
+    Keep,
+    /// These rows take the place of all its others. Their summary is worked out unless it is given.
+    Rows(Vec<Row>, Option<Summary>),
+    Summary(Summary),
 }
 
 #[inline(always)]
-fn packed<'a>(body: &'a [u8], origins: &'a Seen) -> Packed<'a> {
+fn split<'a>(body: &'a [u8], is_shown: bool, origins: &'a Seen) -> (Summary, Packed<'a>) {
     let mut reader = Reader(body);
-    let usual = reader.ascii_number().unwrap_or(0) as i64;
-    Packed { bytes: reader.0, origins, usual }
+    let number = (reader.ascii_number().unwrap_or(0) as i64).max(0);
+    (
+        Summary { quantity: if is_shown { number } else { 0 }, stands: number > 0 },
+        Packed::new(reader.0, origins),
+    )
+}
+
+#[inline(always)]
+fn put_summary(body: &mut impl Put, summary: Summary) {
+    body.put_ascii_number(summary.quantity.max(summary.stands.into()) as u64);
 }
 
 impl Shelf {
@@ -84,235 +69,384 @@ impl Shelf {
         self.ledger.shown as usize
     }
 
-    pub fn unagreed(&self) -> usize {
-        self.ledger.unagreed as usize
+    pub fn weight(&self) -> usize {
+        self.ledger.weight
+    }
+
+    pub fn hidden_bytes(&self) -> usize {
+        self.hidden.bytes()
+    }
+
+    pub fn has_tall(&self) -> bool {
+        self.ledger.tall.is_some()
+    }
+
+    /// Whether a look at every row is cheap enough for each edit.
+    pub fn is_small(&self) -> bool {
+        const SMALL_BYTES: usize = 4096;
+        self.shown.bytes() + self.hidden.bytes() <= SMALL_BYTES && !self.has_tall()
     }
 
     pub fn heap_bytes(&self) -> usize {
-        // A tall pile's dot is an entry, and a slot in each of two half-empty hash tables.
-        self.table.heap_bytes()
-            + self.ledger.tall.as_ref().map_or(0, |tall| tall.dots * 4 * size_of::<Entry>())
+        // Each row of a tall pile is also in the tables of two tallies.
+        let tall = self.ledger.tall.as_ref().map_or(0, |tall| tall.rows * 5 * size_of::<Row>());
+        self.shown.heap_bytes() + self.hidden.heap_bytes() + tall
     }
 
     pub fn prefetch(&self) {
-        self.table.prefetch();
+        self.shown.prefetch();
     }
 
-    pub fn tall(&self) -> impl Iterator<Item = (&Name, &Pile)> {
-        self.ledger.tall.iter().flat_map(|tall| &tall.piles).map(|(name, pile)| (name, &**pile))
+    #[inline]
+    pub fn get<'a>(&'a self, item: &[u8], origins: &'a Seen) -> (Summary, Pile<'a>) {
+        match self.shown.get(item) {
+            Some(body) => self.ledger.open(item, body, true, origins),
+            None => self.ledger.open(item, self.hidden.get(item).unwrap_or_default(), false, origins),
+        }
     }
 
-    /// The quantity that `merged` shows, if the item has any dot.
-    pub fn quantity(&self, item: &[u8], origins: &Seen) -> Option<i64> {
-        self.table.get(item).map(|body| packed(body, origins).usual)
-    }
-
-    pub fn sum(&self, item: &[u8], origins: &Seen, point: Point) -> i128 {
-        self.table.get(item).map_or(0, |body| self.ledger.stored(item, body, origins).sum(point))
+    /// Visits at least the items that have a row beyond `since`: those that show in order, then the others.
+    #[inline]
+    pub fn visit<'a>(
+        &'a self,
+        origins: &'a Seen,
+        since: Option<&Seen>,
+        mut visit: impl FnMut(&'a [u8], Pile<'a>),
+    ) {
+        for (table, is_shown) in [(&self.shown, true), (&self.hidden, false)] {
+            table.visit(since, |rows| {
+                rows.for_each(|row| {
+                    visit(row.name, self.ledger.open(row.name, row.body, is_shown, origins).1)
+                });
+            });
+        }
     }
 
     /// Writes the sized name and the quantity of each item that shows.
-    pub fn view(&self, origins: &Seen, point: Point, out: &mut Vec<u8>) {
-        let same_as_merged = point == Point::Merged || self.ledger.unagreed == 0;
-        out.reserve(self.table.bytes());
-        self.table.visit(None, |rows| {
-            for row in rows {
-                let quantity = if same_as_merged {
-                    packed(row.body, origins).usual
-                } else {
-                    self.agreed_quantity(row, origins)
-                };
-                if quantity > 0 {
-                    out.put(row.head);
-                    out.put_ascii_number(quantity as u64);
-                }
-            }
-        });
-    }
-
-    fn agreed_quantity(&self, row: Row, origins: &Seen) -> i64 {
-        match self.ledger.stored(row.name, row.body, origins) {
-            Stored::Packed(dots) if { dots }.all(|dot| dot.standing == Standing::Agreed) => dots.usual,
-            stored => shown(stored.sum(Point::Agreed)),
+    pub fn view(&self, cx: Context, point: Point, out: &mut Vec<u8>) {
+        out.reserve(self.shown.bytes());
+        if point == Point::Agreed && cx.agreed != cx.merged {
+            return self.view_agreed(cx, out);
         }
-    }
-
-    /// Visits, in order, at least the items that an edit beyond `since` has touched.
-    pub fn visit(&self, origins: &Seen, since: Option<&Seen>, mut visit: impl FnMut(&[u8], Stored)) {
-        self.table.visit(since, |rows| {
-            rows.for_each(|row| visit(row.name, self.ledger.stored(row.name, row.body, origins)));
-        });
-    }
-
-    /// Changes one item's pile. `stamp.all` is the origins.
-    #[inline]
-    pub fn update(&mut self, item: &[u8], stamp: Stamp, change: impl FnOnce(&mut Pile)) {
-        self.table.update(item, stamp, |old, new| self.ledger.rewrite(item, old, stamp.all, new, change));
-    }
-
-    /// Offers items to `select` as [`visit`](Self::visit) does, and changes the piles of those it takes.
-    pub fn sweep<T>(
-        &mut self,
-        since: Option<&Seen>,
-        stamp: Stamp,
-        mut select: impl FnMut(&[u8], Stored) -> Option<T>,
-        mut change: impl FnMut(&[u8], T, &mut Pile),
-    ) {
-        self.table.sweep(since, stamp, |Row { name, body, .. }, new| {
-            match select(name, self.ledger.stored(name, body, stamp.all)) {
-                Some(why) => {
-                    self.ledger.rewrite(name, Some(body), stamp.all, new, |pile| change(name, why, pile))
-                }
-                None => Verdict::Keep,
-            }
-        });
-    }
-
-    /// Packs every dot again, because new origins have moved the places of the old.
-    pub fn repack(&mut self, old: &Seen, new: &Seen) {
-        self.table.sweep(None, Stamp { news: &Seen::default(), all: new }, |row, body| {
-            let dots = packed(row.body, old);
-            body.put_ascii_number(dots.usual as u64);
-            dots.for_each(|dot| put_dot(body, new, dots.usual, dot));
-            Verdict::Write
-        });
-    }
-
-    /// Starts afresh from its own rows, so that no stamp or empty run names an origin that is gone.
-    pub fn rebuild(&mut self, points: &Points) {
-        let mut rows = Vec::new();
-        self.encode(&points.merged, &mut rows);
-        *self = Self::decode(&rows, points).expect("a shelf decodes what it encodes");
-    }
-
-    /// The rows as they are in memory, except that tall piles are packed into theirs.
-    pub fn encode(&self, origins: &Seen, out: &mut Vec<u8>) {
-        if self.ledger.tall.is_none() {
-            return self.table.write(out);
-        }
-        self.table.visit(None, |rows| {
+        self.shown.visit(None, |rows| {
             for row in rows {
-                let mut body = row.body.to_vec();
-                if let Stored::Tall(pile) = self.ledger.stored(row.name, row.body, origins) {
-                    put_pile(&mut body, origins, packed(row.body, origins).usual, pile);
-                }
-                put_row(out, row.name, &body);
+                out.put(row.head);
+                out.put_ascii_number(split(row.body, true, cx.merged).0.quantity as u64);
             }
         });
     }
 
-    pub fn decode(rows: &[u8], points: &Points) -> Result<Self, Malformed> {
-        let origins = &points.merged;
-        let mut ledger = Ledger::default();
-        Rows(rows).check(|row| ledger.admit(row, points))?;
-        let stamp_of = |rows: Rows| {
-            let mut stamp = Seen::default();
-            for dot in rows.flat_map(|row| packed(row.body, origins)) {
-                stamp.add(dot.dot());
-                if dot.standing == Standing::Dropped {
-                    stamp.join(&points.unagreed());
-                }
+    fn view_agreed(&self, cx: Context, out: &mut Vec<u8>) {
+        let mut differing = Vec::new();
+        self.visit(cx.merged, Some(cx.agreed), |item, pile| {
+            if pile.count_fresh(cx.agreed) > 0 {
+                differing.push((item, pile.tally(cx, Point::Agreed, |_, tally| clamp(tally.value()))));
             }
-            stamp
+        });
+        differing.sort_unstable();
+        let mut differing = differing.into_iter().peekable();
+        let mut put = |(item, quantity): (&[u8], i64)| {
+            if quantity > 0 {
+                out.put_ascii_number(item.len() as u64);
+                out.put(item);
+                out.put_ascii_number(quantity as u64);
+            }
         };
-        let mut table = Table::from_rows(rows, stamp_of);
-        for (item, pile) in ledger.tall.iter().flat_map(|tall| &tall.piles) {
-            table.update(item, Stamp { news: &Seen::default(), all: origins }, |_, body| {
-                body.put_ascii_number(shown(pile.sum(Point::Merged)) as u64);
+        self.shown.visit(None, |rows| {
+            for row in rows {
+                std::iter::from_fn(|| differing.next_if(|(item, _)| *item < row.name)).for_each(&mut put);
+                let same = (row.name, split(row.body, true, cx.merged).0.quantity);
+                put(differing.next_if(|(item, _)| *item == row.name).unwrap_or(same));
+            }
+        });
+        differing.for_each(put);
+    }
+
+    /// Adds rows that `merged` had not seen, in the order of their places.
+    #[inline]
+    pub fn insert(&mut self, cx: Context, item: &[u8], new: SmallVec<[Row; 1]>) {
+        let Self { shown, hidden, ledger } = self;
+        let (mut news, mut everything) = (Seen::default(), None);
+        new.iter().for_each(|row| _ = news.add(row.dot));
+        let stamp = Stamp { news: &news, all: cx.merged };
+        let mut new = Some(new);
+        let mut grow = |old: &[u8], is_shown, body: &mut Body| {
+            let (before, packed) = split(old, is_shown, cx.merged);
+            let after = ledger.grow(cx, item, before, packed, new.take().unwrap_or_default(), body);
+            ledger.recount(item, before, after);
+            after.quantity > 0
+        };
+        // An item that changes tables takes rows with it that the stamps there do not cover.
+        let (mut to_hide, mut to_show) = (None, None);
+        shown.update(item, stamp, |old, body| {
+            if let Some(old) = old {
+                return if grow(old, true, body) {
+                    Verdict::Write
+                } else {
+                    (to_hide = Some(std::mem::take(body)), Verdict::Delete).1
+                };
+            }
+            let mut verdict = Verdict::Keep;
+            hidden.update(item, stamp, |old, hidden_body| {
+                if !grow(old.unwrap_or_default(), false, hidden_body) {
+                    return Verdict::Write;
+                }
+                match old {
+                    Some(_) => to_show = Some(std::mem::take(hidden_body)),
+                    None => verdict = (std::mem::swap(body, hidden_body), Verdict::Write).1,
+                }
+                Verdict::Delete
+            });
+            verdict
+        });
+        for (table, body) in [(shown, to_show), (hidden, to_hide)] {
+            if let Some(body) = body {
+                let all = *everything.get_or_insert(cx.merged);
+                put(table, item, &body, Stamp { news: all, all });
+            }
+        }
+    }
+
+    /// Lets `decide` redo each item that shows, and each other one if `also_hidden`.
+    pub fn sweep(
+        &mut self,
+        cx: Context,
+        also_hidden: bool,
+        mut decide: impl FnMut(&[u8], Summary, Pile) -> Redo,
+    ) {
+        let Self { shown, hidden, ledger } = self;
+        let mut moving = Vec::new();
+        for (table, is_shown) in [(&mut *shown, true), (&mut *hidden, false)] {
+            if !is_shown && !also_hidden {
+                continue;
+            }
+            table.sweep(None, Stamp { news: &Seen::default(), all: cx.merged }, |row, body| {
+                let (before, pile) = ledger.open(row.name, row.body, is_shown, cx.merged);
+                let after = match decide(row.name, before, pile) {
+                    Redo::Keep => return Verdict::Keep,
+                    Redo::Summary(summary) => {
+                        put_summary(body, summary);
+                        body.put(split(row.body, is_shown, cx.merged).1.bytes);
+                        summary
+                    }
+                    Redo::Rows(rows, summary) => {
+                        ledger.drop_tall(row.name);
+                        ledger.store(cx, row.name, rows, summary, body)
+                    }
+                };
+                ledger.recount(row.name, before, after);
+                if !body.is_empty() && is_shown != (after.quantity > 0) {
+                    moving.push((!is_shown, Name::from_slice(row.name), std::mem::take(body)));
+                }
+                if body.is_empty() { Verdict::Delete } else { Verdict::Write }
+            });
+        }
+        for (is_shown, item, body) in moving {
+            put(
+                if is_shown { shown } else { hidden },
+                &item,
+                &body,
+                Stamp { news: cx.merged, all: cx.merged },
+            );
+        }
+    }
+
+    /// Follows `agreed`, which has seen more.
+    pub fn agree(&mut self, cx: Context) {
+        self.ledger.tall.iter_mut().flat_map(|tall| tall.piles.values_mut()).for_each(|pile| pile.agree(cx));
+    }
+
+    /// Follows a checkout, which removed all that is agreed.
+    pub fn clear(&mut self, cx: Context) {
+        self.ledger
+            .tall
+            .iter_mut()
+            .flat_map(|tall| tall.piles.values_mut())
+            .for_each(|pile| pile.refresh(cx));
+        self.sweep(cx, self.ledger.at_zero > 0, |_, before, pile| match pile {
+            _ if !before.stands => Redo::Keep,
+            _ if pile.count_fresh(cx.agreed) == 0 => Redo::Summary(Summary::default()),
+            _ => Redo::Summary(pile.tally(cx, Point::Merged, |_, tally| Summary::of(tally))),
+        });
+    }
+
+    /// Packs every row again, because the origins have changed places.
+    pub fn repack(&mut self, old: &Seen, new: &Seen) {
+        for (table, is_shown) in [(&mut self.shown, true), (&mut self.hidden, false)] {
+            table.sweep(None, Stamp { news: &Seen::default(), all: new }, |row, body| {
+                let (summary, rows) = split(row.body, is_shown, old);
+                let mut coder = super::packed::Coder::new(new);
+                put_summary(body, summary);
+                rows.for_each(|row| coder.put(body, &row));
                 Verdict::Write
             });
         }
-        Ok(Self { table, ledger })
     }
+
+    /// Starts afresh from its own rows, so that no stamp or tally names an origin that is gone.
+    pub fn rebuild(&mut self, cx: Context) {
+        let mut bytes = Vec::new();
+        self.encode(cx.merged, &mut bytes);
+        *self = Self::decode(Reader(&bytes), cx).expect("a shelf decodes what it encodes");
+    }
+
+    /// The tables as they are in memory, except that tall piles are packed into them.
+    pub fn encode(&self, origins: &Seen, out: &mut Vec<u8>) {
+        if !self.has_tall() {
+            out.put_number(self.shown.bytes() as u64);
+            self.shown.write(out);
+            return self.hidden.write(out);
+        }
+        let mut tables = [Vec::new(), Vec::new()];
+        for ((table, is_shown), bytes) in
+            [(&self.shown, true), (&self.hidden, false)].into_iter().zip(&mut tables)
+        {
+            table.visit(None, |rows| {
+                for row in rows {
+                    let mut body = row.body.to_vec();
+                    if let (_, Pile::Tall(tall)) = self.ledger.open(row.name, row.body, is_shown, origins) {
+                        put_rows(&mut body, origins, tall.beyond(origins, &Seen::default()));
+                    }
+                    put_row(bytes, row.name, &body);
+                }
+            });
+        }
+        out.put_sized(&tables[0]);
+        out.put(&tables[1]);
+    }
+
+    /// It trusts the stored quantities, and looks into no packed row. One that is malformed reads as none.
+    pub fn decode(mut reader: Reader, cx: Context) -> Result<Self, Malformed> {
+        let mut ledger = Ledger::default();
+        let shown = ledger.decode_table(reader.sized()?, true, cx)?;
+        Ok(Self { shown, hidden: ledger.decode_table(reader.0, false, cx)?, ledger })
+    }
+}
+
+fn put(table: &mut Table, item: &[u8], new: &[u8], stamp: Stamp) {
+    table.update(item, stamp, |_, body| {
+        body.put(new);
+        Verdict::Write
+    });
 }
 
 impl Ledger {
     #[inline(always)]
-    fn stored<'a>(&'a self, item: &[u8], body: &'a [u8], origins: &'a Seen) -> Stored<'a> {
-        let dots = packed(body, origins);
-        let tall = self.tall.as_ref().filter(|_| dots.bytes.is_empty()).and_then(|tall| tall.piles.get(item));
-        tall.map_or(Stored::Packed(dots), |pile| Stored::Tall(pile))
-    }
-
-    /// Checks a row from outside, and counts it.
-    #[inline]
-    fn admit(&mut self, row: Row, points: &Points) -> Result<(), Malformed> {
-        let dots = packed(row.body, &points.merged);
-        let (sum, unagreed) = match (dots.check(points, Standing::Dropped)?, { dots }.next()) {
-            (_, None) => return Err(Malformed),
-            (1, Some(only)) => {
-                let sum = if only.standing == Standing::Dropped { 0 } else { only.entry.amount };
-                (sum.into(), usize::from(only.standing != Standing::Agreed))
-            }
-            (count, _) => {
-                let mut pile = Pile::default();
-                dots.unpack_into(&mut pile);
-                if count > TALL {
-                    pile.keep_tallies();
-                }
-                let totals = (pile.sum(Point::Merged), pile.unagreed());
-                if count > TALL {
-                    self.keep_tall(row.name, pile);
-                }
-                totals
-            }
-        };
-        self.shown += u32::from(sum > 0);
-        self.unagreed += unagreed as u32;
-        if is_name(row.name) && dots.usual == shown(sum) { Ok(()) } else { Err(Malformed) }
-    }
-
-    fn keep_tall(&mut self, item: &[u8], pile: Pile) {
-        let tall = self.tall.get_or_insert_default();
-        tall.dots += pile.len();
-        tall.piles.insert(Name::from_slice(item), Box::new(pile));
-    }
-
-    /// Puts together in `new` the body of a row whose pile changes.
-    #[inline]
-    fn rewrite(
-        &mut self,
+    fn open<'a>(
+        &'a self,
         item: &[u8],
-        old: Option<&[u8]>,
-        origins: &Seen,
-        new: &mut Body,
-        change: impl FnOnce(&mut Pile),
-    ) -> Verdict {
-        let dots = packed(old.unwrap_or_default(), origins);
-        let mut unpacked = Pile::default();
-        let tall = self.tall.as_deref_mut().filter(|_| old.is_some() && dots.bytes.is_empty());
-        let (pile, tall_dots) = match tall.and_then(|tall| Some((tall.piles.get_mut(item)?, &mut tall.dots)))
+        body: &'a [u8],
+        is_shown: bool,
+        origins: &'a Seen,
+    ) -> (Summary, Pile<'a>) {
+        let (summary, packed) = split(body, is_shown, origins);
+        let tall =
+            self.tall.as_ref().filter(|_| packed.bytes.is_empty()).and_then(|tall| tall.piles.get(item));
+        (summary, tall.map_or(Pile::Packed(packed), |tall| Pile::Tall(tall)))
+    }
+
+    #[inline]
+    fn recount(&mut self, item: &[u8], before: Summary, after: Summary) {
+        let is_at_zero = |summary: Summary| summary.stands && summary.quantity == 0;
+        let weight = |summary: Summary| usize::from(summary.stands) * (item.len() + ITEM_OVERHEAD);
+        self.shown = self.shown - u32::from(before.quantity > 0) + u32::from(after.quantity > 0);
+        self.at_zero = self.at_zero - u32::from(is_at_zero(before)) + u32::from(is_at_zero(after));
+        self.weight = self.weight - weight(before) + weight(after);
+    }
+
+    /// Puts together in `body` the entry of an item that gains rows.
+    #[inline]
+    fn grow(
+        &mut self,
+        cx: Context,
+        item: &[u8],
+        before: Summary,
+        packed: Packed,
+        new: SmallVec<[Row; 1]>,
+        body: &mut Body,
+    ) -> Summary {
+        if let Some(TallPiles { piles, rows }) = self.tall.as_deref_mut().filter(|_| packed.bytes.is_empty())
+            && let Some(tall) = piles.get_mut(item)
         {
-            Some((pile, tall_dots)) => (&mut **pile, Some(tall_dots)),
-            None => {
-                dots.unpack_into(&mut unpacked);
-                (&mut unpacked, None)
-            }
-        };
+            *rows += new.len();
+            tall.extend(cx, new.into_iter());
+            put_summary(body, tall.summary());
+            return tall.summary();
+        }
+        let mut read = packed;
+        if let [row] = &new[..]
+            && let Some(after) = before.appending(cx, &mut read, row)
+        {
+            put_summary(body, after);
+            body.put(packed.bytes);
+            read.coder.put(body, row);
+            return after;
+        }
+        self.store(cx, item, packed.chain(new).collect(), None, body)
+    }
 
-        let (old_len, old_unagreed) = (pile.len(), pile.unagreed());
-        change(pile);
-        let len = pile.len();
-        if len > TALL {
-            pile.keep_tallies();
+    /// Puts together in `body` the entry of an item that is not tall so far. Without rows, it has none.
+    fn store(
+        &mut self,
+        cx: Context,
+        item: &[u8],
+        mut rows: Vec<Row>,
+        summary: Option<Summary>,
+        body: &mut Body,
+    ) -> Summary {
+        if rows.is_empty() {
+            return Summary::default();
         }
-        let quantity = shown(pile.sum(Point::Merged));
-        self.shown = self.shown - u32::from(dots.usual > 0) + u32::from(quantity > 0);
-        self.unagreed = self.unagreed - old_unagreed as u32 + pile.unagreed() as u32;
-        new.put_ascii_number(quantity as u64);
-        if len <= TALL {
-            put_pile(new, origins, quantity, pile);
+        if rows.len() > TALL {
+            let summary = self.keep_tall(cx, item, rows);
+            put_summary(body, summary);
+            return summary;
         }
+        rows.sort_unstable_by_key(Row::place);
+        let summary =
+            summary.unwrap_or_else(|| Summary::of(&Tally::of(Scene { rows: &rows, cx }, 0..rows.len())));
+        put_summary(body, summary);
+        put_rows(body, cx.merged, &rows);
+        summary
+    }
 
-        match (tall_dots, len > TALL) {
-            (None, false) => {}
-            (None, true) => self.keep_tall(item, unpacked),
-            (Some(tall_dots), true) => *tall_dots = *tall_dots - old_len + len,
-            (Some(tall_dots), false) => {
-                *tall_dots -= old_len;
-                self.tall.take_if(|tall| tall.piles.remove(item).is_some() && tall.piles.is_empty());
-            }
+    fn keep_tall(&mut self, cx: Context, item: &[u8], rows: Vec<Row>) -> Summary {
+        let (pile, tall) = (Box::new(Tall::new(cx, rows)), self.tall.get_or_insert_default());
+        let summary = pile.summary();
+        tall.rows += pile.len();
+        tall.piles.insert(Name::from_slice(item), pile);
+        summary
+    }
+
+    fn drop_tall(&mut self, item: &[u8]) {
+        if let Some(tall) = &mut self.tall {
+            tall.rows -= tall.piles.remove(item).map_or(0, |pile| pile.len());
         }
-        if len == 0 { Verdict::Delete } else { Verdict::Write }
+        self.tall.take_if(|tall| tall.piles.is_empty());
+    }
+
+    fn decode_table(&mut self, bytes: &[u8], is_shown: bool, cx: Context) -> Result<Table, Malformed> {
+        /// No row is shorter than this.
+        const LEAST_BYTES: usize = 5;
+        let mut tall = Vec::new();
+        Rows(bytes).check(|row| {
+            let (summary, packed) = split(row.body, is_shown, cx.merged);
+            if !is_name(row.name) || is_shown && summary.quantity == 0 {
+                return Err(Malformed);
+            }
+            self.recount(row.name, Summary::default(), summary);
+            if packed.bytes.len() > TALL * LEAST_BYTES && packed.dots().count() > TALL {
+                self.keep_tall(cx, row.name, packed.collect());
+                tall.push((row.name, &row.body[..row.body.len() - packed.bytes.len()]));
+            }
+            Ok(())
+        })?;
+        let stamp_of =
+            |rows: Rows| rows.flat_map(|row| split(row.body, is_shown, cx.merged).1.dots()).collect();
+        let mut table = Table::from_rows(bytes, stamp_of);
+        for (item, summary) in tall {
+            put(&mut table, item, summary, Stamp { news: &Seen::default(), all: cx.merged });
+        }
+        Ok(table)
     }
 }

@@ -1,75 +1,322 @@
-//! The quantity that a set of dots makes: the largest set, plus every other amount with twins counted once.
+//! Which of an item's edits stand, and what each is worth. It depends on the set of rows alone, not on their order.
 //!
-//! *Twins* are dots of one item with one id and amount: an edit and its retry at a replica that had not
-//! heard of it. Both stay, because a removal may have seen only one of them.
-
-use std::collections::BTreeMap;
-use std::collections::hash_map::Entry as Slot;
+//! *Twins* are rows with one name: an edit, and its repeat at a replica that had not heard of it. They count once,
+//! and a removal that saw either takes both. A row that does not stand is *spent*. It stays until an entry forgets it,
+//! because a twin of it, or something that it removes, may still be on its way.
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
-use super::pile::{Entry, Kind};
+use super::row::{Context, Detail, Kind, Parts, Row};
+use super::sum::{Knowledge, Scene, Standing, Sum};
+use crate::{Dot, Origin, Seen};
 
-/// Adds up a few entries from scratch.
-#[inline]
-pub(super) fn sum<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) -> i128 {
-    let (mut largest_set, mut sum, mut id_bits) = (None, 0, 0_u64);
-    for (at, entry) in entries.clone().enumerate() {
-        let bit = 1 << (entry.id % 64);
-        let has_earlier_twin =
-            || entries.clone().take(at).any(|earlier| earlier.twin_key() == entry.twin_key());
-        match entry.kind {
-            Kind::Set => largest_set = largest_set.max(Some(entry.amount)),
-            Kind::Add if id_bits & bit != 0 && has_earlier_twin() => {}
-            Kind::Add | Kind::Folded => sum += i128::from(entry.amount),
-        }
-        id_bits |= bit;
-    }
-    sum + i128::from(largest_set.unwrap_or(0))
+/// A decrease that would have to name more increases than this goes blind, so that no row is large.
+const MAX_PARTS: usize = 16;
+
+/// Says in constant time whether any of some removals knows a row.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Removals {
+    /// For each origin, the last dot that they saw and by whose hand, then the same among all other hands.
+    /// No removal takes its own writer's higher numbers, whatever it saw.
+    reach: SmallVec<[(Origin, [(u64, u64); 2]); 2]>,
+    numbers: HashMap<u64, u64>,
+    dots: Seen,
 }
 
-/// The same sum, kept up to date as entries come and go, for an item that has many.
+/// Equal for the rows of one writer, and for twins. It is 0 for a row with neither.
+fn hand(row: &Row) -> u64 {
+    row.name.numbered.map_or(row.name.id, |it| it.writer)
+}
+
+impl Removals {
+    pub fn among<'a>(cx: Context, rows: impl Iterator<Item = &'a Row>) -> Self {
+        let mut removals = Self::default();
+        rows.filter(|row| row.is_removal()).for_each(|row| removals.include(cx, row));
+        removals
+    }
+
+    fn include(&mut self, cx: Context, removal: &Row) {
+        for Dot { origin, number } in cx.saw(removal) {
+            let at = self.reach.iter().position(|(known, _)| *known == origin).unwrap_or_else(|| {
+                self.reach.push((origin, [(0, 0); 2]));
+                self.reach.len() - 1
+            });
+            let ([first, second], new) = (&mut self.reach[at].1, (number, hand(removal)));
+            if new.1 == first.1 {
+                *first = new.max(*first);
+            } else if number > first.0 {
+                *second = std::mem::replace(first, new);
+            } else {
+                *second = new.max(*second);
+            }
+        }
+        if let Some(it) = removal.name.numbered {
+            let highest = self.numbers.entry(it.writer).or_default();
+            *highest = it.number.max(*highest);
+        }
+        self.dots.add(removal.dot);
+    }
+
+    pub fn know(&self, row: &Row) -> bool {
+        let by_another_hand = |dot: Dot| {
+            self.reach.iter().find(|(origin, _)| *origin == dot.origin).is_some_and(|(_, [first, second])| {
+                dot.number <= if hand(row) != 0 && hand(row) == first.1 { second.0 } else { first.0 }
+            })
+        };
+        let is_below = |it: crate::Numbered| self.numbers.get(&it.writer).is_some_and(|top| *top > it.number);
+        row.dots().all(by_another_hand) || row.name.numbered.is_some_and(is_below)
+    }
+}
+
+/// The value of some of an item's rows, which it refers to by their indexes.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tally {
-    added: i128,
-    copies: HashMap<(u64, i64), u32>,
-    sets: BTreeMap<i64, u32>,
+    members: Vec<usize>,
+    copies: HashMap<(u64, u8, i64), SmallVec<[usize; 2]>>,
+    has_twins: bool,
+    removals: Removals,
+    standing: Vec<Standing>,
+    /// Where in `standing` the increase with each dot is, and the fold.
+    increases: HashMap<Dot, usize>,
+    fold: Option<usize>,
+    /// For each of `standing`, how much the named decreases take from it.
+    taken: Vec<i64>,
+    /// The counted increases, oldest first, but for some that nothing is left of.
+    spare: Vec<usize>,
+    /// What the blind decreases know, and those of them with `only_seen`. Such a row's arrival changes their worth.
+    known_to_blind: Knowledge,
+    known_to_bounded: Knowledge,
+    sum: Sum,
 }
 
 impl Tally {
-    pub fn sum(&self) -> i128 {
-        self.added + self.sets.last_key_value().map_or(0, |(&largest, _)| i128::from(largest))
+    pub fn of(scene: Scene, members: impl Iterator<Item = usize>) -> Self {
+        let mut members: Vec<_> = members.collect();
+        members.sort_unstable_by_key(|at| scene.rows[*at].place());
+        let mut tally = Self::default();
+        members.iter().for_each(|at| tally.enrol(scene, *at));
+        for row in members.into_iter().filter(|at| scene.rows[*at].counts()) {
+            match tally.twins(scene, row) {
+                [first, ..] if *first != row => {}
+                twins => tally.standing.push(Standing {
+                    row,
+                    twins: twins.get(1..).unwrap_or(&[]).to_vec(),
+                    worth: 0,
+                }),
+            }
+        }
+        tally.refresh(scene);
+        tally
     }
 
-    pub fn include(&mut self, entry: &Entry) {
-        if entry.kind == Kind::Set {
-            *self.sets.entry(entry.amount).or_default() += 1;
-            return;
-        }
-        if let Some(key) = entry.twin_key() {
+    pub fn value(&self) -> i128 {
+        self.sum.value()
+    }
+
+    pub fn standing(&self) -> &[Standing] {
+        &self.standing
+    }
+
+    /// All the copies of a row's edit, itself included. A row that has lost its name has none.
+    pub fn twins(&self, scene: Scene, at: usize) -> &[usize] {
+        self.copies_of(&scene.rows[at])
+    }
+
+    pub fn copies_of(&self, row: &Row) -> &[usize] {
+        row.twin_key().and_then(|key| self.copies.get(&key)).map_or(&[], |copies| copies)
+    }
+
+    fn enrol(&mut self, scene: Scene, at: usize) {
+        let row = &scene.rows[at];
+        self.members.push(at);
+        if let Some(key) = row.twin_key() {
             let copies = self.copies.entry(key).or_default();
-            *copies += 1;
-            if *copies > 1 {
-                return;
-            }
+            copies.push(at);
+            self.has_twins |= copies.len() > 1;
         }
-        self.added += i128::from(entry.amount);
+        if row.is_removal() {
+            self.removals.include(scene.cx, row);
+        }
     }
 
-    pub fn exclude(&mut self, entry: &Entry) {
-        if entry.kind == Kind::Set {
-            if let Some(copies @ 2..) = self.sets.remove(&entry.amount) {
-                self.sets.insert(entry.amount, copies - 1);
+    /// Takes in more rows, each after those that its replica had. Most cost next to nothing, a removal costs in
+    /// proportion to the edits that stand, and a twin in proportion to all rows.
+    pub fn extend(&mut self, scene: Scene, new: impl Iterator<Item = usize>) {
+        let (mut is_stale, mut has_new_twin) = (false, false);
+        for at in new {
+            self.enrol(scene, at);
+            has_new_twin |= self.twins(scene, at).len() > 1;
+            let (row, edit) = (&scene.rows[at], Standing { row: at, twins: Vec::new(), worth: 0 });
+            is_stale |=
+                has_new_twin || row.is_removal() || row.amount > 0 && self.known_to_bounded.may_know(row);
+            if row.counts() && self.is_spent(scene, &edit) {
+                is_stale |= self.known_to_blind.may_know(row);
+            } else if row.counts() {
+                self.standing.push(edit);
+                is_stale = is_stale || !self.count_last(scene);
             }
-            return;
         }
-        if let Some(Slot::Occupied(mut copies)) = entry.twin_key().map(|key| self.copies.entry(key)) {
-            if *copies.get() > 1 {
-                *copies.get_mut() -= 1;
-                return;
+        if has_new_twin {
+            *self = Self::of(scene, std::mem::take(&mut self.members).into_iter());
+        } else if is_stale {
+            self.refresh(scene);
+        }
+    }
+
+    /// Says whether that could be done without counting anew.
+    fn count_last(&mut self, scene: Scene) -> bool {
+        let last = self.standing.len() - 1;
+        self.place(scene, last);
+        self.weigh(scene, last);
+        let edit = &self.standing[last];
+        let can_push = self.sum.can_push(scene, edit);
+        if can_push {
+            self.sum.push(scene, edit);
+            self.spare.extend((edit.worth > 0).then_some(last));
+            self.trim_spare();
+        }
+        can_push
+    }
+
+    /// Drops what has been removed, and counts the rest anew.
+    pub fn refresh(&mut self, scene: Scene) {
+        let mut standing = std::mem::take(&mut self.standing);
+        standing.retain(|edit| !self.is_spent(scene, edit));
+        (self.standing, self.increases, self.fold) = (standing, HashMap::default(), None);
+        (self.known_to_blind, self.known_to_bounded) = Default::default();
+        self.taken.clear();
+        (0..self.standing.len()).for_each(|at| self.place(scene, at));
+        (0..self.standing.len()).for_each(|at| self.weigh(scene, at));
+        self.sum = Sum::of(scene, self.standing.iter());
+        self.spare =
+            self.sum.increases().filter_map(|edit| self.increase(scene, scene.rows[edit.row].dot)).collect();
+        self.trim_spare();
+    }
+
+    fn is_spent(&self, scene: Scene, edit: &Standing) -> bool {
+        // A set sent again by another process has another writer, and may have seen its own first copy.
+        let is_by_another_edit = |copy: &Row| {
+            let others = self.members.iter().filter(|at| edit.copies().all(|own| own != **at));
+            others.map(|at| &scene.rows[*at]).any(|row| row.is_removal() && scene.cx.knows(row, copy))
+        };
+        scene.copies(edit).any(|copy| {
+            let is_doubtful = copy.kind == Kind::Set && !edit.twins.is_empty();
+            scene.cx.is_cleared(copy, u64::MAX)
+                || self.removals.know(copy) && (!is_doubtful || is_by_another_edit(copy))
+        })
+    }
+
+    fn place(&mut self, scene: Scene, at: usize) {
+        self.taken.push(0);
+        for copy in scene.copies(&self.standing[at]) {
+            match copy.kind {
+                Kind::Fold => self.fold = Some(at),
+                Kind::Count => {}
+                _ => self.increases.extend((copy.amount > 0).then_some((copy.dot, at))),
             }
-            copies.remove();
         }
-        self.added -= i128::from(entry.amount);
+    }
+
+    /// The standing increase that has this dot, or has summed it.
+    fn increase(&self, scene: Scene, dot: Dot) -> Option<usize> {
+        let fold = self.fold.filter(|at| scene.rows[self.standing[*at].row].saw.has(dot));
+        self.increases.get(&dot).copied().or(fold)
+    }
+
+    fn weigh(&mut self, scene: Scene, at: usize) {
+        let row = &scene.rows[self.standing[at].row];
+        self.standing[at].worth = match &row.detail {
+            Detail::None | Detail::Increases(_) => row.amount,
+            Detail::Named { parts, overdraft } => {
+                let mut worth = overdraft.saturating_neg();
+                for (dot, part) in parts {
+                    if let Some(increase) = self.increase(scene, *dot) {
+                        self.taken[increase] = self.taken[increase].saturating_add(*part);
+                        worth = worth.saturating_sub(*part);
+                    }
+                }
+                worth
+            }
+            Detail::Blind(blind) => {
+                self.known_to_blind.include(scene.cx, row);
+                let shrunk = blind.shrunk.saturating_add(self.removed_since(scene, row, |_| true));
+                let mut rest = row.amount.saturating_neg().saturating_sub(shrunk).max(0);
+                if row.only_seen {
+                    self.known_to_bounded.include(scene.cx, row);
+                    rest = self.standing_known_to(scene, row, rest);
+                }
+                -rest
+            }
+        };
+    }
+
+    /// The sum of the standing increases that a row knows, up to `most`.
+    fn standing_known_to(&self, scene: Scene, row: &Row, most: i64) -> i64 {
+        let mut sum: i64 = 0;
+        for edit in self.standing.iter().filter(|edit| scene.knows(row, edit)) {
+            sum = sum.saturating_add(scene.rows[edit.row].increases().max(0));
+            if sum >= most {
+                break;
+            }
+        }
+        sum.min(most)
+    }
+
+    /// The sum of the increases `among` the members that stood when a blind decrease saw them, and are now spent.
+    pub fn removed_since(&self, scene: Scene, decrease: &Row, among: impl Fn(usize) -> bool) -> i64 {
+        let (Scene { rows, cx }, Some(blind)) = (scene, decrease.blind()) else { return 0 };
+        let had = |dot: Dot| decrease.saw.has(dot) || blind.had.has(dot);
+        let had_all_clears = cx.clears.last().is_none_or(|clear| clear.turn <= blind.turn);
+        if had_all_clears && self.removals.dots.iter().all(had) && !self.has_twins {
+            return 0;
+        }
+        let is_spent = |row: &Row| match row.kind {
+            Kind::Fold => self.fold.is_none_or(|at| rows[self.standing[at].row].dot != row.dot),
+            _ => !self.increases.contains_key(&row.dot),
+        };
+        let spent = self
+            .members
+            .iter()
+            .filter(|at| among(**at) && rows[**at].increases() > 0 && is_spent(&rows[**at]));
+        let (mut sum, mut earlier) = (0_i64, None);
+        for &at in spent.filter(|at| cx.knows(decrease, &rows[**at])) {
+            let past = || self.members.iter().map(|at| &rows[*at]).filter(|row| cx.had(decrease, row));
+            let earlier = earlier.get_or_insert_with(|| Removals::among(cx, past()));
+            let twins = self.twins(scene, at);
+            let is_first =
+                twins.iter().find(|twin| cx.knows(decrease, &rows[**twin])).is_none_or(|it| *it == at);
+            let mut copies =
+                twins.iter().chain([&at]).map(|at| &rows[*at]).filter(|copy| cx.had(decrease, copy));
+            if is_first && !copies.any(|copy| earlier.know(copy) || cx.is_cleared(copy, blind.turn)) {
+                sum = sum.saturating_add(rows[at].increases());
+            }
+        }
+        sum
+    }
+
+    fn left_of(&self, at: usize) -> i64 {
+        self.standing[at].worth.saturating_sub(self.taken[at])
+    }
+
+    fn trim_spare(&mut self) {
+        while self.spare.last().is_some_and(|at| self.left_of(*at) <= 0) {
+            self.spare.pop();
+        }
+    }
+
+    /// What a new decrease of `amount` takes from, newest first, and how much of it there is nothing for.
+    pub fn parts_for(&self, scene: Scene, amount: i64) -> Option<(Parts, i64)> {
+        let backed = self.value().clamp(0, amount.into()) as i64;
+        let (mut parts, mut needed) = (Parts::new(), backed);
+        for &at in self.spare.iter().rev().filter(|at| self.left_of(**at) > 0) {
+            if needed == 0 || parts.len() == MAX_PARTS {
+                break;
+            }
+            let part = self.left_of(at).min(needed);
+            parts.push((scene.rows[self.standing[at].row].dot, part));
+            needed -= part;
+        }
+        (needed == 0).then_some((parts, amount - backed))
     }
 }

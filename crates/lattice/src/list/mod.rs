@@ -3,7 +3,6 @@
 //! The items are a bag. The claims and the round change only in a step, so they are the same at both points.
 //! No edit touches a claim, which is why no late edit can make a second winner.
 
-mod change;
 mod edit;
 mod operation;
 mod view;
@@ -13,16 +12,16 @@ use operation::tag;
 pub use operation::{Operation, Outcome, Verdict};
 pub use view::{Claims, Items, View};
 
-pub use crate::bag::MAX_NAME;
-use crate::bag::{Bag, Change, Kind, is_name};
+use crate::bag::{Bag, Kind, is_name};
+pub use crate::bag::{ITEM_OVERHEAD, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME};
 use crate::table::{self, Rows, Stamp, Table};
 use crate::wire::{Put, Reader, clamp, is_text};
-use crate::{Dot, Key, Malformed, Object, Point, Rejected, Seen};
+use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Rejected, Seen, Submission};
 
 /// The first letter of a list's key.
 pub const KIND: char = 'l';
-/// A list that shows this many items takes no new one. Merging never refuses.
-pub const MAX_ITEMS: usize = 50_000;
+/// A list whose claims take this many bytes, with their items' and shoppers' names, takes no new one.
+pub const MAX_CLAIM_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub struct List {
@@ -56,13 +55,13 @@ impl List {
         self.start_outcome(tag::RELEASED, outcome);
     }
 
-    fn checkout(&mut self, round: u64, outcome: &mut Vec<u8>) {
+    fn checkout(&mut self, turn: u64, round: u64, outcome: &mut Vec<u8>) {
         if round != self.round {
             return self.start_outcome(tag::CHECKOUT_LOST, outcome);
         }
         self.start_outcome(tag::CHECKOUT_WON, outcome);
         self.view(Point::Agreed, outcome);
-        self.items.clear_agreed();
+        self.items.clear_agreed(turn);
         self.claims = Table::default();
         self.round = round.wrapping_add(1);
     }
@@ -120,41 +119,18 @@ impl Object for List {
         self.claims.write(out);
     }
 
-    fn prepare(
-        &self,
-        edit: &[u8],
-        session: &Seen,
-        covers_session: bool,
-        out: &mut Vec<u8>,
-    ) -> Result<(), Rejected> {
-        let beyond = || session.iter().filter(|&dot| !self.seen(Point::Merged).has(dot)).collect();
-        let (item, clears, puts) = match Edit::decode(edit).map_err(|_| Rejected::Malformed)? {
-            Edit::Add { item, quantity: amount } | Edit::Change { item, by: amount } => {
-                // Dots that sum to nothing or less would swallow the addition. A replica that is behind its
-                // session cannot tell: the dots that it lacks may be what those were taken from.
-                let is_spent =
-                    amount > 0 && covers_session && self.items.quantity(item.as_bytes()) == Some(0);
-                (item, is_spent.then(Seen::default), Some((Kind::Add, amount)))
-            }
-            Edit::Set { item, quantity } => (item, Some(beyond()), Some((Kind::Set, quantity))),
-            Edit::Remove { item } => (item, Some(beyond()), None),
+    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected> {
+        let (item, kind, amount) = match Edit::decode(submission.edit).map_err(|_| Rejected::Malformed)? {
+            Edit::Add { item, quantity } => (item, Kind::Add, quantity),
+            Edit::Change { item, by } => (item, Kind::Change, by),
+            Edit::Set { item, quantity } => (item, Kind::Set, quantity),
+            Edit::Remove { item } => (item, Kind::Remove, 0),
         };
-        let item = item.as_bytes();
-        if self.items.shown() >= MAX_ITEMS
-            && puts.is_some_and(|(_, amount)| amount > 0)
-            && self.items.quantity(item).unwrap_or(0) == 0
-        {
-            return Err(Rejected::TooLarge);
-        }
-        change::write(&Change { item, clears, puts }, out);
-        Ok(())
+        self.items.prepare(submission, item.as_bytes(), kind, amount, change)
     }
 
-    fn apply(&mut self, dot: Dot, id: u64, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
-        if change.is_empty() {
-            return self.items.pass(dot);
-        }
-        self.items.apply(dot, id, author, &change::read(change)?)
+    fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        self.items.apply(dot, author, change)
     }
 
     fn unagreed(&self, delta: &mut Vec<u8>) {
@@ -173,23 +149,36 @@ impl Object for List {
         self.items.join(delta, Point::Agreed, &Seen::default())
     }
 
-    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+    fn has_room_for(&self, operation: &[u8]) -> bool {
+        let is_new_claim = || matches!(Operation::decode(operation), Ok(Operation::Claim { item, .. }) if self.claims.get(item.as_bytes()).is_none());
+        self.claims.bytes() < MAX_CLAIM_BYTES || !is_new_claim()
+    }
+
+    fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         match Operation::decode(operation)? {
             Operation::Claim { item, shopper } => self.claim(item.as_bytes(), shopper.as_bytes(), outcome),
             Operation::Release { item, shopper } => {
                 self.release(item.as_bytes(), shopper.as_bytes(), outcome)
             }
-            Operation::Checkout { round, .. } => self.checkout(round, outcome),
+            Operation::Checkout { round, .. } => self.checkout(turn, round, outcome),
         }
         Ok(())
     }
 
-    fn wants_folding(&self) -> bool {
-        self.items.wants_folding()
+    fn garbage(&self) -> Garbage {
+        self.items.garbage()
     }
 
-    fn fold(&mut self, stable: &Seen) {
-        self.items.fold(stable);
+    fn cut(&self, stable: &Cut, is_ended: impl Fn(Dot) -> bool) -> Option<Cut> {
+        self.items.cut(stable, is_ended)
+    }
+
+    fn collect(&mut self, turn: u64, cut: &Cut) {
+        self.items.collect(turn, cut);
+    }
+
+    fn idle_origins(&self) -> usize {
+        self.items.idle_origins()
     }
 
     fn retire(&mut self, last_dots: &Seen) {

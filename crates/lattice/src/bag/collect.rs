@@ -1,0 +1,296 @@
+//! Garbage collection: one pass over a bag, as a step of `agreed`.
+//!
+//! What it does to the agreed rows depends on `agreed` and the [`Cut`] alone, so it is the same at every replica.
+
+use std::collections::BTreeMap;
+
+use super::forget::Pass;
+use super::packed::Packed;
+use super::pile::{Pile, Summary};
+use super::row::{Context, Kind, Row};
+use super::shelf::Redo;
+use super::writers::{Sighting, Writers};
+use super::{Bag, is_name};
+use crate::table::Name;
+use crate::wire::{Put, Reader};
+use crate::{Cut, Dot, EditName, Garbage, Malformed, Seen};
+
+/// Beyond this many young rows, or bytes of bought items, a bag does not wait for a claim to collect it.
+const MUCH_ROWS: u32 = 64;
+const MUCH_BYTES: usize = 4096;
+
+/// What the collections so far have left to remember.
+#[derive(Clone, Debug)]
+pub(super) struct Collected {
+    /// The join of their cuts.
+    seen: Seen,
+    turn: u64,
+    /// The last one could not fold, and left an item that has enough rows for it.
+    owes_fold: bool,
+    idle_origins: u64,
+    /// What old removals still wait for.
+    awaited: Seen,
+    writers: Writers,
+    seals: BTreeMap<Name, Seal>,
+}
+
+#[derive(Clone, Debug)]
+struct Seal {
+    seen: Seen,
+    /// Of the entry that made it.
+    turn: u64,
+    /// Summing has failed, so it is worth no further entry.
+    is_stuck: bool,
+}
+
+static NOTHING: Collected = Collected::NONE;
+
+impl Collected {
+    const NONE: Self = Self {
+        seen: Seen::NONE,
+        turn: 0,
+        owes_fold: false,
+        idle_origins: 0,
+        awaited: Seen::NONE,
+        writers: Writers::NONE,
+        seals: BTreeMap::new(),
+    };
+
+    pub fn has_forgotten(&self, name: EditName) -> bool {
+        self.writers.stands_for(name)
+    }
+
+    pub fn forgotten_through(&self, writer: u64) -> u64 {
+        self.writers.through(writer)
+    }
+
+    pub fn seal(&self, item: &[u8]) -> Option<&Seen> {
+        self.seals.get(item).map(|seal| &seal.seen)
+    }
+
+    /// Follows a retirement, after which `agreed` is this.
+    pub fn retire(&mut self, agreed: &Seen) {
+        (self.seen, self.idle_origins) = (self.seen.meet(agreed), 0);
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<Self>() + self.writers.heap_bytes() + self.seals.len() * size_of::<(Name, Seal)>()
+    }
+
+    pub fn write(collected: Option<&Self>, agreed: &Seen, out: &mut Vec<u8>) {
+        let Some(it) = collected else { return out.put_byte(0) };
+        out.put_byte(1 + u8::from(it.owes_fold));
+        agreed.iter().for_each(|dot| out.put_number(dot.number - it.seen.get(dot.origin)));
+        out.put_number(it.turn);
+        out.put_number(it.idle_origins);
+        out.put_seen(&it.awaited);
+        it.writers.write(out);
+        out.put_number(it.seals.len() as u64);
+        for (item, seal) in &it.seals {
+            out.put_sized(item);
+            out.put_seen(&seal.seen);
+            out.put_number(seal.turn);
+            out.put_byte(seal.is_stuck.into());
+        }
+    }
+
+    pub fn read(reader: &mut Reader, agreed: &Seen) -> Result<Option<Box<Self>>, Malformed> {
+        let owes_fold = match reader.byte()? {
+            0 => return Ok(None),
+            mark => mark > 1,
+        };
+        let behind =
+            |dot: Dot| Ok(Dot { number: dot.number.checked_sub(reader.number()?).ok_or(Malformed)?, ..dot });
+        let seen = agreed.iter().map(behind).collect::<Result<_, _>>()?;
+        let (turn, idle_origins, awaited) = (reader.number()?, reader.number()?, reader.seen()?);
+        let (writers, mut seals) = (Writers::read(reader)?, BTreeMap::new());
+        for _ in 0..reader.number()? {
+            let item = Some(reader.sized()?).filter(|item| is_name(item)).ok_or(Malformed)?;
+            let seal = Seal { seen: reader.seen()?, turn: reader.number()?, is_stuck: reader.byte()? != 0 };
+            seals.insert(Name::from_slice(item), seal);
+        }
+        Ok(Some(Box::new(Self { seen, turn, owes_fold, idle_origins, awaited, writers, seals })))
+    }
+}
+
+impl Bag {
+    pub(super) fn collected(&self) -> &Collected {
+        self.collected.as_deref().unwrap_or(&NOTHING)
+    }
+
+    pub fn idle_origins(&self) -> usize {
+        self.collected().idle_origins as usize
+    }
+
+    #[inline]
+    pub fn garbage(&self) -> Garbage {
+        if self.young > MUCH_ROWS || self.young > 0 && self.shelf.has_tall() {
+            return Garbage::Much;
+        }
+        let has_new_clear = self.clears.last().is_some_and(|clear| clear.turn > self.collected().turn);
+        let is_large = self.shelf.has_tall() || self.shelf.hidden_bytes() > MUCH_BYTES;
+        if is_large && (has_new_clear || self.is_folding()) {
+            Garbage::Much
+        } else if self.young > 0 || has_new_clear || self.is_folding() {
+            Garbage::Little
+        } else {
+            Garbage::None
+        }
+    }
+
+    fn is_folding(&self) -> bool {
+        self.collected().owes_fold || self.collected().seals.values().any(|seal| !seal.is_stuck)
+    }
+
+    pub fn cut(&self, stable: &Cut, is_ended: impl Fn(Dot) -> bool) -> Option<Cut> {
+        let before = self.collected();
+        let old =
+            |dot: Dot| Dot { number: dot.number.min(self.retired.reach(&stable.seen, dot.origin)), ..dot };
+        let seen: Seen =
+            self.seen.merged.iter().map(old).filter(|dot| dot.is_edit() && !before.seen.has(*dot)).collect();
+        let ended: Seen = before.awaited.iter().filter(|dot| is_ended(*dot)).collect();
+        let is_due = |turn| before.turn < turn && turn <= stable.turn;
+        let can_fold =
+            before.owes_fold || before.seals.values().any(|seal| !seal.is_stuck && seal.turn <= stable.turn);
+        let is_useful = self.young > 0 && !seen.is_empty()
+            || !ended.is_empty()
+            || self.clears.iter().any(|clear| is_due(clear.turn))
+            || stable.unfolded.is_some() && can_fold;
+        is_useful.then(|| Cut { seen, ended, ..*stable })
+    }
+
+    pub fn collect(&mut self, turn: u64, cut: &Cut) {
+        let mut state = self.collected.take().unwrap_or_else(|| Box::new(Collected::NONE));
+        let seen = state.seen.iter().chain(cut.seen.meet(&self.seen.agreed).iter()).collect();
+        let cut = Cut { seen, turn: state.turn.max(cut.turn), ended: cut.ended.clone(), ..*cut };
+        state.writers.advance(self.sightings(&state, &cut), cut.days);
+
+        let (cx, shelf) = self.shelf_mut();
+        let mut sweep = Sweep {
+            pass: Pass { cx, cut: &cut, writers: &state.writers },
+            turn,
+            old_seals: std::mem::take(&mut state.seals),
+            left: Left {
+                first_clear: cx.clears.partition_point(|clear| clear.turn <= cut.turn),
+                ..Left::default()
+            },
+        };
+        shelf.sweep(cx, true, |item, summary, pile| sweep.item(item, summary, pile));
+        let left = sweep.left;
+
+        state.idle_origins = self.retired.idle_elders(&self.seen.agreed, &left.origins).iter().len() as u64;
+        (state.seen, state.turn, state.owes_fold) = (cut.seen, cut.turn, left.owes_fold);
+        (state.awaited, state.seals) = (left.awaited, left.seals);
+        self.clears.drain(..left.first_clear);
+        self.clears.shrink_to_fit();
+        (self.fresh, self.young, self.collected, self.names) = (left.fresh, left.young, Some(state), None);
+    }
+
+    fn sightings(&self, state: &Collected, cut: &Cut) -> Vec<Sighting> {
+        let mut sightings = Vec::new();
+        self.shelf.visit(&self.seen.merged, None, |_, pile| {
+            pile.for_each_name(|dot, name| {
+                let is_open = name.id != 0 || name.by_number && !state.writers.stands_for(name);
+                if let Some(it) = name.numbered.filter(|_| is_open && self.seen.agreed.has(dot)) {
+                    let (by_number, is_old) = (name.by_number, cut.seen.has(dot));
+                    sightings.push(Sighting { writer: it.writer, number: it.number, by_number, is_old });
+                }
+            });
+        });
+        sightings
+    }
+}
+
+struct Sweep<'a> {
+    pass: Pass<'a>,
+    turn: u64,
+    old_seals: BTreeMap<Name, Seal>,
+    left: Left,
+}
+
+/// What the rows that remain add up to.
+#[derive(Default)]
+struct Left {
+    fresh: u32,
+    young: u32,
+    /// The dots of the agreed ones.
+    origins: Seen,
+    awaited: Seen,
+    /// The first checkout that is still needed.
+    first_clear: usize,
+    seals: BTreeMap<Name, Seal>,
+    owes_fold: bool,
+}
+
+impl Sweep<'_> {
+    fn item(&mut self, item: &[u8], summary: Summary, pile: Pile) -> Redo {
+        let Pass { cx, writers, .. } = self.pass;
+        if let Pile::Packed(packed) = pile
+            && let Some(redo) = self.plain_item(summary, packed)
+        {
+            return redo;
+        }
+        let (mut agreed, mut fresh): (Vec<Row>, Vec<Row>) =
+            pile.rows().iter().cloned().partition(|row| cx.agreed.has(row.dot));
+        agreed.sort_unstable_by_key(Row::place);
+        self.pass.forget(&mut agreed);
+        self.fold(item, &mut agreed);
+        fresh.retain(|row| !writers.stands_for(row.name));
+        agreed.append(&mut fresh);
+        agreed.iter().for_each(|row| self.note(row));
+        Redo::Rows(agreed, None)
+    }
+
+    /// The two fates of nearly every item, which need no tally: it only loses ids, or goes altogether.
+    fn plain_item(&mut self, summary: Summary, packed: Packed) -> Option<Redo> {
+        let Pass { cx, cut, .. } = self.pass;
+        let mut rows: Vec<Row> = packed.collect();
+        let is_cleared = |row: &Row, turn| cx.is_cleared(row, turn);
+        let is_done = |row: &Row| {
+            let is_bought_lately = is_cleared(row, u64::MAX) && !is_cleared(row, cut.turn);
+            self.pass.is_settled(row) && self.pass.awaited(row).next().is_none() && !is_bought_lately
+        };
+        if !summary.stands && rows.iter().all(is_done) {
+            return Some(Redo::Rows(Vec::new(), None));
+        }
+        let is_plain = |row: &Row| row.amount > 0 && !row.name.by_number && !is_cleared(row, u64::MAX);
+        let [row] = &mut rows[..] else { return None };
+        if !summary.stands || !is_plain(row) || row.kind == Kind::Fold {
+            return None;
+        }
+        self.note(row);
+        let loses_id = self.pass.is_settled(row) && std::mem::take(&mut row.name.id) != 0;
+        Some(if loses_id { Redo::Rows(rows, Some(summary)) } else { Redo::Keep })
+    }
+
+    fn fold(&mut self, item: &[u8], rows: &mut Vec<Row>) {
+        let mut seal = self.old_seals.remove(item);
+        match self.pass.cut.unfolded.map(|unfolded| unfolded as usize) {
+            None => self.left.owes_fold |= rows.len() > super::pile::TALL,
+            Some(_) if seal.as_ref().is_some_and(|seal| seal.turn > self.pass.cut.turn) => {}
+            Some(unfolded) => {
+                let stuck = seal.take().filter(|seal| !self.pass.fold(rows, &seal.seen));
+                let next = (rows.len() > unfolded).then(|| self.pass.to_seal(rows, unfolded)).flatten();
+                seal = next.map(|seen| match stuck.filter(|stuck| stuck.seen == seen) {
+                    Some(stuck) => Seal { is_stuck: true, ..stuck },
+                    None => Seal { seen, turn: self.turn, is_stuck: false },
+                });
+            }
+        }
+        self.left.seals.extend(seal.map(|seal| (Name::from_slice(item), seal)));
+    }
+
+    fn note(&mut self, row: &Row) {
+        let (Context { agreed, clears, .. }, left) = (self.pass.cx, &mut self.left);
+        left.young += u32::from(!self.pass.cut.seen.has(row.dot));
+        if !agreed.has(row.dot) {
+            left.fresh += 1;
+            return;
+        }
+        row.dots().for_each(|dot| _ = left.origins.add(dot));
+        left.first_clear = clears[..left.first_clear].partition_point(|clear| !clear.seen.has(row.dot));
+        if self.pass.cut.seen.has(row.dot) {
+            self.pass.awaited(row).for_each(|dot| _ = left.awaited.add(dot));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Summing the older edits of an item that is changed often into one row.
+//!
+//! A sum can only be removed whole, and an `only_seen` edit with an old token might take a part. So folding takes two
+//! entries. The first *seals* some edits, and from then on a replica refuses such an edit. The second sums them, once
+//! every replica has taken the first and all that it accepted before is agreed. Even then it waits for as long as any
+//! edit that was concurrent with the sealed ones could tell the sum from its parts.
+
+use super::forget::Pass;
+use super::row::{Detail, Kind, Row};
+use super::sum::{Knowledge, Scene, Standing, Sum};
+use super::tally::Tally;
+use crate::{Dot, EditName, Seen};
+
+/// If the sealed edits cannot be summed, fewer may be. Each try costs in proportion to the item's rows.
+const MAX_TRIES: usize = 8;
+
+impl Pass<'_> {
+    /// The edits to seal, if they are enough to be worth it. At least `unfolded` others came after each, so a token
+    /// that lacks one lacks those too.
+    pub fn to_seal(self, rows: &[Row], unfolded: usize) -> Option<Seen> {
+        let scene = Scene { rows, cx: self.cx };
+        let tally = Tally::of(scene, 0..rows.len());
+        let edits =
+            || tally.standing().iter().map(|edit| &rows[edit.row]).filter(|row| row.kind != Kind::Fold);
+        let followed_enough = |origin| {
+            let had = |row: &Row| match row.dot {
+                own if own.origin == origin => own.number.saturating_sub(1),
+                _ => self.cx.reach(&row.saw, origin),
+            };
+            let mut numbers: Vec<u64> = edits().map(had).collect();
+            numbers.sort_unstable_by(|a, b| b.cmp(a));
+            let number =
+                unfolded.checked_sub(1).map_or(u64::MAX, |nth| numbers.get(nth).copied().unwrap_or(0));
+            Dot { origin, number }
+        };
+        let origins: Seen = edits().map(|row| row.dot).collect();
+        let within: Seen = origins.iter().map(|dot| followed_enough(dot.origin)).collect();
+        let is_sealed = |row: &Row| row.kind == Kind::Fold || within.has(row.dot) && self.is_settled(row);
+        let sealed: Vec<_> =
+            tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
+        (sealed.len() >= 2 + unfolded / 4).then(|| dots_of(scene, &sealed))
+    }
+
+    /// Sums as many of the sealed edits as it can, and says whether it did. `rows` are the item's agreed rows.
+    pub fn fold(self, rows: &mut Vec<Row>, seal: &Seen) -> bool {
+        let scene = Scene { rows, cx: self.cx };
+        let tally = Tally::of(scene, 0..rows.len());
+        let is_sealed = |row: &Row| self.is_settled(row) && row.dots().all(|dot| seal.has(dot));
+        let mut inside: Vec<_> =
+            tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
+        for tries in 0..MAX_TRIES {
+            if inside.len() < 2 {
+                break;
+            }
+            if let Some(folded) = self.folded(scene, &tally, &inside) {
+                *rows = folded;
+                return true;
+            }
+            let depth = rows[inside[inside.len() - 1].row].depth.saturating_sub(tries as u64);
+            inside.retain(|edit| rows[edit.row].depth < depth);
+        }
+        false
+    }
+
+    /// The rows with one in place of those `inside`, unless that could ever change a quantity.
+    fn folded(self, scene: Scene, tally: &Tally, inside: &[&Standing]) -> Option<Vec<Row>> {
+        let (rows, cx, dots) = (scene.rows, self.cx, dots_of(scene, inside));
+        let mut is_inside = vec![false; rows.len()];
+        inside.iter().flat_map(|edit| edit.copies()).for_each(|at| is_inside[at] = true);
+        let rest = || (0..rows.len()).filter(|at| !is_inside[*at]).map(|at| &rows[at]);
+        let summed = || inside.iter().flat_map(|edit| scene.copies(edit));
+
+        // What the summed edits saw is lost, and the sum stands for every dot up to its own.
+        let mut known = Knowledge::default();
+        summed().for_each(|row| known.include(cx, row));
+        let is_entangled =
+            |row: &Row| row.counts() && (row.kind == Kind::Fold || dots.has(row.dot) || known.may_know(row));
+        if rest().any(is_entangled) || summed().any(|row| self.awaited(row).next().is_some()) {
+            return None;
+        }
+
+        let sum = Sum::of(scene, inside.iter().copied());
+        let increases =
+            inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(rows[edit.row].increases()));
+        let newest = summed().max_by_key(|row| row.place())?;
+        let fold = Row {
+            dot: newest.dot,
+            depth: newest.depth,
+            kind: Kind::Fold,
+            amount: sum.value().try_into().ok()?,
+            name: EditName::default(),
+            only_seen: false,
+            saw: dots,
+            detail: Detail::Increases(increases),
+        };
+        let outside: Vec<_> = tally.standing().iter().filter(|edit| !is_inside[edit.row]).collect();
+        if could_tell(scene, &fold, &sum, inside, &outside) {
+            return None;
+        }
+
+        let mut folded: Vec<Row> = rest().cloned().chain([fold]).collect();
+        folded.sort_unstable_by_key(Row::place);
+        // Removals that each left some of the edits, by their writers' numbers, would take the sum.
+        let after = Tally::of(Scene { rows: &folded, cx }, 0..folded.len());
+        (after.standing().len() == outside.len() + 1 && after.value() == tally.value()).then_some(folded)
+    }
+}
+
+/// Whether some standing edit outside the fold may come to count differently for it.
+fn could_tell(scene: Scene, fold: &Row, sum: &Sum, inside: &[&Standing], outside: &[&Standing]) -> bool {
+    let row = |edit: &Standing| &scene.rows[edit.row];
+    // Of concurrent sets only the largest counts, and the sum is no set.
+    let has_set = |edits: &[&Standing]| edits.iter().any(|edit| row(edit).kind == Kind::Set);
+    let concurrent = || outside.iter().filter(|edit| !scene.cx.knows(row(edit), fold));
+    // A blind decrease shrinks by just those increases that it saw.
+    let saw_a_part =
+        |edit: &&Standing| row(edit).blind().is_some() && inside.iter().any(|it| scene.knows(row(edit), it));
+    if has_set(inside) && has_set(outside) || concurrent().any(saw_a_part) {
+        return true;
+    }
+    // A concurrent increase could forgive some of the summed decreases, or fail to forgive those that the sum does.
+    let increases: Vec<_> =
+        concurrent().filter(|edit| row(edit).amount > 0 && row(edit).kind != Kind::Count).collect();
+    let mut known = Knowledge::default();
+    increases.iter().for_each(|edit| known.include(scene.cx, row(edit)));
+    let decreases =
+        outside.iter().filter(|edit| row(edit).amount < 0 && scene.copies(edit).any(|it| known.may_know(it)));
+    let at_stake: i128 = decreases.map(|edit| -i128::from(row(edit).amount)).sum();
+    let forgives_less = |increase: &&&Standing| sum.forgiven(scene).any(|it| !scene.is_after(increase, it));
+    !increases.is_empty() && (sum.value() < at_stake || increases.iter().any(forgives_less))
+}
+
+fn dots_of(scene: Scene, edits: &[&Standing]) -> Seen {
+    edits.iter().flat_map(|edit| scene.copies(edit)).flat_map(Row::dots).collect()
+}

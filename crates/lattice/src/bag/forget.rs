@@ -1,0 +1,145 @@
+//! Dropping the spent rows of one item, and the ids of those that stand.
+//!
+//! Forgetting a row too early lets its twin count again, or lets what it removed come back. So only agreed rows
+//! within the [`Cut`] go, and each stays for as long as another row that stays needs it. Every edit that is not yet
+//! agreed was made after its replica had passed the cut, so none of those needs a row that goes.
+
+use foldhash::HashSet;
+
+use super::row::{Context, Detail, Kind, Row};
+use super::sum::{Knowledge, Scene};
+use super::tally::{Removals, Tally};
+use super::writers::Writers;
+use crate::{Cut, Dot, Seen};
+
+/// What is the same for every item in one collection.
+#[derive(Clone, Copy)]
+pub(super) struct Pass<'a> {
+    pub cx: Context<'a>,
+    /// Joined with all earlier ones, and within `agreed`.
+    pub cut: &'a Cut,
+    pub writers: &'a Writers,
+}
+
+impl Pass<'_> {
+    /// Whether no copy of the row, and no lower number of its writer, need be expected any more.
+    pub fn is_settled(self, row: &Row) -> bool {
+        self.cut.seen.has(row.dot) && (!row.name.by_number || self.writers.stands_for(row.name))
+    }
+
+    /// The dots that the row saw, and that may yet arrive: its session came from a replica that has gone silent.
+    pub fn awaited<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = Dot> + 'a {
+        row.saw
+            .iter()
+            .filter(|dot| row.is_removal() && !self.cx.agreed.has(*dot) && !self.cut.ended.has(*dot))
+    }
+
+    /// `rows` are the item's agreed rows, in the order of their places.
+    pub fn forget(self, rows: &mut Vec<Row>) {
+        let scene = Scene { rows, cx: self.cx };
+        let tally = Tally::of(scene, 0..rows.len());
+        let mut stands = vec![false; rows.len()];
+        tally.standing().iter().flat_map(|edit| edit.copies()).for_each(|at| stands[at] = true);
+        let mut stays = self.needed(scene, &tally, &stands);
+
+        let goes = |at: usize| !stays[at];
+        let gone: HashSet<Dot> = (0..rows.len()).filter(|at| goes(*at)).map(|at| rows[at].dot).collect();
+        let gone_fold = (0..rows.len()).find(|at| goes(*at) && rows[*at].kind == Kind::Fold);
+        let gone_fold = gone_fold.map_or_else(Seen::default, |at| rows[at].saw.clone());
+        let shrinks = |at: usize| {
+            if stands[at] && !gone.is_empty() { tally.removed_since(scene, &rows[at], goes) } else { 0 }
+        };
+        let changes: Vec<_> =
+            (0..rows.len()).map(|at| (shrinks(at), tally.twins(scene, at).len() <= 1)).collect();
+        for (at, (row, (shrunk, is_single))) in rows.iter_mut().zip(changes).enumerate() {
+            let is_worthless = match &mut row.detail {
+                Detail::Named { parts, overdraft } => {
+                    parts.retain(|(dot, _)| !gone.contains(dot) && !gone_fold.has(*dot));
+                    parts.is_empty() && *overdraft == 0
+                }
+                Detail::Blind(blind) => {
+                    blind.shrunk = blind.shrunk.saturating_add(shrunk);
+                    blind.shrunk.saturating_add(row.amount) >= 0
+                }
+                Detail::None | Detail::Increases(_) => false,
+            };
+            if is_single && self.is_settled(row) {
+                row.name.id = 0;
+                stays[at] &= !is_worthless;
+            }
+        }
+        let mut stays = stays.into_iter();
+        rows.retain(|_| stays.next() == Some(true));
+    }
+
+    /// Which rows must stay. Twins stay or go together.
+    fn needed(self, scene: Scene, tally: &Tally, stands: &[bool]) -> Vec<bool> {
+        let (rows, cx) = (scene.rows, self.cx);
+        // An edit that is made later has these removals in its past, so it cannot have decreased what they took.
+        let old_removals = Removals::among(cx, rows.iter().filter(|row| self.cut.seen.has(row.dot)));
+        let is_long_spent = |row: &Row| old_removals.know(row) || cx.is_cleared(row, self.cut.turn);
+        // How far a blind decrease shrinks is not final until all its past has arrived.
+        let mut unsettled = Knowledge::default();
+        rows.iter()
+            .filter(|row| row.blind().is_some() && !self.is_settled(row))
+            .for_each(|row| unsettled.include(cx, row));
+
+        let copies = |at: usize| tally.twins(scene, at).iter().copied().chain([at]).map(|at| &rows[at]);
+        let is_held = |row: &Row| {
+            !self.is_settled(row)
+                || self.awaited(row).next().is_some()
+                || row.increases() > 0 && unsettled.may_know(row)
+        };
+        let stays = |at: usize| {
+            stands[at] || copies(at).any(is_held) || rows[at].counts() && !copies(at).any(is_long_spent)
+        };
+        let mut stays: Vec<bool> = (0..rows.len()).map(stays).collect();
+
+        // A spent row that stays would stand again without its removals, and a set is both.
+        let mut spent = Earliest::default();
+        loop {
+            let mut has_grown = false;
+            for (at, row) in rows.iter().enumerate() {
+                if !stays[at] && copies(at).any(|copy| copy.is_removal() && spent.may_be_known_to(cx, copy)) {
+                    stays[at] = true;
+                }
+                has_grown |= stays[at] && !stands[at] && row.counts() && spent.include(row);
+            }
+            if !has_grown {
+                return stays;
+            }
+        }
+    }
+}
+
+/// The lowest dots and numbers of some rows.
+#[derive(Default)]
+struct Earliest {
+    dots: Vec<Dot>,
+    numbers: foldhash::HashMap<u64, u64>,
+}
+
+impl Earliest {
+    /// Says whether anything got lower.
+    fn include(&mut self, row: &Row) -> bool {
+        let mut is_lower = false;
+        if !self.dots.iter().any(|dot| dot.origin == row.dot.origin && dot.number <= row.dot.number) {
+            self.dots.retain(|dot| dot.origin != row.dot.origin);
+            self.dots.push(row.dot);
+            is_lower = true;
+        }
+        if let Some(it) = row.name.numbered {
+            let lowest = self.numbers.entry(it.writer).or_insert(u64::MAX);
+            is_lower |= it.number < *lowest;
+            *lowest = it.number.min(*lowest);
+        }
+        is_lower
+    }
+
+    fn may_be_known_to(&self, cx: Context, row: &Row) -> bool {
+        let follows =
+            |it: crate::Numbered| self.numbers.get(&it.writer).is_some_and(|lowest| *lowest < it.number);
+        self.dots.iter().any(|dot| cx.reach(&row.saw, dot.origin) >= dot.number)
+            || row.name.numbered.is_some_and(follows)
+    }
+}

@@ -1,0 +1,111 @@
+//! From a client's edit to a row, at the one replica that takes it.
+
+use super::names::{self, Found, NameIndex};
+use super::packed::Coder;
+use super::pile::{Extent, Pile, Summary};
+use super::row::{Blind, Context, Detail, Kind, Row};
+use super::tally::Tally;
+use super::{Bag, ITEM_OVERHEAD, MAX_ITEM_BYTES, MAX_ITEMS};
+use crate::wire::Put;
+use crate::{Dot, EditName, Point, Rejected, Seen, Submission};
+
+impl Bag {
+    pub fn prepare(
+        &mut self,
+        submission: &Submission,
+        item: &[u8],
+        kind: Kind,
+        amount: i64,
+        change: &mut Vec<u8>,
+    ) -> Result<(), Rejected> {
+        let (name, is_decrease) = (submission.name, kind == Kind::Change && amount < 0);
+        let found = self.find(name, is_decrease);
+        let cx = self.context();
+        let (summary, pile) = self.shelf.get(item, cx.merged);
+        let Extent { dots, depth } = pile.extent();
+        let mut row = Row {
+            dot: Dot { origin: submission.origin, number: u64::MAX },
+            depth: depth.saturating_add(1),
+            kind,
+            amount,
+            name,
+            only_seen: false,
+            saw: dots,
+            detail: Detail::None,
+        };
+        if found.has_row {
+            return Err(if pile.has_twin_of(&row) { Rejected::Repeated } else { Rejected::NameReused });
+        }
+        if self.collected().has_forgotten(name) {
+            return Err(Rejected::Repeated);
+        }
+        self.check_room(item, summary, amount)?;
+
+        row.saw.join(submission.ahead);
+        let mut had = Seen::default();
+        if submission.only_seen && is_decrease
+            || row.is_removal() && (submission.only_seen || submission.lacks_object)
+        {
+            let within_token =
+                |dot: Dot| Dot { number: dot.number.min(cx.reach(submission.token, dot.origin)), ..dot };
+            let saw = row.saw.iter().map(within_token).collect();
+            (had, row.only_seen) = (std::mem::replace(&mut row.saw, saw), true);
+            if !submission.lacks_object && self.cuts_into_sum(item, pile, &row) {
+                return Err(Rejected::TokenTooOld);
+            }
+        }
+        if is_decrease {
+            let has_gap = name.numbered.is_some_and(|it| found.through < it.number.saturating_sub(1));
+            let has_past = submission.covers_session && !submission.lacks_object && !has_gap;
+            let knows_all = !row.only_seen && name.numbered.is_none_or(|it| found.highest < it.number);
+            let named = has_past.then(|| name_increases(cx, pile, &row, knows_all)).flatten();
+            row.detail = named
+                .unwrap_or_else(|| Detail::Blind(Box::new(Blind { had, turn: submission.turn, shrunk: 0 })));
+        }
+        Coder::new(self.seen(Point::Merged)).put_content(change, &row);
+        change.put(item);
+        Ok(())
+    }
+
+    fn find(&mut self, name: EditName, wants_numbers: bool) -> Found {
+        let forgotten = || name.numbered.map_or(0, |it| self.collected().forgotten_through(it.writer));
+        if self.names.is_none() && self.shelf.is_small() {
+            return names::search(&self.shelf, &self.seen.merged, name, wants_numbers.then(forgotten));
+        }
+        let forgotten = forgotten();
+        let index = self.names.get_or_insert_with(|| Box::new(NameIndex::of(&self.shelf, &self.seen.merged)));
+        index.find(name, forgotten)
+    }
+
+    fn check_room(&self, item: &[u8], before: Summary, amount: i64) -> Result<(), Rejected> {
+        let is_too_many = amount > 0 && before.quantity == 0 && self.shelf.shown() >= MAX_ITEMS;
+        let is_too_heavy = amount != 0
+            && !before.stands
+            && self.shelf.weight() + item.len() + ITEM_OVERHEAD > MAX_ITEM_BYTES;
+        if is_too_many || is_too_heavy { Err(Rejected::TooLarge) } else { Ok(()) }
+    }
+
+    /// A sum can only be taken whole. A row that took a part of it would mean one thing at a replica that has
+    /// folded, and another at one that has not.
+    fn cuts_into_sum(&self, item: &[u8], pile: Pile, row: &Row) -> bool {
+        let (cx, seal) = (self.context(), self.collected().seal(item));
+        let is_summed =
+            |other: &Row| other.kind == Kind::Fold || seal.is_some_and(|seal| seal.has(other.dot));
+        let is_missed = |other: &Row| is_summed(other) && !cx.covers(&row.saw, other);
+        pile.rows().iter().any(is_missed)
+            && pile.tally(cx, Point::Merged, |scene, tally| {
+                tally.standing().iter().any(|edit| scene.copies(edit).any(is_missed))
+            })
+    }
+}
+
+fn name_increases(cx: Context, pile: Pile, decrease: &Row, knows_all: bool) -> Option<Detail> {
+    let (parts, overdraft) = pile.tally(cx, Point::Merged, |scene, tally| {
+        if knows_all {
+            return tally.parts_for(scene, -decrease.amount);
+        }
+        let known = tally.standing().iter().filter(|edit| scene.knows(decrease, edit));
+        Tally::of(scene, known.flat_map(|edit| edit.copies())).parts_for(scene, -decrease.amount)
+    })?;
+    Some(Detail::Named { parts, overdraft: if decrease.only_seen { 0 } else { overdraft } })
+}

@@ -1,0 +1,163 @@
+//! A row is one copy of one edit to one item. Only an entry ever changes a row, and only an agreed one.
+
+use smallvec::SmallVec;
+
+use super::retired::Retired;
+use crate::{Dot, EditName, Origin, Seen};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Add,
+    Change,
+    Set,
+    Remove,
+    /// An addition to a counter, which may go below zero and stay there.
+    Count,
+    /// The sum of many edits.
+    Fold,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Row {
+    pub dot: Dot,
+    /// One more than that of any row of the item at the replica that took it. No quantity depends on it,
+    /// except that of two copies the shallower counts.
+    pub depth: u64,
+    pub kind: Kind,
+    /// As the client sent it. It is 0 for a remove.
+    pub amount: i64,
+    pub name: EditName,
+    pub only_seen: bool,
+    /// The item's rows that its replica or its session had seen, or with `only_seen` its token alone.
+    /// Of a fold: the rows that it sums.
+    pub saw: Seen,
+    pub detail: Detail,
+}
+
+pub(super) type Parts = SmallVec<[(Dot, i64); 1]>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Detail {
+    None,
+    /// A decrease whose replica had its whole past. It names the increases that it takes from, and each part dies
+    /// with its increase. What there was not enough for is an overdraft.
+    Named {
+        parts: Parts,
+        overdraft: i64,
+    },
+    /// A decrease whose replica was behind its session or its writer, and so could name nothing.
+    /// It shrinks by every increase that it saw and that has been removed since.
+    Blind(Box<Blind>),
+    /// Of a fold: the sum of the increases alone, by which a blind decrease shrinks when the fold is removed.
+    Increases(i64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Blind {
+    /// With `only_seen`, what `saw` would have been without it.
+    pub had: Seen,
+    /// It came after the checkouts up to this turn.
+    pub turn: u64,
+    /// By how much it has shrunk for increases that are now forgotten.
+    pub shrunk: i64,
+}
+
+/// A checkout or a reset: it removed these dots of every item.
+#[derive(Clone, Debug)]
+pub(super) struct Clear {
+    pub turn: u64,
+    pub seen: Seen,
+}
+
+/// What the whole bag says about the rows of each item.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub agreed: &'a Seen,
+    /// Also the origins by whose places packed rows name their dots.
+    pub merged: &'a Seen,
+    pub retired: &'a Retired,
+    /// Oldest first.
+    pub clears: &'a [Clear],
+}
+
+impl Row {
+    /// The order in which an item's rows are stored.
+    pub fn place(&self) -> (u64, Dot) {
+        (self.depth, self.dot)
+    }
+
+    pub fn is_removal(&self) -> bool {
+        matches!(self.kind, Kind::Set | Kind::Remove)
+    }
+
+    /// Whether it adds to the quantity or takes from it, until it is removed.
+    pub fn counts(&self) -> bool {
+        self.amount != 0 || self.kind == Kind::Fold
+    }
+
+    pub fn increases(&self) -> i64 {
+        if let Detail::Increases(sum) = self.detail { sum } else { self.amount.max(0) }
+    }
+
+    pub fn blind(&self) -> Option<&Blind> {
+        if let Detail::Blind(blind) = &self.detail { Some(blind) } else { None }
+    }
+
+    /// Equal for copies of one edit. Two requests that reuse a name at two replicas are both acknowledged,
+    /// so both must count.
+    #[inline]
+    pub fn twin_key(&self) -> Option<(u64, u8, i64)> {
+        Some((self.name.key()?, self.kind as u8, self.amount))
+    }
+
+    /// The dots that must all be seen to have seen it.
+    pub fn dots(&self) -> impl Iterator<Item = Dot> + '_ {
+        let is_fold = self.kind == Kind::Fold;
+        std::iter::once(self.dot).chain(self.saw.iter().take(if is_fold { usize::MAX } else { 0 }))
+    }
+}
+
+impl Context<'_> {
+    /// The last dot of `origin` that `seen` covers.
+    #[inline]
+    pub fn reach(self, seen: &Seen, origin: Origin) -> u64 {
+        self.retired.reach(seen, origin)
+    }
+
+    #[inline]
+    pub fn covers(self, seen: &Seen, row: &Row) -> bool {
+        let has = |dot: Dot| self.reach(seen, dot.origin) >= dot.number;
+        has(row.dot) && (row.kind != Kind::Fold || row.saw.iter().all(has))
+    }
+
+    /// The dots that `row` saw, with those that a retirement stands for.
+    pub fn saw<'a>(self, row: &'a Row) -> impl Iterator<Item = Dot> + 'a
+    where
+        Self: 'a,
+    {
+        let dots = row.saw.iter().chain(self.retired.stood_for(&row.saw));
+        dots.take(if row.kind == Kind::Fold { 0 } else { usize::MAX })
+    }
+
+    /// Whether `row` came after `other`. Among one writer's edits, the numbers alone decide.
+    #[inline]
+    pub fn knows(self, row: &Row, other: &Row) -> bool {
+        row.name.follows(other.name).unwrap_or_else(|| row.kind != Kind::Fold && self.covers(&row.saw, other))
+    }
+
+    /// Whether `other` was in the past of `row`, also if `only_seen` kept `row` from taking it.
+    pub fn had(self, row: &Row, other: &Row) -> bool {
+        let at_own_origin = other.dot.origin == row.dot.origin && other.dot.number < row.dot.number;
+        self.knows(row, other)
+            || self.covers(&row.saw, other)
+            || at_own_origin
+            || row.blind().is_some_and(|blind| self.covers(&blind.had, other))
+    }
+
+    /// Whether a checkout up to this turn has removed the row.
+    #[inline]
+    pub fn is_cleared(self, row: &Row, turn: u64) -> bool {
+        let clears = &self.clears[..self.clears.partition_point(|clear| clear.turn <= turn)];
+        clears.last().is_some_and(|clear| clear.seen.has(row.dot))
+    }
+}

@@ -1,0 +1,301 @@
+//! The quantity that an item's standing edits make.
+//!
+//! Changes add up. But a sum below zero would swallow the next addition, and an addition that wiped out what
+//! it saw would make `5 ‖ (-3, +7)` give 12. So an increase clears nothing, and only offers another way to count:
+//! it *forgives* the decreases that it came after, and then only the increases that came after all of those count.
+//! The quantity is the plain sum plus the largest gain that any such offer makes, its *bonus*.
+//!
+//! Taken literally that costs the square of the edits. Here each increase knows the stretch of decreases about which
+//! there is any doubt, so an edit costs in proportion to those that were concurrent with it.
+
+use foldhash::HashMap;
+
+use super::row::{Context, Kind, Row};
+use crate::{Dot, Seen};
+
+/// One edit that no removal has seen.
+#[derive(Clone, Debug)]
+pub(super) struct Standing {
+    /// The copy that counts, as an index into the item's rows.
+    pub row: usize,
+    pub twins: Vec<usize>,
+    /// What it now adds. A decrease's is negative, or 0 once all that it decreased is gone.
+    pub worth: i64,
+}
+
+impl Standing {
+    pub fn copies(&self) -> impl Iterator<Item = usize> + '_ {
+        std::iter::once(self.row).chain(self.twins.iter().copied())
+    }
+}
+
+/// The rows of one item, in their bag.
+#[derive(Clone, Copy)]
+pub(super) struct Scene<'a> {
+    pub rows: &'a [Row],
+    pub cx: Context<'a>,
+}
+
+impl<'a> Scene<'a> {
+    pub fn copies(self, edit: &'a Standing) -> impl Iterator<Item = &'a Row> {
+        edit.copies().map(move |at| &self.rows[at])
+    }
+
+    pub fn knows(self, row: &Row, edit: &Standing) -> bool {
+        self.copies(edit).any(|copy| self.cx.knows(row, copy))
+    }
+
+    /// Through their copies, two edits may each have seen the other. Then neither came after.
+    pub fn is_after(self, edit: &Standing, other: &Standing) -> bool {
+        self.knows(&self.rows[edit.row], other) && !self.knows(&self.rows[other.row], edit)
+    }
+}
+
+/// All that some rows know, taken together. It may say too much.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Knowledge {
+    saw: Seen,
+    numbers: HashMap<u64, u64>,
+}
+
+impl Knowledge {
+    pub fn include(&mut self, cx: Context, row: &Row) {
+        cx.saw(row).for_each(|dot| _ = self.saw.add(dot));
+        if let Some(it) = row.name.numbered {
+            let highest = self.numbers.entry(it.writer).or_default();
+            *highest = it.number.max(*highest);
+        }
+    }
+
+    pub fn may_know(&self, row: &Row) -> bool {
+        let is_below = |it: crate::Numbered| self.numbers.get(&it.writer).is_some_and(|top| *top > it.number);
+        self.saw.has(row.dot) || row.name.numbered.is_some_and(is_below)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sum {
+    plain: i128,
+    /// Each with the total of those up to it.
+    decreases: Vec<(Standing, i128)>,
+    /// Finds decreases by their dots, by the dots that they saw, and by their writers' numbers.
+    by_dot: Index,
+    by_saw: Index,
+    by_number: Index,
+    increases: Vec<Increase>,
+    known_to_increases: Knowledge,
+    /// The increases whose bonus is above zero. Further edits can only lower a bonus.
+    offers: Vec<Offer>,
+}
+
+#[derive(Clone, Debug)]
+struct Increase {
+    edit: Standing,
+    /// It came after every decrease before `from`, and after none from `until` on. Both are tight.
+    from: usize,
+    until: usize,
+    /// The largest `until`, and the total, of the increases up to it.
+    reach: usize,
+    total: i128,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    increase: usize,
+    bonus: i128,
+    /// Of the offers up to it.
+    best: i128,
+}
+
+impl Sum {
+    /// It is fastest if the edits come roughly in the order in which they were made.
+    pub fn of<'a>(scene: Scene, edits: impl Iterator<Item = &'a Standing> + Clone) -> Self {
+        let is_set = |edit: &&Standing| scene.rows[edit.row].kind == Kind::Set;
+        let largest_set =
+            edits.clone().filter(is_set).max_by_key(|edit| (edit.worth, scene.rows[edit.row].dot));
+        let counted =
+            edits.filter(|edit| !is_set(edit) || largest_set.is_some_and(|set| set.row == edit.row));
+        let mut sum = Self::default();
+        for edit in counted.clone().filter(|edit| edit.worth < 0).chain(counted.filter(|edit| edit.worth > 0))
+        {
+            sum.push(scene, edit);
+        }
+        sum
+    }
+
+    /// Below zero if decreases outweigh what they decreased.
+    pub fn value(&self) -> i128 {
+        self.plain + self.offers.last().map_or(0, |offer| offer.best)
+    }
+
+    /// The increases that count in the plain sum.
+    pub fn increases(&self) -> impl Iterator<Item = &Standing> {
+        self.increases.iter().map(|increase| &increase.edit)
+    }
+
+    /// The decreases that [`value`](Self::value) forgives.
+    pub fn forgiven<'a>(&'a self, scene: Scene<'a>) -> impl Iterator<Item = &'a Standing> {
+        let best = self.offers.iter().find(|offer| self.plain + offer.bonus == self.value());
+        let increase = best.map(|offer| &self.increases[offer.increase].edit);
+        let decreases = self.decreases.iter().map(|(decrease, _)| decrease);
+        decreases.filter(move |decrease| increase.is_some_and(|it| scene.is_after(it, decrease)))
+    }
+
+    /// Whether [`push`](Self::push) can take the edit. If not, the sum must be made anew.
+    pub fn can_push(&self, scene: Scene, edit: &Standing) -> bool {
+        edit.worth >= 0 || !scene.copies(edit).any(|copy| self.known_to_increases.may_know(copy))
+    }
+
+    /// A set may be pushed only if it is the largest.
+    pub fn push(&mut self, scene: Scene, edit: &Standing) {
+        self.plain += i128::from(edit.worth);
+        match edit.worth {
+            _ if scene.rows[edit.row].kind == Kind::Count => {}
+            ..0 => self.push_decrease(scene, edit),
+            0 => {}
+            1.. => self.push_increase(scene, edit),
+        }
+    }
+
+    fn push_decrease(&mut self, scene: Scene, edit: &Standing) {
+        let at = self.decreases.len();
+        for copy in scene.copies(edit) {
+            copy.dots().for_each(|dot| self.by_dot.note(dot.origin.0, dot.number, at));
+            copy.name.numbered.inspect(|it| self.by_number.note(it.writer, it.number, at));
+        }
+        scene.cx.saw(&scene.rows[edit.row]).for_each(|dot| self.by_saw.note(dot.origin.0, dot.number, at));
+        self.decreases.push((edit.clone(), self.decreased_before(at) - i128::from(edit.worth)));
+    }
+
+    fn push_increase(&mut self, scene: Scene, edit: &Standing) {
+        let (from, until) = self.stretch(scene, edit);
+        let (reach, total) = self.increases.last().map_or((0, 0), |last| (last.reach, last.total));
+        let (reach, total) = (reach.max(until), total + i128::from(edit.worth));
+        let new = Increase { edit: edit.clone(), from, until, reach, total };
+        self.lower_offers(scene, &new);
+        if let Some(bonus) = self.bonus(scene, &new) {
+            let best = self.offers.last().map_or(bonus, |last| last.best.max(bonus));
+            self.offers.push(Offer { increase: self.increases.len(), bonus, best });
+        }
+        self.known_to_increases.include(scene.cx, &scene.rows[edit.row]);
+        self.increases.push(new);
+    }
+
+    fn decreased_before(&self, at: usize) -> i128 {
+        at.checked_sub(1).map_or(0, |last| self.decreases[last].1)
+    }
+
+    /// An increase's `from` and `until`. The indexes give bounds that may be too wide.
+    fn stretch(&self, scene: Scene, edit: &Standing) -> (usize, usize) {
+        let row = &scene.rows[edit.row];
+        if self.decreases.is_empty() || row.kind == Kind::Fold {
+            return (0, 0);
+        }
+        let (mut from, mut until) = (self.decreases.len(), 0);
+        for origin in self.by_dot.keys() {
+            let last_seen = scene.cx.reach(&row.saw, crate::Origin(origin));
+            from = from.min(self.by_dot.first_above(origin, last_seen));
+            until = until.max(self.by_dot.end_through(origin, last_seen));
+        }
+        if let Some(it) = row.name.numbered {
+            from = from.min(self.by_number.first_above(it.writer, it.number.saturating_sub(1)));
+            until = until.max(self.by_number.end_through(it.writer, it.number.saturating_sub(1)));
+        }
+        for copy in scene.copies(edit) {
+            let Dot { origin, number } = copy.dot;
+            from = from.min(self.by_saw.first_above(origin.0, number.saturating_sub(1)));
+            if let Some(it) = copy.name.numbered {
+                from = from.min(self.by_number.first_above(it.writer, it.number));
+            }
+        }
+        let is_after = |at: usize| scene.is_after(edit, &self.decreases[at].0);
+        from = (from..until).find(|at| !is_after(*at)).unwrap_or(until);
+        (from, (from..until).rfind(|at| is_after(*at)).map_or(from, |last| last + 1))
+    }
+
+    /// Whether `other` came after every decrease that `increase` came after.
+    fn counts_for(&self, scene: Scene, increase: &Increase, other: &Increase) -> bool {
+        let is_no_obstacle = |(decrease, _): &(Standing, i128)| {
+            !scene.is_after(&increase.edit, decrease) || scene.is_after(&other.edit, decrease)
+        };
+        increase.until <= other.from
+            || increase.until <= other.until
+                && increase.from <= other.from
+                && self.decreases[other.from..increase.until].iter().rev().all(is_no_obstacle)
+    }
+
+    fn lower_offers(&mut self, scene: Scene, new: &Increase) {
+        let untouched = self.offers.partition_point(|offer| self.increases[offer.increase].reach <= new.from);
+        for Offer { increase, mut bonus, .. } in self.offers.split_off(untouched) {
+            if !self.counts_for(scene, &self.increases[increase], new) {
+                bonus -= i128::from(new.edit.worth);
+            }
+            if bonus > 0 {
+                let best = self.offers.last().map_or(bonus, |last| last.best.max(bonus));
+                self.offers.push(Offer { increase, bonus, best });
+            }
+        }
+    }
+
+    /// What it forgives, less the increases that then do not count, if that is above zero and a new offer.
+    fn bonus(&self, scene: Scene, new: &Increase) -> Option<i128> {
+        let too_early = self.increases.partition_point(|other| other.reach < new.until);
+        let lost = too_early.checked_sub(1).map_or(0, |last| self.increases[last].total);
+        let mut bonus = self.decreased_before(new.until) - lost;
+        let forgives_the_same = |offer: &Offer| {
+            let other = &self.increases[offer.increase];
+            self.counts_for(scene, new, other) && self.counts_for(scene, other, new)
+        };
+        if bonus <= 0 || self.offers.last().is_some_and(forgives_the_same) {
+            return None;
+        }
+        let doubtful = self.decreases[new.from..new.until].iter().map(|(decrease, _)| decrease);
+        let unforgiven = doubtful.filter(|it| !scene.is_after(&new.edit, it)).map(|it| -i128::from(it.worth));
+        let uncounted =
+            self.increases[too_early..].iter().filter(|other| !self.counts_for(scene, new, other));
+        for loss in unforgiven.chain(uncounted.map(|other| i128::from(other.edit.worth))) {
+            bonus = Some(bonus - loss).filter(|bonus| *bonus > 0)?;
+        }
+        Some(bonus)
+    }
+}
+
+/// Numbers under keys, noted at places that never fall.
+#[derive(Clone, Debug, Default)]
+struct Index(HashMap<u64, Extremes>);
+
+/// Both rise in their numbers and in their places.
+#[derive(Clone, Debug, Default)]
+struct Extremes {
+    /// Those that are higher than all before them.
+    highs: Vec<(u64, usize)>,
+    /// Those that are lower than all after them.
+    lows: Vec<(u64, usize)>,
+}
+
+impl Index {
+    fn keys(&self) -> impl Iterator<Item = u64> {
+        self.0.keys().copied()
+    }
+
+    fn note(&mut self, key: u64, number: u64, at: usize) {
+        let Extremes { highs, lows } = self.0.entry(key).or_default();
+        if highs.last().is_none_or(|(high, _)| *high < number) {
+            highs.push((number, at));
+        }
+        lows.truncate(lows.partition_point(|(low, _)| *low < number));
+        lows.push((number, at));
+    }
+
+    /// The first place with a number above this one, or `usize::MAX`.
+    fn first_above(&self, key: u64, number: u64) -> usize {
+        let highs = self.0.get(&key).map_or(&[][..], |it| &it.highs);
+        highs.get(highs.partition_point(|(high, _)| *high <= number)).map_or(usize::MAX, |(_, at)| *at)
+    }
+
+    /// One past the last place with a number up to this one, or 0.
+    fn end_through(&self, key: u64, number: u64) -> usize {
+        let lows = self.0.get(&key).map_or(&[][..], |it| &it.lows);
+        lows[..lows.partition_point(|(low, _)| *low <= number)].last().map_or(0, |(_, at)| at + 1)
+    }
+}

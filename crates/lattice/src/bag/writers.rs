@@ -1,0 +1,106 @@
+//! One number for each writer, which stands for all its rows up to there once they may be forgotten.
+
+use crate::wire::{Put, Reader};
+use crate::{EditName, Malformed};
+
+/// A day more than is promised, since days are whole here.
+const REMEMBERED_DAYS: u32 = 31;
+
+#[derive(Clone, Copy, Debug)]
+struct Writer {
+    writer: u64,
+    /// All its numbers up to here are old, or no longer matter.
+    through: u64,
+    /// When `through` last rose, or a gap began. None if its edits have ids, and so need no memory of their own.
+    day: Option<u32>,
+    /// It has old rows beyond `through`.
+    has_gap: bool,
+}
+
+/// In the order of the writers.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Writers(Vec<Writer>);
+
+/// An agreed row whose number has yet to be accounted for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Sighting {
+    pub writer: u64,
+    pub number: u64,
+    pub by_number: bool,
+    pub is_old: bool,
+}
+
+impl Writers {
+    pub const NONE: Self = Self(Vec::new());
+
+    fn get(&self, writer: u64) -> Option<&Writer> {
+        self.0.binary_search_by_key(&writer, |it| it.writer).ok().map(|at| &self.0[at])
+    }
+
+    pub fn through(&self, writer: u64) -> u64 {
+        self.get(writer).map_or(0, |it| it.through)
+    }
+
+    /// Whether a number alone names this edit, and the writer's number stands for it.
+    pub fn stands_for(&self, name: EditName) -> bool {
+        let is_within = |it: crate::Numbered| {
+            self.get(it.writer).is_some_and(|known| known.day.is_some() && it.number <= known.through)
+        };
+        name.by_number && name.numbered.is_some_and(is_within)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<Writer>()
+    }
+
+    /// Moves each writer's number on over its old rows. `days` is the least and the most that the date can be.
+    pub fn advance(&mut self, mut sightings: Vec<Sighting>, days: (u32, u32)) {
+        let is_expired =
+            |writer: &Writer| writer.day.is_some_and(|day| days.0 > day.saturating_add(REMEMBERED_DAYS));
+        sightings.sort_unstable();
+        let mut sighted = Vec::new();
+        for rows in sightings.chunk_by(|a, b| a.writer == b.writer) {
+            let unknown = Writer { writer: rows[0].writer, through: 0, day: None, has_gap: false };
+            let before = self.get(unknown.writer).copied().unwrap_or(unknown);
+            let (gives_up, mut after) =
+                (before.has_gap && is_expired(&before), Writer { has_gap: false, ..before });
+            for row in rows.iter().filter(|row| row.is_old && row.number > before.through) {
+                if !row.by_number || gives_up || row.number <= after.through.saturating_add(1) {
+                    after.through = row.number;
+                } else {
+                    after.has_gap = true;
+                }
+                if row.by_number && (after.through > before.through || !before.has_gap) {
+                    after.day = Some(days.1);
+                }
+            }
+            let is_needed = after.day.is_some() || after.through > 0 && rows.iter().any(|row| !row.is_old);
+            sighted.extend(is_needed.then_some(after));
+        }
+        let is_sighted =
+            |writer: &Writer| sighted.binary_search_by_key(&writer.writer, |it| it.writer).is_ok();
+        self.0.retain(|writer| writer.day.is_some() && !is_expired(writer) && !is_sighted(writer));
+        self.0.extend(sighted);
+        self.0.sort_unstable_by_key(|it| it.writer);
+        self.0.shrink_to_fit();
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.put_number(self.0.len() as u64);
+        for it in &self.0 {
+            out.put(&it.writer.to_le_bytes());
+            out.put_number(it.through);
+            out.put_number(it.day.map_or(0, |day| u64::from(day) + 1) << 1 | u64::from(it.has_gap));
+        }
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        let mut writers = Vec::new();
+        for _ in 0..reader.number()? {
+            let (writer, through, rest) = (reader.fixed()?, reader.number()?, reader.number()?);
+            let day = (rest >> 1).checked_sub(1).map(u32::try_from).transpose().map_err(|_| Malformed)?;
+            writers.push(Writer { writer, through, day, has_gap: rest & 1 == 1 });
+        }
+        if writers.is_sorted_by(|a, b| a.writer < b.writer) { Ok(Self(writers)) } else { Err(Malformed) }
+    }
+}
