@@ -94,6 +94,21 @@ groups:
           summary: "{{ $labels.instance }} lacks {{ $value | humanize }} edits, and is not gaining."
           action: Its link, disk or CPU cannot carry live traffic and the backlog together. Widen whichever is full.
 
+      - alert: TrellisRememberingForAnAbsentReplica
+        expr: trellis_remembered_share > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of what it may remember for an absent replica."
+          action: Bring the replica back, declare its disk destroyed, or raise `remember_mib`. Past the limit, an edit that was sent both to it and to another may count twice.
+
+      - alert: TrellisGaveUpOnAReplica
+        expr: trellis_shards{state="given_up_on_a_replica"} > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards at {{ $labels.instance }} no longer remember edits for an absent replica."
+          action: Nothing is lost or refused, but its repeats may count twice when it returns, and no item is folded until then. Bring it back, or declare its disk destroyed.
+
       - alert: TrellisCertificateExpires
         expr: trellis_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use trellis_lattice::{AnyObject, Dot, Key, Object, Origin, Point, Seen};
+use trellis_lattice::{AnyObject, Cut, Dot, EditName, Key, Object, Origin, Point, Seen, Submission};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&kind, mut rest)) = input.split_first() else { return };
@@ -18,9 +18,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             0 => object = AnyObject::decode(&key, bytes).unwrap_or(object),
             1 => drop(object.merge(bytes, &retired)),
             2 => drop(object.agree(bytes)),
-            3 => drop(object.step(bytes, &mut out)),
-            4 => drop(object.apply(dot, dot.number, &seen, bytes)),
-            5 if bytes.is_empty() => object.fold(&seen),
+            3 => drop(object.step(seen.iter().len() as u64, bytes, &mut out)),
+            4 => drop(object.apply(dot, &seen, bytes)),
+            5 if bytes.is_empty() => object.collect(1, &Cut { seen, turn: 1, unfolded: Some(1), ..Cut::default() }),
             5 => {
                 let agreed = object.seen(Point::Agreed).clone();
                 object.retire(&agreed);
@@ -28,8 +28,19 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             }
             _ => {
                 let mut change = Vec::new();
-                if object.prepare(bytes, &seen, true, &mut change).is_ok() {
-                    let _ = object.apply(dot, dot.number, &seen, &change);
+                let submission = Submission {
+                    edit: bytes,
+                    name: EditName::new(Some(&[*what, *length]), None),
+                    only_seen: what % 8 == 7,
+                    token: &seen,
+                    ahead: &Seen::default(),
+                    turn: 1,
+                    covers_session: true,
+                    lacks_object: false,
+                    origin,
+                };
+                if object.prepare(&submission, &mut change).is_ok() {
+                    let _ = object.apply(dot, &seen, &change);
                 }
             }
         }

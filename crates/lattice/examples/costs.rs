@@ -9,7 +9,9 @@ use std::time::Instant;
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation, View};
-use trellis_lattice::{AnyObject, Dot, EditBytes, Key, Object, Origin, Point, Seen};
+use trellis_lattice::{
+    AnyObject, Cut, Dot, EditBytes, EditName, Key, Numbered, Object, Origin, Point, Seen, Submission,
+};
 
 const ORIGIN: Origin = Origin(0x5eed);
 /// Numbers run across a whole shard, so after some hours they take three bytes.
@@ -30,16 +32,36 @@ struct Scratch {
 impl Scratch {
     fn edit(&mut self, list: &mut AnyObject, edit: &[u8]) {
         self.change.clear();
-        list.prepare(edit, &Seen::default(), true, &mut self.change).unwrap();
         self.edits += 1;
+        let nothing = &Seen::default();
+        let submission = Submission {
+            edit,
+            name: EditName::new(
+                Some(&self.edits.to_le_bytes()),
+                Some(Numbered { writer: 1, number: self.edits }),
+            ),
+            only_seen: false,
+            token: nothing,
+            ahead: nothing,
+            turn: 0,
+            covers_session: true,
+            lacks_object: false,
+            origin: ORIGIN,
+        };
+        list.prepare(&submission, &mut self.change).unwrap();
         let author = list.seen(Point::Merged).clone();
         let dot = Dot { origin: ORIGIN, number: author.get(ORIGIN).max(FIRST_NUMBER) + 1 };
-        list.apply(dot, self.edits.wrapping_mul(0x9e37_79b9_7f4a_7c15), &author, &self.change).unwrap();
+        list.apply(dot, &author, &self.change).unwrap();
     }
 
     fn settle(&mut self, list: &mut AnyObject) {
         list.unagreed(self.out());
         list.agree(&self.out).unwrap();
+    }
+
+    fn collect(&mut self, list: &mut AnyObject) {
+        self.settle(list);
+        list.collect(1, &Cut { seen: list.seen(Point::Agreed).clone(), ..Cut::default() });
     }
 
     fn out(&mut self) -> &mut Vec<u8> {
@@ -52,7 +74,7 @@ impl Scratch {
         for item in names {
             self.edit(&mut list, &Edit::Add { item, quantity: 1 }.encode());
         }
-        self.settle(&mut list);
+        self.collect(&mut list);
         list
     }
 }
@@ -89,8 +111,8 @@ fn one_list(label: &str, names: &[String], extra_dots: usize) {
                 let (delta, item) = in_flight.pop_front().unwrap();
                 let claim = Operation::Claim { item, shopper: "ann" }.encode();
                 spent[2] += nanos_each(1, |_| list.agree(&delta).unwrap()) - clock;
-                spent[3] += nanos_each(1, |_| list.step(&claim, scratch.out()).unwrap()) - clock;
-                list.step(&Operation::Release { item, shopper: "ann" }.encode(), scratch.out()).unwrap();
+                spent[3] += nanos_each(1, |_| list.step(1, &claim, scratch.out()).unwrap()) - clock;
+                list.step(1, &Operation::Release { item, shopper: "ann" }.encode(), scratch.out()).unwrap();
             }
         }
         best = std::array::from_fn(|at| best[at].min(spent[at] / TURNS as f64));
@@ -160,7 +182,11 @@ fn many_lists(count: usize, names: &[String]) {
     });
     report("unagreed + agree + claim", |list, scratch, _, claim| {
         scratch.settle(list);
-        list.step(claim, scratch.out()).unwrap();
+        list.step(1, claim, scratch.out()).unwrap();
+    });
+    report("4 edits + agree + collect", |list, scratch, edit, _| {
+        (0..4).for_each(|_| scratch.edit(list, edit));
+        scratch.collect(list);
     });
     report("encode", |list, scratch, _, _| list.encode(scratch.out()));
     report("encode + decode", |list, scratch, _, _| {

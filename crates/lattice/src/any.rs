@@ -64,6 +64,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.view(point, out), Self::Unknown(_) => ())
     }
 
+    fn takes_away(&self, edit: &[u8]) -> bool {
+        dispatch!(self, object => object.takes_away(edit), Self::Unknown(_) => false)
+    }
+
     fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected> {
         dispatch!(self, object => object.prepare(submission, change), Self::Unknown(_) => Err(Rejected::Malformed))
     }

@@ -29,6 +29,10 @@ pub trait Object: Sized + Send + 'static {
     fn seen(&self, point: Point) -> &Seen;
     fn view(&self, point: Point, out: &mut Vec<u8>);
 
+    /// Whether what the edit does depends on what this replica has seen.
+    fn takes_away(&self, _edit: &[u8]) -> bool {
+        false
+    }
     /// Turns a client's edit into a change that means the same at every replica. Only caches change here.
     fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected>;
 

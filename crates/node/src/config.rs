@@ -57,6 +57,9 @@ pub struct ServeArgs {
     /// The memory budget [default: 1024]
     #[arg(long, value_name = "MIB")]
     pub memory_mib: Option<usize>,
+    /// How much a whole region stores for an absent one, before it stops recognising that one's repeats [default: 131072]
+    #[arg(long, value_name = "MIB")]
+    pub remember_mib: Option<u64>,
     /// How many shards the cluster has, for good [default: 1024]
     #[arg(long)]
     pub shards: Option<u32>,
@@ -96,6 +99,7 @@ pub struct Config {
     pub secret_file: Option<PathBuf>,
     pub threads: usize,
     pub memory_mib: usize,
+    pub remember_mib: u64,
     pub shards: u32,
     pub peer_proxy: Option<String>,
     /// Where `trellis demo` takes orders. The node only tells the console, which then shows its buttons.
@@ -136,6 +140,7 @@ impl Default for Config {
             secret_file: None,
             threads: std::thread::available_parallelism().map_or(1, |cores| (2 * cores.get() + 1) / 3),
             memory_mib: 1024,
+            remember_mib: 128 << 10,
             shards: 1024,
             peer_proxy: None,
             demo_control: None,
@@ -170,6 +175,7 @@ impl Config {
             secret_file: args.secret_file.or(file.secret_file),
             threads: args.threads.unwrap_or(file.threads),
             memory_mib: args.memory_mib.unwrap_or(file.memory_mib),
+            remember_mib: args.remember_mib.unwrap_or(file.remember_mib),
             shards: args.shards.unwrap_or(file.shards),
             peer_proxy: args.peer_proxy.or(file.peer_proxy),
             demo_control: file.demo_control,

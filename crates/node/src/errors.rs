@@ -69,7 +69,9 @@ pub fn refused(refusal: Refusal) -> Error {
              read the list, and decide again",
         ),
         Refusal::TooLarge => {
-            (ErrorCode::TooLarge, "the list already shows 50,000 items; remove some, or check it out")
+            let message = "the list is full, with 50,000 items, 16 MiB of items (those at zero too) or 4 MiB of claims; \
+                 remove or release some, or check it out";
+            (ErrorCode::TooLarge, message)
         }
         Refusal::Overloaded => return overloaded("this list has too many requests under way"),
         Refusal::TimedOut => {

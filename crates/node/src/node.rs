@@ -171,7 +171,10 @@ fn new_host(config: &Config, Place { node, is_founding, map }: &Place, index: us
         cache_bytes: Memory::of(config).objects / config.threads,
         checkpoint_every: CHECKPOINT_EVERY,
         outcome_life: OUTCOME_LIFE,
-        limits: Limits::default(),
+        limits: Limits {
+            remembered_bytes: config.remember_mib.saturating_mul(1 << 20) / map.shards.len() as u64,
+            ..Limits::default()
+        },
     };
     let wall_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
     Host::new(settings, Clock { wall_micros, ..Clock::default() })

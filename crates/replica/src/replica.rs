@@ -21,6 +21,8 @@ use crate::order::holds::Holds;
 use crate::order::recall::Office;
 use crate::repair::Damage;
 use crate::spread::baseline::Baselines;
+use crate::order::stability::Stability;
+use crate::order::tidy::Untidy;
 use crate::spread::catch_up::CatchUp;
 use crate::spread::history::StoredAhead;
 use crate::spread::listing::Listings;
@@ -59,8 +61,8 @@ pub struct Replica {
     pub election: Election,
     pub office: Office,
     pub holds: Holds,
-    /// Objects with piles of edits, to be folded when every replica can be heard.
-    pub unfolded: BTreeSet<Key>,
+    pub stability: Stability,
+    pub untidy: Untidy,
     /// Objects with origins to retire. A restart forgets them until their next edit or entry.
     pub crowded: BTreeSet<Key>,
 
@@ -100,7 +102,8 @@ impl Replica {
             election: Election::default(),
             office: Office::default(),
             holds: Holds::new(cx),
-            unfolded: BTreeSet::new(),
+            stability: Stability::new(cx.settings.limits.edit_id_life + cx.settings.limits.max_clock_step()),
+            untidy: Untidy::default(),
             crowded: BTreeSet::new(),
             checkpoints: Checkpoints::new(cx),
             damage: Damage::default(),

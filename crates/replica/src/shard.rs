@@ -300,6 +300,7 @@ impl<O: Object> Shard<O> {
 
     pub fn status(&self, cx: &Context) -> ShardStatus {
         let replica = &self.replica;
+        let remembered_bytes = replica.stability.remembered_bytes(&replica.own_mark());
         ShardStatus {
             shard: replica.id,
             origin: replica.origin,
@@ -319,10 +320,14 @@ impl<O: Object> Shard<O> {
             catching_up: replica.is_catching_up(),
             objects_to_copy: replica.catch_up.objects_left(),
             catch_up_stalled_for: replica.catch_up_stalled_for(cx),
-            unfolded: replica.untidy(),
-            collection_waits_for: replica.tenancy.seats().minus(replica.voters(cx, Health::Well)),
             damage: replica.damage.status(),
             has_forgotten: replica.standing.disk.forgot.is_some(),
+            tidying: replica.tidying(),
+            untidy: replica.untidy.keys().len(),
+            remembered_bytes,
+            remembered_share: remembered_bytes as f64 / cx.settings.limits.remembered_bytes.max(1) as f64,
+            given_up: replica.stability.given_up(),
+            collection_waits_for: replica.absent_seats(cx),
             pending: replica.holds.len() + replica.strays.len() + self.cache.pending(),
         }
     }
@@ -342,7 +347,7 @@ impl Replica {
         unsettled
             || departing
             || self.damage.exists()
-            || self.untidy() > 0
+            || self.tidying() > 0
             || self.is_catching_up()
             || self.holds.len() + self.strays.len() > 0
             || self.has_news(cx)

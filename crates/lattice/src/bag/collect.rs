@@ -56,6 +56,10 @@ impl Collected {
         seals: BTreeMap::new(),
     };
 
+    pub fn is_old(&self, dot: Dot) -> bool {
+        self.seen.has(dot)
+    }
+
     pub fn has_forgotten(&self, name: EditName) -> bool {
         self.writers.stands_for(name)
     }
@@ -226,6 +230,7 @@ impl Sweep<'_> {
     fn item(&mut self, item: &[u8], summary: Summary, pile: Pile) -> Redo {
         let Pass { cx, writers, .. } = self.pass;
         if let Pile::Packed(packed) = pile
+            && !self.old_seals.contains_key(item)
             && let Some(redo) = self.plain_item(summary, packed)
         {
             return redo;
@@ -242,6 +247,7 @@ impl Sweep<'_> {
     }
 
     /// The two fates of nearly every item, which need no tally: it only loses ids, or goes altogether.
+    /// A replica that has more fresh rows takes the long way, so both must end the same.
     fn plain_item(&mut self, summary: Summary, packed: Packed) -> Option<Redo> {
         let Pass { cx, cut, .. } = self.pass;
         let mut rows: Vec<Row> = packed.collect();
@@ -264,7 +270,8 @@ impl Sweep<'_> {
     }
 
     fn fold(&mut self, item: &[u8], rows: &mut Vec<Row>) {
-        let mut seal = self.old_seals.remove(item);
+        // Whether an item without agreed rows is looked at depends on the replica.
+        let mut seal = self.old_seals.remove(item).filter(|_| !rows.is_empty());
         match self.pass.cut.unfolded.map(|unfolded| unfolded as usize) {
             None => self.left.owes_fold |= rows.len() > super::pile::TALL,
             Some(_) if seal.as_ref().is_some_and(|seal| seal.turn > self.pass.cut.turn) => {}

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::packed::{Coder, Packed, put_rows};
 use super::pile::Pile;
-use super::row::{Kind, Row};
+use super::row::Row;
 use super::{Bag, is_name};
 use crate::points::Points;
 use crate::table::Body;
@@ -55,13 +55,8 @@ impl Bag {
     }
 
     fn merge_items(&mut self, items: Reader, span: &Points, retired: &Seen) -> Result<(), Malformed> {
-        for_each_item(items, span, |item, mut rows| {
-            while !rows.bytes.is_empty() {
-                let row = rows.read()?;
-                if row.kind == Kind::Fold || !row.dot.is_edit() || !span.merged.has(row.dot) {
-                    return Err(Malformed);
-                }
-            }
+        for_each_item(items, span, |item, rows| {
+            rows.check(&Seen::NONE, |_| ())?;
             if is_name(item) { Ok(()) } else { Err(Malformed) }
         })?;
         let is_new = |before: &Seen, dot| !before.has(dot) && !retired.has(dot);

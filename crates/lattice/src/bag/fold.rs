@@ -33,7 +33,7 @@ impl Pass<'_> {
                 unfolded.checked_sub(1).map_or(u64::MAX, |nth| numbers.get(nth).copied().unwrap_or(0));
             Dot { origin, number }
         };
-        let origins: Seen = edits().map(|row| row.dot).collect();
+        let origins: Seen = rows.iter().map(|row| row.dot).collect();
         let within: Seen = origins.iter().map(|dot| followed_enough(dot.origin)).collect();
         let is_sealed = |row: &Row| row.kind == Kind::Fold || within.has(row.dot) && self.is_settled(row);
         let sealed: Vec<_> =

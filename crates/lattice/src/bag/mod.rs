@@ -72,20 +72,20 @@ impl Bag {
     pub fn decode(mut reader: Reader) -> Result<Self, Malformed> {
         let seen = Points::read(&mut reader)?;
         let retired = Retired::read(&mut reader, &seen)?;
-        let mut count = || u32::try_from(reader.number()?).map_err(|_| Malformed);
-        let (fresh, young) = (count()?, count()?);
         let (clears, collected) = (read_clears(&mut reader)?, Collected::read(&mut reader, &seen.agreed)?);
-        let mut bag = Self { seen, retired, fresh, young, clears, collected, ..Self::default() };
-        bag.shelf = Shelf::decode(reader, bag.context())?;
-        Ok(bag)
+        let bag = Self { seen, retired, clears, collected, ..Self::default() };
+        let (mut fresh, mut young) = (0, 0);
+        let shelf = Shelf::decode(reader, bag.context(), |dot| {
+            fresh += u32::from(!bag.seen.agreed.has(dot));
+            young += u32::from(!bag.collected().is_old(dot));
+        })?;
+        Ok(Self { shelf, fresh, young, ..bag })
     }
 
     /// Must come last in an object's bytes.
     pub fn encode(&self, out: &mut Vec<u8>) {
         self.seen.write(out);
         self.retired.write(&self.seen, out);
-        out.put_number(self.fresh.into());
-        out.put_number(self.young.into());
         put_clears(&self.clears, out);
         Collected::write(self.collected.as_deref(), &self.seen.agreed, out);
         self.shelf.encode(&self.seen.merged, out);

@@ -202,9 +202,25 @@ impl<'a> Packed<'a> {
     }
 
     #[inline]
-    pub fn read(&mut self) -> Result<Row, Malformed> {
+    fn read(&mut self) -> Result<Row, Malformed> {
         let (dot, mut content) = self.read_dot()?;
         self.coder.read_content(&mut content, dot)
+    }
+
+    /// Checks bytes from outside, shows `note` each dot, and counts them. Only rows within `agreed` may be folds.
+    #[inline]
+    pub fn check(mut self, agreed: &Seen, mut note: impl FnMut(Dot)) -> Result<usize, Malformed> {
+        let mut count = 0;
+        while !self.bytes.is_empty() {
+            let Row { dot, kind, .. } = self.read()?;
+            let within = if kind == Kind::Fold { agreed } else { self.coder.origins };
+            if dot.number == 0 || !dot.is_edit() || !within.has(dot) {
+                return Err(Malformed);
+            }
+            note(dot);
+            count += 1;
+        }
+        if count > 0 { Ok(count) } else { Err(Malformed) }
     }
 
     /// Much faster than reading whole rows.

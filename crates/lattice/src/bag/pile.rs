@@ -51,15 +51,17 @@ impl Summary {
     /// Leaves `rows` ready to write it.
     #[inline]
     pub fn appending(self, cx: Context, rows: &mut Packed, new: &Row) -> Option<Self> {
-        let mut count = 0;
+        let (mut count, mut parts_found) = (0, 0);
+        let parts = if let Detail::Named { parts, .. } = &new.detail { &parts[..] } else { &[] };
         for row in rows.by_ref() {
             let is_twin = new.twin_key().is_some() && row.twin_key() == new.twin_key();
             if is_twin || row.depth >= new.depth || !cx.knows(new, &row) || cx.knows(&row, new) {
                 return None;
             }
             count += 1;
+            parts_found += parts.iter().filter(|(dot, _)| *dot == row.dot && row.increases() > 0).count();
         }
-        self.followed_by(cx, new).filter(|_| count < TALL)
+        self.followed_by(cx, new).filter(|_| count < TALL && parts_found == parts.len())
     }
 }
 

@@ -16,7 +16,7 @@ use super::tally::Tally;
 use super::{ITEM_OVERHEAD, is_name};
 use crate::table::{Body, Name, Rows, Stamp, Table, Verdict, put_row};
 use crate::wire::{Put, Reader, clamp};
-use crate::{Malformed, Point, Seen};
+use crate::{Dot, Malformed, Point, Seen};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Shelf {
@@ -287,7 +287,7 @@ impl Shelf {
     pub fn rebuild(&mut self, cx: Context) {
         let mut bytes = Vec::new();
         self.encode(cx.merged, &mut bytes);
-        *self = Self::decode(Reader(&bytes), cx).expect("a shelf decodes what it encodes");
+        *self = Self::decode(Reader(&bytes), cx, |_| ()).expect("a shelf decodes what it encodes");
     }
 
     /// The tables as they are in memory, except that tall piles are packed into them.
@@ -315,11 +315,11 @@ impl Shelf {
         out.put(&tables[1]);
     }
 
-    /// It trusts the stored quantities, and looks into no packed row. One that is malformed reads as none.
-    pub fn decode(mut reader: Reader, cx: Context) -> Result<Self, Malformed> {
+    /// Shows `note` every dot. It trusts the stored quantities.
+    pub fn decode(mut reader: Reader, cx: Context, mut note: impl FnMut(Dot)) -> Result<Self, Malformed> {
         let mut ledger = Ledger::default();
-        let shown = ledger.decode_table(reader.sized()?, true, cx)?;
-        Ok(Self { shown, hidden: ledger.decode_table(reader.0, false, cx)?, ledger })
+        let shown = ledger.decode_table(reader.sized()?, true, cx, &mut note)?;
+        Ok(Self { shown, hidden: ledger.decode_table(reader.0, false, cx, &mut note)?, ledger })
     }
 }
 
@@ -425,9 +425,13 @@ impl Ledger {
         self.tall.take_if(|tall| tall.piles.is_empty());
     }
 
-    fn decode_table(&mut self, bytes: &[u8], is_shown: bool, cx: Context) -> Result<Table, Malformed> {
-        /// No row is shorter than this.
-        const LEAST_BYTES: usize = 5;
+    fn decode_table(
+        &mut self,
+        bytes: &[u8],
+        is_shown: bool,
+        cx: Context,
+        note: &mut impl FnMut(Dot),
+    ) -> Result<Table, Malformed> {
         let mut tall = Vec::new();
         Rows(bytes).check(|row| {
             let (summary, packed) = split(row.body, is_shown, cx.merged);
@@ -435,7 +439,7 @@ impl Ledger {
                 return Err(Malformed);
             }
             self.recount(row.name, Summary::default(), summary);
-            if packed.bytes.len() > TALL * LEAST_BYTES && packed.dots().count() > TALL {
+            if packed.check(cx.agreed, &mut *note)? > TALL {
                 self.keep_tall(cx, row.name, packed.collect());
                 tall.push((row.name, &row.body[..row.body.len() - packed.bytes.len()]));
             }

@@ -119,6 +119,10 @@ impl Object for List {
         self.claims.write(out);
     }
 
+    fn takes_away(&self, edit: &[u8]) -> bool {
+        matches!(Edit::decode(edit), Ok(Edit::Set { .. } | Edit::Remove { .. } | Edit::Change { by: ..0, .. }))
+    }
+
     fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected> {
         let (item, kind, amount) = match Edit::decode(submission.edit).map_err(|_| Rejected::Malformed)? {
             Edit::Add { item, quantity } => (item, Kind::Add, quantity),

@@ -1,9 +1,9 @@
 //! What users are promised, one small story each.
 
 use trellis_lattice::list::{self, Edit, Operation, Outcome, Verdict};
-use trellis_lattice::{EditBytes, MAX_AMOUNT, Object, Point, Rejected, Seen, counter, register};
+use trellis_lattice::{EditBytes, MAX_AMOUNT, Object, Point, Rejected, counter, register};
 
-use crate::replica::{Replica, items_of};
+use crate::replica::{Manner, Replica, items_of};
 
 fn add(quantity: i64) -> EditBytes {
     Edit::Add { item: "milk", quantity }.encode()
@@ -92,11 +92,11 @@ fn a_removal_during_a_checkout_changes_nothing() {
 #[test]
 fn a_session_removes_what_it_added_at_a_replica_that_is_cut_off() {
     let (cut_off, mut other) = (with_milk(1), Replica::new(list::KIND, 1));
-    other.try_edit(&remove(), 7, cut_off.seen(), false).unwrap();
+    other.try_edit(&remove(), &Manner { token: cut_off.token(), ..Manner::under(7) }).unwrap();
     other.settle();
     other.merge(&cut_off);
     assert_eq!(milk(&other), None);
-    other.settle();
+    other.collect(Replica::whole_cut);
     assert!(!other.bytes().windows(4).any(|bytes| bytes == b"milk"), "the removal left something behind");
 }
 
@@ -115,8 +115,8 @@ fn no_edit_ends_a_claim() {
 #[test]
 fn two_copies_of_an_edit_count_once() {
     let (mut first, mut second) = (Replica::new(list::KIND, 1), Replica::new(list::KIND, 2));
-    first.try_edit(&add(2), 7, &Seen::default(), true).unwrap();
-    second.try_edit(&add(2), 7, &Seen::default(), true).unwrap();
+    first.try_edit(&add(2), &Manner::under(7)).unwrap();
+    second.try_edit(&add(2), &Manner::under(7)).unwrap();
     first.merge(&second);
     assert_eq!(milk(&first), Some(2));
 }
@@ -126,7 +126,7 @@ fn edits_out_of_bounds_are_rejected() {
     let long = "x".repeat(list::MAX_NAME + 1);
     let names = ["", &long].map(|item| Edit::Remove { item }.encode());
     for edit in [add(0), set(0), add(MAX_AMOUNT + 1), change(-MAX_AMOUNT - 1)].iter().chain(&names) {
-        assert_eq!(with_milk(1).try_edit(edit, 7, &Seen::default(), true).unwrap_err(), Rejected::Malformed);
+        assert_eq!(with_milk(1).try_edit(edit, &Manner::under(7)).unwrap_err(), Rejected::Malformed);
     }
 }
 
@@ -170,7 +170,7 @@ fn a_delta_from_a_later_agreed_is_refused() {
 #[test]
 fn an_unknown_type_refuses_everything() {
     let mut unknown = Replica::new('?', 1);
-    assert!(unknown.try_edit(&add(1), 7, &Seen::default(), true).is_err());
-    assert!(unknown.object.step(&[0], &mut Vec::new()).is_err());
+    assert!(unknown.try_edit(&add(1), &Manner::under(7)).is_err());
+    assert!(unknown.object.step(1, &[0], &mut Vec::new()).is_err());
     unknown.reload();
 }

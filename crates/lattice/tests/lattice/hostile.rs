@@ -1,10 +1,10 @@
 //! Damaged bytes are refused and change nothing, or else leave an object that still works.
 
 use proptest::prelude::*;
-use trellis_lattice::{AnyObject, Dot, Object, Origin, Point, Seen, counter, list, register};
+use trellis_lattice::{AnyObject, Cut, Dot, Object, Origin, Point, counter, list, register};
 
 use crate::laws::{counter_scripts, list_scripts, register_scripts};
-use crate::replica::Replica;
+use crate::replica::{Manner, Replica};
 use crate::world::{Script, World};
 
 /// Where, how, and with which byte.
@@ -40,7 +40,7 @@ fn still_works(mut replica: Replica, world: &World) {
         entry.operation.iter().for_each(|operation| drop(replica.take(&[], operation)));
     }
     replica.settle();
-    replica.object.fold(&replica.seen().clone());
+    replica.collect(|replica| Cut { unfolded: Some(1), ..replica.whole_cut() });
     replica.reload();
     replica.retire(&replica.seen().clone());
     replica.reload();
@@ -74,12 +74,14 @@ fn attack(kind: char, script: &Script, damages: &[Damage]) {
         if let Some(made) = world.edits.get(choice % world.edits.len().max(1)) {
             let (dot, change) =
                 (Dot { origin: Origin(1), number: u64::MAX }, damaged(&made.sent.change, damage));
-            offer(replica, &world, |object| object.apply(dot, 0, &made.sent.author, &change).is_ok());
-            let _ = replica.clone().try_edit(&damaged(&made.edit, damage), 0, &Seen::default(), true);
+            offer(replica, &world, |object| object.apply(dot, &made.sent.author, &change).is_ok());
+            let _ = replica.clone().try_edit(&damaged(&made.edit, damage), &Manner::under(0));
         }
         if let Some(entry) = world.log.get(choice % world.log.len().max(1)) {
             let operation = damaged(entry.operation.as_deref().unwrap_or_default(), damage);
-            offer(replica, &world, |object| object.step(&operation, &mut Vec::new()).is_ok());
+            offer(replica, &world, |object| {
+                object.step(replica.turn + 1, &operation, &mut Vec::new()).is_ok()
+            });
             read_as_everything(&damaged(&entry.outcome, damage));
         }
         read_as_everything(&damaged(&replica.view(Point::Merged), damage));

@@ -2,9 +2,9 @@
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation, Outcome};
-use trellis_lattice::{Object, Point, Rejected, Seen};
+use trellis_lattice::{Garbage, Object, Point, Rejected};
 
-use crate::replica::{Items, Replica, items_of};
+use crate::replica::{Items, Manner, Replica, items_of};
 
 fn name(number: usize) -> String {
     format!("item number {number:08}")
@@ -15,7 +15,7 @@ fn list_of(items: usize) -> Replica {
     for number in 0..items {
         replica.edit(&Edit::Add { item: &name(number), quantity: 1 }.encode());
     }
-    replica.settle();
+    replica.collect(Replica::whole_cut);
     replica
 }
 
@@ -38,7 +38,9 @@ fn removed_items_leave_nothing_behind() {
             churned.edit(&Edit::Remove { item: &name(number) }.encode());
         }
     }
+    churned.settle();
     assert!(churned.delta().len() < 20);
+    assert_eq!(churned.collect(Replica::whole_cut), 1);
     assert!(churned.bytes().len() < size + 8 && churned.object.heap_bytes() < 2 * memory);
 }
 
@@ -51,11 +53,11 @@ fn folding_shrinks_an_item_that_was_changed_often() {
     }
     changed.settle();
     changed.reload();
-    assert!(changed.object.wants_folding());
-    changed.object.fold(&changed.seen().clone());
-    assert!(!changed.object.wants_folding());
+    assert_eq!(changed.object.garbage(), Garbage::Much);
+    assert_eq!(changed.collect(Replica::whole_cut), 2, "one entry seals, and one sums");
+    assert_eq!(changed.object.garbage(), Garbage::None);
     assert_eq!(changed.items()[&name(7)], 50_001);
-    assert!(changed.bytes().len() < size + 8);
+    assert!(changed.bytes().len() < size + 33 * 9, "more than the sum and the newest 32 is left");
 }
 
 #[test]
@@ -64,7 +66,8 @@ fn a_full_list_takes_no_new_item_but_still_merges() {
     let rival = full.copy(1).edit(&Edit::Add { item: "rival", quantity: 1 }.encode());
     full.edit(&Edit::Add { item: "last", quantity: 1 }.encode());
     full.reload();
-    let mut refusal = |edit: Edit| full.try_edit(&edit.encode(), 1, &Seen::default(), true).err();
+    let mut ids = 1..;
+    let mut refusal = |edit: Edit| full.try_edit(&edit.encode(), &Manner::under(ids.next().unwrap())).err();
     assert_eq!(refusal(Edit::Add { item: "new", quantity: 1 }), Some(Rejected::TooLarge));
     assert_eq!(refusal(Edit::Change { item: "new", by: 1 }), Some(Rejected::TooLarge));
     assert_eq!(refusal(Edit::Set { item: "new", quantity: 1 }), Some(Rejected::TooLarge));
@@ -126,8 +129,8 @@ fn two_hundred_lives_leave_a_list_under_twice_its_size() {
         fresh.edit(&set(life));
         old.edit(&set(life));
     }
-    fresh.settle();
-    old.settle();
+    fresh.collect(Replica::whole_cut);
+    old.collect(Replica::whole_cut);
     assert!(old.bytes().len() > 3 * fresh.bytes().len());
 
     old.retire(&old.seen().clone());

@@ -1,9 +1,11 @@
 //! The objects, seen only through the `Object` trait.
 
 mod cases;
+mod histories;
 mod hostile;
 mod large;
 mod laws;
-mod oracle;
 mod replica;
+mod specification;
+mod verdicts;
 mod world;

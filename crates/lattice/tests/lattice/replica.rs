@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use trellis_lattice::{AnyObject, Dot, Key, Object, Origin, Point, Rejected, Seen, list};
+use trellis_lattice::{
+    AnyObject, Cut, Dot, EditName, Key, Object, Origin, Point, Rejected, Seen, Submission, list,
+};
 
 pub type Items = BTreeMap<String, i64>;
 
@@ -13,15 +15,45 @@ pub struct Replica {
     pub origin: Origin,
     /// What the object has retired, which its caller has to remember.
     pub retired: Seen,
+    /// How many entries it has taken.
+    pub turn: u64,
 }
 
 /// An edit on its way to the other replicas.
 #[derive(Clone, Debug)]
 pub struct Sent {
     pub dot: Dot,
-    pub id: u64,
     pub author: Seen,
     pub change: Vec<u8>,
+}
+
+/// What a session has seen.
+#[derive(Clone, Debug, Default)]
+pub struct Token {
+    pub seen: Seen,
+    pub turn: u64,
+}
+
+impl Token {
+    pub fn join(&mut self, other: &Self) {
+        self.seen.join(&other.seen);
+        self.turn = self.turn.max(other.turn);
+    }
+}
+
+/// All that a request has beside its edit.
+#[derive(Clone, Debug, Default)]
+pub struct Manner {
+    pub name: EditName,
+    pub token: Token,
+    pub only_seen: bool,
+    pub lacks_object: bool,
+}
+
+impl Manner {
+    pub fn under(id: u64) -> Self {
+        Self { name: EditName::new(Some(&id.to_le_bytes()), None), ..Self::default() }
+    }
 }
 
 pub fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
@@ -38,7 +70,13 @@ pub fn items_of(view: list::View) -> Items {
 impl Replica {
     pub fn new(kind: char, origin: u64) -> Self {
         let key = Key::new(kind, "home");
-        Self { object: AnyObject::empty(&key), key, origin: Origin(origin), retired: Seen::default() }
+        Self {
+            object: AnyObject::empty(&key),
+            key,
+            origin: Origin(origin),
+            retired: Seen::default(),
+            turn: 0,
+        }
     }
 
     /// The same state, under another origin.
@@ -54,26 +92,40 @@ impl Replica {
         self.seen().iter().chain(self.retired.iter()).collect()
     }
 
-    pub fn try_edit(&mut self, edit: &[u8], id: u64, session: &Seen, covers: bool) -> Result<Sent, Rejected> {
+    pub fn token(&self) -> Token {
+        Token { seen: self.seen().clone(), turn: self.turn }
+    }
+
+    pub fn try_edit(&mut self, edit: &[u8], manner: &Manner) -> Result<Sent, Rejected> {
+        let (Manner { name, only_seen, lacks_object, token }, had) = (manner.clone(), self.ever_seen());
+        let ahead: Seen = token.seen.iter().filter(|dot| !had.has(*dot)).collect();
+        let submission = Submission {
+            edit,
+            name,
+            only_seen,
+            token: &token.seen,
+            ahead: &ahead,
+            turn: token.turn.max(self.turn),
+            covers_session: ahead.is_empty() && self.turn >= token.turn,
+            lacks_object,
+            origin: self.origin,
+        };
         let mut change = Vec::new();
-        self.object.prepare(edit, session, covers, &mut change)?;
-        let dot = Dot { origin: self.origin, number: self.ever_seen().get(self.origin) + 1 + id % 3 };
-        let sent = Sent { dot, id, author: self.seen().clone(), change };
+        self.object.prepare(&submission, &mut change)?;
+        // An origin's other numbers go to other objects.
+        let number = had.get(self.origin).saturating_add(1 + change.len() as u64 % 3);
+        let sent = Sent { dot: Dot { origin: self.origin, number }, author: self.seen().clone(), change };
         self.receive(&sent);
         Ok(sent)
     }
 
     /// Under a fresh id, for a session that has seen nothing.
     pub fn edit(&mut self, edit: &[u8]) -> Sent {
-        let id = self.origin.0 << 40 | self.ever_seen().get(self.origin);
-        self.try_edit(edit, id, &Seen::default(), true).unwrap()
+        self.try_edit(edit, &Manner::under(self.origin.0 << 40 | self.ever_seen().get(self.origin))).unwrap()
     }
 
     pub fn receive(&mut self, sent: &Sent) {
-        self.object.apply(sent.dot, sent.id, &sent.author, &sent.change).unwrap();
-        if sent.author.retirements() < self.seen().retirements() {
-            self.merge_delta(&[]);
-        }
+        self.object.apply(sent.dot, &sent.author, &sent.change).unwrap();
     }
 
     pub fn delta(&self) -> Vec<u8> {
@@ -94,13 +146,43 @@ impl Replica {
     }
 
     pub fn settle(&mut self) {
-        self.object.agree(&self.delta()).unwrap();
+        self.agree(&self.delta());
+    }
+
+    /// Begins an entry.
+    pub fn agree(&mut self, delta: &[u8]) {
+        self.object.agree(delta).unwrap();
+        self.turn += 1;
+    }
+
+    /// The cut of a cluster in which all have long been where this replica is.
+    pub fn whole_cut(&self) -> Cut {
+        Cut { seen: self.ever_seen(), turn: self.turn, unfolded: Some(32), ..Cut::default() }
+    }
+
+    /// Takes entries that collect up to `cut`, and says how many were worth taking.
+    pub fn collect(&mut self, cut: impl Fn(&Self) -> Cut) -> usize {
+        let next = || {
+            let cut = self.object.cut(&cut(self), |_| false)?;
+            self.settle();
+            self.object.collect(self.turn, &cut);
+            Some(())
+        };
+        std::iter::from_fn(next).take(100).count()
+    }
+
+    /// As the protocol joins whole objects: the one that is ahead merges the other's delta.
+    pub fn join(&self, other: &Self) -> Self {
+        let (ahead, behind) = if other.turn > self.turn { (other, self) } else { (self, other) };
+        let mut replica = ahead.copy(self.origin.0);
+        replica.merge(behind);
+        replica
     }
 
     /// Takes one log entry, and returns the outcome.
     pub fn take(&mut self, delta: &[u8], operation: &[u8]) -> Vec<u8> {
-        self.object.agree(delta).unwrap();
-        written(|out| self.object.step(operation, out).unwrap())
+        self.agree(delta);
+        written(|out| self.object.step(self.turn, operation, out).unwrap())
     }
 
     pub fn order(&mut self, operation: &[u8]) -> Vec<u8> {

@@ -1,13 +1,13 @@
 //! Replicas of one object of any type, with consensus taken as given and all else adversarial.
 //!
 //! There is one log, which each replica takes at its own pace. Edits and deltas are lost, repeated and
-//! late, sessions roam, edits are retried elsewhere, replicas restart on old disks, and folds and
+//! late, sessions roam, edits are retried elsewhere, replicas restart on old disks, and collections and
 //! retirements are made with no regard for whether their dots are really stable, or their origins dead.
 
 use proptest::prelude::*;
-use trellis_lattice::{Dot, Object, Origin, Point, Seen};
+use trellis_lattice::{Cut, Dot, EditName, Numbered, Object, Origin, Point, Seen};
 
-use crate::replica::{Replica, Sent, written};
+use crate::replica::{Manner, Replica, Sent, Token, written};
 
 const REPLICAS: usize = 4;
 
@@ -21,7 +21,7 @@ pub enum Move {
     MergeDelta(usize),
     JoinWhole(usize),
     Propose { also: Option<usize>, operation: Option<Vec<u8>> },
-    ProposeFold { lag: u64 },
+    ProposeCollection { lag: u64 },
     ProposeRetirement { origins: u8, lag: u64 },
     TakeEntries(usize),
     Reload,
@@ -47,7 +47,7 @@ pub fn scripts(
         4 => any().prop_map(Move::JoinWhole),
         10 => (prop::option::of(any()), prop::option::of(operations))
             .prop_map(|(also, operation)| Move::Propose { also, operation }),
-        3 => (0..30_u64).prop_map(|lag| Move::ProposeFold { lag }),
+        4 => (0..30_u64).prop_map(|lag| Move::ProposeCollection { lag }),
         2 => (0..=u8::MAX, 0..2_u64).prop_map(|(origins, lag)| Move::ProposeRetirement { origins, lag }),
         15 => (1..5_usize).prop_map(Move::TakeEntries),
         3 => Just(Move::Reload),
@@ -64,13 +64,10 @@ pub struct Member {
     pub turn: usize,
 }
 
-/// An edit, and all that its meaning depends on.
 pub struct Made {
     pub edit: Vec<u8>,
     pub sent: Sent,
-    pub turn: usize,
-    pub session: Seen,
-    pub covers_session: bool,
+    name: EditName,
 }
 
 #[derive(Clone)]
@@ -83,7 +80,7 @@ pub struct Delta {
 pub struct Entry {
     pub deltas: Vec<Delta>,
     pub operation: Option<Vec<u8>>,
-    pub fold: Option<Seen>,
+    cut: Option<Cut>,
     pub retires: Option<Seen>,
     pub outcome: Vec<u8>,
     /// The whole state, after this entry, of a replica that has heard nothing but the log.
@@ -96,7 +93,7 @@ pub struct World {
     pub deltas: Vec<Delta>,
     pub log: Vec<Entry>,
     untouched: Replica,
-    sessions: [(Seen, usize); 3],
+    sessions: [(Token, u64); 3],
     disks: Vec<Member>,
     lives: u64,
 }
@@ -147,11 +144,14 @@ impl World {
         let member = &mut self.members[at];
         match next {
             Move::Edit { edit, session, times } => {
-                (0..times).for_each(|_| self.edit(at, edit.clone(), self.edits.len() as u64 * 16, session));
+                for _ in 0..times {
+                    let name = self.next_name(session);
+                    self.edit(at, edit.clone(), name, session);
+                }
             }
             Move::Retry(choice) => {
                 if let Some(first) = pick(&self.edits, choice) {
-                    self.edit(at, first.edit.clone(), first.sent.id, choice);
+                    self.edit(at, first.edit.clone(), first.name, choice);
                 }
             }
             Move::ReceiveEdits(choice) => {
@@ -177,10 +177,16 @@ impl World {
                 let deltas = [member.delta()].into_iter().chain(also).collect();
                 self.append(deltas, operation, None, None);
             }
-            Move::ProposeFold { lag } => {
+            Move::ProposeCollection { lag } => {
                 let lagging = |dot: Dot| Dot { number: dot.number.saturating_sub(lag), ..dot };
-                let (stable, delta) = (member.replica.seen().iter().map(lagging).collect(), member.delta());
-                self.append(vec![delta], None, Some(stable), None);
+                let cut = Cut {
+                    seen: member.replica.ever_seen().iter().map(lagging).collect(),
+                    turn: member.replica.turn.saturating_sub(lag % 3),
+                    unfolded: [None, Some(0), Some(4), Some(32)][lag as usize % 4],
+                    ..Cut::default()
+                };
+                let deltas = vec![member.delta()];
+                self.append(deltas, None, Some(cut), None);
             }
             Move::ProposeRetirement { origins, lag } => {
                 let deltas = vec![member.delta()];
@@ -206,18 +212,21 @@ impl World {
         }
     }
 
-    fn edit(&mut self, at: usize, edit: Vec<u8>, id: u64, session: usize) {
-        let Member { replica, turn } = &mut self.members[at];
-        let (session, session_turn) = &mut self.sessions[session % 3];
-        if session.iter().any(|dot| replica.retired.has(dot)) {
-            session.retain(|dot| !replica.retired.has(dot));
-            session.add(Dot { origin: Origin::RETIRED, number: replica.seen().retirements() });
-        }
-        let covers_session = replica.seen().covers(session) && turn >= session_turn;
-        if let Ok(sent) = replica.try_edit(&edit, id, session, covers_session) {
-            self.edits.push(Made { edit, sent, turn: *turn, session: session.clone(), covers_session });
-            session.join(replica.seen());
-            *session_turn = (*turn).max(*session_turn);
+    /// One session sends ids, one numbers them, and one sends numbers alone. Some numbers are skipped.
+    fn next_name(&mut self, choice: usize) -> EditName {
+        let (id, (_, number)) = (self.edits.len().to_le_bytes(), &mut self.sessions[choice % 3]);
+        *number += 1 + u64::from(choice % 50 == 7);
+        let numbered = Numbered { writer: choice as u64 % 3, number: *number };
+        EditName::new((choice % 3 < 2).then_some(&id), (choice % 3 > 0).then_some(numbered))
+    }
+
+    fn edit(&mut self, at: usize, edit: Vec<u8>, name: EditName, choice: usize) {
+        let (replica, (token, _)) = (&mut self.members[at].replica, &mut self.sessions[choice % 3]);
+        let manner =
+            Manner { name, token: token.clone(), only_seen: choice % 7 == 0, lacks_object: choice % 31 == 0 };
+        if let Ok(sent) = replica.try_edit(&edit, &manner) {
+            self.edits.push(Made { edit, sent, name });
+            token.join(&replica.token());
         }
     }
 
@@ -225,14 +234,14 @@ impl World {
         &mut self,
         mut deltas: Vec<Delta>,
         operation: Option<Vec<u8>>,
-        fold: Option<Seen>,
+        cut: Option<Cut>,
         retires: Option<Seen>,
     ) {
         let mut agreed = self.agreed_at(self.log.len()).clone();
         self.deltas.extend(deltas.first().cloned());
         deltas.retain(|delta| delta.seen.retirements() == agreed.seen().retirements());
         let mut entry =
-            Entry { deltas, operation, fold, retires, outcome: Vec::new(), agreed: self.untouched.clone() };
+            Entry { deltas, operation, cut, retires, outcome: Vec::new(), agreed: self.untouched.clone() };
         entry.outcome = entry.take(&mut agreed);
         self.log.push(Entry { agreed, ..entry });
     }
@@ -243,12 +252,8 @@ impl Member {
         Delta { bytes: self.replica.delta(), seen: self.replica.ever_seen(), turn: self.turn }
     }
 
-    /// As the protocol joins whole objects: the one that is ahead merges the other's delta.
     pub fn join(&self, other: &Self) -> Self {
-        let (ahead, behind) = if other.turn > self.turn { (other, self) } else { (self, other) };
-        let mut replica = ahead.replica.copy(self.replica.origin.0);
-        replica.merge(&behind.replica);
-        Self { replica, turn: ahead.turn }
+        Self { replica: self.replica.join(&other.replica), turn: self.turn.max(other.turn) }
     }
 }
 
@@ -257,10 +262,11 @@ impl Entry {
         for delta in &self.deltas {
             replica.object.agree(&delta.bytes).unwrap();
         }
-        if let Some(stable) = &self.fold {
+        replica.turn += 1;
+        if let Some(cut) = &self.cut {
             let before = replica.view(Point::Agreed);
-            replica.object.fold(stable);
-            assert_eq!(replica.view(Point::Agreed), before, "a fold changed what is agreed");
+            replica.object.collect(replica.turn, cut);
+            assert_eq!(replica.view(Point::Agreed), before, "a collection changed what is agreed");
         }
         if let Some(last_dots) = &self.retires {
             let before = replica.view(Point::Agreed);
@@ -269,7 +275,9 @@ impl Entry {
             assert!(replica.seen().iter().all(|dot| !last_dots.has(dot)), "a retired dot still shows");
         }
         written(|out| {
-            self.operation.iter().for_each(|operation| replica.object.step(operation, out).unwrap())
+            self.operation
+                .iter()
+                .for_each(|operation| replica.object.step(replica.turn, operation, out).unwrap())
         })
     }
 }

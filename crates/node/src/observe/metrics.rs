@@ -107,6 +107,7 @@ impl Snapshot {
             ("unsettled", status.unsettled),
             ("catching_up", status.catching_up),
             ("moving", status.moving),
+            ("given_up_on_a_replica", status.given_up),
         ];
         let help = "Shards on this node. One may be in several states.";
         self.labelled(
@@ -118,6 +119,10 @@ impl Snapshot {
         );
         let help = "Edits that peers in reach have and this node still lacks.";
         self.gauge("trellis_edits_behind", help, status.edits_behind as f64);
+        let help = "About how much is stored for replicas that have not caught up.";
+        self.gauge("trellis_remembered_bytes", help, status.remembered_bytes as f64);
+        let help = "The same for the fullest shard, as a share of its limit. At 1 an absent replica's repeats may count twice.";
+        self.gauge("trellis_remembered_share", help, status.remembered_share);
         self.gauge("trellis_cached_objects", "Objects in memory.", status.cached_objects as f64);
         self.gauge("trellis_cached_bytes", "Memory taken by objects.", status.cached_bytes as f64);
         for (name, help, count) in status::counters(reports).all() {

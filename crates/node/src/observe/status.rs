@@ -35,6 +35,11 @@ pub struct NodeStatus {
     pub moving: usize,
     /// Edits that peers in reach have and this node still lacks.
     pub edits_behind: u64,
+    /// About how much it stores for replicas that have not caught up, and the fullest shard's share of its limit.
+    pub remembered_bytes: u64,
+    pub remembered_share: f64,
+    /// The shards that have stopped remembering for an absent replica.
+    pub given_up: usize,
     pub requests_under_way: usize,
     pub cached_objects: usize,
     pub cached_bytes: usize,
@@ -90,6 +95,9 @@ impl NodeStatus {
             catching_up: seated(|shard| shard.catching_up),
             moving: held().count() - shards,
             edits_behind: held().map(|shard| shard.edits_behind).sum(),
+            remembered_bytes: held().map(|shard| shard.remembered_bytes).sum(),
+            remembered_share: held().map(|shard| shard.remembered_share).fold(0.0, f64::max),
+            given_up: seated(|shard| !shard.given_up.is_empty()),
             requests_under_way: sum(|report| report.queued + report.under_way),
             cached_objects: sum(|report| report.host.cached_objects),
             cached_bytes: sum(|report| report.host.cached_bytes),

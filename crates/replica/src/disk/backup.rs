@@ -174,7 +174,7 @@ impl Founding {
             Item::Object(key, head, encoded) => {
                 let object = O::decode(&key, encoded)?;
                 self.have.join(object.seen(Point::Merged));
-                let head = Head { tip: None, index: self.index, ..head };
+                let head = Head { tip: None, index: self.index, indexed_turn: head.turn, ..head };
                 let mut value = Vec::new();
                 encode_row_front(&head, object.seen(Point::Merged), None, &mut value);
                 value.extend_from_slice(encoded);
@@ -203,9 +203,10 @@ impl Founding {
                     present: 0,
                     raft,
                     holds: Vec::new(),
-                    unfolded: Vec::new(),
                     damage: Default::default(),
                     unsalvaged: Vec::new(),
+                    untidy: Vec::new(),
+                    passed_edits: 0,
                 };
                 let base = Base { shard: self.shard, generation: 1, horizon, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

@@ -50,10 +50,11 @@ pub struct State {
     pub present: u64,
     pub raft: RaftLog,
     pub holds: Vec<Offer>,
-    pub unfolded: Vec<Key>,
     pub damage: StoredDamage,
     /// The edits that wait to be salvaged.
     pub unsalvaged: Vec<Bytes>,
+    pub untidy: Vec<Key>,
+    pub passed_edits: u64,
 }
 
 impl Base {
@@ -168,7 +169,6 @@ impl Replica {
 
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
-        self.cache.expire_loose_ids(cx);
         if cx.now() >= self.replica.checkpoints.next || cx.disk_full {
             self.checkpoint(cx);
         }
@@ -251,9 +251,10 @@ impl<O: Object> Shard<O> {
             present: cx.expiry.present(),
             raft: replica.group.log().after(replica.group.applied()),
             holds: replica.holds.to_vec(),
-            unfolded: replica.unfolded.iter().cloned().collect(),
             damage: replica.damage.to_stored(),
             unsalvaged: replica.checkpoints.salvage.to_vec(),
+            untidy: replica.untidy.keys().cloned().collect(),
+            passed_edits: replica.stability.passed_edits(),
         };
         let base = Base {
             shard: id,

@@ -54,11 +54,12 @@ impl Replica {
         self.lives.restore(&state.lives);
         self.standing.disk = state.disk;
         cx.expiry.corroborate(state.present);
-        self.unfolded.extend(state.unfolded);
         for encoded in state.unsalvaged {
             self.salvage(cx, &wire::decode(&encoded)?);
         }
         self.damage.restore(state.damage)?;
+        state.untidy.iter().for_each(|key| self.untidy.insert(key));
+        self.stability.note_passed_edits(state.passed_edits);
         for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {
             self.holds.insert(offer, true, cx.now());
         }
@@ -79,14 +80,6 @@ impl<O: Object> Shard<O> {
     pub fn replay(&mut self, cx: &mut Context, generation: u64, record: Record) -> Result<(), Malformed> {
         let replica = &mut self.replica;
         if generation < replica.checkpoints.stored {
-            // The checkpoint has all of it, but for the edit ids.
-            match record {
-                Record::Change(change) => self.cache.note_loose_id(cx, &change.key, change.id),
-                Record::Fetched(fetched) => {
-                    fetched.ids.iter().for_each(|id| self.cache.note_loose_id(cx, &fetched.key, *id))
-                }
-                _ => {}
-            }
             return Ok(());
         }
         replica.tenancy.presence = Presence::Closed;

@@ -12,12 +12,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_lattice::{Dot, Key, Object};
+use trellis_lattice::{Dot, EditName, Key, Object};
 
 use super::record::Record;
 use crate::BatchId;
 use crate::host::context::Context;
-use crate::object::edit_ids::EditId;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::order::raft_log::LogEnd;
@@ -119,11 +118,13 @@ impl Replica {
 
 impl<O: Object> Visit<'_, O> {
     /// The edits that were acknowledged here, and that the object has yet to get back.
-    pub fn unsalvaged(&self) -> impl Iterator<Item = (EditId, Dot)> {
+    pub fn unsalvaged(&self) -> impl Iterator<Item = (Option<EditName>, Dot)> {
         let edits = self.replica.checkpoints.salvage.edits.get(&self.slot.key).into_iter().flatten();
         let edits = edits.chain(self.replica.own_unmerged_changes(self.cx, &self.slot.key));
         let changes = edits.map(|encoded| Change::from_bytes(encoded));
-        changes.map(|change| (change.id, change.dot)).filter(|(_, dot)| !self.has(*dot))
+        changes
+            .map(|change| (EditName::of_change(change.payload), change.dot))
+            .filter(|(_, dot)| !self.has(*dot))
     }
 
     pub fn awaits_salvage(&self) -> bool {

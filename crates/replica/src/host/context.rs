@@ -24,6 +24,8 @@ const PASSING_BYTES: usize = 32 << 10;
 pub struct Context {
     pub settings: Settings,
     pub clock: Clock,
+    /// Uptime without its leaps, for waits that must not end early.
+    pub steady_uptime: Duration,
     pub peers: Peers,
     pub disk_full: bool,
     pub destroyed: Vec<NodeId>,
@@ -34,7 +36,7 @@ pub struct Context {
     pub rng: StdRng,
     pub window: Window,
     pub cached_bytes: usize,
-    /// Sent changes, and the edit ids of evicted objects. They grow with the rate of edits, and only time frees them.
+    /// Sent changes. They grow with the rate of edits, and only time frees them.
     pub pinned_bytes: usize,
     /// Kept behind gaps, by all shards together. Between counts it only rises.
     pub early_changes: usize,
@@ -49,6 +51,7 @@ impl Context {
         let mut rng = StdRng::seed_from_u64(settings.seed ^ (settings.index as u64).rotate_right(8));
         Self {
             clock,
+            steady_uptime: Duration::ZERO,
             peers: Peers::default(),
             disk_full: false,
             destroyed: Vec::new(),

@@ -54,8 +54,7 @@ pub struct Host<O> {
     has_news: bool,
     next_to_shrink: usize,
     next_pinned_count: Duration,
-    /// The newest batch at moments in the past. The log keeps edits for as long as their ids count.
-    batch_times: VecDeque<(Duration, BatchId)>,
+    next_release: Duration,
     released: Option<BatchId>,
     /// The senders of paged messages that could not be read, until the caller next hands in frames.
     malformed: Vec<NodeId>,
@@ -76,7 +75,7 @@ impl<O: Object> Host<O> {
             next_tick: clock.uptime,
             has_news: true,
             next_to_shrink: 0,
-            batch_times: VecDeque::new(),
+            next_release: Duration::ZERO,
             released: None,
             malformed: Vec::new(),
             founded_by: None,
@@ -149,6 +148,8 @@ impl<O: Object> Host<O> {
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
+        let step = clock.uptime.saturating_sub(self.cx.clock.uptime);
+        self.cx.steady_uptime += step.min(self.cx.settings.limits.max_clock_step());
         self.cx.clock = clock;
         self.cx.expiry.advance(clock);
     }
@@ -528,8 +529,7 @@ impl<O: Object> Host<O> {
             self.next_pinned_count = self.cx.now() + IDLE_TICK;
             let shards = self.shards.iter().flatten();
             self.cx.early_changes = shards.clone().map(|it| it.replica.streams.early_changes()).sum();
-            self.cx.pinned_bytes =
-                shards.map(|it| it.cache.loose_id_bytes() + it.replica.sent.heap_bytes()).sum();
+            self.cx.pinned_bytes = shards.map(|it| it.replica.sent.heap_bytes()).sum();
         }
     }
 
@@ -545,19 +545,15 @@ impl<O: Object> Host<O> {
     }
 
     fn release_log(&mut self, out: &mut Output) {
-        let (now, life) = (self.cx.now(), self.cx.settings.limits.edit_id_life);
-        if self.batch_times.back().is_some_and(|(at, _)| now < *at + IDLE_TICK) {
+        if self.cx.now() < self.next_release {
             return;
         }
-        self.batch_times.push_back((now, self.cx.outbox.newest()));
-        let mut old_enough = None;
-        while self.batch_times.front().is_some_and(|(at, _)| *at + life <= now) {
-            old_enough = self.batch_times.pop_front().map(|(_, batch)| BatchId(batch.0 + 1));
-        }
-        let Some(old_enough) = old_enough else { return };
+        self.next_release = self.cx.now() + IDLE_TICK;
+        let newest = self.cx.outbox.newest();
+        let unwritten = BatchId(newest.0 + u64::from(self.cx.outbox.is_synced(newest)));
         let needs =
             self.shards.iter().flatten().filter_map(|shard| shard.replica.checkpoints.needs_log_from());
-        let first_needed = needs.fold(old_enough, BatchId::min);
+        let first_needed = needs.fold(unwritten, BatchId::min);
         if first_needed > self.released.unwrap_or_default() {
             self.released = Some(first_needed);
             out.release = self.released;

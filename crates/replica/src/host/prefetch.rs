@@ -53,7 +53,6 @@ pub fn prefetch_objects<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<
         .collect();
     for slot in slots {
         slot.object.prefetch();
-        slot.ids.prefetch();
         slot.busy.as_deref().map(prefetch);
     }
 }
@@ -69,7 +68,7 @@ impl<O> Shard<O> {
         prefetch(&replica.standing.verified);
         prefetch(&replica.streams);
         prefetch(&replica.sent);
-        prefetch(&replica.unfolded);
+        prefetch(&replica.untidy);
         prefetch(&replica.crowded);
         prefetch(&replica.checkpoints);
     }

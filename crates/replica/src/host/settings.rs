@@ -74,11 +74,13 @@ pub struct Limits {
     pub compared_objects: usize,
     /// A lane that carries less than this is not probed.
     pub bytes_between_probes: usize,
-    /// How long an edit's id is remembered.
+    /// How long an edit's id is remembered after every replica has the edit.
     pub edit_id_life: Duration,
     /// How long an edit from behind damage in the log waits for an ordered operation that it saw. Only the loss of
     /// several disks can lose one, but even that must not keep the log for ever.
     pub salvage_timeout: Duration,
+    /// How much a shard remembers for absent replicas, before it forgets without them.
+    pub remembered_bytes: u64,
 }
 
 impl Default for Limits {
@@ -109,13 +111,19 @@ impl Default for Limits {
             scrub_bytes_per_second: 4 << 20,
             compared_objects: 8192,
             bytes_between_probes: 4096,
-            edit_id_life: Duration::from_secs(65),
             salvage_timeout: Duration::from_secs(600),
+            edit_id_life: Duration::from_secs(62),
+            remembered_bytes: u64::MAX,
         }
     }
 }
 
 impl Limits {
+    /// More between two readings of the uptime may be a leap, and must not cut an id's life short.
+    pub fn max_clock_step(&self) -> Duration {
+        self.edit_id_life / 32
+    }
+
     /// No frame that a host sends is longer.
     pub fn longest_frame(&self) -> usize {
         self.frame_bytes.max(self.message_bytes)

@@ -89,8 +89,10 @@ counters! {
     gathers_cut_short,
     /// Entries proposed only to settle edits.
     settles,
-    /// Entries proposed to fold piles of edits.
-    folds,
+    /// Entries proposed only to forget and fold edits.
+    collecting_entries,
+    /// Entries taken that forgot or folded edits, whatever else they did.
+    collections,
     /// Origins of ended lives that were proposed for retirement, once for each object.
     retired_origins,
     /// Turns used up to end a hold that nobody came back for.
@@ -193,12 +195,20 @@ pub struct ShardStatus {
     pub objects_to_copy: usize,
     /// How long it has been catching up without a page or an object coming.
     pub catch_up_stalled_for: Duration,
-    /// Objects that wait to be folded or to retire origins, and the seats that hold that back.
-    pub unfolded: usize,
+    /// Objects that it could tidy now, as the leader.
+    pub tidying: usize,
+    /// Objects with much to forget or fold, once all have passed it.
+    pub untidy: usize,
+    /// The seats that hold that back, and about how much its objects remember for them.
     pub collection_waits_for: Seats,
     pub damage: DamageStatus,
     /// Its log was damaged, or its store is older than its log, and it has not yet made up for that.
     pub has_forgotten: bool,
+    pub remembered_bytes: u64,
+    /// That as a share of its limit.
+    pub remembered_share: f64,
+    /// Those of them for which it has stopped remembering.
+    pub given_up: Seats,
     /// Holds, parked tasks and objects on which something waits. Zero when all is quiet.
     pub pending: usize,
 }

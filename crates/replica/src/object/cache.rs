@@ -1,13 +1,11 @@
 //! The objects of one shard that are in memory: a bounded cache over the store.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use rand::Rng;
 use trellis_lattice::{Key, Object, Seen, prefetch};
 use trellis_mesh::NodeId;
 
-use super::edit_ids::{EditId, EditIds};
 use super::slot::Slot;
 use super::slots::Slots;
 use super::task::Task;
@@ -26,10 +24,6 @@ pub struct Cache<O> {
     round: VecDeque<Key>,
     parked: Map<Key, Vec<Task>>,
     to_load: Vec<Key>,
-    /// Edit ids outlive their object's stay in memory.
-    loose_ids: Map<Key, EditIds>,
-    loose_heap_bytes: usize,
-    next_sweep: Duration,
 }
 
 /// Objects that need attention, so that no one has to look through them all.
@@ -48,11 +42,6 @@ pub struct Evicted {
     pub index: u64,
 }
 
-/// Each shard sweeps out its expired ids at moments of its own, so that no turn grows long.
-fn sweep_every(cx: &Context) -> Duration {
-    cx.settings.limits.edit_id_life / 8
-}
-
 impl<O: Object> Cache<O> {
     pub fn new(cx: &mut Context) -> Self {
         let seed = cx.rng.random();
@@ -63,9 +52,6 @@ impl<O: Object> Cache<O> {
             round: VecDeque::new(),
             parked: cx.map(),
             to_load: Vec::new(),
-            loose_ids: cx.map(),
-            loose_heap_bytes: 0,
-            next_sweep: cx.now() + sweep_every(cx).mul_f64(seed as f64 / u64::MAX as f64),
         }
     }
 
@@ -113,9 +99,7 @@ impl<O: Object> Cache<O> {
     pub fn loaded(&mut self, cx: &mut Context, key: &Key, row: Option<&[u8]>) -> Vec<Task> {
         let Some(tasks) = self.parked.remove(key) else { return Vec::new() };
         cx.parked_tasks -= tasks.len();
-        let ids = self.loose_ids.remove(key).unwrap_or_default();
-        self.loose_heap_bytes -= ids.heap_bytes();
-        let mut slot = Slot::new(key.clone(), row, ids).expect("the store returns what was written to it");
+        let mut slot = Slot::new(key.clone(), row).expect("the store returns what was written to it");
         slot.recount(cx);
         self.slots.insert(Box::new(slot));
         self.round.push_back(key.clone());
@@ -153,28 +137,6 @@ impl<O: Object> Cache<O> {
         });
     }
 
-    /// Remembers an edit's id without bringing its object in.
-    pub fn note_loose_id(&mut self, cx: &Context, key: &Key, id: EditId) {
-        let ids = self.loose_ids.entry(key.clone()).or_default();
-        self.loose_heap_bytes -= ids.heap_bytes();
-        ids.note(cx, id);
-        self.loose_heap_bytes += ids.heap_bytes();
-    }
-
-    pub fn loose_id_bytes(&self) -> usize {
-        self.loose_ids.capacity() * size_of::<(Key, EditIds)>() + self.loose_heap_bytes
-    }
-
-    pub fn expire_loose_ids(&mut self, cx: &Context) {
-        if cx.now() < self.next_sweep {
-            return;
-        }
-        self.next_sweep = cx.now() + sweep_every(cx);
-        self.loose_ids.retain(|_, ids| ids.is_fresh(cx));
-        self.loose_ids.shrink_to(self.loose_ids.len() * 2);
-        self.loose_heap_bytes = self.loose_ids.values().map(EditIds::heap_bytes).sum();
-    }
-
     /// Looks at a few objects in turn, and drops those that the store has and nobody has used since the last
     /// look. Says whether many had to stay only because they are not yet written.
     pub fn evict(&mut self, cx: &mut Context, stored_generation: u64) -> bool {
@@ -192,16 +154,11 @@ impl<O: Object> Cache<O> {
                 self.round.push_back(key);
                 continue;
             }
-            let mut slot = self.slots.remove(&key).expect("just seen");
+            let slot = self.slots.remove(&key).expect("just seen");
             cx.counters.evictions += 1;
             cx.cached_bytes -= slot.counted_bytes as usize;
             self.evicted.seen.join(slot.seen());
             self.evicted.index = self.evicted.index.max(slot.head.index);
-            if slot.ids.is_fresh(cx) {
-                slot.ids.shrink_to_fit();
-                self.loose_heap_bytes += slot.ids.heap_bytes();
-                self.loose_ids.insert(key, slot.ids);
-            }
         }
         unwritten * 2 > looks
     }

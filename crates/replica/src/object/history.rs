@@ -24,6 +24,11 @@ pub const EXPIRY_SLACK_MILLIS: u64 = 60_000;
 /// So many of the outcomes in memory are searched one by one.
 const UNINDEXED: usize = 32;
 
+/// Tells a retry from a reused id.
+pub fn fingerprint(operation: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(operation) as u32
+}
+
 /// An id's time and its next sixteen bits.
 pub fn rank(id: RequestId) -> u64 {
     (u128::from_be_bytes(id.0) >> 64) as u64

@@ -6,7 +6,6 @@
 //! each works out afresh what it needs, so no event has to remember whom to wake.
 
 pub mod cache;
-pub mod edit_ids;
 pub mod history;
 pub mod retired;
 pub mod slot;

@@ -7,7 +7,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
-use super::edit_ids::EditIds;
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
 use super::retired::Unspoken;
 use crate::host::context::Context;
@@ -34,6 +33,8 @@ pub struct Head {
     pub newest_id: u64,
     /// The Raft index of its last entry, as far as is known. Catching up goes by it.
     pub index: u64,
+    /// A turn whose entry is at that index or before it. Turns taken in one round trip run ahead of the log.
+    pub indexed_turn: u64,
     /// No step is taken under an id from before this Unix millisecond.
     pub expired_before: u64,
     /// It was copied from a peer that may have dropped the outcomes of ids before this. Replicas may differ in it.
@@ -63,8 +64,9 @@ pub struct Slot<O> {
     pub object: O,
     /// Covers the dots that it has retired and the shard's `have` lacks. Few objects have any.
     pub unspoken: Option<Box<Unspoken>>,
-    pub ids: EditIds,
     pub history: History,
+    /// An earlier `indexed_turn` and `index`. Replicas never catch up with those of an object that is always busy.
+    trailing: (u64, u64),
     pub busy: Option<Box<Busy>>,
     /// It shows an edit of this node's that is only safe once this batch is.
     pub written_in: BatchId,
@@ -151,7 +153,7 @@ fn split_row(row: &[u8]) -> Result<RowParts<'_>, Malformed> {
 }
 
 impl<O: Object> Slot<O> {
-    pub fn new(key: Key, row: Option<&[u8]>, ids: EditIds) -> Result<Self, Malformed> {
+    pub fn new(key: Key, row: Option<&[u8]>) -> Result<Self, Malformed> {
         let (head, unspoken, object) = match row {
             Some(row) => {
                 let ((head, _), unspoken, object) = split_row(row)?;
@@ -166,7 +168,7 @@ impl<O: Object> Slot<O> {
             heard_after: head.turn,
             head,
             object,
-            ids,
+            trailing: (0, 0),
             busy: None,
             written_in: BatchId::default(),
             verified: None,
@@ -193,6 +195,16 @@ impl<O: Object> Slot<O> {
         Frontier { turn: self.head.turn, seen: self.object.seen(point).clone() }
     }
 
+    /// A turn that a replica has taken if it has applied the log up to `index`.
+    pub fn turn_passed_at(&mut self, index: u64) -> u64 {
+        let latest = (self.head.indexed_turn, self.head.index);
+        match () {
+            _ if latest.1 <= index => latest.0,
+            _ if self.trailing.1 <= index => std::mem::replace(&mut self.trailing, latest).0,
+            _ => 0,
+        }
+    }
+
     pub fn busy(&mut self) -> &mut Busy {
         self.busy.get_or_insert_default()
     }
@@ -200,7 +212,7 @@ impl<O: Object> Slot<O> {
     /// Brings the host's count of cached bytes up to date.
     pub fn recount(&mut self, cx: &mut Context) {
         const MAP_ENTRY: usize = 56;
-        let heap = self.object.heap_bytes() + self.ids.heap_bytes() + self.history.heap_bytes();
+        let heap = self.object.heap_bytes() + self.history.heap_bytes();
         let unspoken = self
             .unspoken
             .as_ref()

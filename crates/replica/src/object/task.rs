@@ -48,7 +48,9 @@ pub enum Task {
     Apply(u64, Box<Entry>),
     /// In this term, propose again what may have been decided in an earlier one.
     Recover(u64, Vec<Offer>),
-    Fold,
+    /// Proposes an entry that collects the object, if that would drop anything.
+    Collect,
+    Retire,
     /// The store was searched for an id, up to a position.
     Found(RequestId, u64, Option<Box<Outcome>>),
     /// The search met a hole.

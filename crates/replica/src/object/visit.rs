@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Object, Point, Seen};
+use trellis_lattice::{EditName, Object, Point, Seen};
 
 use super::cache::Lists;
 use super::slot::Slot;
 use super::task::{Caller, Task};
 use crate::host::context::Context;
 use crate::replica::Replica;
+use crate::spread::edit::Edit;
 use crate::spread::read::Wants;
 use crate::{Action, Answer, Refusal, SyncLevel, View};
 
@@ -51,7 +52,8 @@ impl<O: Object> Visit<'_, O> {
             Task::Stale(seat, turn) => self.on_stale(seat, turn),
             Task::Apply(index, entry) => self.on_committed(index, entry),
             Task::Recover(term, offers) => self.recover(term, offers),
-            Task::Fold => self.start_fold(),
+            Task::Collect => self.start_collecting(),
+            Task::Retire => self.start_retiring(),
             Task::Found(id, through, outcome) => self.slot.busy().lookups.found(id, through, outcome),
             Task::Unfindable(id) => self.note_unfindable(id),
 
@@ -69,11 +71,15 @@ impl<O: Object> Visit<'_, O> {
         if self.replica.tenancy.seat.is_none() {
             return self.refuse(&caller, Refusal::NotHere);
         }
+        let is_bounded =
+            matches!(action, Action::Edit { only_seen: true, .. }) || self.replica.is_refilling();
+        let token = is_bounded.then(|| caller.session.seen.clone());
         self.shorten(&mut caller.session);
         match action {
-            Action::Edit { id, number, edit, .. } => {
-                let numbered = number.map_or(0, |it| u128::from(it.writer) << 64 | u128::from(it.number));
-                self.edit(&caller, id.unwrap_or(crate::RequestId(numbered.to_be_bytes())), &edit)
+            Action::Edit { id, number, only_seen, edit } => {
+                let name = EditName::new(id.as_ref().map(|id| &id.0[..]), number);
+                let lacks_object = self.replica.is_refilling() && self.slot.verified.is_none();
+                self.edit(&caller, &Edit { bytes: edit, name, only_seen, token, lacks_object })
             }
             Action::Read => self.read(caller, Wants::View),
             Action::Outcome { id } => self.read(caller, Wants::Outcome(id, None)),

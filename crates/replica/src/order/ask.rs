@@ -15,7 +15,7 @@ use super::lookup::{Barrier, Judgement};
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
-use crate::object::edit_ids::fingerprint;
+use crate::object::history::fingerprint;
 use crate::object::history::{Kept, Recorded};
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -182,6 +182,9 @@ impl<O: Object> Visit<'_, O> {
         if let Err(refusal) = self.check_room() {
             return refuse(refusal);
         }
+        if ask.offers == 0 && ask.step.as_ref().is_some_and(|step| !self.slot.object.has_room_for(step)) {
+            return refuse(Refusal::TooLarge);
+        }
         let waited = self.cx.since(ask.caller.arrived);
         let wait_until = |patience| if waited < patience { Some(Next::Wait) } else { refuse(too_late) };
         if !self.replica.has_majority(self.cx) {
@@ -323,12 +326,12 @@ impl<O: Object> Visit<'_, O> {
         let (parent, inherited) =
             chain.last().map_or((None, Seats::NONE), |last| (Some(last.attempt()), last.witnesses));
         drop(chain);
-        let (delta, ids) = self.unagreed();
+        let (delta, cut) = self.unagreed();
         if delta.len() > self.cx.settings.limits.bid_bytes {
             return lose(&mut self.cx.counters.slow_large);
         }
         self.cx.counters.ordered_chained += u64::from(parent.is_some());
-        Some((Bid { turn, parent, depth, delta, ids }, inherited))
+        Some((Bid { turn, parent, depth, delta, cut }, inherited))
     }
 
     pub fn tally_at_asker(&mut self, witness: Seat, report: &Report) {

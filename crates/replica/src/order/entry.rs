@@ -9,12 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_lattice::{Key, Object, Point, Seen};
+use trellis_lattice::{Cut, Key, Object, Point, Seen};
 
 use super::offer::{Attempt, Verdict};
 use crate::message::Message;
-use crate::object::edit_ids::{EditId, fingerprint};
-use crate::object::history::{Kept, rank};
+use crate::object::history::{Kept, fingerprint, rank};
 use crate::object::visit::Visit;
 use crate::{Outcome, RequestId, Seat, Seats};
 
@@ -36,10 +35,10 @@ pub struct Entry {
     pub tip: Option<Attempt>,
     /// `merged − agreed` of whoever made it.
     pub delta: Bytes,
-    /// Of the latest edits in the delta, which may reach a replica this way before their stream does.
-    pub ids: Vec<EditId>,
-    /// Dots to fold up to. If the next retirement's dot is among them, they are retired too.
-    pub fold: Option<Seen>,
+    /// Up to where the object is collected. It holds only together with that delta.
+    pub cut: Option<Box<Cut>>,
+    /// Dots to retire, if the next retirement's dot is among them.
+    pub retires: Option<Seen>,
     pub operations: SmallVec<[Operation; 1]>,
 }
 
@@ -89,14 +88,9 @@ impl Entry {
 }
 
 impl<O: Object> Visit<'_, O> {
-    /// The delta and the ids for an entry made here.
-    pub fn unagreed(&mut self) -> (Bytes, Vec<EditId>) {
-        const IDS: usize = 8;
-        const SECONDS: u32 = 5;
-        let object = &self.slot.object;
-        let has_edits = object.seen(Point::Agreed) != object.seen(Point::Merged);
-        let ids = if has_edits { self.slot.ids.newest(self.cx, IDS, SECONDS) } else { Vec::new() };
-        (self.cx.bytes(|out| object.unagreed(out)), ids)
+    /// The delta and the cut for an entry made here.
+    pub fn unagreed(&mut self) -> (Bytes, Option<Box<Cut>>) {
+        (self.cx.bytes(|out| self.slot.object.unagreed(out)), self.cut().map(Box::new))
     }
 
     pub fn on_committed(&mut self, index: u64, entry: Box<Entry>) {
@@ -132,6 +126,7 @@ impl<O: Object> Visit<'_, O> {
         self.take_entry(entry);
         self.slot.changed |= index > self.slot.head.index;
         self.slot.head.index = self.slot.head.index.max(index);
+        self.slot.head.indexed_turn = self.slot.head.indexed_turn.max(entry.turn);
         self.replica.group.unapplied.remove(&index);
     }
 
@@ -145,19 +140,21 @@ impl<O: Object> Visit<'_, O> {
             entry.key
         );
         // Bytes that are malformed are so at every replica, and change nothing at any.
-        let _ = self.slot.object.agree(&entry.delta);
-        self.slot.ids.note_all(self.cx, &entry.ids);
+        let is_agreed = self.slot.object.agree(&entry.delta).is_ok();
         (self.slot.head.turn, self.slot.head.tip, self.slot.changed) = (entry.turn, entry.tip, true);
         if self.cx.settings.regions == 1 {
             // With peers, an entry is on their disks before it is taken. Alone, it is not yet on any.
             self.slot.written_in = self.cx.outbox.newest();
         }
-        if let Some(stable) = &entry.fold {
-            self.slot.object.fold(stable);
-            if stable.retirements() > self.slot.seen().retirements() {
-                self.slot.object.retire(stable);
-                self.slot.remember(self.replica, stable, &[]);
-            }
+        if let Some(cut) = entry.cut.as_ref().filter(|_| is_agreed) {
+            self.cx.counters.collections += 1;
+            self.slot.object.collect(entry.turn, cut);
+        }
+        if let Some(dots) =
+            entry.retires.as_ref().filter(|dots| dots.retirements() > self.slot.seen().retirements())
+        {
+            self.slot.object.retire(dots);
+            self.slot.remember(self.replica, dots, &[]);
         }
         for operation in &entry.operations {
             if self.replica.tenancy.seat.is_none_or(|me| operation.unheard.has(me)) {
@@ -172,12 +169,12 @@ impl<O: Object> Visit<'_, O> {
             }
             self.on_taken(operation, outcome);
         }
-        self.note_tidied(entry.fold.as_ref());
+        self.note_untidiness();
     }
 
     fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
         let slot = &mut *self.slot;
-        let bytes = self.cx.bytes(|out| slot.object.step(step, out).unwrap_or(()));
+        let bytes = self.cx.bytes(|out| slot.object.step(slot.head.turn, step, out).unwrap_or(()));
         slot.head.position += 1;
         slot.head.stamp = operation.time.max(slot.head.stamp.saturating_add(1));
         slot.head.newest_id = slot.head.newest_id.max(rank(operation.id));

@@ -13,7 +13,7 @@ use trellis_mesh::Health;
 use super::entry::{Entry, Operation};
 use super::group::Urgency;
 use super::offer::{Attempt, Offer, Report};
-use super::tidy::Folding;
+use super::tidy::Retiring;
 use crate::message::Message;
 use crate::object::history::{EXPIRY_SLACK_MILLIS, Recorded};
 use crate::object::visit::Visit;
@@ -41,7 +41,7 @@ pub struct Desk {
     tallies: BTreeMap<Attempt, Tally>,
     /// An entry is wanted even without an operation.
     pub wants_entry: bool,
-    pub folding: Option<Folding>,
+    pub before_retiring: Option<Retiring>,
     /// The turn of the last retirement proposed. A delta made before that is taken cannot be agreed after it.
     retiring: u64,
 }
@@ -68,7 +68,7 @@ struct Patience {
 impl Desk {
     pub fn next_look(&self, can_propose: bool) -> Duration {
         let offers = self.tallies.values().filter(|tally| tally.offer.is_some()).count();
-        if !can_propose || offers > self.held.len() || self.wants_entry || self.folding.is_some() {
+        if !can_propose || offers > self.held.len() || self.wants_entry || self.before_retiring.is_some() {
             return Duration::ZERO;
         }
         self.tallies.values().map(|tally| tally.since + LEAST_PATIENCE).min().unwrap_or(Duration::MAX)
@@ -171,20 +171,26 @@ impl<O: Object> Visit<'_, O> {
             let is_clear = desk.held.is_empty() && desk.retiring <= turn;
             let free = can_propose && is_clear && self.replica.has_majority(self.cx);
             let operations = self.gathered(&mut desk, patience, free);
-            let fold = self.advance_fold(&mut desk.folding, free);
-            if free && (!operations.is_empty() || fold.is_some() || desk.wants_entry && desk.tail.0 <= turn) {
-                self.cx.counters.settles += u64::from(operations.is_empty() && fold.is_none());
-                let (delta, ids) = self.unagreed();
+            let retires = self.advance_retiring(&mut desk.before_retiring, free);
+            if free
+                && (!operations.is_empty() || retires.is_some() || desk.wants_entry && desk.tail.0 <= turn)
+            {
+                let (delta, cut) = self.unagreed();
+                let is_for_itself = operations.is_empty() && retires.is_none();
+                self.cx.counters.settles += u64::from(is_for_itself && cut.is_none());
+                self.cx.counters.collecting_entries += u64::from(is_for_itself && cut.is_some());
                 let (key, turn) = (self.slot.key.clone(), desk.tail.0.max(turn) + 1);
                 self.propose(
                     &mut desk,
-                    Entry { key, turn, tip: None, delta, ids, fold, operations },
+                    Entry { key, turn, tip: None, delta, cut, retires, operations },
                     Urgency::Awaited,
                 );
             }
         }
-        let idle =
-            desk.tallies.is_empty() && desk.tail.0 <= turn && !desk.wants_entry && desk.folding.is_none();
+        let idle = desk.tallies.is_empty()
+            && desk.tail.0 <= turn
+            && !desk.wants_entry
+            && desk.before_retiring.is_none();
         self.slot.busy().desk = (!idle).then_some(desk);
     }
 
@@ -282,7 +288,7 @@ impl<O: Object> Visit<'_, O> {
         let last = desk.tail.0.max(self.slot.head.turn);
         assert!(entry.turn.saturating_sub(last) <= 1, "invariant: a leader gives out turns without a gap");
         desk.in_flight.extend(entry.operations.iter().map(|operation| (entry.turn, operation.id)));
-        if entry.fold.as_ref().is_some_and(|fold| fold.retirements() > self.slot.seen().retirements()) {
+        if entry.retires.as_ref().is_some_and(|dots| dots.retirements() > self.slot.seen().retirements()) {
             desk.retiring = entry.turn;
         }
         desk.tail = desk.tail.max((entry.turn, entry.tip));

@@ -25,5 +25,6 @@ pub mod raft_log;
 pub mod recall;
 #[cfg(test)]
 pub mod samples;
+pub mod stability;
 pub mod tidy;
 pub mod witness;

@@ -3,11 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
-use trellis_lattice::{Key, Seen};
+use trellis_lattice::{Cut, Key, Seen};
 
 use super::entry::{Entry, Operation};
 use crate::life::lives::Digest;
-use crate::object::edit_ids::EditId;
 use crate::{Frontier, Outcome, RequestId, Seat, Seats, View};
 
 /// One offer of a request. Drawn at random, and sent to each witness once.
@@ -46,7 +45,7 @@ pub struct Bid {
     /// How many undecided offers it builds on in all.
     pub depth: u8,
     pub delta: Bytes,
-    pub ids: Vec<EditId>,
+    pub cut: Option<Box<Cut>>,
 }
 
 impl Offer {
@@ -95,8 +94,8 @@ impl Offer {
             turn: bid.turn,
             tip: Some(self.attempt()),
             delta: bid.delta,
-            ids: bid.ids,
-            fold: None,
+            cut: bid.cut,
+            retires: None,
             operations: smallvec![self.operation(seats, heard)],
         }
     }

@@ -1,28 +1,77 @@
-//! Entries without an operation, which keep claims and objects small.
+//! Keeping claims and objects small.
 //!
-//! *Settling* agrees on edits as they are, so that no claim has many to carry. *Folding* sums up a pile
-//! of edits to one item. That is safe only for edits that every replica has, once nothing concurrent with
-//! them can still turn up. The leader learns both from one fetch of the object from all the others.
+//! *Settling* agrees on edits as they are, so that no claim has many to carry. It needs only a majority.
 //!
-//! *Retiring* takes the origins of ended lives out of an object's version vector. It too waits until every
-//! replica has their edits, so that tokens can do without them. It is safe even if such a life goes on.
+//! *Collecting* forgets spent edits and folds piles of them, behind a point that [every replica has
+//! passed](super::stability). It rides on whatever entry is made anyway. Only an object with much garbage gets
+//! entries of its own.
+//!
+//! *Retiring* takes the origins of ended lives out of an object's version vector. It waits until every replica has
+//! their edits, so that tokens can do without them. The leader learns that from one fetch of the object from all the
+//! others. It is safe even if such a life goes on.
 
+use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::time::Duration;
 
-use trellis_lattice::{Dot, Object, Origin, Point, Seen};
+use trellis_lattice::{Cut, Dot, Garbage, Key, Object, Origin, Point, Seen};
 use trellis_mesh::Health;
 
+use super::stability::{Mark, Survey};
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::replica::Replica;
+use crate::replica::{Replica, node_of};
 use crate::{Seat, Seats, remove_rare};
 
-const MOST_UNFOLDED: usize = 1024;
-const FOLDS_A_ROUND: usize = 16;
+/// Objects beyond this many wait for their next edit or ordered operation.
+const MAX_LISTED: usize = 1024;
+const RETIREMENTS_A_TICK: usize = 16;
+const COLLECTIONS_A_TICK: usize = 64;
+/// Sweeps begin at most this many times in the life of an edit's id.
+const SWEEPS_PER_LIFE: u32 = 8;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+/// The newest edits of an item that are never folded, so that a recent token can tell them apart.
+const UNFOLDED_EDITS: u32 = 32;
+const MILLIS_A_DAY: u64 = 24 * 60 * 60 * 1000;
 
-pub struct Folding {
+/// The objects with much garbage. The leader looks at each of them after the cut has moved.
+#[derive(Default)]
+pub struct Untidy {
+    keys: BTreeSet<Key>,
+    /// How far the sweep under way has come.
+    sweep: Option<Bound<Key>>,
+    wants_sweep: bool,
+    next_sweep: Duration,
+}
+
+impl Untidy {
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &Key> {
+        self.keys.iter()
+    }
+
+    pub fn insert(&mut self, key: &Key) {
+        if self.keys.len() < MAX_LISTED && !self.keys.contains(key) {
+            self.keys.insert(key.clone());
+            self.wants_sweep = true;
+        }
+    }
+
+    /// The next objects to look at.
+    fn sweep(&mut self, now: Duration, every: Duration) -> Vec<Key> {
+        if self.sweep.is_none() && now >= self.next_sweep && std::mem::take(&mut self.wants_sweep) {
+            (self.sweep, self.next_sweep) = (Some(Bound::Unbounded), now + every);
+        }
+        let Some(from) = self.sweep.take() else { return Vec::new() };
+        let keys: Vec<_> =
+            self.keys.range((from, Bound::Unbounded)).take(COLLECTIONS_A_TICK).cloned().collect();
+        self.sweep = keys.get(COLLECTIONS_A_TICK - 1).cloned().map(Bound::Excluded);
+        keys
+    }
+}
+
+/// The leader's fetch of an object from all the others, before a retirement.
+pub struct Retiring {
     since: Duration,
     /// What all that have answered had seen.
     stable: Seen,
@@ -30,20 +79,73 @@ pub struct Folding {
 }
 
 impl Replica {
-    /// How many objects wait to be tidied. A follower keeps its crowded ones only in case it comes to lead.
-    pub fn untidy(&self) -> usize {
-        self.unfolded.len() + self.group.leading_term().map_or(0, |_| self.crowded.len())
+    /// How many objects could be tidied now. A follower keeps its lists only in case it comes to lead.
+    pub fn tidying(&self) -> usize {
+        self.group.leading_term().map_or(0, |_| self.crowded.len() + usize::from(self.untidy.sweep.is_some()))
     }
 
-    pub fn tick_folds(&mut self, cx: &Context) {
+    pub fn tick_tidying(&mut self, cx: &Context) {
+        // A follower's wish for a sweep stays until it leads.
+        self.untidy.wants_sweep |= self.advance_stability(cx) || !self.takes_bids();
+        if !self.takes_bids() {
+            self.untidy.sweep = None;
+            return;
+        }
+        let due = self.untidy.sweep(cx.now(), cx.settings.limits.edit_id_life / SWEEPS_PER_LIFE);
+        if self.stability.cut(self.lives.digest()).is_some() {
+            self.tasks.extend(due.into_iter().map(|key| (key, Task::Collect)));
+        }
+
         // A witness that is behind a retirement would report the retired dots as news, and slow down every claim.
         let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some();
         let seats = self.tenancy.seats();
         let all_follow = self.voters(cx, Health::Well) == seats && !seats.iter().any(is_behind);
-        if self.takes_bids() && all_follow && !self.is_moving() {
-            let due = self.unfolded.iter().take(FOLDS_A_ROUND).chain(self.crowded.iter().take(FOLDS_A_ROUND));
-            self.tasks.extend(due.map(|key| (key.clone(), Task::Fold)));
+        if all_follow && !self.is_moving() {
+            self.tasks
+                .extend(self.crowded.iter().take(RETIREMENTS_A_TICK).map(|key| (key.clone(), Task::Retire)));
         }
+    }
+
+    /// Whether its progress names every edit that it holds or has acknowledged.
+    pub fn is_accounted_for(&self) -> bool {
+        self.strays.len() == 0 && !self.checkpoints.is_salvaging() && self.checkpoints.replaying == 0
+    }
+
+    pub fn own_mark(&self) -> Mark {
+        Mark { seen: self.streams.have(), index: self.copied() }
+    }
+
+    /// The seat's latest report, if it is in reach, and the report is of its present life and its whole disk.
+    fn report_of(&self, cx: &Context, seat: Seat) -> Option<Mark> {
+        let node = self.tenancy.node(seat);
+        let theirs = &self.sources.get(node).filter(|_| cx.reaches(node))?.progress;
+        let is_whole = !theirs.refilling && !theirs.damaged;
+        let counts = theirs.seated && theirs.rejoined && is_whole && theirs.lives == self.lives.digest();
+        // One with edits that it does not name is there, but has passed nothing.
+        let mark = || Mark { seen: theirs.have.clone(), index: theirs.copied };
+        counts.then(|| if theirs.accounted_for { mark() } else { Mark::default() })
+    }
+
+    /// The seats for which edits are being remembered.
+    pub fn absent_seats(&self, cx: &Context) -> Seats {
+        let silent = self.tenancy.others().iter().filter(|seat| self.report_of(cx, *seat).is_none());
+        silent.collect::<Seats>().or(self.undrained())
+    }
+
+    fn advance_stability(&mut self, cx: &Context) -> bool {
+        let reports: Vec<_> =
+            self.tenancy.others().iter().filter_map(|seat| self.report_of(cx, seat)).collect();
+        let is_whole = !self.is_refilling() && !self.damage.withholds_progress(self.id);
+        let can_judge = self.has_majority(cx) && is_whole && !self.checkpoints.is_salvaging();
+        let survey = Survey {
+            now: cx.steady_uptime,
+            lives: self.lives.digest(),
+            own: self.own_mark(),
+            reports: &reports,
+            absent: if can_judge { self.absent_seats(cx) } else { self.tenancy.seats() },
+        };
+        let max_bytes = if can_judge { cx.settings.limits.remembered_bytes } else { u64::MAX };
+        self.stability.advance(survey, max_bytes)
     }
 }
 
@@ -55,8 +157,55 @@ impl<O: Object> Visit<'_, O> {
         {
             desk.wants_entry = true;
         }
-        self.note_piles();
-        self.note_crowd();
+        self.note_untidiness();
+    }
+
+    /// Called whenever the object has changed.
+    pub fn note_untidiness(&mut self) {
+        match self.slot.object.garbage() {
+            Garbage::Much => self.replica.untidy.insert(&self.slot.key),
+            Garbage::Little => {}
+            Garbage::None => remove_rare(&mut self.replica.untidy.keys, &self.slot.key),
+        }
+        if self.crowd_among(self.slot.seen()).is_none() {
+            remove_rare(&mut self.replica.crowded, &self.slot.key);
+        } else if self.replica.crowded.len() < MAX_LISTED {
+            self.replica.crowded.insert(self.slot.key.clone());
+        }
+    }
+
+    /// What an entry made here, with this replica's delta, may collect.
+    pub fn cut(&mut self) -> Option<Cut> {
+        if self.slot.object.garbage() == Garbage::None || self.replica.damage.is_provisional(&self.slot.key) {
+            return None;
+        }
+        let (aged, passed_index) = self.replica.stability.cut(self.replica.lives.digest())?;
+        let (slot, mut seen) = (&mut *self.slot, aged.seen.clone());
+        if slot.head.index <= aged.index && slot.head.indexed_turn == slot.head.turn {
+            // Edits whose origin died before its stream had brought them are in no replica's progress.
+            seen.join(slot.object.seen(Point::Agreed));
+        }
+        let (earliest, wall) = (self.cx.expiry.horizon(), self.cx.clock.wall_micros / 1000);
+        let day = |millis: u64| u32::try_from(millis / MILLIS_A_DAY).unwrap_or(u32::MAX);
+        let stable = Cut {
+            seen,
+            turn: slot.turn_passed_at(passed_index),
+            ended: Seen::default(),
+            unfolded: self.replica.stability.allows_folding().then_some(UNFOLDED_EDITS),
+            days: (day(earliest), day(earliest.max(wall))),
+        };
+        // A dot that the shard has long had, and the object does not name, was retired.
+        let is_ended = |dot: Dot| aged.seen.has(dot) || self.cx.destroyed.contains(&node_of(dot.origin));
+        slot.object.cut(&stable, is_ended)
+    }
+
+    pub fn start_collecting(&mut self) {
+        self.note_untidiness();
+        if self.cut().is_some()
+            && let Some(desk) = self.desk()
+        {
+            desk.wants_entry = true;
+        }
     }
 
     /// The dots of lives that have ended, if they are enough to be worth an entry.
@@ -64,69 +213,42 @@ impl<O: Object> Visit<'_, O> {
         let most = self.cx.settings.limits.dead_origins;
         let is_dead =
             |dot: &Dot| dot.is_edit() && self.replica.lives.all().iter().all(|it| it.origin != dot.origin);
-        (seen.iter().len() > most && seen.iter().filter(is_dead).count() > most)
+        let is_crowded = seen.iter().len() > most && seen.iter().filter(is_dead).count() > most;
+        (is_crowded || self.slot.has_retired() && self.slot.object.idle_origins() > most)
             .then(|| seen.iter().filter(is_dead).collect())
     }
 
-    pub fn note_crowd(&mut self) {
-        if self.crowd_among(self.slot.seen()).is_none() {
-            remove_rare(&mut self.replica.crowded, &self.slot.key);
-        } else if self.replica.crowded.len() < MOST_UNFOLDED {
-            self.replica.crowded.insert(self.slot.key.clone());
-        }
-    }
-
-    /// A pile may also vanish without a fold here: it is removed or bought, or a peer's object is adopted.
-    pub fn note_piles(&mut self) {
-        let unfolded = &mut self.replica.unfolded;
-        if !self.slot.object.wants_folding() {
-            remove_rare(unfolded, &self.slot.key);
-        } else if unfolded.len() < MOST_UNFOLDED && !unfolded.contains(&self.slot.key) {
-            unfolded.insert(self.slot.key.clone());
-        }
-    }
-
-    /// Called after each entry, with what it folded.
-    pub fn note_tidied(&mut self, folded: Option<&Seen>) {
-        self.note_crowd();
-        if folded.is_some_and(|stable| stable.covers(self.slot.seen())) {
-            self.replica.unfolded.remove(&self.slot.key);
-        } else {
-            self.note_piles();
-        }
-    }
-
-    pub fn start_fold(&mut self) {
-        self.note_crowd();
-        let folding =
-            Folding { since: self.cx.now(), stable: self.slot.seen().clone(), answered: Seats::NONE };
+    pub fn start_retiring(&mut self) {
+        self.note_untidiness();
+        let retiring =
+            Retiring { since: self.cx.now(), stable: self.slot.seen().clone(), answered: Seats::NONE };
         if let Some(desk) = self.desk() {
-            desk.folding.get_or_insert(folding);
+            desk.before_retiring.get_or_insert(retiring);
         }
     }
 
-    pub fn note_for_fold(&mut self, seat: Seat, asked: Duration, seen: &Seen) {
-        let folding = self.slot.busy().desk.as_mut().and_then(|desk| desk.folding.as_mut());
-        if let Some(folding) = folding.filter(|folding| asked >= folding.since) {
-            folding.stable = folding.stable.meet(seen);
-            folding.answered = folding.answered.with(seat);
+    pub fn note_for_retiring(&mut self, seat: Seat, asked: Duration, seen: &Seen) {
+        let retiring = self.slot.busy().desk.as_mut().and_then(|desk| desk.before_retiring.as_mut());
+        if let Some(retiring) = retiring.filter(|retiring| asked >= retiring.since) {
+            retiring.stable = retiring.stable.meet(seen);
+            retiring.answered = retiring.answered.with(seat);
         }
     }
 
-    /// What can be folded or retired, once all have answered and a turn is `free`.
-    pub fn advance_fold(&mut self, folding: &mut Option<Folding>, free: bool) -> Option<Seen> {
-        folding.take_if(|folding| self.cx.since(folding.since) > GIVE_UP_AFTER);
+    /// What can be retired, with the dot of that retirement, once all have answered and a turn is `free`.
+    pub fn advance_retiring(&mut self, retiring: &mut Option<Retiring>, free: bool) -> Option<Seen> {
+        retiring.take_if(|retiring| self.cx.since(retiring.since) > GIVE_UP_AFTER);
         let others = self.replica.tenancy.others();
-        self.hear_from(others, folding.as_ref()?.since);
-        let stable = folding.take_if(|folding| free && folding.answered.covers(others))?.stable;
+        self.hear_from(others, retiring.as_ref()?.since);
+        let stable = retiring.take_if(|retiring| free && retiring.answered.covers(others))?.stable;
         let mut settled = self.slot.seen().clone();
         settled.retain(|dot| stable.has(dot) && self.slot.object.seen(Point::Agreed).has(dot));
-        let Some(mut retiring) = self.crowd_among(&settled) else {
-            self.cx.counters.folds += 1;
-            return Some(stable);
+        let Some(mut dots) = self.crowd_among(&settled) else {
+            // They must be agreed first.
+            return Some(Seen::default());
         };
-        self.cx.counters.retired_origins += retiring.iter().len() as u64;
-        retiring.add(Dot { origin: Origin::RETIRED, number: self.slot.seen().retirements() + 1 });
-        Some(retiring)
+        self.cx.counters.retired_origins += dots.iter().len() as u64;
+        dots.add(Dot { origin: Origin::RETIRED, number: self.slot.seen().retirements() + 1 });
+        Some(dots)
     }
 }

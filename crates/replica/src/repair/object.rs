@@ -158,7 +158,7 @@ impl<O: Object> Visit<'_, O> {
                 self.release_waiting();
             }
             // Each comes again if it is still wanted.
-            Task::Stale(..) | Task::Fold | Task::Survey(..) => {}
+            Task::Stale(..) | Task::Collect | Task::Retire | Task::Survey(..) => {}
             // These only merge, or say how little the object has.
             Task::Change(_)
             | Task::Touch

@@ -395,7 +395,7 @@ impl<O: Object> Visit<'_, O> {
         else {
             return;
         };
-        if self.finish_pulling(false) {
+        if self.finish_pulling() {
             return;
         }
         let pull = self.replica.catch_up.active.as_mut().expect("just seen");
@@ -428,17 +428,14 @@ impl<O: Object> Visit<'_, O> {
             let own = self.cx.since(sent).saturating_sub(self.cx.peers.link(from).round_trip);
             self.cx.window.answered(own, others);
         }
-        self.cx.counters.objects_pulled += u64::from(self.finish_pulling(bulk));
+        self.cx.counters.objects_pulled += u64::from(self.finish_pulling());
     }
 
     /// Ticks the object off, if it has all that was listed.
-    fn finish_pulling(&mut self, has_ids: bool) -> bool {
+    fn finish_pulling(&mut self) -> bool {
         let wanted = self.replica.catch_up.active.as_ref().and_then(|pull| pull.wanted(&self.slot.key));
-        let has_it = wanted.is_some_and(|wanted| {
-            self.covers(&wanted.frontier)
-                && self.slot.head.index >= wanted.index
-                && (has_ids || !wanted.fresh_ids)
-        });
+        let has_it = wanted
+            .is_some_and(|wanted| self.covers(&wanted.frontier) && self.slot.head.index >= wanted.index);
         if let Some(pull) = self.replica.catch_up.active.as_mut().filter(|_| has_it) {
             pull.note_done(&self.slot.key);
             self.replica.catch_up.note_progress(self.cx);

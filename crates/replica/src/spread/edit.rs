@@ -1,26 +1,33 @@
 //! Taking an edit: one log record, and no word with any peer.
 
-use std::borrow::Cow;
-
-use trellis_lattice::{Dot, Object, Point, Rejected};
+use trellis_lattice::{Dot, EditName, Object, Point, Rejected, Seen, Submission};
 use trellis_mesh::Lane;
 
 use super::stream::Change;
 use crate::disk::record::Record;
 use crate::message::Message;
-use crate::object::edit_ids::EditId;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::{Answer, Refusal, RequestId};
+use crate::{Answer, EditBytes, Refusal};
+
+pub struct Edit {
+    pub bytes: EditBytes,
+    pub name: EditName,
+    pub only_seen: bool,
+    /// As it was sent, if the edit may take no more than that. The caller's session may have been shortened since,
+    /// and a retirement covers more than the dots that it replaces.
+    pub token: Option<Seen>,
+    /// This replica's disk is empty, and it could not get the object.
+    pub lacks_object: bool,
+}
 
 impl<O: Object> Visit<'_, O> {
-    pub fn edit(&mut self, caller: &Caller, id: RequestId, edit: &[u8]) {
-        let id = EditId::new(id, edit);
-        if self.unsalvaged().any(|(known, _)| known == id) {
+    pub fn edit(&mut self, caller: &Caller, edit: &Edit) {
+        if self.unsalvaged().any(|(name, _)| name.is_some_and(|name| name.is_same(edit.name))) {
             // The first copy may yet be saved, or turn out to be lost.
             return self.answer(caller, Answer::Unknown);
         }
-        match self.take_edit(caller, id, edit) {
+        match self.take_edit(caller, edit) {
             Ok(()) => {
                 let token = caller.token(self.slot.frontier(Point::Merged));
                 self.answer(caller, Answer::Edited { token });
@@ -29,36 +36,40 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    fn take_edit(&mut self, caller: &Caller, id: EditId, edit: &[u8]) -> Result<(), Refusal> {
+    fn take_edit(&mut self, caller: &Caller, edit: &Edit) -> Result<(), Refusal> {
         self.check_room()?;
         if self.replica.is_unannounced_heir() {
             return Err(Refusal::NotHere);
         }
-        if let Some(fingerprint) = self.slot.ids.find(id) {
-            if fingerprint != id.fingerprint {
-                return Err(Refusal::IdReused);
-            }
-            // This replica now acknowledges the edit too, so its own stream must stand for it.
-            self.cx.counters.repeated_edits += 1;
-            self.issue(EditId::NONE, &[]);
-            return Ok(());
-        }
+        // This replica has seen the unsalvaged edits too, though its object does not show them yet.
+        // They stay out of the token, which their loss would spoil.
+        let lacking = caller.session.seen.iter().filter(|dot| !self.has(*dot));
+        let ahead: Seen = lacking.chain(self.unsalvaged().map(|(_, dot)| dot)).collect();
+        let submission = Submission {
+            edit: &edit.bytes,
+            name: edit.name,
+            only_seen: edit.only_seen,
+            token: edit.token.as_ref().unwrap_or(&caller.session.seen),
+            ahead: &ahead,
+            turn: caller.session.turn.max(self.slot.head.turn),
+            covers_session: ahead.is_empty() && self.slot.head.turn >= caller.session.turn,
+            lacks_object: edit.lacks_object,
+            origin: self.replica.origin,
+        };
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();
-        // This replica has seen these too, though its object does not show them yet. They stay out of the token,
-        // which their loss would spoil.
-        let mut session = Cow::Borrowed(&caller.session);
-        self.unsalvaged().for_each(|(_, dot)| _ = session.to_mut().seen.add(dot));
-        let prepared = self.slot.object.prepare(edit, &session.seen, self.covers(&session), &mut change);
-        if prepared.is_ok() {
-            self.cx.counters.edits += 1;
-            self.issue(id, &change);
-        }
+        let taken = match self.slot.object.prepare(&submission, &mut change) {
+            Ok(()) => Ok(&mut self.cx.counters.edits),
+            // This replica now acknowledges the edit too, so an empty change in its own stream must stand for it.
+            Err(Rejected::Repeated) => Ok(&mut self.cx.counters.repeated_edits),
+            Err(Rejected::Malformed) => Err(Refusal::Invalid),
+            Err(Rejected::TooLarge) => Err(Refusal::TooLarge),
+            Err(Rejected::NameReused) => Err(Refusal::IdReused),
+            Err(Rejected::TokenTooOld) => Err(Refusal::TokenTooOld),
+        };
+        let taken = taken.map(|count| *count += 1).map(|()| self.issue(&change));
         self.cx.scratch = change;
-        prepared.map_err(|rejected| match rejected {
-            Rejected::Malformed => Refusal::Invalid,
-            Rejected::TooLarge => Refusal::TooLarge,
-        })
+        taken
     }
 
     pub fn check_room(&self) -> Result<(), Refusal> {
@@ -74,21 +85,16 @@ impl<O: Object> Visit<'_, O> {
     /// An empty edit. Whoever merges it must first get all that this replica has of the object.
     pub fn touch(&mut self) {
         self.cx.counters.touches += 1;
-        self.issue(EditId::NONE, &[]);
+        self.issue(&[]);
         self.replica.strays.touched(&self.slot.key);
     }
 
     /// Makes a change under the next dot: logs it, merges it, and sends it on.
-    pub fn issue(&mut self, id: EditId, payload: &[u8]) {
+    pub fn issue(&mut self, payload: &[u8]) {
         let dot =
             Dot { origin: self.replica.origin, number: self.replica.streams.next_own(self.replica.origin) };
-        let change = Change {
-            key: self.slot.key.clone(),
-            dot,
-            author: self.slot.frontier(Point::Merged),
-            id,
-            payload,
-        };
+        let change =
+            Change { key: self.slot.key.clone(), dot, author: self.slot.frontier(Point::Merged), payload };
         self.replica.write(self.cx, &Record::Change(change.clone()));
         self.slot.written_in = self.cx.outbox.newest();
         self.merge_change(&change);

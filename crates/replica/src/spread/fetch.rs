@@ -16,7 +16,6 @@ use super::history::Run;
 use crate::disk::record::Record;
 use crate::host::paging::Topic;
 use crate::message::Message;
-use crate::object::edit_ids::EditId;
 use crate::object::history::Kept;
 use crate::object::retired::Unspoken;
 use crate::object::slot::Head;
@@ -26,8 +25,6 @@ use crate::{Frontier, Seat, Seats};
 /// However many requests wait on an object, it is fetched at most this often.
 const PACE: Duration = Duration::from_millis(20);
 const ASK_AGAIN: Duration = Duration::from_millis(250);
-/// Edit ids sent outside a catch-up, which will bring the rest.
-const IDS_IN_HASTE: usize = 256;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Echo {
@@ -57,7 +54,6 @@ pub struct Fetched {
     pub baselines: SmallVec<[BaselineId; 1]>,
     pub index: u64,
     pub horizon: u64,
-    pub ids: Vec<EditId>,
     /// The sender has lost the object, so it may have had more than this.
     pub is_partial: bool,
     pub body: Body,
@@ -193,7 +189,6 @@ impl<O: Object> Visit<'_, O> {
             baselines,
             index: slot.head.index,
             horizon: self.cx.expiry.horizon(),
-            ids: slot.ids.newest(self.cx, if fetch.echo.bulk { usize::MAX } else { IDS_IN_HASTE }, u32::MAX),
             is_partial: self.replica.is_unusable(&slot.key),
             body,
         };
@@ -250,7 +245,7 @@ impl<O: Object> Visit<'_, O> {
                 fetching.answered[seat.index()] = Some(echo.sent);
                 fetching.whole_lives[seat.index()] = (!salvaging).then_some(server);
             }
-            self.note_for_fold(seat, echo.sent, &fetched.seen);
+            self.note_for_retiring(seat, echo.sent, &fetched.seen);
         }
         if changed {
             self.replica.log_baselines(self.cx, &fetched.baselines);
@@ -300,7 +295,7 @@ impl<O: Object> Visit<'_, O> {
         self.slot.changed |=
             fetched.index > self.slot.head.index || !before.covers(&self.slot.frontier(Point::Merged));
         self.slot.head.index = self.slot.head.index.max(fetched.index);
-        Ok(self.slot.ids.note_all(self.cx, &fetched.ids) | self.slot.changed)
+        Ok(self.slot.changed)
     }
 
     fn adopt(&mut self, head: &Head, object: O, after: u64, outcomes: &[Kept], horizon: u64) {
@@ -315,7 +310,6 @@ impl<O: Object> Visit<'_, O> {
             .extend(outcomes.iter().filter(|kept| kept.outcome.position > slot.head.position).cloned());
         slot.head.adopt(head, horizon, self.cx.expiry.horizon());
         (slot.object, slot.heard_after) = (object, head.turn);
-        self.note_piles();
-        self.note_crowd();
+        self.note_untidiness();
     }
 }

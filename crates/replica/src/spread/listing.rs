@@ -108,13 +108,11 @@ pub struct Summary {
     pub key: Key,
     pub frontier: Frontier,
     pub index: u64,
-    /// It has edit ids that still count, which must travel even if the edits have.
-    pub fresh_ids: bool,
 }
 
 impl Summary {
-    fn new(key: Key, head: &Head, seen: Seen, fresh_ids: bool) -> Self {
-        Self { key, frontier: Frontier { turn: head.turn, seen }, index: head.index, fresh_ids }
+    fn new(key: Key, head: &Head, seen: Seen) -> Self {
+        Self { key, frontier: Frontier { turn: head.turn, seen }, index: head.index }
     }
 }
 
@@ -253,7 +251,7 @@ impl Scan {
                 read += row.len();
                 let ((head, seen), _) = decode_row(row).expect("the store returns what was written to it");
                 if let Some(key) = Key::from_bytes(key).filter(|_| selection.includes(&seen, head.index)) {
-                    let summary = Summary::new(key, &head, seen, false);
+                    let summary = Summary::new(key, &head, seen);
                     listed += wire::size(&summary);
                     objects.push(summary);
                 }
@@ -336,7 +334,7 @@ impl<O: Object> Shard<O> {
         });
         let mut in_memory: Vec<_> = selected
             .map(|slot| {
-                Summary::new(slot.key.clone(), &slot.head, slot.seen().clone(), slot.ids.is_fresh(cx))
+                Summary::new(slot.key.clone(), &slot.head, slot.seen().clone())
             })
             .collect();
         in_memory.retain(|it| !replica.cannot_share(&it.key, &it.frontier.seen));

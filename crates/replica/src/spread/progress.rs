@@ -33,6 +33,10 @@ pub struct Progress {
     pub refilling: bool,
     /// Its disk has lost rows, so some object may lack what `have` and `copied` say.
     pub damaged: bool,
+    /// `have` names every edit that it holds or has acknowledged.
+    pub accounted_for: bool,
+    /// How many edits it knows every replica to have passed.
+    pub passed_edits: u64,
     pub wants_reply: bool,
 }
 
@@ -91,6 +95,8 @@ impl Replica {
             rejoined: self.is_rejoined(),
             refilling: self.is_refilling(),
             damaged: self.damage.withholds_progress(self.id),
+            accounted_for: self.is_accounted_for(),
+            passed_edits: self.stability.passed_edits(),
             wants_reply: false,
         }
     }
@@ -106,10 +112,9 @@ impl Replica {
             };
             theirs.have == mine.have
                 && !theirs.damaged
-                && self
-                    .tenancy
-                    .seat_of(node)
-                    .is_none_or(|seat| theirs.rejoined && !theirs.refilling && in_step(seat))
+                && self.tenancy.seat_of(node).is_none_or(|seat| {
+                    theirs.rejoined && !theirs.refilling && theirs.accounted_for && in_step(seat)
+                })
         })
     }
 
@@ -157,7 +162,7 @@ impl Replica {
         self.sent.forget_old(cx.now());
         self.tick_strays(cx);
         self.tick_salvage(cx);
-        self.tick_folds(cx);
+        self.tick_tidying(cx);
         self.trim_raft_log(cx);
     }
 
@@ -186,6 +191,7 @@ impl Replica {
     }
 
     pub fn note_source(&mut self, cx: &Context, node: NodeId, progress: Progress) {
+        self.stability.note_passed_edits(progress.passed_edits);
         let earlier = self.sources.known.iter().position(|source| source.node == node);
         let earlier = earlier.map(|at| self.sources.known.swap_remove(at));
         let owed_reply = progress.wants_reply || earlier.as_ref().is_some_and(|source| source.owed_reply);

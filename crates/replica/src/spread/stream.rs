@@ -14,7 +14,6 @@ use trellis_lattice::{Dot, Key, Object, Origin, Seen};
 
 use crate::disk::record::Record;
 use crate::host::context::Context;
-use crate::object::edit_ids::EditId;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
@@ -37,7 +36,6 @@ pub struct Change<'a> {
     pub key: Key,
     pub dot: Dot,
     pub author: Frontier,
-    pub id: EditId,
     #[serde(serialize_with = "as_bytes")]
     pub payload: &'a [u8],
 }
@@ -261,7 +259,6 @@ impl<O: Object> Visit<'_, O> {
         let change = Change::from_bytes(encoded);
         if self.has(change.dot) && !self.has_merged(change.dot) {
             // A catch-up overtook it, and it has been retired since.
-            self.slot.ids.note(self.cx, change.id);
             self.replica.streams.unmerged.remove(&change.dot);
         } else {
             self.on_change(&change);
@@ -289,17 +286,12 @@ impl<O: Object> Visit<'_, O> {
 
     /// Joins a change whose author's state is covered. It may have come already, by a fetch or an entry.
     pub fn merge_change(&mut self, change: &Change) {
-        self.slot.ids.note(self.cx, change.id);
         // The stream already counts it, so only the slot can tell.
         if !self.has_merged(change.dot) {
             let (object, author) = (&mut self.slot.object, &change.author.seen);
-            if object.apply(change.dot, change.id.hash, author, change.payload).is_err() {
+            if object.apply(change.dot, author, change.payload).is_err() {
                 // It is as malformed at every other replica, so all count it as empty.
-                let _ = object.apply(change.dot, change.id.hash, author, &[]);
-            }
-            if author.retirements() < self.slot.seen().retirements() {
-                // It may have left a removal waiting for dots that are retired, and will never come.
-                let _ = self.slot.object.merge(&[], &self.retired());
+                let _ = object.apply(change.dot, author, &[]);
             }
             self.slot.changed = true;
             self.consider_tidying();

@@ -132,7 +132,7 @@ impl World {
 
     /// Nothing waits anywhere.
     pub fn is_idle(&self) -> bool {
-        let rests = |it: &ShardStatus| it.ordering && it.pending + it.unfolded == 0 && !it.catching_up;
+        let rests = |it: &ShardStatus| it.ordering && it.pending + it.tidying == 0 && !it.catching_up;
         let mut statuses = self.shape.nodes().flat_map(|node| self.statuses(node));
         statuses.all(|status| status.unsynced_bytes == 0 && status.shards.iter().all(rests))
     }

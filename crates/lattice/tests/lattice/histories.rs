@@ -1,0 +1,496 @@
+//! One item on three replicas, held against the [specification](crate::specification) after every move.
+//!
+//! Cuts are made by the protocol's rules here, so collecting, folding and retiring must never show: any two states
+//! with the same edits must give the same quantity.
+//!
+//! A move is an edit, as in `ann +5 a`, `phone =3 outbox` or `bob remove b only_seen`, or else a method of [`World`]
+//! with its arguments. Ann and Bob send ids, the library numbers its ids, and the phone sends numbers alone.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rand::prelude::*;
+use trellis_lattice::list::{self, Edit, Operation, Outcome};
+use trellis_lattice::{Cut, Dot, EditName, Garbage, Numbered, Object, Origin, Point, Rejected, Seen};
+
+use crate::replica::{Manner, Replica, Token, items_of};
+use crate::specification::{Kind, Mask, Name, Row, allows};
+
+const SESSIONS: [&str; 4] = ["ann", "bob", "library", "phone"];
+const LIBRARY: usize = 2;
+const PHONE: usize = 3;
+
+/// Something, with the rows of the history that it covers.
+#[derive(Clone, Default)]
+struct Known<T> {
+    it: T,
+    mask: Mask,
+}
+
+type State = Known<Replica>;
+
+impl State {
+    fn join(&self, other: &Self) -> Self {
+        Self { it: self.it.join(&other.it), mask: self.mask | other.mask }
+    }
+
+    fn token(&self) -> Known<Token> {
+        Known { it: self.it.token(), mask: self.mask }
+    }
+
+    fn ever_seen(&self) -> Known<Seen> {
+        Known { it: self.it.ever_seen(), mask: self.mask }
+    }
+}
+
+/// An edit as its session first sent it.
+#[derive(Clone)]
+struct Request {
+    session: usize,
+    name: Name,
+    kind: Kind,
+    amount: i64,
+    token: Known<Token>,
+}
+
+#[derive(Default)]
+struct Counts {
+    folds: usize,
+    twins: usize,
+    too_old: usize,
+    retirements: usize,
+}
+
+struct World {
+    states: [State; 3],
+    /// What each had seen a minute ago.
+    aged: [Known<Seen>; 3],
+    reports: [(State, Known<Seen>); 3],
+    /// The state after each entry, of a replica that hears nothing else.
+    log: Vec<State>,
+    tokens: [Known<Token>; 4],
+    requests: Vec<Request>,
+    history: Vec<Row>,
+    /// The copies that an empty disk took. Each may be void once the first has been collected.
+    from_empty_disks: Mask,
+    shown: HashMap<Mask, i64>,
+    /// The receipts, and then the quantity in the end.
+    results: Vec<i64>,
+    origins: u64,
+    counts: Counts,
+}
+
+fn places(replicas: &str) -> impl Iterator<Item = usize> {
+    replicas.bytes().filter(u8::is_ascii_lowercase).map(|letter| usize::from(letter - b'a'))
+}
+
+fn place(replica: &str) -> usize {
+    places(replica).next().unwrap()
+}
+
+fn milk(replica: &Replica) -> i64 {
+    replica.items().get("milk").copied().unwrap_or(0)
+}
+
+impl World {
+    fn run(moves: &[String]) -> Self {
+        let states = [30, 10, 20].map(|origin| State { it: Replica::new(list::KIND, origin), mask: 0 });
+        let mut world = Self {
+            reports: states.clone().map(|state| (state, Known::default())),
+            log: vec![states[0].clone()],
+            states,
+            aged: Default::default(),
+            tokens: Default::default(),
+            requests: Vec::new(),
+            history: Vec::new(),
+            from_empty_disks: 0,
+            shown: HashMap::new(),
+            results: Vec::new(),
+            origins: 0,
+            counts: Counts::default(),
+        };
+        moves.iter().for_each(|next| world.make(&next.split(' ').collect::<Vec<_>>()));
+        world.heal();
+        let end = world.check(&world.states[0].clone());
+        world.results.push(end);
+        if world.requests.iter().all(|it| world.history.iter().any(|row| row.name == it.name)) {
+            world.make(&["ballast", "a"]);
+            world.heal();
+            (0..4).for_each(|_| world.make(&["tidy", "0"]));
+            assert_eq!(world.states[0].it.object.garbage(), Garbage::None, "garbage is left at rest");
+            // What one row and the vectors take.
+            let (at_rest, origins) = (&world.states[0].it, world.states[0].it.ever_seen().iter().len());
+            assert!(
+                at_rest.bytes().len() < 80 + 18 * origins,
+                "rows are left at rest: {:?}",
+                at_rest.bytes()
+            );
+        }
+        world
+    }
+
+    fn make(&mut self, words: &[&str]) {
+        let session = |name| SESSIONS.iter().position(|it| *it == name);
+        match *words {
+            [who, body, at, ref flags @ ..] if session(who).is_some() => {
+                self.edit(session(who).unwrap(), body, at, flags)
+            }
+            ["again", index, at, ref flags @ ..] => self.again(index.parse().unwrap(), place(at), flags),
+            ["read", who, at] => self.read(session(who).unwrap(), place(at)),
+            ["checkout", at] => self.checkout(place(at)),
+            ["sync", from, to] => places(to).for_each(|to| self.hear(to, &self.states[place(from)].clone())),
+            ["heal"] => self.heal(),
+            ["minute"] => self.aged = self.states.each_ref().map(State::ever_seen),
+            ["report", from] => places(from)
+                .for_each(|at| self.reports[at] = (self.states[at].clone(), self.aged[at].clone())),
+            ["collect", to, ref unfolded @ ..] => {
+                self.collect(to, unfolded.first().map(|it| it.parse().unwrap()))
+            }
+            ["tidy", ref unfolded @ ..] => {
+                self.make(&["minute"]);
+                self.make(&["report", "abc"]);
+                self.make(&[&["collect", "abc"], unfolded].concat());
+            }
+            ["settle", at] => self.enter(place(at), "abc", |_| ()),
+            ["retire", to] => self.retire(to),
+            ["restart", at] => {
+                self.states[place(at)].it.origin = self.new_origin();
+                self.states[place(at)].it.reload();
+            }
+            // Changes by nothing make the item tall.
+            ["ballast", at] => (0..33).for_each(|_| {
+                drop(self.states[place(at)].it.edit(&Edit::Change { item: "milk", by: 0 }.encode()))
+            }),
+            _ => panic!("no such move: {words:?}"),
+        }
+    }
+
+    fn new_origin(&mut self) -> Origin {
+        self.origins += 1;
+        Origin(self.origins * 37 % 101 * 100 + self.origins)
+    }
+
+    fn check(&mut self, state: &State) -> i64 {
+        let shown = milk(&state.it);
+        let before = self.shown.insert(state.mask, shown);
+        if before != Some(shown) {
+            let known: Vec<Row> =
+                self.history.iter().filter(|row| row.dot & state.mask != 0).copied().collect();
+            assert!(allows(&known, shown), "it shows {shown}, which is not allowed");
+            let may_differ = state.mask & self.from_empty_disks != 0;
+            assert!(before.is_none() || may_differ, "the same edits show as {before:?} and as {shown}");
+        }
+        shown
+    }
+
+    /// Also checks what it would show with each of the entries that it has yet to take.
+    fn hear(&mut self, at: usize, state: &State) {
+        self.states[at] = self.states[at].join(state);
+        let state = self.states[at].clone();
+        self.check(&state);
+        let agreed = items_of(list::View::decode(&state.it.view(Point::Agreed)).unwrap());
+        assert_eq!(agreed, self.log[state.it.turn as usize].it.items(), "agreed follows the log alone");
+        for turn in state.it.turn as usize + 1..self.log.len() {
+            self.check(&state.join(&self.log[turn]));
+        }
+    }
+
+    fn heal(&mut self) {
+        for words in [["sync", "b", "a"], ["sync", "c", "a"], ["sync", "a", "bc"]] {
+            self.make(&words);
+        }
+    }
+
+    fn read(&mut self, session: usize, at: usize) {
+        let (token, shown) = (&mut self.tokens[session], self.states[at].token());
+        token.it.join(&shown.it);
+        token.mask |= shown.mask;
+    }
+
+    fn edit(&mut self, session: usize, body: &str, at: &str, flags: &[&str]) {
+        let number = 1 + self.requests.iter().filter(|it| it.session == session).count() as u64;
+        let name = if session < LIBRARY {
+            Name(100 + self.requests.len() as u64, 0)
+        } else {
+            Name(session as u64, number)
+        };
+        let (kind, amount) = match body.strip_prefix('=') {
+            _ if body == "remove" => (Kind::Remove, 0),
+            Some(amount) => (Kind::Set, amount.parse().unwrap()),
+            None => (Kind::Change, body.parse().unwrap()),
+        };
+        let request = Request { session, name, kind, amount, token: self.tokens[session].clone() };
+        self.requests.push(request.clone());
+        if at == "outbox" {
+            return;
+        }
+        let before = self.states[place(at)].clone();
+        self.send(&request, place(at), flags);
+        let has_own_past = (1..name.1).all(|number| self.copies(Name(name.0, number)) & before.mask != 0);
+        if flags.is_empty() && request.token.mask & !before.mask == 0 && has_own_past {
+            let base = if kind == Kind::Change { milk(&before.it) } else { 0 };
+            assert_eq!(
+                milk(&self.states[place(at)].it),
+                (base + amount).max(0),
+                "an edit did not do as it said"
+            );
+        }
+    }
+
+    fn copies(&self, name: Name) -> Mask {
+        self.history.iter().filter(|row| row.name == name).map(|row| row.dot).sum()
+    }
+
+    /// Sends an edit again or late, perhaps through an `empty` disk. An id lasts until a minute after all have it.
+    fn again(&mut self, index: usize, at: usize, flags: &[&str]) {
+        let Some(request) = self.requests.get(index % self.requests.len().max(1)).cloned() else { return };
+        let (copies, is_empty) = (self.copies(request.name), flags.contains(&"empty"));
+        // Such a node cannot refuse a token that is too old, and its copy must be heard of within the minute.
+        if is_empty
+            && (copies == 0
+                || self.counts.folds > 0
+                || request.session != PHONE && self.aged.iter().any(|it| it.mask & copies != 0))
+        {
+            return;
+        }
+        if request.session == PHONE || copies != 0 && !self.aged.iter().all(|aged| aged.mask & copies != 0) {
+            let only_seen = (request.kind != Kind::Change || is_empty).then_some("only_seen");
+            self.send(&request, at, &flags.iter().copied().chain(only_seen).collect::<Vec<_>>());
+        }
+    }
+
+    fn send(&mut self, request: &Request, at: usize, flags: &[&str]) {
+        let Request { session, name, kind, amount, .. } = *request;
+        let (only_seen, lacks_object) = (flags.contains(&"only_seen"), flags.contains(&"empty"));
+        let token = if only_seen { request.token.clone() } else { self.tokens[session].clone() };
+        let mut state = match lacks_object {
+            true => State { it: Replica::new(list::KIND, self.new_origin().0), mask: 0 },
+            false => self.states[at].clone(),
+        };
+        let edit = match kind {
+            Kind::Change => Edit::Change { item: "milk", by: amount },
+            Kind::Set => Edit::Set { item: "milk", quantity: amount },
+            Kind::Remove => Edit::Remove { item: "milk" },
+        };
+        let id = (name.0 * 1000 + name.1).to_le_bytes();
+        let numbered = (session >= LIBRARY).then_some(Numbered { writer: name.0, number: name.1 });
+        let manner = Manner {
+            name: EditName::new((session != PHONE).then_some(&id), numbered),
+            token: token.it,
+            only_seen,
+            lacks_object,
+        };
+        match state.it.try_edit(&edit.encode(), &manner) {
+            Ok(_) => {
+                assert_eq!(self.copies(name) & state.mask, 0, "a replica took an edit that it had");
+                self.counts.twins += usize::from(self.copies(name) != 0);
+                let (dot, had) = (1 << self.history.len(), state.mask | token.mask);
+                let only_seen = only_seen && (kind != Kind::Change || amount < 0);
+                self.history.push(Row {
+                    dot,
+                    name,
+                    kind,
+                    amount,
+                    had,
+                    saw: if only_seen { token.mask } else { had },
+                    only_seen,
+                });
+                self.from_empty_disks |= if lacks_object { dot } else { 0 };
+                state.mask |= dot;
+                if !lacks_object {
+                    self.states[at] = state.clone();
+                }
+                self.hear(at, &state);
+            }
+            Err(Rejected::Repeated) => assert_ne!(self.copies(name) & state.mask, 0, "an edit was dropped"),
+            Err(Rejected::TokenTooOld) if only_seen => return self.counts.too_old += 1,
+            Err(other) => panic!("{other:?}"),
+        }
+        self.read(session, at);
+    }
+
+    /// An entry with the delta of one replica, which some then take.
+    fn enter(&mut self, at: usize, to: &str, step: impl FnOnce(&mut State)) {
+        self.enter_with(&[self.states[at].clone()], to, step);
+    }
+
+    fn enter_with(&mut self, states: &[State], to: &str, step: impl FnOnce(&mut State)) {
+        let mut next = self.log.last().unwrap().clone();
+        let merged = states.iter().fold(next.clone(), |merged, state| merged.join(state));
+        next.it.agree(&merged.it.delta());
+        next.mask = merged.mask;
+        step(&mut next);
+        self.log.push(next.clone());
+        self.check(&next);
+        places(to).for_each(|at| self.hear(at, &next));
+    }
+
+    fn checkout(&mut self, at: usize) {
+        let (round, dot, mut bought) = (self.results.len() as u64, 1 << self.history.len(), 0);
+        let before = self.log.last().unwrap().join(&self.states[at]);
+        let (name, had) = (Name(10_000 + round, 0), before.mask);
+        self.history.push(Row { dot, name, kind: Kind::Remove, amount: 0, had, saw: had, only_seen: false });
+        self.enter(at, ["a", "b", "c"][at], |state| {
+            let mut outcome = Vec::new();
+            state
+                .it
+                .object
+                .step(state.it.turn, &Operation::Checkout { shopper: "ann", round }.encode(), &mut outcome)
+                .unwrap();
+            bought = items_of(Outcome::decode(&outcome).unwrap().receipt.unwrap()).values().sum();
+            state.mask |= dot;
+        });
+        assert_eq!(bought, self.check(&before));
+        self.results.push(bought);
+    }
+
+    /// It agrees on all that the reports have, and cuts at what each had a minute before its report.
+    fn collect(&mut self, to: &str, unfolded: Option<u32>) {
+        let states = self.reports.clone().map(|(state, _)| state);
+        let seen = self.reports.iter().map(|(_, aged)| aged.it.clone()).reduce(|a, b| a.meet(&b)).unwrap();
+        let stable =
+            Cut { seen, turn: states.iter().map(|it| it.it.turn).min().unwrap(), unfolded, ..Cut::default() };
+        let mut has_folded = false;
+        self.enter_with(&states, to, |State { it, .. }| {
+            if let Some(cut) = it.object.cut(&stable, |dot| stable.seen.has(dot)) {
+                it.object.collect(it.turn, &cut);
+                // Only a sum refuses a token that covers nothing.
+                let blind = Manner { only_seen: true, ..Manner::under(u64::MAX) };
+                has_folded = it.clone().try_edit(&Edit::Remove { item: "milk" }.encode(), &blind).is_err();
+            }
+        });
+        self.counts.folds += usize::from(has_folded);
+    }
+
+    /// Retires the ended lives whose edits all have, and are agreed.
+    fn retire(&mut self, to: &str) {
+        let mut dots = self.log.last().unwrap().it.seen().clone();
+        let is_due =
+            |dot: Dot| self.states.iter().all(|it| it.it.origin != dot.origin && it.it.ever_seen().has(dot));
+        dots.retain(|dot| dot.is_edit() && is_due(dot));
+        self.counts.retirements += usize::from(!dots.is_empty());
+        self.enter_with(&[], to, |state| state.it.retire(&dots));
+    }
+}
+
+fn tell(story: &str) -> Vec<i64> {
+    World::run(&story.split("; ").map(str::to_owned).collect::<Vec<_>>()).results
+}
+
+/// With the receipts, and then the quantity in the end.
+const STORIES: &[(&str, &[i64])] = &[
+    ("ann +1 a; bob +2 b", &[3]),
+    ("ann +5 a; heal; ann remove a; bob +1 b", &[1]),
+    ("ann +1 a; heal; ann =3 a; bob =5 b; phone +1 c", &[6]),
+    ("ann +5 a; heal; checkout a; bob +1 b", &[5, 1]),
+    ("ann +5 a; heal; checkout a; bob -1 b; heal; ann +1 a", &[5, 1]),
+    ("ann +5 a; heal; checkout a; bob remove b", &[5, 0]),
+    ("ann +1 a; ann remove b", &[0]),
+    ("ann +5 a; heal; bob -1 b; ann remove a; ann +1 a", &[1]),
+    ("ann +5 a; ann -1 b; checkout a; bob +1 a", &[5, 1]),
+    ("ann +5 a; heal; bob -1 b; checkout a; ann =3 a", &[5, 3]),
+    ("ann +5 a; bob -3 b; bob +7 b", &[9]),
+    ("ann +1 a; heal; ann -1 a; ann +1 a; bob -1 b", &[0]),
+    ("ann +5 a; again 0 b; bob -1 b", &[4]),
+    ("ann +1 a; heal; ann -1 a; bob -1 b; heal; ann +0 a; ann +1 b", &[1]),
+    ("ann +1 a; heal; ann =5 a; ann -1 b", &[4]),
+    ("ann +5 a; again 0 b; checkout b; heal; checkout a", &[5, 0, 0]),
+    ("ann +5 a; again 0 b; bob -1 a; phone -2 b", &[2]),
+    ("phone +5 a; heal; phone -1 outbox; checkout a; bob +1 a; again 1 a only_seen", &[5, 1]),
+    ("library +5 a; library remove a; bob +1 b; again 0 b; again 1 b; checkout b", &[1, 0]),
+    ("phone +5 outbox; phone remove a; heal; tidy; again 0 b", &[0]),
+    ("phone +5 a; checkout a; heal; tidy; again 0 b; again 0 c empty", &[5, 0]),
+    ("ann +5 a; checkout a; heal; report abc; collect abc; again 0 b", &[5, 0]),
+    ("bob +0 b; bob +0 b; ann +5 b; ann -1 c; again 2 c only_seen", &[4]),
+    ("ann +1 a; heal; bob -1 b; bob +1 b; ann -1 a; sync a abc; tidy 0; tidy", &[0]),
+    ("phone +1 a; phone remove outbox; ann +2 a; heal; minute; report abc; collect a 0; again 1 b", &[2]),
+    ("ann +1 a; read phone a; phone remove outbox; ann +2 a; heal; tidy 0; tidy; again 1 b", &[3]),
+];
+
+#[test]
+fn every_story_ends_as_promised() {
+    for (story, results) in STORIES {
+        for before in ["", "ballast a; ballast b; "] {
+            assert_eq!(tell(&format!("{before}{story}")), *results, "{before}{story}");
+        }
+    }
+}
+
+/// Each word is one of its alternatives, and `_` is none.
+const OTHER_MOVES: [(&str, u32); 13] = [
+    ("phone +2|-1|=3|remove outbox", 1),
+    ("again 0|1|2|3 a|b|c empty", 1),
+    ("read ann|phone a|b|c", 1),
+    ("heal", 2),
+    ("checkout a|b|c", 2),
+    ("tidy _|0|1|2", 4),
+    ("minute", 2),
+    ("report a|b|c|abc", 3),
+    ("collect a|b|c|abc _|0|1", 3),
+    ("settle a|b|c", 1),
+    ("restart a|b|c", 3),
+    ("retire a|b|abc", 2),
+    ("ballast a|b|c", 1),
+];
+const A_FOLD: [&str; 6] =
+    ["sync a|b|c abc", "minute", "report abc", "collect abc 0|0|1", "report abc", "collect a|abc 0"];
+
+fn random_history(seed: u64) -> Vec<String> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let who = ["ann|bob", "ann|bob|phone", "ann|library|phone", "ann|library"].choose(random).unwrap();
+    let changes = ["-3|-2|-1|+1|+2|+5", "-1|-1|+1|+1|+2|+0"].choose(random).unwrap();
+    let removals = ["", "|remove", "|remove|=1|=3"].choose(random).unwrap();
+    let edits = format!("{who} {changes}{removals} a|b|c _|_|_|_|only_seen");
+    let mut moves =
+        vec![(&edits[..], 8), ("again 0|1|2|3|4|5 a|b|c _|_|only_seen", 3), ("sync a|b|c a|b|c|abc", 4)];
+    moves.extend(OTHER_MOVES.into_iter().filter(|_| random.random_bool(0.6)));
+    let filler = |random: &mut SmallRng, most| -> Vec<&str> {
+        (0..random.random_range(0..=most))
+            .map(|_| moves.choose_weighted(random, |it| it.1).unwrap().0)
+            .collect()
+    };
+    let mut steps = filler(random, 10);
+    for _ in 0..random.random_range(1..=2) {
+        match random.random_bool(0.4) {
+            true => steps.extend(filler(random, 10)),
+            false => {
+                A_FOLD.into_iter().for_each(|step| steps.extend([vec![step], filler(random, 2)].concat()))
+            }
+        }
+    }
+    steps.extend(filler(random, 4));
+    let mut choose = |word: &str| word.split('|').choose(random).unwrap().to_owned();
+    steps
+        .iter()
+        .map(|step| step.split(' ').map(&mut choose).collect::<Vec<_>>().join(" ").replace(" _", ""))
+        .collect()
+}
+
+/// `HISTORIES=1000000` tries more.
+#[test]
+fn random_histories_show_only_what_the_specification_allows() {
+    let count = std::env::var("HISTORIES").map_or(20_000, |count| count.parse().unwrap());
+    let run = |history: &[String]| catch_unwind(AssertUnwindSafe(|| World::run(history).counts));
+    let mut reached = [0; 4];
+    for mut history in (0..count).map(random_history) {
+        if let Ok(Counts { folds, twins, too_old, retirements }) = run(&history) {
+            reached
+                .iter_mut()
+                .zip([folds, twins, too_old, retirements])
+                .for_each(|(sum, it)| *sum += it.min(1));
+            continue;
+        }
+        let without = |history: &[String], at| [&history[..at], &history[at + 1..]].concat();
+        while let Some(less) =
+            (0..history.len()).map(|at| without(&history, at)).find(|less| run(less).is_err())
+        {
+            history = less;
+        }
+        println!("The shortest that fails: {}", history.join("; "));
+        World::run(&history);
+    }
+    println!(
+        "Of {count} histories, these had a seal, twins, a token that was too old, a retirement: {reached:?}"
+    );
+    assert!(reached.iter().all(|it| *it as u64 > count / 200), "too few histories reach some rule");
+}

@@ -1,0 +1,140 @@
+//! The quantities that an item may show, from nothing but what was sent and what each copy had seen.
+//!
+//! It shares no idea with the bag: it has no parts, no joins and no forgetting, and it tries every causal order.
+
+use std::collections::BTreeSet;
+
+/// A set of rows, by their places in the history.
+pub type Mask = u128;
+
+/// A writer and a number, or an id and 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name(pub u64, pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Change,
+    Set,
+    /// Or a checkout.
+    Remove,
+}
+
+/// One copy of an edit.
+#[derive(Clone, Copy, Debug)]
+pub struct Row {
+    pub dot: Mask,
+    pub name: Name,
+    pub kind: Kind,
+    pub amount: i64,
+    /// What its replica and its token covered.
+    pub had: Mask,
+    /// The same, or with `only_seen` its token alone.
+    pub saw: Mask,
+    pub only_seen: bool,
+}
+
+/// All the copies of one edit.
+type Edit = Vec<Row>;
+
+fn knows(row: &Row, edit: &Edit) -> bool {
+    let Name(writer, number) = edit[0].name;
+    if row.name.0 == writer { row.name.1 > number } else { edit.iter().any(|copy| row.saw & copy.dot != 0) }
+}
+
+/// The edits that no remove, set or checkout took.
+fn standing(history: &[Row]) -> Vec<Edit> {
+    let mut sorted = history.to_vec();
+    sorted.sort_by_key(|row| row.name);
+    let stands = |edit: &Edit| !history.iter().any(|row| row.kind != Kind::Change && knows(row, edit));
+    sorted
+        .chunk_by(|a, b| a.name == b.name)
+        .map(<[Row]>::to_vec)
+        .filter(|edit| edit[0].amount != 0 && stands(edit))
+        .collect()
+}
+
+/// The least and the most that a decrease may still take, since it dies with what it decreased.
+fn worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) {
+    let is_past = |row: &&Row| {
+        row.dot & decrease.had != 0 || row.name.0 == decrease.name.0 && row.name.1 < decrease.name.1
+    };
+    let then = standing(&history.iter().filter(is_past).copied().collect::<Vec<_>>());
+    let found: Vec<Row> = then.iter().filter(|edit| knows(decrease, edit)).map(|edit| edit[0]).collect();
+    let increases = |is_kept| {
+        let rows = found.iter().filter(|row| alive.iter().any(|edit| edit[0].name == row.name) == is_kept);
+        rows.map(|row| row.amount.max(0)).sum::<i64>()
+    };
+    let amounts = |kind| found.iter().filter(move |row| row.kind == kind).map(|row| row.amount);
+    let there = amounts(Kind::Change).sum::<i64>() + amounts(Kind::Set).max().unwrap_or(0);
+    let (asked, kept, gone) = (-decrease.amount, increases(true), increases(false));
+    let backed = there.clamp(0, asked);
+    match decrease.only_seen {
+        true => ((backed - gone).max(0), asked.min(kept)),
+        false => ((asked - gone).max(0), asked - (backed - kept).max(0)),
+    }
+}
+
+/// Whether the item may show this where these rows are known. One copy of each edit counts, any one.
+pub fn allows(history: &[Row], quantity: i64) -> bool {
+    let edits = standing(history);
+    let largest = edits.iter().filter(|edit| edit[0].kind == Kind::Set).map(|edit| edit[0].amount).max();
+    let is_winner = |at: &usize| edits[*at][0].kind == Kind::Set && Some(edits[*at][0].amount) == largest;
+    let winners: Vec<_> =
+        (0..edits.len()).filter(is_winner).map(Some).chain(largest.is_none().then_some(None)).collect();
+    (0..edits.iter().map(Vec::len).product()).any(|mut choice: usize| {
+        let mut next_copy = |edit: &Edit| (edit[choice % edit.len()], choice /= edit.len()).0;
+        let rows: Vec<Row> = edits.iter().map(&mut next_copy).collect();
+        winners.iter().any(|winner| allows_with(history, &edits, &rows, *winner, quantity))
+    })
+}
+
+fn allows_with(history: &[Row], edits: &[Edit], rows: &[Row], winner: Option<usize>, quantity: i64) -> bool {
+    let every = || 0..rows.len();
+    let counts = |at: usize| rows[at].kind == Kind::Change || winner == Some(at);
+    let gain: Vec<i64> = every().map(|at| if counts(at) { rows[at].amount.max(0) } else { 0 }).collect();
+    let worths = rows.iter().map(|row| if row.amount < 0 { worth(row, history, edits) } else { (0, 0) });
+    let (least, most): (Vec<i64>, Vec<i64>) = worths.unzip();
+    let is_after =
+        |i: usize, j: usize| knows(&rows[i], &edits[j]) && !(gain[i] > 0 && knows(&rows[j], &edits[i]));
+    let past: Vec<u32> = every().map(|i| every().filter(|j| is_after(i, *j)).map(|j| 1 << j).sum()).collect();
+
+    // No increase is swallowed by decreases that it saw.
+    let spared =
+        every().map(|i| gain[i] - every().filter(|j| past[i] >> j & 1 == 0).map(|j| most[j]).sum::<i64>());
+    let gained: i64 = gain.iter().sum();
+    if quantity < spared.chain([0, gained - most.iter().sum::<i64>()]).max().unwrap_or(0) {
+        return false;
+    }
+    let added_up = gained - least.iter().sum::<i64>();
+    if quantity <= added_up.max(0) {
+        return true;
+    }
+
+    // Where each causal order ends, if the total stops at zero on the way. If one just adds up, that is the answer.
+    let mut ends = BTreeSet::from([(0_u32, 0_i64)]);
+    for _ in every() {
+        let steps = ends.iter().flat_map(|end| every().map(move |i| (*end, i)));
+        let possible = steps.filter(|((done, _), i)| done >> i & 1 == 0 && past[*i] & !done == 0);
+        ends =
+            possible.map(|((done, total), i)| (done | 1 << i, (total + gain[i] - least[i]).max(0))).collect();
+    }
+    let totals: BTreeSet<i64> = ends.into_iter().map(|(_, total)| total).collect();
+    !totals.contains(&added_up) && quantity <= totals.last().copied().unwrap_or(gained)
+}
+
+#[test]
+fn it_leaves_one_answer_for_concurrent_changes_and_for_an_overdraft() {
+    let change = |at: u64, amount, saw| Row {
+        dot: 1 << at,
+        name: Name(at, 0),
+        kind: Kind::Change,
+        amount,
+        had: saw,
+        saw,
+        only_seen: false,
+    };
+    let allowed = |history: &[Row]| (0..20).filter(|quantity| allows(history, *quantity)).collect::<Vec<_>>();
+    assert_eq!(allowed(&[change(0, 5, 0), change(1, -3, 0), change(2, 7, 0b10)]), [9]);
+    assert_eq!(allowed(&[change(1, -3, 0), change(2, 7, 0b10)]), [7]);
+    assert_eq!(allowed(&[change(1, -3, 0), change(2, 7, 0)]), [4]);
+}
