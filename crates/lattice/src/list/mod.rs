@@ -120,7 +120,10 @@ impl Object for List {
     }
 
     fn takes_away(&self, edit: &[u8]) -> bool {
-        matches!(Edit::decode(edit), Ok(Edit::Set { .. } | Edit::Remove { .. } | Edit::Change { by: ..0, .. }))
+        matches!(
+            Edit::decode(edit),
+            Ok(Edit::Set { .. } | Edit::Remove { .. } | Edit::Change { by: ..0, .. })
+        )
     }
 
     fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected> {

@@ -274,10 +274,19 @@ mod tests {
         let (mut object, mut delta) = (AnyObject::empty(key), Vec::new());
         for (number, (item, &quantity)) in (1..).zip(items) {
             let (mut change, author) = (Vec::new(), object.seen(Point::Merged).clone());
-            object
-                .prepare(&list::Edit::Add { item, quantity }.encode(), &Seen::default(), true, &mut change)
-                .unwrap();
-            object.apply(Dot { origin: Origin(1), number }, number, &author, &change).unwrap();
+            let submission = trellis_lattice::Submission {
+                edit: &list::Edit::Add { item, quantity }.encode(),
+                name: Default::default(),
+                only_seen: false,
+                token: &Seen::NONE,
+                ahead: &Seen::NONE,
+                turn: 0,
+                covers_session: true,
+                lacks_object: false,
+                origin: Origin(1),
+            };
+            object.prepare(&submission, &mut change).unwrap();
+            object.apply(Dot { origin: Origin(1), number }, &author, &change).unwrap();
         }
         object.unagreed(&mut delta);
         object.agree(&delta).unwrap();
@@ -292,7 +301,7 @@ mod tests {
         operation: list::Operation,
     ) -> trellis_api::Decided {
         let (mut outcome, mut view, mut out) = (Vec::new(), Vec::new(), Vec::new());
-        object.step(&operation.encode(), &mut outcome).unwrap();
+        object.step(1, &operation.encode(), &mut outcome).unwrap();
         object.view(Point::Agreed, &mut view);
         let (id, unheard) = (RequestId([0xab; 16]), Seats::NONE.with(Seat(0)));
         let answer = Answer::Decided {

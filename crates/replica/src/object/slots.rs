@@ -124,7 +124,7 @@ fn it_holds_what_a_set_would_through_any_comings_and_goings() {
             if set.remove(&key) {
                 assert_eq!(slots.remove(&key).unwrap().key, key);
             } else {
-                let slot = Slot::<trellis_lattice::AnyObject>::new(key.clone(), None, Default::default());
+                let slot = Slot::<trellis_lattice::AnyObject>::new(key.clone(), None);
                 slots.insert(Box::new(slot.unwrap()));
                 set.insert(key);
             }

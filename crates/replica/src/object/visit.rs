@@ -71,14 +71,13 @@ impl<O: Object> Visit<'_, O> {
         if self.replica.tenancy.seat.is_none() {
             return self.refuse(&caller, Refusal::NotHere);
         }
-        let is_bounded =
-            matches!(action, Action::Edit { only_seen: true, .. }) || self.replica.is_refilling();
+        let lacks_object = self.lacks_object();
+        let is_bounded = matches!(action, Action::Edit { only_seen, .. } if only_seen || lacks_object);
         let token = is_bounded.then(|| caller.session.seen.clone());
         self.shorten(&mut caller.session);
         match action {
             Action::Edit { id, number, only_seen, edit } => {
                 let name = EditName::new(id.as_ref().map(|id| &id.0[..]), number);
-                let lacks_object = self.replica.is_refilling() && self.slot.verified.is_none();
                 self.edit(&caller, &Edit { bytes: edit, name, only_seen, token, lacks_object })
             }
             Action::Read => self.read(caller, Wants::View),

@@ -72,6 +72,11 @@ impl<O: Object> Visit<'_, O> {
         taken
     }
 
+    /// Whether the disk is empty or has lost the object, and no peer has supplied it.
+    pub fn lacks_object(&self) -> bool {
+        self.replica.is_refilling() && self.slot.verified.is_none() || self.replica.is_unusable(&self.slot.key)
+    }
+
     pub fn check_room(&self) -> Result<(), Refusal> {
         if self.cx.disk_full {
             Err(Refusal::DiskFull)
