@@ -50,7 +50,7 @@ fn a_late_edit_goes_to_the_next_round() {
 }
 
 #[test]
-fn an_increase_starts_afresh_where_the_item_has_sunk_to_nothing() {
+fn an_increase_forgives_an_overdraft_only_until_the_changes_add_up() {
     tell(
         "
         cut west
@@ -62,7 +62,7 @@ fn an_increase_starts_afresh_where_the_item_has_sunk_to_nothing() {
         bob@west read           -> milk 7
         heal
         wait 4000
-        cat@east read           -> milk 12
+        cat@east read           -> milk 9
     ",
     );
 }
@@ -84,7 +84,7 @@ fn a_session_that_has_seen_the_item_elsewhere_does_not_start_it_afresh() {
 }
 
 #[test]
-fn two_increases_that_each_found_nothing_are_all_that_is_left() {
+fn two_increases_that_each_found_nothing_take_nothing_away() {
     tell(
         "
         mute west
@@ -99,7 +99,7 @@ fn two_increases_that_each_found_nothing_are_all_that_is_left() {
         bob@central add milk 1   -> ok
         heal
         wait 4000
-        cat@east read            -> milk 2
+        cat@east read            -> milk 4
     ",
     );
 }
@@ -253,6 +253,7 @@ fn a_full_disk_refuses_edits_serves_reads_and_recovers() {
     tell(
         "
         ann@west add milk 2  -> ok
+        wait 20000           # until the log is freed, so that the node cannot make room
         fill west
         wait 500
         ann@west add milk 1  -> disk_full
