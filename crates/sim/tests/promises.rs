@@ -253,7 +253,6 @@ fn a_full_disk_refuses_edits_serves_reads_and_recovers() {
     tell(
         "
         ann@west add milk 2  -> ok
-        wait 20000           # until the log is freed, so that the node cannot make room
         fill west
         wait 500
         ann@west add milk 1  -> disk_full

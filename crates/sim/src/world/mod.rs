@@ -290,8 +290,9 @@ impl World {
             }
         }
         let is_full = self.troubles.suffers(node, Ailment::FullDisk);
+        let least = if self.is_running(node) { 0 } else { LEAST_DISK_BYTES };
         let disk = self.machine_mut(node).disk();
-        disk.set_capacity(if is_full { (disk.used() * 33 / 32).max(LEAST_DISK_BYTES) } else { 1 << 40 });
+        disk.set_capacity(if is_full { (disk.used() * 33 / 32).max(least) } else { 1 << 40 });
         if !is_down && !self.is_running(node) {
             self.start(node)?;
         }
