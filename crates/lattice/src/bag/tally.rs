@@ -14,12 +14,15 @@ use crate::{Dot, Origin, Seen};
 /// A decrease that would have to name more increases than this goes blind, so that no row is large.
 const MAX_PARTS: usize = 16;
 
+/// The number of a dot, and the [`hand`] of a removal that saw it.
+type Reach = (u64, u64);
+
 /// Says in constant time whether any of some removals knows a row.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Removals {
     /// For each origin, the last dot that they saw and by whose hand, then the same among all other hands.
     /// No removal takes its own writer's higher numbers, whatever it saw.
-    reach: SmallVec<[(Origin, [(u64, u64); 2]); 2]>,
+    reach: SmallVec<[(Origin, [Reach; 2]); 2]>,
     numbers: HashMap<u64, u64>,
     dots: Seen,
 }
