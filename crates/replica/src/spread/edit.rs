@@ -74,7 +74,8 @@ impl<O: Object> Visit<'_, O> {
 
     /// Whether the disk is empty or has lost the object, and no peer has supplied it.
     pub fn lacks_object(&self) -> bool {
-        self.replica.is_refilling() && self.slot.verified.is_none() || self.replica.is_unusable(&self.slot.key)
+        self.replica.is_refilling() && self.slot.verified.is_none()
+            || self.replica.is_unusable(&self.slot.key)
     }
 
     pub fn check_room(&self) -> Result<(), Refusal> {

@@ -332,11 +332,8 @@ impl<O: Object> Shard<O> {
             selection.includes(slot.seen(), slot.head.index)
                 && selection.scope.keys.contains(slot.key.as_bytes())
         });
-        let mut in_memory: Vec<_> = selected
-            .map(|slot| {
-                Summary::new(slot.key.clone(), &slot.head, slot.seen().clone())
-            })
-            .collect();
+        let mut in_memory: Vec<_> =
+            selected.map(|slot| Summary::new(slot.key.clone(), &slot.head, slot.seen().clone())).collect();
         in_memory.retain(|it| !replica.cannot_share(&it.key, &it.frontier.seen));
         in_memory.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         let only_in_store = [&self.cache.evicted, &replica.checkpoints.restored];

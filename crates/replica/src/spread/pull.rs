@@ -286,8 +286,7 @@ mod tests {
     }
 
     fn page(from: Cursor, names: &[&str], next: Option<Cursor>) -> Page {
-        let summary =
-            |name| Summary { key: key(name), frontier: Frontier::default(), index: 0 };
+        let summary = |name| Summary { key: key(name), frontier: Frontier::default(), index: 0 };
         let heading = Some(Heading {
             to: Mark { index: 9, ..Mark::default() },
             last_pass: Pass::Store,
