@@ -217,13 +217,17 @@ impl World {
         let (id, (_, number)) = (self.edits.len().to_le_bytes(), &mut self.sessions[choice % 3]);
         *number += 1 + u64::from(choice % 50 == 7);
         let numbered = Numbered { writer: choice as u64 % 3, number: *number };
-        EditName::new((choice % 3 < 2).then_some(&id), (choice % 3 > 0).then_some(numbered))
+        EditName::new((choice % 3 < 2).then_some(&id), (!choice.is_multiple_of(3)).then_some(numbered))
     }
 
     fn edit(&mut self, at: usize, edit: Vec<u8>, name: EditName, choice: usize) {
         let (replica, (token, _)) = (&mut self.members[at].replica, &mut self.sessions[choice % 3]);
-        let manner =
-            Manner { name, token: token.clone(), only_seen: choice % 7 == 0, lacks_object: choice % 31 == 0 };
+        let manner = Manner {
+            name,
+            token: token.clone(),
+            only_seen: choice.is_multiple_of(7),
+            lacks_object: choice.is_multiple_of(31),
+        };
         if let Ok(sent) = replica.try_edit(&edit, &manner) {
             self.edits.push(Made { edit, sent, name });
             token.join(&replica.token());
