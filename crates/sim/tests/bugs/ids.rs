@@ -81,8 +81,12 @@ fn a_claim_never_runs_after_its_id_was_called_expired() {
         await Offer from east to west
         crash east
         wait 3000
+        drop Confirmed
+        hold Raft                                # so the leader has yet to take the step that expires it
         ann@north again        -> id_expired
         pass Offer
+        wait 400
+        pass Raft
         wait 3000
         bob@north claim milk   -> won 1, unheard east
     ",

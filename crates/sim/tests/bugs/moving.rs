@@ -220,6 +220,7 @@ fn a_disk_that_lost_its_seat_while_down_is_no_full_member_when_it_gets_it_back()
         crash west-2 south east
         reconnect
         readmit west-1
+        dismiss west-2
         replace west-2
         mend west-1
         wait 4000
