@@ -56,6 +56,16 @@ groups:
             lost, start the node on an empty one. If every node is listed, the monitor's credential has probably
             expired: make another with `trellis credential monitor`.
 
+      - alert: TrellisNodeAwaited
+        expr: max(trellis_awaited_nodes) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node was replaced or removed without handing over its edits, so its region is unheard."
+          action: >-
+            `trellis status` names it. Start it, or run `trellis node remove NAME --destroyed` if its disk is gone.
+            Until then `sync: all` is refused on its lists, and what they remember for it keeps growing.
+
       - alert: TrellisPeerOutOfReach
         expr: count by (peer) (trellis_peer_up == 0) > 0
         for: 5m

@@ -14,6 +14,9 @@ Start with the first two.
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
 | [backlog](backlog.md) | Merging ten minutes of a region's edits, the lists in use first |
 | [jammed-lanes](jammed-lanes.md) | Measuring the queue in each lane, since asking again kept a full link full |
+| [expiry](expiry.md) | Forgetting outcomes by running time, ending an id by an ordered step, and finding one in two reads |
+| [succession](succession.md) | Passing a seat's promises on in a move, and counting a replaced node until it has handed over |
+| [stranded-sessions](stranded-sessions.md) | Asking for a version vector before a list; reads at a node that is refilling |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
 | [long-lists](long-lists.md) | Writing a large object as a patch, inside the store |

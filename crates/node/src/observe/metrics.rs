@@ -65,6 +65,11 @@ impl Snapshot {
         }
         self.gauge("trellis_uptime_seconds", "Time since the process started.", status.uptime_s);
         self.gauge("trellis_map_epoch", "The epoch of the cluster map in use.", status.epoch as f64);
+        self.gauge(
+            "trellis_awaited_nodes",
+            "Replaced or removed nodes that may have edits which no other has.",
+            status.awaited_nodes as f64,
+        );
         self.gauge("trellis_takes_edits", "1 if /readyz says yes.", status.takes_edits.into());
         self.gauge("trellis_takes_claims", "1 if /readyz/ordered says yes.", status.takes_claims.into());
     }

@@ -18,6 +18,8 @@ pub struct NodeStatus {
     pub uptime_s: f64,
     /// Of the cluster map.
     pub epoch: u64,
+    /// Replaced or removed nodes that have yet to hand over their edits.
+    pub awaited_nodes: usize,
     pub takes_edits: bool,
     pub takes_claims: bool,
     pub stopping: bool,
@@ -81,6 +83,7 @@ impl NodeStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_s: uptime().as_secs_f64(),
             epoch: map.epoch,
+            awaited_nodes: map.awaited().len(),
             takes_edits: node.takes_edits(),
             takes_claims: node.takes_edits()
                 && (shards == 0 || ordering > 0)

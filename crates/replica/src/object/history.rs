@@ -176,3 +176,22 @@ impl<O: Object> Visit<'_, O> {
         Recorded::NotKnownYet
     }
 }
+
+#[test]
+fn an_id_from_the_future_leaves_every_outcome_in_memory_to_be_found_through_the_index() {
+    let id = |millis: u64| RequestId((u128::from(millis) << 80).to_be_bytes());
+    let mut history = History::stored(&Head::default());
+    for (position, millis) in (1..).zip([3_600_000].into_iter().chain(1..1000)) {
+        assert!(history.find_recent(id(millis)).is_none());
+        let (unheard, bytes) = Default::default();
+        let outcome = Outcome { id: id(millis), fingerprint: 0, position, stamp: 0, unheard, bytes };
+        history.recent.push(Kept { newest_id: rank(id(3_600_000)), outcome });
+        assert_eq!(history.find_recent(id(millis)).map(|it| it.position), Some(position));
+    }
+    assert!(history.index.is_some());
+    history.trim(500);
+    assert_eq!(
+        [499, 500].map(|millis| history.find_recent(id(millis)).map(|it| it.position)),
+        [None, Some(501)]
+    );
+}

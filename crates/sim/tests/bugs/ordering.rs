@@ -143,3 +143,19 @@ fn a_candidate_that_needs_a_crawling_vote_does_not_keep_a_better_log_from_standi
     ",
     );
 }
+
+#[test]
+fn a_shard_between_leaders_is_not_stalled_but_one_without_a_majority_is() {
+    tell(
+        "
+        hold Raft.RequestPreVote
+        crash west
+        wait 1500
+        expect north not stalled
+        pass Raft.RequestPreVote
+        election
+        cut north
+        await north stalled
+    ",
+    );
+}

@@ -1,0 +1,45 @@
+# What a seat keeps when its node changes
+
+2027-01-04. A move used to be "a node with an empty disk rejoins", and a node that was absent was simply let go. Both
+were simpler than is safe.
+
+## The old tenant's edits
+
+A replaced node may have acknowledged edits that no other has. Once the map had let it go, `sync: all` went without
+them, folding summed up what its `remove` had seen only part of, and a backup called itself whole.
+
+A seat now names all its predecessors, each until it reports that a majority has its edits, or is declared destroyed.
+The move itself ends without it. Everything else already asked "is a predecessor undrained?", and became right.
+A replica that learns of a new tenant before the map does counts that region as unheard, since there may have been others between.
+
+The cost falls on the operator: a dead machine leaves its region unheard until someone says `--destroyed`. `status` and an alert say so.
+
+## The old tenant's vote
+
+With three answers needed, a minority that failed in mid-move left the heir with two, and the shard without a majority.
+And since a move counted as a lost disk, a move plus one real loss lost committed entries. The simulator showed that
+as soon as it stopped keeping the two apart (1 of 500 seeds with many moves, in three regions).
+
+| Tried | What happened |
+|---|---|
+| The old tenant tells its term, log end and holds | Thought through only: if its log is the only complete one, nobody can be elected. So the log's tail comes too. |
+| Ask it only when too few peers are in reach | Cured the outage, and not the lost entries. |
+| **Always ask it first** | A move forgets nothing. |
+
+Its word is the whole truth only for the heir's first life. A second one, on an old disk, would get promises from
+before the first had voted. Neither end can know that by itself, so the map records which run of the heir said it was ready.
+
+## A power cut, one node down, one new disk
+
+The three restarted nodes each needed three answers, and the new disk's counted only once it had the log, which took
+a leader. Now its answer counts once it has rejoined, with its bar in place of its log. That takes no new risk: had the
+three not restarted, the same four would have ordered on the same knowledge.
+
+A wrong guess followed: that every answer could carry its bar. After a power loss, replicas then take bars from each
+other, and those outlive the log that set them: in 1 of 1,500 seeds nobody could be elected. So only an empty disk goes by
+its peers' bars, and when all have answered, the best real log is enough.
+
+## Suspicions that were true
+
+`vouch` covered a seat that a disk had just been given, and a disk stayed a full member of a seat that it had lost while
+down. Each gives a second winner; each has a story, and a planted mistake that the story catches.
