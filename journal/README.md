@@ -33,6 +33,7 @@ Start with the first two.
 | [backups](backups.md) | Copying one replica, and knowing that it is whole |
 | **Checking** | |
 | [checking-histories](checking-histories.md) | Judging requests and answers from outside, without false alarms |
+| [checking-quantities](checking-quantities.md) | Judging decreases and repeated edits, when no answer says what a replica had seen |
 | [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
