@@ -108,6 +108,9 @@ pub struct Rates {
 pub struct Mix {
     pub changes: f64,
     pub sets: f64,
+    /// Of the removals, those that are a decrease to zero instead.
+    #[serde(default)]
+    pub hides: f64,
     pub claims_after_add: f64,
     pub claims_after_claim: f64,
     pub claims_with_rival: f64,

@@ -8,14 +8,14 @@
 //!   took them, or an ordered operation that heard from their regions (`source`), or it has the position of one
 //!   that did.
 //!
-//! The one exception is a change at a replica that lacked some of them, which can leave more (`clearing`).
+//! Changes add up wherever they are made and however often they are sent, since the sequence never goes below zero.
+//! But a decrease dies with what it decreased, so one that may not have seen a `set` leaves the item to be learnt again.
 //!
 //! No rule here rests on how long something takes, so they hold through cuts and crashes, though not when a disk
 //! loses synced writes, after which only the history is judged. Where the ledger cannot know, it demands nothing: an
 //! item that a checkout may or may not have taken is learnt again from the next answer, and one with a call in doubt
 //! is never judged again.
 
-mod clearing;
 mod ordered;
 mod source;
 #[cfg(test)]
@@ -30,7 +30,6 @@ use rand::Rng;
 use crate::faults::LostDisks;
 use crate::names::{self, Owner};
 use crate::population::{Population, Region, Side};
-use clearing::Clearing;
 pub use source::{Heard, Node, Source};
 pub use view::Checks;
 
@@ -81,7 +80,9 @@ pub struct Item {
     /// When its last call was answered.
     settled: u32,
     source: Source,
-    clearing: Clearing,
+    /// Some replica may still have edits of it that a `set`, or a checkout, has taken away.
+    was_set: bool,
+    was_relearnt: bool,
     /// The first position that is known to include all its edits.
     agreed: Option<NonZeroU32>,
     /// The session that made the last edit, if it had seen all that matter.
@@ -122,6 +123,15 @@ pub enum Intent {
     RaceEdit,
 }
 
+/// How an edit reached the replica that answered it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Manner {
+    /// An earlier attempt may have landed somewhere else, or may still.
+    pub repeated: bool,
+    /// It went by its token alone.
+    pub only_seen: bool,
+}
+
 /// A call under way, with what was known when it left.
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket {
@@ -144,7 +154,8 @@ impl Item {
             busy,
             settled: 0,
             source,
-            clearing: Clearing::default(),
+            was_set: false,
+            was_relearnt: false,
             agreed: None,
             writer,
             holder,
@@ -159,10 +170,6 @@ impl Item {
 
     fn is_agreed_by(&self, position: u64) -> bool {
         self.agreed.is_some_and(|agreed| position >= agreed.get().into())
-    }
-
-    fn may_show_as(&self, quantity: i64) -> bool {
-        (0..=self.clearing.surplus.into()).contains(&quantity.saturating_sub(self.quantity.into()))
     }
 
     fn is_usable(&self) -> bool {
@@ -290,9 +297,8 @@ impl Ledger {
         Ticket { intent, session, sent: self.tick(), seen_position, decided_position: self.order.position }
     }
 
-    /// If it is `repeated`, an earlier attempt may have landed somewhere else than at `source`. Returns whether the
-    /// edit replaces what only its replica was bound to have seen.
-    pub fn edited(&mut self, ticket: &Ticket, source: Source, repeated: bool) -> bool {
+    /// Returns whether the edit's effect rests on what only its replica was bound to have seen.
+    pub fn edited(&mut self, ticket: &Ticket, source: Source, manner: Manner) -> bool {
         let (Intent::Edit { quantity, replaces, .. }, Some(at)) =
             (ticket.intent, self.item_of(ticket.intent))
         else {
@@ -300,17 +306,20 @@ impl Ledger {
         };
         self.strayed |= !source.is_within(self.side.region);
         let item = &mut self.items[at];
-        let replica_saw_all = item.source.is_heard(Heard::Replica(source));
+        let replica_saw_all = !manner.repeated && !manner.only_seen && item.source.is_heard(Heard::Replica(source));
         let session_saw_all =
             item.quantity == 0 || item.writer == ticket.session || item.is_agreed_by(ticket.seen_position);
-        if repeated || (replaces && !replica_saw_all && !session_saw_all) {
+        let is_decrease = quantity < item.quantity;
+        let needs_past = replaces || item.was_relearnt || (is_decrease && (item.was_set || manner.only_seen));
+        let may_lack_past = needs_past && !replica_saw_all && !session_saw_all;
+        let is_set = replaces && quantity > 0;
+        // The first copy of a `set` may yet land, and take what comes after it. Nothing comes after a `remove`.
+        if (is_set && manner.repeated) || (replaces && may_lack_past) {
             item.certainty = Certainty::Unknowable;
+        } else if may_lack_past && item.certainty == Certainty::Known {
+            item.certainty = Certainty::ToRelearn;
         }
-        if replaces {
-            item.clearing = Clearing::default();
-        } else {
-            item.clearing.change(quantity - item.quantity, replica_saw_all, session_saw_all);
-        }
+        item.was_set |= is_set;
         (item.quantity, item.agreed) = (quantity, None);
         item.source = item.source.and(source);
         item.writer = if session_saw_all || replaces { ticket.session } else { NOBODY };
@@ -318,7 +327,7 @@ impl Ledger {
             self.removals = self.removals.and(item.source);
         }
         self.settle(at);
-        replaces && !session_saw_all
+        needs_past && !session_saw_all
     }
 
     /// The node that answered an edit of this item may have passed it on after all.
@@ -334,7 +343,6 @@ impl Ledger {
         };
         let item = &mut self.items[at];
         (item.source, item.agreed) = (item.source.and(Source::UNKNOWN), None);
-        item.clearing.doubt_replicas(item.writer != NOBODY);
         if relied_on_replica {
             item.certainty = Certainty::Unknowable;
         } else if item.quantity == 0 {

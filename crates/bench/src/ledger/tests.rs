@@ -29,7 +29,7 @@ impl Story {
 
     fn edit(&mut self, session: u32, serial: u32, quantity: i32, source: Source) -> bool {
         let ticket = self.ledger.send(Intent::Edit { serial, quantity, replaces: quantity == 0 }, session, 0);
-        self.ledger.edited(&ticket, source, false)
+        self.ledger.edited(&ticket, source, Manner::default())
     }
 
     fn add(&mut self, quantity: i32) -> u32 {
@@ -212,19 +212,46 @@ fn endings(changes: &[(u32, i32, Source)]) -> Vec<i64> {
 }
 
 #[test]
-fn an_increase_at_a_replica_that_is_behind_may_clear_a_decrease() {
-    assert_eq!(endings(&[(BOB, 2, THERE), (BOB, 9, THERE)]), [9, 10, 11, 12]);
-    assert_eq!(endings(&[(BOB, 2, THERE), (CAT, 9, HERE), (CAT, 8, HERE)]), [8, 9, 10, 11]);
+fn changes_add_up_wherever_they_are_made() {
+    assert_eq!(endings(&[(BOB, 2, THERE), (BOB, 9, THERE)]), [9]);
+    assert_eq!(endings(&[(BOB, 2, THERE), (CAT, 9, HERE), (CAT, 8, HERE)]), [8]);
+    assert_eq!(endings(&[(BOB, 9, THERE), (BOB, 2, THERE)]), [2]);
+    assert_eq!(endings(&[(BOB, 2, HERE), (CAT, 9, THERE)]), [9]);
+    assert_eq!(endings(&[(ANN, 2, THERE), (ANN, 9, THERE)]), [9]);
 }
 
 #[test]
-fn no_other_decrease_may_go_missing() {
-    // No increase follows it.
-    assert_eq!(endings(&[(BOB, 9, THERE), (BOB, 2, THERE)]), [2]);
-    // Whoever has it has what it was taken from.
-    assert_eq!(endings(&[(BOB, 2, HERE), (CAT, 9, THERE)]), [9]);
-    // The session has seen it all.
-    assert_eq!(endings(&[(ANN, 2, THERE), (ANN, 9, THERE)]), [9]);
+fn a_decrease_counts_in_full_unless_it_may_have_missed_a_set() {
+    for (session, source, may_die) in [(BOB, THERE, true), (ANN, THERE, false), (BOB, HERE, false)] {
+        let mut story = Story::new(0);
+        let serial = story.add(2);
+        let set = story.ledger.send(Intent::Edit { serial, quantity: 5, replaces: true }, ANN, 0);
+        story.ledger.edited(&set, HERE, Manner::default());
+        story.edit(session, serial, 4, source);
+        assert_eq!(story.ends_with(&[(serial, 5)], 0), may_die);
+    }
+}
+
+#[test]
+fn an_item_that_a_decrease_hid_stays_hidden() {
+    let mut story = Story::new(0);
+    let serial = story.add(2);
+    let hide = story.ledger.send(Intent::Edit { serial, quantity: 0, replaces: false }, BOB, 0);
+    story.ledger.edited(&hide, THERE, Manner::default());
+    assert!(story.ends_with(&[], 0));
+    assert!(!story.ends_with(&[(serial, 2)], 0));
+}
+
+#[test]
+fn a_repeated_add_counts_once_and_is_bought_once() {
+    let mut story = Story::new(0);
+    let serial = story.ledger.new_serial();
+    let add = story.ledger.send(Intent::Edit { serial, quantity: 2, replaces: false }, ANN, 0);
+    story.ledger.edited(&add, HERE, Manner { repeated: true, only_seen: false });
+    assert!(!story.reads(ANN, HERE, &[(serial, 4)], 0));
+    let checkout = story.ledger.send(Intent::Checkout { round: 0 }, BOB, 0);
+    assert!(story.checks_out(checkout, &[(serial, 2)], &[]));
+    assert!(!story.reads(ANN, HERE, &[(serial, 2)], 1));
 }
 
 #[test]

@@ -107,14 +107,10 @@ impl Ledger {
                 }
                 continue;
             }
-            checks.items_exact += u64::from(!self.is_excused() && item.clearing.surplus == 0);
-            if !item.may_show_as(quantity) {
+            checks.items_exact += u64::from(!self.is_excused());
+            if quantity != i64::from(item.quantity) {
                 let (name, due) = (self.item_name(item.serial), item.quantity);
-                let or_more = match item.clearing.surplus {
-                    0 => String::new(),
-                    surplus => format!(" or up to {surplus} more"),
-                };
-                self.object(is_firm, checks, format_args!("{name} shows as {quantity}, not {due}{or_more}"));
+                self.object(is_firm, checks, format_args!("{name} shows as {quantity}, not {due}"));
             }
         }
         if relearnt {
@@ -127,7 +123,7 @@ impl Ledger {
     fn relearn(&mut self, at: usize, quantity: i32) {
         let item = &mut self.items[at];
         (item.quantity, item.certainty) = (quantity, Certainty::Known);
-        item.clearing.relearn();
+        item.was_relearnt = true;
         if quantity == 0 {
             self.removals = self.removals.and(item.source);
         }

@@ -4,12 +4,13 @@ use std::time::Instant;
 
 use foldhash::{HashMap, HashMapExt};
 use trellis_api::ErrorCode;
+use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_client::{CallExt, Error, Finished};
 
 use super::UnderWay;
 use super::sources::{Credited, Sources};
-use crate::ledger::{Checks, Heard, Intent, Ledger, Ticket};
+use crate::ledger::{Checks, Heard, Intent, Ledger, Manner, Ticket};
 use crate::plan::Plan;
 use crate::population::{Population, Side};
 use crate::scene::Scene;
@@ -81,7 +82,8 @@ impl Books {
                 checks.unless_passed_on.drain(..).for_each(|what| self.sources.hold(seat, now, what));
             }
             Answer::Edited(edited) if call.is_edit() && echoes(&edited.id, &edited.token) => {
-                let relied_on_replica = ledger.edited(ticket, source, *repeated);
+                let manner = Manner { repeated: *repeated, only_seen: is_only_seen(call) };
+                let relied_on_replica = ledger.edited(ticket, source, manner);
                 if let (Intent::Edit { serial, .. }, true) = (ticket.intent, self.sources.shards_can_move) {
                     self.sources.credit(Credited {
                         seat,
@@ -115,5 +117,14 @@ impl Books {
             ledger.violated(&mut self.checks, format_args!("a healthy cluster said {error}"));
         }
         ledger.failed(ticket, matches!(error, Error::Unknown { .. }));
+    }
+}
+
+fn is_only_seen(call: &Call) -> bool {
+    match call {
+        Call::Change(change) => change.only_seen && change.by < 0,
+        Call::Set(set) => set.only_seen,
+        Call::Remove(remove) => remove.only_seen,
+        _ => false,
     }
 }

@@ -153,7 +153,9 @@ impl<'a> Shoppers<'a> {
         };
         let item = ledger.item_name(old.serial);
         let other = (old.quantity + self.rng.random_range(0..MOST_QUANTITY - 1)) % MOST_QUANTITY + 1;
-        let (quantity, call) = if draw < mix.changes {
+        let hides = !keeps_size && mix.hides > 0.0 && self.rng.random::<f64>() < mix.hides;
+        let (other, is_change) = if hides { (0, true) } else { (other, draw < mix.changes) };
+        let (quantity, call) = if is_change {
             (
                 other,
                 Call::Change(ChangeRequest {
@@ -168,7 +170,7 @@ impl<'a> Shoppers<'a> {
         } else {
             (0, Call::Remove(RemoveRequest { list, item, ..Default::default() }))
         };
-        (Intent::Edit { serial: old.serial, quantity, replaces: draw >= mix.changes }, call)
+        (Intent::Edit { serial: old.serial, quantity, replaces: !is_change }, call)
     }
 
     fn choose_claim(&mut self, now: Duration, books: &mut Books) -> (u32, u32) {

@@ -31,7 +31,7 @@ pub struct Credited {
     pub at: Instant,
     pub ledger: u32,
     pub serial: u32,
-    /// It is a `set` or a `remove`, and only its replica was bound to have seen what it replaces.
+    /// Its effect rests on what only its replica was bound to have seen.
     pub relied_on_replica: bool,
 }
 
