@@ -43,11 +43,7 @@ impl Recorder {
         let mut file = Writer::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         let (records, queue) = sync_channel::<Record>(QUEUED_RECORDS);
         let writer = std::thread::spawn(move || {
-            file.write(Setup {
-                clock_uncertainty_us: clock_error.as_micros() as u64,
-                old_edits: trellis_check::workload::is_for_old_edits(),
-                ..Setup::default()
-            })?;
+            file.write(Setup { clock_uncertainty_us: clock_error.as_micros() as u64, ..Setup::default() })?;
             queue.into_iter().try_for_each(|record| file.write(record))?;
             file.finish().map(drop)
         });

@@ -15,7 +15,6 @@ pub struct Circumstances {
     pub outcome_memory_us: u64,
     pub edit_memory_us: u64,
     pub number_memory_us: u64,
-    pub old_edits: bool,
     disks: Vec<DiskFault>,
     sides: Vec<Side>,
     /// Each node that was asked to stop, since when, and until when.
@@ -113,7 +112,6 @@ impl Circumstances {
             outcome_memory_us: setup.outcome_memory_us.unwrap_or(OUTCOME_MEMORY_US),
             edit_memory_us: setup.edit_memory_us.unwrap_or(EDIT_MEMORY_US),
             number_memory_us: setup.number_memory_us.unwrap_or(NUMBER_MEMORY_US),
-            old_edits: setup.old_edits,
             disks: faults.iter().filter_map(disk).collect(),
             sides,
             stops,

@@ -73,28 +73,8 @@ pub struct Mix {
     pub stranded: f64,
 }
 
-/// Temporary, until the store ties decreases to what they decrease and counts repeats once everywhere.
-pub fn is_for_old_edits() -> bool {
-    std::env::var_os("TRELLIS_NEW_EDITS").is_none()
-}
-
 impl Default for Mix {
     fn default() -> Self {
-        let tame = Self {
-            hide: 0.0,
-            crowd: 0.0,
-            late_repeat: 0.0,
-            numbered: 0.0,
-            hold_back: 0.0,
-            stranded: 0.0,
-            ..Self::full()
-        };
-        if is_for_old_edits() { tame } else { Self::full() }
-    }
-}
-
-impl Mix {
-    pub fn full() -> Self {
         Self {
             add: 20,
             change: 8,
@@ -346,9 +326,6 @@ impl Session {
         if self.naming != Naming::Ids {
             self.edits_made += 1;
             (*fields.writer, *fields.number) = (self.writer.clone(), self.edits_made);
-        }
-        if self.mix.late_repeat == 0.0 {
-            return self.write(call);
         }
         let mut late = call.clone();
         let takes_away =

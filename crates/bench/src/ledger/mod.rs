@@ -306,7 +306,8 @@ impl Ledger {
         };
         self.strayed |= !source.is_within(self.side.region);
         let item = &mut self.items[at];
-        let replica_saw_all = !manner.repeated && !manner.only_seen && item.source.is_heard(Heard::Replica(source));
+        let replica_saw_all =
+            !manner.repeated && !manner.only_seen && item.source.is_heard(Heard::Replica(source));
         let session_saw_all =
             item.quantity == 0 || item.writer == ticket.session || item.is_agreed_by(ticket.seen_position);
         let is_decrease = quantity < item.quantity;

@@ -91,7 +91,8 @@ impl Ledger {
         self.hold(at, won.then_some(ticket.session), outcome);
         match outcome.verdict() {
             Verdict::Won => {
-                let right_quantity = outcome.quantity.is_some_and(|won| won == i64::from(item.quantity) || !is_exact);
+                let right_quantity =
+                    outcome.quantity.is_some_and(|won| won == i64::from(item.quantity) || !is_exact);
                 holder == NOBODY && named == Some(ticket.session) && right_quantity
             }
             Verdict::Lost => holder != NOBODY && named == Some(holder),

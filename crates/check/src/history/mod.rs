@@ -96,8 +96,6 @@ pub struct Setup {
     pub no_replica_excused: bool,
     /// Shards may have moved, so a request that was passed on may have ended at a node that was still copying its list.
     pub shards_move: bool,
-    /// Temporary: also accepts what the store did before decreases were tied to what they decrease.
-    pub old_edits: bool,
     /// How long the cluster remembers an outcome, if not the default hour.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcome_memory_us: Option<u64>,
@@ -117,7 +115,6 @@ impl Setup {
         self.zero_us = self.zero_us.max(other.zero_us);
         self.node_clocks_skewed |= other.node_clocks_skewed;
         self.no_replica_excused |= other.no_replica_excused;
-        self.old_edits |= other.old_edits;
         self.shards_move |= other.shards_move;
         self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);
         self.edit_memory_us = shorter(self.edit_memory_us, other.edit_memory_us);

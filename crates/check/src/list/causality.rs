@@ -130,7 +130,7 @@ impl<'a> Causality<'a> {
             let mut follows = among_chosen(&|at| all[at].is_decrease() && may_follow(at));
             follows.union_with(&reordered);
             ties.may_follow.push(follows);
-            ties.sees.push(among_chosen(&|at| sees(at) && (edit.is_decrease() || !self.run.old_edits)));
+            ties.sees.push(among_chosen(&sees));
             if !edit.is_decrease() {
                 continue;
             }
@@ -144,9 +144,7 @@ impl<'a> Causality<'a> {
             let amounts = || of_item.iter().filter(|&&at| may_find(at)).map(|&at| all[at].amount);
             let found = outlook.into_iter().flat_map(|it| it.found.ones()).map(|rank| of_item[rank]);
             let (mut added, mut set) = (0, 0);
-            for other in
-                found.filter(|&at| arrived[at] && is_whole(at) && !self.run.old_edits).map(|at| &all[at])
-            {
+            for other in found.filter(|&at| arrived[at] && is_whole(at)).map(|at| &all[at]) {
                 if other.kind == Kind::Set { set = other.amount.max(set) } else { added += other.amount }
             }
             let rests_on = among_chosen(&|at| all[at].amount > 0 && may_find(at) && is_whole(at));
@@ -200,20 +198,11 @@ impl<'a> Causality<'a> {
         let run = self.run;
         let taker_list: Vec<_> = of_item.iter().copied().filter(|&at| all[at].kind != Kind::Amount).collect();
         let takers = Spans::new(taker_list.iter().map(|&at| (at, all[at].sent_us, all[at].horizon_us)), run);
-        let amounts = of_item.iter().filter(|&&at| all[at].kind == Kind::Amount);
-        let amounts = Spans::new(amounts.map(|&at| (at, all[at].sent_us, all[at].done_us)), run);
-        let decreases: i64 = of_item.iter().map(|&index| all[index].amount.min(0)).sum();
         for &index in of_item {
             let edit = &all[index];
             if edit.kind == Kind::Remove {
                 continue;
             }
-            let may_be_cleared = run.old_edits && decreases < 0 && edit.amount <= -decreases;
-            let cleared_us = if may_be_cleared {
-                amounts.first_after(edit.sent_us, |other| other != index)
-            } else {
-                NEVER
-            };
             let higher: Vec<_> =
                 taker_list.iter().copied().filter(|&at| all[at].is_numbered_after(edit)).collect();
             let first_taker_us = |counts: &dyn Fn(usize) -> bool| {
@@ -222,19 +211,16 @@ impl<'a> Causality<'a> {
                     higher.iter().filter(|&&taker| counts(taker)).map(|&taker| all[taker].sent_us);
                 by_number.fold(takers.first_after(edit.sent_us, may_take), u64::min)
             };
-            let safe_until_us = edit.safe_until_us.min(first_taker_us(&|_| true)).min(cleared_us);
+            let safe_until_us = edit.safe_until_us.min(first_taker_us(&|_| true));
 
             let acknowledged_us = edit.acks.first().map_or(NEVER, |ack| ack.attempt.answered_us);
             let is_one = edit.copies == 1 || (edit.counts_once && edit.copies_meet);
             let mut later = takers.sent_after(acknowledged_us, run);
             if let Some(taker) = later.find(|&taker| is_one && all[taker].is_made_beside(edit, run)) {
                 let bought_us = self.checkouts.first_after(edit.sent_us, |_| true);
-                let otherwise_us = first_taker_us(&|other| other != taker).min(bought_us).min(cleared_us);
+                let otherwise_us = first_taker_us(&|other| other != taker).min(bought_us);
                 let may_vanish = |other: usize| other != index && other != taker && !all[other].is_durable();
-                let mut fleeting_us = first_taker_us(&may_vanish);
-                if may_be_cleared {
-                    fleeting_us = fleeting_us.min(amounts.first_after(edit.sent_us, may_vanish));
-                }
+                let fleeting_us = first_taker_us(&may_vanish);
                 // A taker need not name an edit that was already gone at its replica, so it is
                 // only as sure as whatever may have come first.
                 if edit.copies == 1 && run.precedes(all[taker].done_us, otherwise_us) {

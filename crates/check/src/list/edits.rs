@@ -171,10 +171,10 @@ impl<'a> Edits<'a> {
             copies_meet: tries().all(|attempt| run.keeps_disk(attempt)),
             sides: run.sides_of(first).filter(|side| tries().all(|it| run.is_sent_into(it, side))).collect(),
             may_be_only_seen: false,
-            is_only_seen: !run.old_edits,
+            is_only_seen: true,
             may_lack_list: false,
             numbered: first.numbered.as_ref().filter(|_| tries().all(|it| it.numbered == first.numbered)),
-            named_until_us: if run.old_edits { 0 } else { sent_us.saturating_add(memory_us) },
+            named_until_us: sent_us.saturating_add(memory_us),
             acted_us: 0,
             safe_until_us: NEVER,
             takes: Vec::new(),
@@ -202,7 +202,7 @@ impl<'a> Edits<'a> {
         }
         let forgotten = forgotten.min(edit.copies - 1);
         edit.copies += u32::from(first.route.through_library);
-        edit.counts_once = forgotten == 0 && !(run.old_edits && edit.copies > 1);
+        edit.counts_once = forgotten == 0;
         if kind == Kind::Set && !edit.counts_once {
             edit.safe_until_us = 0;
         }
@@ -224,8 +224,7 @@ impl Edit<'_> {
         let only_seen = attempt.only_seen && (self.kind != Kind::Amount || self.amount < 0);
         // A token covers nothing that was sent after it was given.
         let given_us = link.parents.iter().map(|&parent| timeline.attempts[parent].answered_us).max();
-        let horizon_us =
-            if only_seen && link.traced && !run.old_edits { given_us.unwrap_or(0) } else { done_us };
+        let horizon_us = if only_seen && link.traced { given_us.unwrap_or(0) } else { done_us };
         self.copies += 1;
         self.done_us = self.done_us.max(done_us);
         self.horizon_us = self.horizon_us.max(horizon_us);

@@ -145,7 +145,6 @@ impl World {
             edit_memory_us: Some(shape.edit_id_life.min(ms(60_000)).as_micros() as u64),
             outcome_memory_us: Some(shape.outcome_life.as_micros() as u64),
             zero_us: machine::FIRST_UNIX_MICROS,
-            old_edits: trellis_check::workload::is_for_old_edits(),
             ..Setup::default()
         };
         Self {
