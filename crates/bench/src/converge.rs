@@ -104,8 +104,10 @@ pub async fn compare(
                         ledger.allow_for(&plan.lost_disks, None);
                         ledger.finally(list, checks);
                     }
-                    if let Some(recorder) = plan.recorder.as_ref().filter(|_| stage == Stage::Final) {
-                        reads.iter().for_each(|read| recorder.final_read(read, *sent));
+                    if let Some(recorder) = &plan.recorder {
+                        reads
+                            .iter()
+                            .for_each(|read| recorder.compared_read(read, *sent, stage == Stage::Final));
                     }
                     open.remove(key);
                     (alike, last_progress) = (alike + 1, Instant::now());

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::names::{LIST_PREFIX, RECORDED_PREFIX};
 use crate::plan::since_1970;
 
-/// The attempts of this session are left out, unless they are recorded as final reads.
+/// The attempts of this session are left out, unless the replicas were being compared.
 pub const UNOBSERVED: u64 = u64::MAX;
 const QUEUED_RECORDS: usize = 1 << 16;
 /// Unlike the hash that picks a list's shard, so that the sample covers all shards.
@@ -71,7 +71,8 @@ impl Recorder {
         })
     }
 
-    pub fn final_read<T>(&self, read: &Finished<T>, sent: Instant) {
+    /// A read at one replica, when all were found alike. Those after the load show that no one disk held it alone.
+    pub fn compared_read<T>(&self, read: &Finished<T>, sent: Instant, is_final: bool) {
         if let (Ok(answer), Some(node), true) = (&read.result, &read.node, self.covers(read.call.list())) {
             let attempt = trellis_client::Attempt {
                 session: 0,
@@ -82,7 +83,7 @@ impl Recorder {
                 sent,
                 ended: Instant::now(),
             };
-            self.sink.send(self.sink.convert(&attempt).into_final());
+            self.sink.send(Attempt { is_final, ..self.sink.convert(&attempt) });
         }
     }
 

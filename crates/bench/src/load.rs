@@ -61,9 +61,12 @@ pub fn load(plan: &Plan, rate: Option<f64>, violations: &mut Violations) -> Resu
 
     // Loading can outrun replication, and the run should not begin with its backlog.
     let population = &plan.population;
-    let sample = plan
-        .homes(Part::WHOLE)
-        .filter(|side| population.fraction(Purpose::Audit, side.household) < SAMPLED_LISTS / lists);
+    let is_recorded =
+        |household| plan.recorder.as_ref().is_some_and(|it| it.covers(&population.list_name(household)));
+    let sample = plan.homes(Part::WHOLE).filter(|side| {
+        population.fraction(Purpose::Audit, side.household) < SAMPLED_LISTS / lists
+            || is_recorded(side.household)
+    });
     let mut checks = Checks::default();
     block_on(converge::compare(
         plan,
