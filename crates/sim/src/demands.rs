@@ -102,11 +102,12 @@ impl World {
         if let Some(&node) = beyond.iter().find(is_able).filter(|_| is_cut_off) {
             self.demand_refusal(node, &key)?;
         }
-        // A node that has restarted must hear from a fourth region. One that a move has seated need not.
+        // A node that has restarted or lost rows must hear from a fourth region. One that a move has seated need not.
         let has_run_throughout = |node: &NodeId| {
             self.machine(*node).life <= 1 && self.is_running(*node) && !self.machine(*node).has_been_a_twin
         };
-        let none_restarted = self.is_founded && core.iter().all(has_run_throughout);
+        let none_restarted =
+            self.is_founded && !self.shape.has(Feature::Holes) && core.iter().all(has_run_throughout);
         let are_settled = inside.iter().all(|node| self.is_settled(*node, shard));
         if none_restarted || are_settled {
             // A new tenant may have to catch up before its vote is of any use.

@@ -31,7 +31,7 @@ pub enum Feature {
     Ageing,
     /// Single pages of the stores go bad, on all disks at once.
     Rot,
-    /// Up to whole files of the stores go bad, on several disks at once, each in other shards.
+    /// Up to whole files of the stores go bad, on several disks at once, but in only a minority of each shard's replicas.
     Holes,
     /// Machines get new addresses and wrong configs, are replaced under their names, and are cloned.
     Operator,
@@ -54,7 +54,7 @@ impl Feature {
             Self::WrongDevices => 0.1,
             Self::Incarnations => 0.0,
             Self::Ageing => 0.02,
-            Self::Rot => 0.0,
+            Self::Rot => 0.1,
             Self::Holes => 0.0,
             Self::Operator => 0.1,
             Self::Backups => 0.0,

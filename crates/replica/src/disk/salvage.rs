@@ -24,6 +24,7 @@ use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
 
 const OBJECTS_AT_ONCE: usize = 1024;
+const ASK_FOR_TURN_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Salvage {
@@ -167,13 +168,21 @@ impl<O: Object> Visit<'_, O> {
         } else {
             // Some peer may yet have what it built on, and so may a replaced node that has not handed over.
             let others = self.replica.tenancy.others();
-            if !self.replica.undrained().is_empty() || !self.hear_from(others, since).covers(others) {
+            let is_in_time = self.cx.since(since) < self.cx.settings.limits.salvage_timeout;
+            let awaits_replaced = match self.replica.tenancy.seat {
+                Some(_) => !self.replica.undrained().is_empty(),
+                // A replaced node hands over only after this. It must not wait for itself, or for ever for another.
+                None => {
+                    is_in_time && self.replica.tenancy.predecessors().any(|it| it != self.cx.settings.node)
+                }
+            };
+            if awaits_replaced || !self.hear_from(others, since).covers(others) {
                 return false;
             }
             // A turn that was decided in one round trip may be in no peer's object yet, only among their holds.
-            if self.slot.head.turn < change.author.turn
-                && self.cx.since(since) < self.cx.settings.limits.salvage_timeout
-            {
+            if self.slot.head.turn < change.author.turn && is_in_time {
+                // Raft brings that turn only to a seat, so a node that has lost its own must keep asking.
+                self.hear_at_leisure(others, self.cx.now().saturating_sub(ASK_FOR_TURN_EVERY));
                 return false;
             }
             self.cx.counters.unsalvageable_edits += 1;

@@ -10,6 +10,7 @@ use trellis_mesh::NodeId;
 use trellis_replica::backup::{Founding, Item, Reach, export};
 use trellis_replica::store::Row;
 use trellis_replica::{Frontier, RequestId, ShardId, View};
+use trellis_storage::StoreError;
 
 use super::{LOOK_EVERY, TIME_TO_DECIDE};
 use crate::dice::{Dice, ms};
@@ -124,6 +125,9 @@ impl World {
             rows.push(founding.rows::<AnyObject>(item));
             ControlFlow::Continue(())
         });
+        if matches!(exported, Err(StoreError::Damaged(_))) {
+            return Ok(false);
+        }
         exported.map_err(store_failed)?;
         let rows = rows.into_iter().collect::<Result<Vec<_>, _>>();
         backup.rows.push(

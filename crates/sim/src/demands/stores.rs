@@ -10,6 +10,7 @@ use trellis_mesh::NodeId;
 use trellis_replica::backup::{Item, export};
 use trellis_replica::store::{Store, Table};
 use trellis_replica::{Outcome, RequestId, Seats, ShardId};
+use trellis_storage::StoreError;
 
 use super::TIME_TO_RECOVER;
 use crate::dice::ms;
@@ -82,6 +83,17 @@ impl World {
 
     pub(super) fn stored(&mut self, node: NodeId, shard: ShardId) -> Checked<Stored> {
         demand!(self.checkpoint(node, shard)?, "a tenant does not hold its shard", "n{}, {shard:?}", node.0);
+        let deadline = self.now() + self.time_to_recover();
+        loop {
+            match self.read_store(node, shard) {
+                // The scrub may have yet to come to it.
+                Err(StoreError::Damaged(_)) if self.now() < deadline => self.run_for(ms(500))?,
+                read => return read.map_err(store_failed),
+            }
+        }
+    }
+
+    fn read_store(&self, node: NodeId, shard: ShardId) -> Result<Stored, StoreError> {
         let process = self.machine(node).process().expect("it has just made a checkpoint");
         let mut stored = Stored::default();
         let exported = export(&process.store, shard, |item| {
@@ -101,6 +113,6 @@ impl World {
             }
             ControlFlow::Continue(())
         });
-        exported.map(|()| stored).map_err(store_failed)
+        exported.map(|()| stored)
     }
 }

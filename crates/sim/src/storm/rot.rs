@@ -1,7 +1,7 @@
 //! Rot in the object stores, on several disks at once, under nodes that run and nodes that do not.
 //!
 //! One bad page in a file must cost nothing, even if every disk has one. Worse damage may cost the edits that no
-//! other disk had, and nothing else as long as each shard meets it in only one region.
+//! other disk had, and nothing else as long as each shard meets it in only a minority of the regions.
 
 use std::ops::Range;
 
@@ -27,7 +27,7 @@ impl World {
         }
     }
 
-    /// Spoils up to a whole file. Each region has shards of its own for this.
+    /// Spoils up to a whole file. Each shard has its own minority of regions for this.
     pub(super) fn rot_bursts(&mut self, victim: NodeId) {
         for node in self.victims_of_rot(victim) {
             let (region, regions) = (self.shape.region_of(node), self.shape.regions);
@@ -35,7 +35,7 @@ impl World {
                 let shard = name
                     .strip_prefix("shard-")
                     .and_then(|rest| rest.split('.').next()?.parse::<usize>().ok());
-                shard.is_some_and(|shard| (shard + self.shape.lists) % regions == region)
+                shard.is_some_and(|shard| (shard + region + self.shape.lists) % regions < regions / 2)
             };
             let Some((name, length)) = self.dice.any(self.files_of(node, is_prone)) else { continue };
             let bytes = SECTOR << self.dice.within(1..=10);

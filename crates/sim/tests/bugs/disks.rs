@@ -164,3 +164,33 @@ fn a_node_that_is_refilling_shows_nothing_old() {
     ",
     );
 }
+
+#[test]
+fn a_replaced_node_keeps_asking_for_the_turn_that_an_edit_from_behind_damage_saw() {
+    let edits = "ann@east add milk 1 -> ok\n".repeat(200);
+    tell(&format!(
+        "
+        with two nodes a region
+        {edits}
+        wait 3000
+        drop Confirmed
+        drop Report to west                      # so only east knows that it was decided
+        hold Stale
+        ann@east claim milk   -> won 200
+        cut east
+        bob@east add eggs 6   -> ok
+        crash east
+        flip east
+        hold Rejoined to east-2
+        hold Recalled Raft
+        replace east
+        wait 100
+        reconnect
+        mend east
+        wait 3000
+        heal
+        settle
+        cat@north claim eggs all  -> won 6
+    "
+    ));
+}
