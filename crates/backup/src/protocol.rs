@@ -19,6 +19,7 @@ pub struct Survey {
     pub cluster_id: String,
     pub founders: Vec<String>,
     pub node: NodeId,
+    pub name: String,
     pub shards: u32,
     /// Their names and regions. The map that the backup goes by may be too old to name them all.
     pub neighbours: Vec<(String, String)>,

@@ -100,7 +100,10 @@ fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<St
     let ask = |member: &Member| -> Result<Survey> {
         let mut body = Http::body(http.get(&member.http, SURVEY_PATH).call()?)?;
         let bytes = body.with_config().limit(MOST_SURVEY_BYTES).read_to_vec()?;
-        postcard::from_bytes(&bytes).context("the node runs another build than this")
+        let survey: Survey = postcard::from_bytes(&bytes).context("the node runs another build than this")?;
+        // Whoever has the member's address now knows nothing of the member's edits.
+        ensure!(survey.name == member.name, "{} answers at its address", survey.name);
+        Ok(survey)
     };
     // A witness lets go of a decided turn on its leader's word, and that leader may have answered a moment
     // too early to have it. Its second answer, given after all the first, does.

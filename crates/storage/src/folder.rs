@@ -4,7 +4,7 @@
 //! lock             held by the running node
 //! identity         format, cluster and node, in text; `identity.copy` stands in if it is damaged
 //! log/             the shared log
-//! store/           the object store
+//! store/           the object store, and an empty `owner-SALT` that ties it to this folder
 //! */*.damaged      what is left of files that lost data; only an operator deletes them
 //! NAME.state       the node's small files
 //! ```
@@ -29,6 +29,7 @@ const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOCK: &str = "lock";
 const LOG: &str = "log";
 const STORE: &str = "store";
+const OWNER_PREFIX: &str = "owner-";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -55,6 +56,10 @@ pub enum FolderError {
     Unrelated { path: PathBuf, file: OsString },
     #[error("cannot tell whose data is in {0}; empty the folder, and the node will refill it from its peers")]
     Unidentified(PathBuf),
+    #[error(
+        "{0} has come from another data folder; put this node's own back, or give the node an empty folder"
+    )]
+    OtherStore(PathBuf),
     #[error("the file {0} is damaged")]
     Damaged(PathBuf),
     #[error("cannot use the data folder {path}: {cause}")]
@@ -96,6 +101,9 @@ impl DataFolder {
             _lock: lock,
         };
         folder.salt = folder.establish(identity)?;
+        if folder.store_owners().iter().any(|owner| *owner != folder.owner_name()) {
+            return Err(FolderError::OtherStore(path.join(STORE)));
+        }
         Ok(folder)
     }
 
@@ -171,7 +179,25 @@ impl DataFolder {
         } else if !has_store {
             Log::create(&mut log)?;
         }
-        Ok(ObjectStore::open(disk, options, self.borrowed_bytes.clone())?)
+        let store = ObjectStore::open(disk, options, self.borrowed_bytes.clone())?;
+        if self.store_owners().is_empty() {
+            let mark = self.path.join(STORE).join(self.owner_name());
+            // On a full disk, the next start will do it.
+            let _ = File::create(&mark).and_then(|_| small_file::sync_parent(&mark));
+        }
+        Ok(store)
+    }
+
+    /// A store's rows do not say whose they are, and another cluster's would spread from here to every replica.
+    /// The log needs no such mark, since its checksums are salted.
+    fn owner_name(&self) -> String {
+        format!("{OWNER_PREFIX}{:016x}", self.salt)
+    }
+
+    fn store_owners(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.path.join(STORE)).into_iter().flatten().flatten();
+        let names = entries.map(|entry| entry.file_name().to_string_lossy().into_owned());
+        names.filter(|name| name.starts_with(OWNER_PREFIX)).collect()
     }
 
     /// Recovers the log, showing `visit` each batch, oldest first.

@@ -81,12 +81,14 @@ fn a_new_volume_a_first_start_that_crashed_and_an_operators_notes_are_no_obstacl
 }
 
 #[test]
-fn a_newer_format_is_refused() {
-    let temporary = tempfile::tempdir().unwrap();
-    let path = temporary.path();
-    open(path, "demo", "west-1").unwrap().replace_file("next", b"format 2").unwrap();
-    fs::rename(path.join("next.state"), path.join("identity")).unwrap();
-    assert!(complaint(path, "demo", "west-1").contains("upgrade"));
+fn another_format_is_refused() {
+    for (format, advice) in [(b"format 3", "upgrade"), (b"format 1", "the build that wrote it")] {
+        let temporary = tempfile::tempdir().unwrap();
+        let path = temporary.path();
+        open(path, "demo", "west-1").unwrap().replace_file("next", format).unwrap();
+        fs::rename(path.join("next.state"), path.join("identity")).unwrap();
+        assert!(complaint(path, "demo", "west-1").contains(advice));
+    }
 }
 
 #[test]

@@ -220,6 +220,16 @@ fn a_folder_of_another_cluster_with_the_same_name_and_secret_is_refused_or_stops
     await_probe(&stray, "/readyz", false);
     add_at(east, &list.name).expect_error("no_replica");
     drop(stray);
+
+    let (store, aside) = (east.data.join("store"), cluster.dir().join("own-store"));
+    fs::rename(&store, &aside).unwrap();
+    fs::rename(double.node(EAST).unwrap().data.join("store"), &store).unwrap();
+    expect_refusal(
+        cluster.start_stray(east.clone(), cluster.founders(), &[]).unwrap(),
+        "another data folder",
+    );
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(&aside, &store).unwrap();
     cluster.restart(EAST);
     list.add(WEST, "tea", 1);
     list.settles_on(json!({"tea": 1}));
@@ -323,6 +333,19 @@ fn a_removed_node_hands_over_from_a_new_address_and_only_an_operator_takes_it_ba
 }
 
 #[test]
+fn a_backup_does_not_take_another_node_at_a_members_address_for_that_member() {
+    let cluster = Cluster::of(ClusterConfig { nodes_per_region: 2, ..three_regions() });
+    cluster.remove(WEST_2).unwrap();
+    cluster.wait_until_at_rest().unwrap();
+    [WEST, WEST_2].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let removed = Node { http: cluster.node(WEST).unwrap().http, ..cluster.node(WEST_2).unwrap().clone() };
+    let stray = cluster.start_stray(removed, cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/v1/status", true);
+    let backup = trellis(cluster.dir(), &format!("backup saved --nodes {}", cluster.grpc(EAST)));
+    backup.prints(3, "the latest from west");
+}
+
+#[test]
 fn a_machine_that_was_replaced_under_its_name_only_hands_over_when_it_boots() {
     let cluster = Cluster::of(three_regions());
     let start_new =
@@ -384,6 +407,8 @@ fn of_two_copies_of_a_folder_one_steps_aside_and_hands_over() {
     cluster.wait_until_ready().unwrap();
     concurrently(&lists, |list| list.reaches(WEST, &json!({"milk": 1})));
     await_probe(&stray, "/v1/status", true);
+    let status = format!("http://{}/v1/status", stray.node.http);
+    eventually("it holds nothing", || when(get(&status), |status| status["moving"] == 0));
     assert!(!stray.passes("/readyz"));
     assert_eq!(view(&cluster)["members"].as_array().unwrap().len(), 3);
 }

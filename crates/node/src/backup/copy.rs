@@ -70,6 +70,7 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
         cluster_id: map.charter.id.to_string(),
         founders: map.charter.shape.founders.iter().map(|(name, _)| name.clone()).collect(),
         node: node.id,
+        name: map.member(node.id).map(|me| me.name.clone()).unwrap_or_default(),
         shards: map.shards.len() as u32,
         neighbours: neighbours.map(|member| (member.name.clone(), member.region.clone())).collect(),
         awaited: awaited.collect(),
