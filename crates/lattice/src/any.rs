@@ -80,6 +80,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.unagreed(delta), Self::Unknown(_) => ())
     }
 
+    fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {
+        dispatch!(self, object => object.unagreed_beyond(seen, delta), Self::Unknown(_) => ())
+    }
+
     fn unagreed_edits(&self) -> usize {
         dispatch!(self, object => object.unagreed_edits(), Self::Unknown(_) => 0)
     }
@@ -90,6 +94,14 @@ impl Object for AnyObject {
 
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
         dispatch!(self, object => object.agree(delta), Self::Unknown(_) => Err(Malformed))
+    }
+
+    fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
+        dispatch!(self, object => object.difference(turn, seen, out), Self::Unknown(_) => false)
+    }
+
+    fn join_difference(&mut self, bytes: &[u8], is_behind: bool, retired: &Seen) -> Result<(), Malformed> {
+        dispatch!(self, object => object.join_difference(bytes, is_behind, retired), Self::Unknown(_) => Err(Malformed))
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

@@ -67,6 +67,10 @@ impl Object for Counter {
         self.additions.unagreed(delta);
     }
 
+    fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {
+        self.additions.unagreed_beyond(seen, delta);
+    }
+
     fn unagreed_edits(&self) -> usize {
         self.additions.unagreed_edits()
     }
@@ -77,6 +81,20 @@ impl Object for Counter {
 
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
         self.additions.join(delta, Point::Agreed, &Seen::default())
+    }
+
+    fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
+        self.additions.difference(turn, seen, out, |out| out.put_signed(self.taken))
+    }
+
+    fn join_difference(&mut self, bytes: &[u8], is_behind: bool, retired: &Seen) -> Result<(), Malformed> {
+        let mut reader = Reader(bytes);
+        let taken = reader.signed()?;
+        self.additions.join_difference(reader, is_behind, retired)?;
+        if is_behind {
+            self.taken = taken;
+        }
+        Ok(())
     }
 
     fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {

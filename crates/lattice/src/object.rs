@@ -42,12 +42,27 @@ pub trait Object: Sized + Send + 'static {
 
     /// Writes the delta `merged − agreed`. It can be joined wherever `agreed` is this one or a later one.
     fn unagreed(&self, delta: &mut Vec<u8>);
+    /// The same without the edits that `seen` covers. It may be joined only where those are merged.
+    fn unagreed_beyond(&self, _seen: &Seen, delta: &mut Vec<u8>) {
+        self.unagreed(delta);
+    }
     /// About how many edits that delta has to name. Costs the same however large it is.
     fn unagreed_edits(&self) -> usize;
     /// Joins a delta into `merged`. `retired` covers all that this object has retired, and nothing that it lacks.
     fn merge(&mut self, delta: &[u8], retired: &Seen) -> Result<(), Malformed>;
     /// Joins a delta into both points. It must have been made since the last retirement.
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed>;
+
+    /// Writes what a replica lacks that has merged `seen` and taken an earlier `turn`. Says false, and writes nothing,
+    /// if only the whole object will do. That is never so while nothing is collected or retired.
+    fn difference(&self, _turn: u64, _seen: &Seen, _out: &mut Vec<u8>) -> bool {
+        false
+    }
+    /// Joins a difference at a replica that has come at least as far as it was made for. Unless that replica
+    /// `is_behind` its maker, only `merged` moves.
+    fn join_difference(&mut self, _bytes: &[u8], _is_behind: bool, _retired: &Seen) -> Result<(), Malformed> {
+        Err(Malformed)
+    }
 
     /// Whether the object has room for what the operation would store. A step itself never refuses.
     fn has_room_for(&self, _operation: &[u8]) -> bool {

@@ -22,6 +22,8 @@ const MUCH_BYTES: usize = 4096;
 /// What the collections so far have left to remember.
 #[derive(Clone, Debug)]
 pub(super) struct Collected {
+    /// Of the entry that made the last one.
+    last_turn: u64,
     /// The join of their cuts.
     seen: Seen,
     turn: u64,
@@ -47,6 +49,7 @@ static NOTHING: Collected = Collected::NONE;
 
 impl Collected {
     const NONE: Self = Self {
+        last_turn: 0,
         seen: Seen::NONE,
         turn: 0,
         owes_fold: false,
@@ -55,6 +58,10 @@ impl Collected {
         writers: Writers::NONE,
         seals: BTreeMap::new(),
     };
+
+    pub fn last_turn(&self) -> u64 {
+        self.last_turn
+    }
 
     pub fn is_old(&self, dot: Dot) -> bool {
         self.seen.has(dot)
@@ -85,6 +92,7 @@ impl Collected {
         let Some(it) = collected else { return out.put_byte(0) };
         out.put_byte(1 + u8::from(it.owes_fold));
         agreed.iter().for_each(|dot| out.put_number(dot.number - it.seen.get(dot.origin)));
+        out.put_number(it.last_turn);
         out.put_number(it.turn);
         out.put_number(it.idle_origins);
         out.put_seen(&it.awaited);
@@ -106,6 +114,7 @@ impl Collected {
         let behind =
             |dot: Dot| Ok(Dot { number: dot.number.checked_sub(reader.number()?).ok_or(Malformed)?, ..dot });
         let seen = agreed.iter().map(behind).collect::<Result<_, _>>()?;
+        let last_turn = reader.number()?;
         let (turn, idle_origins, awaited) = (reader.number()?, reader.number()?, reader.seen()?);
         let (writers, mut seals) = (Writers::read(reader)?, BTreeMap::new());
         for _ in 0..reader.number()? {
@@ -113,7 +122,7 @@ impl Collected {
             let seal = Seal { seen: reader.seen()?, turn: reader.number()?, is_stuck: reader.byte()? != 0 };
             seals.insert(Name::from_slice(item), seal);
         }
-        Ok(Some(Box::new(Self { seen, turn, owes_fold, idle_origins, awaited, writers, seals })))
+        Ok(Some(Box::new(Self { last_turn, seen, turn, owes_fold, idle_origins, awaited, writers, seals })))
     }
 }
 
@@ -184,7 +193,7 @@ impl Bag {
 
         state.idle_origins = self.retired.idle_elders(&self.seen.agreed, &left.origins).iter().len() as u64;
         (state.seen, state.turn, state.owes_fold) = (cut.seen, cut.turn, left.owes_fold);
-        (state.awaited, state.seals) = (left.awaited, left.seals);
+        (state.last_turn, state.awaited, state.seals) = (turn, left.awaited, left.seals);
         self.clears.drain(..left.first_clear);
         self.clears.shrink_to_fit();
         (self.fresh, self.young, self.collected, self.names) = (left.fresh, left.young, Some(state), None);

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::packed::{Coder, Packed, put_rows};
 use super::pile::Pile;
 use super::row::Row;
-use super::{Bag, is_name};
+use super::{Bag, is_name, put_clears, read_clears};
 use crate::points::Points;
 use crate::table::Body;
 use crate::wire::{Put, Reader};
@@ -20,6 +20,53 @@ impl Bag {
         if self.fresh > 0 {
             self.put_beyond(&self.seen.agreed, delta);
         }
+    }
+
+    pub fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {
+        self.seen.write(delta);
+        self.put_beyond(&self.seen.agreed.iter().chain(seen.iter()).collect(), delta);
+    }
+
+    /// Between collections a bag only gains rows and checkouts. So a replica that is some turns behind need not be sent
+    /// all that is remembered, which is most when a region is away and nothing is collected.
+    /// `put_front` writes the object's other parts.
+    pub fn difference(
+        &self,
+        turn: u64,
+        seen: &Seen,
+        out: &mut Vec<u8>,
+        put_front: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
+        if turn < self.collected().last_turn() || seen.retirements() != self.seen.agreed.retirements() {
+            return false;
+        }
+        put_front(out);
+        put_clears(&self.clears[self.clears.partition_point(|clear| clear.turn <= turn)..], out);
+        self.seen.write(out);
+        self.put_beyond(&seen.iter().chain(self.retired.stood_for(seen)).collect(), out);
+        true
+    }
+
+    pub fn join_difference(
+        &mut self,
+        mut reader: Reader,
+        is_behind: bool,
+        retired: &Seen,
+    ) -> Result<(), Malformed> {
+        let mut clears = read_clears(&mut reader)?;
+        if !is_behind {
+            return self.join(reader.0, Point::Merged, retired);
+        }
+        let span = Points::read(&mut reader)?;
+        let agreed = &self.seen.agreed;
+        if span.agreed.retirements() != agreed.retirements() || !span.agreed.covers(agreed) {
+            return Err(Malformed);
+        }
+        self.merge_items(reader, &span, &Seen::NONE)?;
+        self.agree_through(&span.agreed);
+        clears.retain(|clear| self.clears.last().is_none_or(|last| last.turn < clear.turn));
+        self.add_clears(clears);
+        Ok(())
     }
 
     fn put_beyond(&self, since: &Seen, out: &mut Vec<u8>) {

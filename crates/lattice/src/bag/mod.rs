@@ -177,10 +177,18 @@ impl Bag {
 
     /// Removes every agreed edit.
     pub fn clear_agreed(&mut self, turn: u64) {
-        self.clears.reserve_exact(usize::from(self.clears.is_empty()));
-        self.clears.push(Clear { turn, seen: self.seen.agreed.clone() });
+        self.add_clears(vec![Clear { turn, seen: self.seen.agreed.clone() }]);
+    }
+
+    fn add_clears(&mut self, clears: Vec<Clear>) {
+        let Some(removed) = clears.last().map(|last| last.seen.clone()) else { return };
+        if self.clears.is_empty() {
+            self.clears = clears;
+        } else {
+            self.clears.extend(clears);
+        }
         let (cx, shelf) = self.shelf_mut();
-        shelf.clear(cx);
+        shelf.clear(cx, &removed);
     }
 
     /// The only way in which `merged` may gain an origin, since packed rows depend on the origins' places.

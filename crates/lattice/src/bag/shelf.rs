@@ -256,8 +256,8 @@ impl Shelf {
         self.ledger.tall.iter_mut().flat_map(|tall| tall.piles.values_mut()).for_each(|pile| pile.agree(cx));
     }
 
-    /// Follows a checkout, which removed all that is agreed.
-    pub fn clear(&mut self, cx: Context) {
+    /// Follows a checkout, which took the `removed` dots.
+    pub fn clear(&mut self, cx: Context, removed: &Seen) {
         self.ledger
             .tall
             .iter_mut()
@@ -265,7 +265,9 @@ impl Shelf {
             .for_each(|pile| pile.refresh(cx));
         self.sweep(cx, self.ledger.at_zero > 0, |_, before, pile| match pile {
             _ if !before.stands => Redo::Keep,
-            _ if pile.count_fresh(cx.agreed) == 0 => Redo::Summary(Summary::default()),
+            Pile::Packed(rows) if rows.dots().all(|dot| removed.has(dot)) => {
+                Redo::Summary(Summary::default())
+            }
             _ => Redo::Summary(pile.tally(cx, Point::Merged, |_, tally| Summary::of(tally))),
         });
     }

@@ -66,6 +66,12 @@ impl List {
         self.round = round.wrapping_add(1);
     }
 
+    fn put_ordered(&self, out: &mut Vec<u8>) {
+        out.put_number(self.round);
+        out.put_number(self.claims.bytes() as u64);
+        self.claims.write(out);
+    }
+
     fn start_outcome(&self, tag: u8, outcome: &mut Vec<u8>) {
         outcome.put_byte(tag);
         outcome.put_number(self.round);
@@ -80,6 +86,13 @@ impl List {
     }
 }
 
+/// The round and the claims.
+fn read_ordered(reader: &mut Reader) -> Result<(u64, Table), Malformed> {
+    let (round, claims) = (reader.number()?, reader.sized()?);
+    Rows(claims).check(|row| (is_name(row.name) && is_text(row.body)).then_some(()).ok_or(Malformed))?;
+    Ok((round, Table::from_rows(claims, |_| Seen::default())))
+}
+
 impl Object for List {
     fn empty(_: &Key) -> Self {
         Self::default()
@@ -87,15 +100,12 @@ impl Object for List {
 
     fn decode(_: &Key, bytes: &[u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
-        let (round, claims) = (reader.number()?, reader.sized()?);
-        Rows(claims).check(|row| (is_name(row.name) && is_text(row.body)).then_some(()).ok_or(Malformed))?;
-        Ok(Self { items: Bag::decode(reader)?, claims: Table::from_rows(claims, |_| Seen::default()), round })
+        let (round, claims) = read_ordered(&mut reader)?;
+        Ok(Self { items: Bag::decode(reader)?, claims, round })
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
-        out.put_number(self.round);
-        out.put_number(self.claims.bytes() as u64);
-        self.claims.write(out);
+        self.put_ordered(out);
         self.items.encode(out);
     }
 
@@ -144,6 +154,10 @@ impl Object for List {
         self.items.unagreed(delta);
     }
 
+    fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {
+        self.items.unagreed_beyond(seen, delta);
+    }
+
     fn unagreed_edits(&self) -> usize {
         self.items.unagreed_edits()
     }
@@ -154,6 +168,20 @@ impl Object for List {
 
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
         self.items.join(delta, Point::Agreed, &Seen::default())
+    }
+
+    fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
+        self.items.difference(turn, seen, out, |out| self.put_ordered(out))
+    }
+
+    fn join_difference(&mut self, bytes: &[u8], is_behind: bool, retired: &Seen) -> Result<(), Malformed> {
+        let mut reader = Reader(bytes);
+        let ordered = read_ordered(&mut reader)?;
+        self.items.join_difference(reader, is_behind, retired)?;
+        if is_behind {
+            (self.round, self.claims) = ordered;
+        }
+        Ok(())
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

@@ -71,6 +71,13 @@ fn attack(kind: char, script: &Script, damages: &[Damage]) {
         offer(replica, &world, |object| object.merge(&delta, &replica.retired).is_ok());
         offer(replica, &world, |object| object.agree(&delta).is_ok());
 
+        let (mut difference, later) = (Vec::new(), &past[(choice + 9) % past.len()]);
+        later.object.difference(replica.turn, replica.seen(), &mut difference);
+        let difference = damaged(&difference, damage);
+        offer(replica, &world, |object| {
+            object.join_difference(&difference, choice.is_multiple_of(2), &replica.retired).is_ok()
+        });
+
         if let Some(made) = world.edits.get(choice % world.edits.len().max(1)) {
             let (dot, change) =
                 (Dot { origin: Origin(1), number: u64::MAX }, damaged(&made.sent.change, damage));

@@ -49,8 +49,32 @@ fn check_laws(kind: char, script: &Script) {
     for at in (0..past.len()).step_by(7) {
         let [a, b, c] = [at, at + 1, at * 5 + 3].map(|at| &past[at % past.len()]);
         assert!(same(a.join(a), a.clone()), "join is idempotent");
+        check_difference(a, b, c);
         assert!(same(a.join(b), b.join(a)), "join is commutative");
         assert!(same(a.join(b).join(c), a.join(&b.join(c))), "join is associative");
+    }
+}
+
+/// What `server` sends `asker` does what the whole would, also if the asker has heard from `other` meanwhile.
+fn check_difference(asker: &Member, server: &Member, other: &Member) {
+    let (had, object, mut bytes) =
+        (asker.replica.seen().meet(server.replica.seen()), &server.replica.object, Vec::new());
+    if asker.turn >= server.turn {
+        object.unagreed_beyond(&had, &mut bytes);
+    } else if !object.difference(asker.replica.turn, &had, &mut bytes) {
+        return;
+    }
+    for later in [asker.clone(), asker.join(other)] {
+        let mut joined = later.replica.clone();
+        match asker.turn < server.turn {
+            true => joined.object.join_difference(&bytes, later.turn < server.turn, &joined.retired).unwrap(),
+            false => joined.merge_delta(&bytes),
+        }
+        assert_eq!(
+            joined.bytes(),
+            later.join(server).replica.bytes(),
+            "a difference is as good as the whole"
+        );
     }
 }
 

@@ -1,7 +1,8 @@
 //! Fetching one object from a peer: the only way in which state, as opposed to changes, moves.
 //!
 //! The asker says how far it has come, and gets only what it lacks: nothing, the peer's unagreed edits,
-//! or, if the peer is turns ahead, the whole object with the outcomes in between.
+//! or, if the peer is turns ahead, the object with the outcomes in between. That too leaves out what the asker has,
+//! unless the object has been collected since the asker's turn.
 
 use std::time::Duration;
 
@@ -62,11 +63,14 @@ pub struct Fetched {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Nothing,
-    Delta(Bytes),
+    /// It leaves out the edits that the asker had, which are these.
+    Delta(Bytes, Seen),
     /// `outcomes` are those after position `after`.
     Whole {
         head: Head,
         object: Bytes,
+        /// If so, `object` is only its difference from a copy that has come this far.
+        beyond: Option<Frontier>,
         after: u64,
         outcomes: Vec<Kept>,
     },
@@ -165,19 +169,27 @@ impl<O: Object> Visit<'_, O> {
             };
             if run.through < self.slot.head.position {
                 Body::Outcomes(run)
-            } else if self.would_be_turned_away(to) {
-                return;
             } else {
-                let object = self.cx.bytes(|out| self.slot.object.encode(out));
-                Body::Whole { head: self.slot.head.clone(), object, after: run.after, outcomes: run.outcomes }
+                let Some((object, beyond)) = self.object_for(to, &fetch.frontier) else { return };
+                Body::Whole {
+                    head: self.slot.head.clone(),
+                    object,
+                    beyond,
+                    after: run.after,
+                    outcomes: run.outcomes,
+                }
             }
         } else if has_news {
-            Body::Delta(self.cx.bytes(|out| self.slot.object.unagreed(out)))
+            let had = fetch.frontier.seen.meet(self.slot.seen());
+            Body::Delta(self.cx.bytes(|out| self.slot.object.unagreed_beyond(&had, out)), had)
         } else {
             Body::Nothing
         };
-        let Unspoken { dots: mut seen, baselines } =
-            if matches!(body, Body::Whole { .. }) { self.retired_for_peer() } else { Unspoken::default() };
+        let Unspoken { dots: mut seen, baselines } = if matches!(body, Body::Whole { beyond: None, .. }) {
+            self.retired_for_peer()
+        } else {
+            Unspoken::default()
+        };
         self.replica.tell_baselines(self.cx, (to, Some(fetch.echo.asker), fetch.lane), &baselines);
         let slot = &*self.slot;
         seen.join(slot.seen());
@@ -199,6 +211,20 @@ impl<O: Object> Visit<'_, O> {
             fetch.lane,
             &Message::Fetched { fetched: Box::new(fetched), salvaging },
         );
+    }
+
+    /// The object for a peer that is turns behind, without what the peer has if that can be done.
+    fn object_for(&mut self, to: NodeId, theirs: &Frontier) -> Option<(Bytes, Option<Frontier>)> {
+        // A peer that has nothing takes the whole faster.
+        if !theirs.seen.is_empty() {
+            let (had, mut is_possible) = (theirs.seen.meet(self.slot.seen()), false);
+            let bytes =
+                self.cx.bytes(|out| is_possible = self.slot.object.difference(theirs.turn, &had, out));
+            if is_possible {
+                return Some((bytes, Some(Frontier { turn: theirs.turn, seen: had })));
+            }
+        }
+        (!self.would_be_turned_away(to)).then(|| (self.cx.bytes(|out| self.slot.object.encode(out)), None))
     }
 
     /// Whether this peer has yet to take the pages of an earlier answer. If so, reminds it of them.
@@ -266,8 +292,18 @@ impl<O: Object> Visit<'_, O> {
         let before = self.slot.frontier(Point::Merged);
         match &fetched.body {
             Body::Nothing | Body::Outcomes(_) => {}
-            Body::Delta(delta) => self.slot.object.merge(delta, &self.retired())?,
-            Body::Whole { head, object, after, outcomes } => {
+            // The object may have been lost since it was asked for. It would then claim edits that it lacks.
+            Body::Delta(_, had) if !self.has_all(had) => return Err(Malformed),
+            Body::Whole { beyond: Some(had), .. } if !self.covers(had) => return Err(Malformed),
+            Body::Delta(delta, _) => self.slot.object.merge(delta, &self.retired())?,
+            Body::Whole { head, object, beyond: Some(_), after, outcomes } => {
+                let is_behind = self.slot.head.turn < head.turn;
+                self.slot.object.join_difference(object, is_behind, &self.retired())?;
+                if is_behind {
+                    self.adopt(head, *after, outcomes, fetched.horizon);
+                }
+            }
+            Body::Whole { head, object, beyond: None, after, outcomes } => {
                 let mut theirs = O::decode(&self.slot.key, object)?;
                 // `agreed` passes through the same states everywhere, so the later one simply wins.
                 if head.turn > self.slot.head.turn {
@@ -278,7 +314,8 @@ impl<O: Object> Visit<'_, O> {
                         retired = baseline;
                     }
                     theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &retired)?;
-                    self.adopt(head, theirs, *after, outcomes, fetched.horizon);
+                    self.slot.object = theirs;
+                    self.adopt(head, *after, outcomes, fetched.horizon);
                     if self.slot.has_retired() {
                         self.replica.keep_baselines(&fetched.baselines);
                         self.slot.remember(self.replica, &fetched.seen, &fetched.baselines);
@@ -298,7 +335,8 @@ impl<O: Object> Visit<'_, O> {
         Ok(self.slot.changed)
     }
 
-    fn adopt(&mut self, head: &Head, object: O, after: u64, outcomes: &[Kept], horizon: u64) {
+    /// Moves the slot on to the turn that its object has just reached.
+    fn adopt(&mut self, head: &Head, after: u64, outcomes: &[Kept], horizon: u64) {
         self.cx.counters.objects_adopted += 1;
         self.replica.stored_ahead.forget_through(&self.slot.key, head.position);
         let slot = &mut *self.slot;
@@ -309,7 +347,7 @@ impl<O: Object> Visit<'_, O> {
             .recent
             .extend(outcomes.iter().filter(|kept| kept.outcome.position > slot.head.position).cloned());
         slot.head.adopt(head, horizon, self.cx.expiry.horizon());
-        (slot.object, slot.heard_after) = (object, head.turn);
+        slot.heard_after = head.turn;
         self.note_untidiness();
     }
 }
