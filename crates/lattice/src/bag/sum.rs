@@ -299,3 +299,96 @@ impl Index {
         lows[..lows.partition_point(|(low, _)| *low <= number)].last().map_or(0, |(_, at)| at + 1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::super::retired::Retired;
+    use super::super::row::Detail;
+    use super::*;
+    use crate::{EditName, Numbered, Origin};
+
+    /// The rule as it is stated.
+    fn literal_value(scene: Scene, edits: &[Standing]) -> i128 {
+        let total = |counts: &dyn Fn(&Standing) -> bool| {
+            edits.iter().filter(|it| counts(it)).map(|it| i128::from(it.worth)).sum()
+        };
+        let offer = |increase: &Standing| {
+            let is_forgiven = |it: &Standing| it.worth < 0 && scene.is_after(increase, it);
+            let forgiven: Vec<_> = edits.iter().filter(|it| is_forgiven(it)).collect();
+            total(&|it| {
+                if it.worth < 0 {
+                    !is_forgiven(it)
+                } else {
+                    forgiven.iter().all(|down| scene.is_after(it, down))
+                }
+            })
+        };
+        edits.iter().filter(|it| it.worth > 0).map(offer).fold(total(&|_| true), i128::max)
+    }
+
+    /// Three origins that hear of each other late or too early, with writers whose numbers overtake each other.
+    fn random_rows(random: &mut SmallRng) -> Vec<Row> {
+        let (lag, disorder) = (random.random_range(1..12), random.random_range(1..6));
+        let row = |at: u64| {
+            let dot = Dot { origin: Origin(random.random_range(0..3)), number: at };
+            let writer = random.random_range(0..6);
+            let numbered =
+                (writer < 2).then(|| Numbered { writer, number: at + random.random_range(0..disorder) });
+            let early = if random.random_bool(0.05) { 4 } else { 0 };
+            let mut seen = |origin| Dot {
+                origin: Origin(origin),
+                number: (at - 1 + early).saturating_sub(random.random_range(0..lag)),
+            };
+            let saw = (0..3)
+                .filter(|origin| *origin != dot.origin.0)
+                .map(&mut seen)
+                .chain([Dot { number: at - 1, ..dot }])
+                .collect();
+            let (amount, name) =
+                (*[-3, -1, -1, 1, 1, 2].choose(random).unwrap(), EditName::new(None, numbered));
+            Row {
+                dot,
+                depth: at,
+                kind: Kind::Change,
+                amount,
+                name,
+                only_seen: false,
+                saw,
+                detail: Detail::None,
+            }
+        };
+        (1..=60).map(row).collect()
+    }
+
+    #[test]
+    fn it_gives_what_the_literal_rule_does_in_any_order_and_after_each_edit() {
+        for seed in 0..300 {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let (rows, retired) = (random_rows(&mut random), Retired::default());
+            let scene = Scene {
+                rows: &rows,
+                cx: Context { agreed: &Seen::NONE, merged: &Seen::NONE, retired: &retired, clears: &[] },
+            };
+            let mut edits: Vec<_> = (0..rows.len())
+                .map(|row| Standing { row, twins: Vec::new(), worth: rows[row].amount })
+                .collect();
+            for _ in 0..seed % 4 {
+                let twin = edits.remove(random.random_range(0..edits.len())).row;
+                edits.choose_mut(&mut random).unwrap().twins.push(twin);
+            }
+            if seed % 3 == 0 {
+                edits.shuffle(&mut random);
+            }
+            let mut sum = Sum::default();
+            for (at, edit) in edits.iter().enumerate() {
+                match sum.can_push(scene, edit) {
+                    true => sum.push(scene, edit),
+                    false => sum = Sum::of(scene, edits[..=at].iter()),
+                }
+                assert_eq!(sum.value(), literal_value(scene, &edits[..=at]), "seed {seed}, edit {at}");
+            }
+        }
+    }
+}

@@ -2,9 +2,9 @@
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation, Outcome};
-use trellis_lattice::{Garbage, Object, Point, Rejected};
+use trellis_lattice::{Dot, Garbage, Object, Origin, Point, Rejected, Seen};
 
-use crate::replica::{Items, Manner, Replica, items_of};
+use crate::replica::{Items, Manner, Replica, Token, items_of, written};
 
 fn name(number: usize) -> String {
     format!("item number {number:08}")
@@ -136,4 +136,98 @@ fn two_hundred_lives_leave_a_list_under_twice_its_size() {
     old.retire(&old.seen().clone());
     assert_eq!((old.items(), old.seen().iter().len()), (fresh.items(), 1));
     assert!(old.bytes().len() < 2 * fresh.bytes().len());
+}
+
+#[test]
+fn items_at_zero_and_claims_are_bounded_in_bytes_and_removing_makes_room() {
+    let long = |number: usize| format!("{number:-<256}");
+    let (mut full, mut ids) = (list_of(0), 1..);
+    let mut refusal = |list: &mut Replica, edit: Edit| {
+        list.try_edit(&edit.encode(), &Manner::under(ids.next().unwrap())).err()
+    };
+    for number in 0..list::MAX_ITEM_BYTES / (256 + list::ITEM_OVERHEAD) {
+        assert_eq!(refusal(&mut full, Edit::Change { item: &long(number * 10 + 1), by: -1 }), None);
+    }
+    full.reload();
+    assert_eq!(refusal(&mut full, Edit::Change { item: &long(0), by: -1 }), Some(Rejected::TooLarge));
+    assert_eq!(refusal(&mut full, Edit::Add { item: &long(0), quantity: 1 }), Some(Rejected::TooLarge));
+    assert_eq!(refusal(&mut full, Edit::Add { item: &long(1), quantity: 1 }), None);
+    assert_eq!(refusal(&mut full, Edit::Remove { item: &long(0) }), None);
+    assert_eq!(refusal(&mut full, Edit::Remove { item: &long(1) }), None);
+    assert_eq!(refusal(&mut full, Edit::Add { item: &long(0), quantity: 1 }), None);
+
+    // A claim outlasts its item, so the items' bound does not hold claims down.
+    let (mut held, shopper) = (list_of(0), long(0));
+    let claim = |number| Operation::Claim { item: &long(number), shopper: &shopper }.encode();
+    let mut claims = 0;
+    while held.object.has_room_for(&claim(claims)) {
+        held.edit(&Edit::Add { item: &long(claims), quantity: 1 }.encode());
+        held.order(&claim(claims));
+        held.edit(&Edit::Remove { item: &long(claims) }.encode());
+        claims += 1;
+    }
+    assert_eq!(claims, list::MAX_CLAIM_BYTES.div_ceil(2 * (256 + 2)));
+    let release = Operation::Release { item: &long(0), shopper: &shopper }.encode();
+    let checkout = Operation::Checkout { shopper: "ann", round: 0 }.encode();
+    assert!([&claim(0), &release, &checkout].iter().all(|it| held.object.has_room_for(it)));
+    held.order(&release);
+    assert!(held.object.has_room_for(&claim(claims)));
+}
+
+#[test]
+fn no_claim_or_fetch_carries_what_is_remembered_for_an_absent_region() {
+    let mut list = list_of(20);
+    let view = list.view(Point::Merged);
+    let stranded = Token { seen: [Dot { origin: Origin(77), number: 9 }].into_iter().collect(), turn: 0 };
+    for number in 20..5020 {
+        let item = &name(number);
+        list.edit(&Edit::Add { item, quantity: 1 }.encode());
+        match number % 3 {
+            0 => list.edit(&Edit::Remove { item }.encode()),
+            1 => list.edit(&Edit::Change { item, by: -1 }.encode()),
+            _ => list
+                .try_edit(
+                    &Edit::Remove { item }.encode(),
+                    &Manner { token: stranded.clone(), ..Manner::under(number as u64) },
+                )
+                .unwrap(),
+        };
+    }
+    list.settle();
+    assert_eq!(list.view(Point::Merged), view);
+
+    let mut behind = list.copy(6);
+    list.edit(&Edit::Add { item: "tea", quantity: 1 }.encode());
+    assert!(list.delta().len() < 50);
+    list.order(&Operation::Claim { item: "tea", shopper: "ann" }.encode());
+    let difference = written(|out| assert!(list.object.difference(behind.turn, behind.seen(), out)));
+    assert!(difference.len() < 60 && list.bytes().len() > 200_000);
+    behind.object.join_difference(&difference, true, &Seen::NONE).unwrap();
+    assert_eq!(behind.bytes(), list.bytes());
+}
+
+/// Each of five replicas hears of the others' changes some rounds late, and the quantity keeps touching zero.
+#[test]
+fn an_item_that_five_replicas_keep_changing_folds_without_a_change_in_its_quantity() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut replicas: Vec<_> = (1..=5).map(|origin| Replica::new(list::KIND, origin)).collect();
+    let mut sent = Vec::new();
+    for round in 0..2000_usize {
+        for replica in &mut replicas {
+            sent.push(
+                replica
+                    .edit(&Edit::Change { item: "milk", by: *[-1, 1].choose(&mut random).unwrap() }.encode()),
+            );
+        }
+        for change in &sent[5 * round.saturating_sub(3)..5 * round.saturating_sub(2)] {
+            replicas.iter_mut().filter(|it| it.origin != change.dot.origin).for_each(|it| it.receive(change));
+        }
+    }
+    let mut all = replicas.iter().fold(list_of(0), |all, replica| all.join(replica));
+    all.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+    let items = all.items();
+    assert_eq!(replicas.iter().rev().fold(all.clone(), |all, replica| replica.join(&all)).items(), items);
+    all.collect(Replica::whole_cut);
+    assert_eq!(all.items(), items);
+    assert!(all.bytes().len() < 3000, "{} bytes are left", all.bytes().len());
 }

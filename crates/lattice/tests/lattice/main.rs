@@ -5,6 +5,7 @@ mod histories;
 mod hostile;
 mod large;
 mod laws;
+mod names;
 mod replica;
 mod specification;
 mod verdicts;

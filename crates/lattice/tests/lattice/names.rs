@@ -1,0 +1,145 @@
+//! How long a name is remembered, and what a name or an old token is refused for.
+
+use trellis_lattice::list::{self, Edit};
+use trellis_lattice::{Cut, Dot, EditName, Garbage, Numbered, Object, Origin, Point, Rejected, counter};
+
+use crate::replica::{Manner, Replica, Token};
+
+fn by_number(number: u64) -> Manner {
+    Manner { name: EditName::new(None, Some(Numbered::new("phone", number))), ..Manner::default() }
+}
+
+fn add(list: &mut Replica, item: &str, quantity: i64, manner: &Manner) -> Option<Rejected> {
+    list.try_edit(&Edit::Add { item, quantity }.encode(), manner).err()
+}
+
+fn remove(list: &mut Replica, item: &str, manner: &Manner) -> Option<Rejected> {
+    list.try_edit(&Edit::Remove { item }.encode(), manner).err()
+}
+
+/// With an edit of somebody else's, so that there is something to collect.
+fn collect_on_day(list: &mut Replica, day: u32) {
+    list.edit(&Edit::Change { item: "other", by: 0 }.encode());
+    list.collect(|list| Cut { days: (day, day), ..list.whole_cut() });
+}
+
+#[test]
+fn a_name_with_another_body_is_refused_in_small_lists_and_in_large() {
+    for others in [0, 500] {
+        let mut list = Replica::new(list::KIND, 1);
+        for number in 0..others {
+            list.edit(&Edit::Add { item: &format!("item {number}"), quantity: 1 }.encode());
+        }
+        for manner in [Manner::under(7), by_number(1)] {
+            assert_eq!(add(&mut list, "milk", 1, &manner), None);
+            list.edit(&Edit::Remove { item: "milk" }.encode());
+            assert_eq!(add(&mut list, "milk", 1, &manner), Some(Rejected::Repeated));
+            assert_eq!(add(&mut list, "milk", 2, &manner), Some(Rejected::NameReused));
+            assert_eq!(add(&mut list, "tea", 1, &manner), Some(Rejected::NameReused));
+            assert_eq!(remove(&mut list, "milk", &manner), Some(Rejected::NameReused));
+        }
+    }
+}
+
+#[test]
+fn a_number_counts_once_for_thirty_days_and_then_leaves_nothing() {
+    let mut list = Replica::new(list::KIND, 1);
+    assert_eq!(
+        (add(&mut list, "milk", 1, &by_number(1)), remove(&mut list, "milk", &by_number(2))),
+        (None, None)
+    );
+    collect_on_day(&mut list, 100);
+    let size = list.bytes().len();
+    collect_on_day(&mut list, 131);
+    assert_eq!(add(&mut list, "milk", 1, &by_number(1)), Some(Rejected::Repeated));
+    collect_on_day(&mut list, 132);
+    assert!(list.bytes().len() + 10 < size && size < 50);
+}
+
+#[test]
+fn what_follows_a_gap_is_kept_until_the_gap_is_filled_or_thirty_days_old() {
+    let mut list = Replica::new(list::KIND, 1);
+    remove(&mut list, "milk", &by_number(2));
+    collect_on_day(&mut list, 100);
+    collect_on_day(&mut list, 131);
+    let has_row = |list: &Replica| list.bytes().windows(4).any(|bytes| bytes == b"milk");
+
+    let mut filled = list.clone();
+    assert_eq!(add(&mut filled, "milk", 1, &by_number(1)), None);
+    assert!(filled.items().is_empty());
+    collect_on_day(&mut filled, 131);
+    assert!(has_row(&list) && !has_row(&filled));
+
+    collect_on_day(&mut list, 132);
+    assert!(!has_row(&list));
+    assert_eq!(remove(&mut list, "milk", &by_number(2)), Some(Rejected::Repeated));
+}
+
+#[test]
+fn a_token_is_too_old_only_if_it_lacks_more_than_32_edits() {
+    let (mut list, mut tokens) = (Replica::new(list::KIND, 1), Vec::new());
+    for _ in 0..100 {
+        list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+        tokens.push(list.token());
+    }
+    list.collect(Replica::whole_cut);
+    for (lacks, token) in tokens.into_iter().rev().enumerate() {
+        let mut manner = Manner { token, only_seen: true, ..Manner::under(7) };
+        let mut after = list.clone();
+        assert_eq!(remove(&mut after, "milk", &manner), (lacks > 32).then_some(Rejected::TokenTooOld));
+        let left = |list: &Replica| list.items().get("milk").copied().unwrap_or(0) as usize;
+        assert_eq!(left(&after), if lacks > 32 { 100 } else { lacks });
+
+        // A replica that could not get the list leaves the sum.
+        manner.lacks_object = true;
+        let sent =
+            Replica::new(list::KIND, 2).try_edit(&Edit::Remove { item: "milk" }.encode(), &manner).unwrap();
+        let mut after = list.clone();
+        after.receive(&sent);
+        assert_eq!(left(&after), if lacks > 32 { 100 } else { lacks });
+    }
+}
+
+#[test]
+fn a_removal_waits_for_what_its_session_saw_until_that_can_never_arrive() {
+    let mut stranded = Replica::new(list::KIND, 2);
+    let sent = stranded.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+    let mut list = Replica::new(list::KIND, 1);
+    remove(&mut list, "milk", &Manner { token: Token { turn: 0, ..stranded.token() }, ..Manner::under(7) });
+    list.collect(Replica::whole_cut);
+    assert_eq!(list.object.garbage(), Garbage::None);
+
+    let mut returned = list.clone();
+    returned.receive(&sent);
+    assert!(returned.items().is_empty());
+
+    let cut = list.object.cut(&list.whole_cut(), |dot: Dot| dot.origin == Origin(2)).unwrap();
+    list.object.collect(list.turn + 1, &cut);
+    assert!(!list.bytes().windows(4).any(|bytes| bytes == b"milk"));
+}
+
+#[test]
+fn a_decrease_from_a_replica_that_was_given_up_still_dies_with_what_it_decreased() {
+    let mut list = Replica::new(list::KIND, 1);
+    list.edit(&Edit::Add { item: "milk", quantity: 5 }.encode());
+    let late = list.copy(2).edit(&Edit::Change { item: "milk", by: -1 }.encode());
+    list.edit(&Edit::Remove { item: "milk" }.encode());
+    list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+    list.collect(|list| Cut { unfolded: None, ..list.whole_cut() });
+    list.receive(&late);
+    assert_eq!(list.items()["milk"], 1);
+}
+
+#[test]
+fn an_addition_to_a_counter_counts_once_though_a_reset_took_its_first_copy() {
+    let (mut first, mut second) = (Replica::new(counter::KIND, 1), Replica::new(counter::KIND, 2));
+    let addition = counter::Edit::Add(5).encode();
+    first.try_edit(&addition, &Manner::under(7)).unwrap();
+    let twin = second.try_edit(&addition, &Manner::under(7)).unwrap();
+    first.order(&counter::Operation::Reset.encode());
+    first.receive(&twin);
+    (0..100).for_each(|_| drop(first.edit(&counter::Edit::Add(-1).encode())));
+    first.collect(Replica::whole_cut);
+    assert_eq!(counter::View::decode(&first.view(Point::Merged)).unwrap().value, -100);
+    assert!(first.bytes().len() < 33 * 12);
+}
