@@ -151,8 +151,10 @@ pub struct Cut {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Garbage {
     None,
-    /// It can wait for an entry that is made anyway.
+    /// It costs less to keep than to collect.
     Little,
+    /// It can wait for an entry that is made anyway.
+    Some,
     /// It is worth entries of its own, until there is none.
     Much,
 }

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use super::forget::Pass;
-use super::packed::Packed;
-use super::pile::{Pile, Summary};
-use super::row::{Context, Kind, Row};
+use super::packed::Label;
+use super::pile::{Pile, Summary, TALL};
+use super::row::{Context, Row};
 use super::shelf::Redo;
 use super::writers::{Sighting, Writers};
 use super::{Bag, is_name};
@@ -15,6 +15,8 @@ use crate::table::Name;
 use crate::wire::{Put, Reader};
 use crate::{Cut, Dot, EditName, Garbage, Malformed, Seen};
 
+/// Up to this many young rows are not worth a pass over the whole bag.
+const FEW_ROWS: u32 = 16;
 /// Beyond this many young rows, or bytes of bought items, a bag does not wait for a claim to collect it.
 const MUCH_ROWS: u32 = 64;
 const MUCH_BYTES: usize = 4096;
@@ -144,11 +146,17 @@ impl Bag {
         let is_large = self.shelf.has_tall() || self.shelf.hidden_bytes() > MUCH_BYTES;
         if is_large && (has_new_clear || self.is_folding()) {
             Garbage::Much
-        } else if self.young > 0 || has_new_clear || self.is_folding() {
+        } else if self.young > FEW_ROWS || has_new_clear || self.is_folding() || self.awaits() {
+            Garbage::Some
+        } else if self.young > 0 {
             Garbage::Little
         } else {
             Garbage::None
         }
+    }
+
+    fn awaits(&self) -> bool {
+        !self.collected().awaited.is_empty()
     }
 
     fn is_folding(&self) -> bool {
@@ -182,6 +190,7 @@ impl Bag {
         let mut sweep = Sweep {
             pass: Pass { cx, cut: &cut, writers: &state.writers },
             turn,
+            unchanged_within: (state.awaited.is_empty() && !state.owes_fold).then_some(&state.seen),
             old_seals: std::mem::take(&mut state.seals),
             left: Left {
                 first_clear: cx.clears.partition_point(|clear| clear.turn <= cut.turn),
@@ -202,7 +211,7 @@ impl Bag {
     fn sightings(&self, state: &Collected, cut: &Cut) -> Vec<Sighting> {
         let mut sightings = Vec::new();
         self.shelf.visit(&self.seen.merged, None, |_, pile| {
-            pile.for_each_name(|dot, name| {
+            pile.for_each_label(|Label { dot, name, .. }| {
                 let is_open = name.id != 0 || name.by_number && !state.writers.stands_for(name);
                 if let Some(it) = name.numbered.filter(|_| is_open && self.seen.agreed.has(dot)) {
                     let (by_number, is_old) = (name.by_number, cut.seen.has(dot));
@@ -217,6 +226,8 @@ impl Bag {
 struct Sweep<'a> {
     pass: Pass<'a>,
     turn: u64,
+    /// The last cut, unless rows within it may have been kept for something that has changed since.
+    unchanged_within: Option<&'a Seen>,
     old_seals: BTreeMap<Name, Seal>,
     left: Left,
 }
@@ -236,53 +247,66 @@ struct Left {
 }
 
 impl Sweep<'_> {
+    /// Replicas differ in their fresh rows. So a shortcut must either go by the agreed ones alone, or end as the long
+    /// way does.
     fn item(&mut self, item: &[u8], summary: Summary, pile: Pile) -> Redo {
-        let Pass { cx, writers, .. } = self.pass;
-        if let Pile::Packed(packed) = pile
-            && !self.old_seals.contains_key(item)
-            && let Some(redo) = self.plain_item(summary, packed)
-        {
-            return redo;
+        let (Pass { cx, cut, writers }, has_seal) = (self.pass, self.old_seals.contains_key(item));
+        let is_unchanged = !has_seal && self.is_unchanged(pile);
+        let (mut has_fresh, mut has_void) = (false, false);
+        pile.for_each_label(|Label { dot, name, .. }| {
+            has_fresh |= !cx.agreed.has(dot);
+            has_void |= !cx.agreed.has(dot) && writers.stands_for(name);
+        });
+        if is_unchanged && !has_void {
+            pile.for_each_label(|label| self.note(label.dot));
+            return Redo::Keep;
         }
-        let (mut agreed, mut fresh): (Vec<Row>, Vec<Row>) =
-            pile.rows().iter().cloned().partition(|row| cx.agreed.has(row.dot));
-        agreed.sort_unstable_by_key(Row::place);
-        self.pass.forget(&mut agreed);
-        self.fold(item, &mut agreed);
-        fresh.retain(|row| !writers.stands_for(row.name));
-        agreed.append(&mut fresh);
-        agreed.iter().for_each(|row| self.note(row));
-        Redo::Rows(agreed, None)
-    }
 
-    /// The two fates of nearly every item, which need no tally: it only loses ids, or goes altogether.
-    /// A replica that has more fresh rows takes the long way, so both must end the same.
-    fn plain_item(&mut self, summary: Summary, packed: Packed) -> Option<Redo> {
-        let Pass { cx, cut, .. } = self.pass;
-        let mut rows: Vec<Row> = packed.collect();
-        let is_cleared = |row: &Row, turn| cx.is_cleared(row, turn);
+        let mut rows = pile.rows().into_owned();
         let is_done = |row: &Row| {
-            let is_bought_lately = is_cleared(row, u64::MAX) && !is_cleared(row, cut.turn);
+            let is_bought_lately = cx.is_cleared(row, u64::MAX) && !cx.is_cleared(row, cut.turn);
             self.pass.is_settled(row) && self.pass.awaited(row).next().is_none() && !is_bought_lately
         };
-        if !summary.stands && rows.iter().all(is_done) {
-            return Some(Redo::Rows(Vec::new(), None));
+        if !summary.stands && !is_unchanged && rows.iter().all(is_done) {
+            return Redo::Rows(Vec::new(), None);
         }
-        let is_plain = |row: &Row| row.amount > 0 && !row.name.by_number && !is_cleared(row, u64::MAX);
-        let [row] = &mut rows[..] else { return None };
-        if !summary.stands || !is_plain(row) || row.kind == Kind::Fold {
-            return None;
+        let mut fresh: Vec<_> = rows.extract_if(.., |row| !cx.agreed.has(row.dot)).collect();
+        let mut keeps_summary = false;
+        if !is_unchanged {
+            rows.sort_unstable_by_key(Row::place);
+            let is_sequence = self.pass.forget_in_sequence(&mut rows);
+            if !is_sequence {
+                self.pass.forget(&mut rows);
+            }
+            keeps_summary = is_sequence && !has_fresh && !has_seal;
+            self.fold(item, &mut rows);
         }
-        self.note(row);
-        let loses_id = self.pass.is_settled(row) && std::mem::take(&mut row.name.id) != 0;
-        Some(if loses_id { Redo::Rows(rows, Some(summary)) } else { Redo::Keep })
+        fresh.retain(|row| !writers.stands_for(row.name));
+        rows.append(&mut fresh);
+        rows.iter().for_each(|row| self.note_row(row));
+        Redo::Rows(rows, keeps_summary.then_some(summary))
+    }
+
+    /// Whether nothing has happened to the item's agreed rows since the last collection that this one could act on.
+    fn is_unchanged(&self, pile: Pile) -> bool {
+        let (Pass { cx, cut, .. }, Some(last_cut)) = (self.pass, self.unchanged_within) else { return false };
+        let (mut is_unchanged, mut count) = (true, 0);
+        pile.for_each_label(|Label { dot, name, is_fold }| {
+            if cx.agreed.has(dot) {
+                let is_bought = cx.clears.last().is_some_and(|clear| clear.seen.has(dot));
+                is_unchanged &=
+                    last_cut.has(dot) == cut.seen.has(dot) && !name.by_number && !is_fold && !is_bought;
+                count += 1;
+            }
+        });
+        is_unchanged && count <= cut.unfolded.map_or(TALL, |unfolded| unfolded as usize)
     }
 
     fn fold(&mut self, item: &[u8], rows: &mut Vec<Row>) {
         // Whether an item without agreed rows is looked at depends on the replica.
         let mut seal = self.old_seals.remove(item).filter(|_| !rows.is_empty());
         match self.pass.cut.unfolded.map(|unfolded| unfolded as usize) {
-            None => self.left.owes_fold |= rows.len() > super::pile::TALL,
+            None => self.left.owes_fold |= rows.len() > TALL,
             Some(_) if seal.as_ref().is_some_and(|seal| seal.turn > self.pass.cut.turn) => {}
             Some(unfolded) => {
                 let stuck = seal.take().filter(|seal| !self.pass.fold(rows, &seal.seen));
@@ -296,17 +320,22 @@ impl Sweep<'_> {
         self.left.seals.extend(seal.map(|seal| (Name::from_slice(item), seal)));
     }
 
-    fn note(&mut self, row: &Row) {
+    fn note(&mut self, dot: Dot) {
         let (Context { agreed, clears, .. }, left) = (self.pass.cx, &mut self.left);
-        left.young += u32::from(!self.pass.cut.seen.has(row.dot));
-        if !agreed.has(row.dot) {
+        left.young += u32::from(!self.pass.cut.seen.has(dot));
+        if agreed.has(dot) {
+            left.origins.add(dot);
+            left.first_clear = clears[..left.first_clear].partition_point(|clear| !clear.seen.has(dot));
+        } else {
             left.fresh += 1;
-            return;
         }
-        row.dots().for_each(|dot| _ = left.origins.add(dot));
-        left.first_clear = clears[..left.first_clear].partition_point(|clear| !clear.seen.has(row.dot));
+    }
+
+    fn note_row(&mut self, row: &Row) {
+        self.note(row.dot);
         if self.pass.cut.seen.has(row.dot) {
-            self.pass.awaited(row).for_each(|dot| _ = left.awaited.add(dot));
+            row.dots().for_each(|dot| _ = self.left.origins.add(dot));
+            self.pass.awaited(row).for_each(|dot| _ = self.left.awaited.add(dot));
         }
     }
 }

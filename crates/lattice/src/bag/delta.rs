@@ -3,11 +3,8 @@
 //! A delta is the sender's two version vectors, then the rows that lie between them, item by item. So a row travels in
 //! the deltas until one of them is agreed, and never again, however long it is remembered.
 
-use smallvec::SmallVec;
-
 use super::packed::{Coder, Packed, put_rows};
 use super::pile::Pile;
-use super::row::Row;
 use super::{Bag, is_name, put_clears, read_clears};
 use crate::points::Points;
 use crate::table::Body;
@@ -113,12 +110,14 @@ impl Bag {
         let before = self.seen.merged.clone();
         self.see(span.merged.iter().filter(|dot| is_new(&before, *dot)));
         self.retired.follow(&self.seen);
+        let mut new = Vec::new();
         for_each_item(items, span, |item, rows| {
+            new.clear();
             if rows.dots().any(|dot| is_new(&before, dot)) {
-                self.insert(
-                    item,
-                    rows.filter(|row| is_new(&before, row.dot)).collect::<SmallVec<[Row; 1]>>(),
-                );
+                new.extend(rows.filter(|row| is_new(&before, row.dot) && !self.is_void(row)));
+            }
+            if !new.is_empty() {
+                self.insert(item, &new);
             }
             Ok(())
         })

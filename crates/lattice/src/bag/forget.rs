@@ -34,6 +34,45 @@ impl Pass<'_> {
             .filter(|dot| row.is_removal() && !self.cx.agreed.has(*dot) && !self.cut.ended.has(*dot))
     }
 
+    /// [`forget`](Self::forget) for a few plain edits of which each came after the last, as those of most items did. It needs no tally,
+    /// and changes no quantity whatever the cut. Says whether they are such.
+    pub fn forget_in_sequence(self, rows: &mut Vec<Row>) -> bool {
+        const MAX_ROWS: usize = 8;
+        let cx = self.cx;
+        let is_plain = |at: usize| {
+            let (row, earlier) = (&rows[at], &rows[..at]);
+            let follows = |other: &Row| {
+                let is_twin = row.twin_key().is_some() && row.twin_key() == other.twin_key();
+                cx.knows(row, other)
+                    && !cx.knows(other, row)
+                    && !is_twin
+                    && (self.is_settled(other) || !self.is_settled(row))
+            };
+            let standing = &earlier[earlier.iter().rposition(Row::is_removal).unwrap_or(0)..];
+            let has_effect = match &row.detail {
+                Detail::None => row.counts() || row.is_removal(),
+                Detail::Named { parts, .. } => {
+                    !parts.is_empty()
+                        && parts.iter().all(|(dot, _)| standing.iter().any(|other| other.dot == *dot))
+                }
+                Detail::Blind(_) | Detail::Increases(_) => false,
+            };
+            has_effect
+                && earlier.iter().all(follows)
+                && self.awaited(row).next().is_none()
+                && !cx.is_cleared(row, u64::MAX)
+        };
+        if rows.len() > MAX_ROWS || !(0..rows.len()).all(is_plain) {
+            return false;
+        }
+        let settled = rows.partition_point(|row| self.is_settled(row));
+        rows[..settled].iter_mut().for_each(|row| row.name.id = 0);
+        if let Some(last) = rows[..settled].iter().rposition(Row::is_removal) {
+            rows.drain(..last + usize::from(rows[last].kind == Kind::Remove));
+        }
+        true
+    }
+
     /// `rows` are the item's agreed rows, in the order of their places.
     pub fn forget(self, rows: &mut Vec<Row>) {
         let scene = Scene { rows, cx: self.cx };

@@ -34,7 +34,6 @@ use retired::Retired;
 pub(crate) use row::Kind;
 use row::{Clear, Context, Row};
 use shelf::Shelf;
-use smallvec::{SmallVec, smallvec};
 
 use crate::points::Points;
 use crate::wire::{Put, Reader, is_text};
@@ -152,20 +151,21 @@ impl Bag {
         }
         self.see(std::iter::once(dot));
         self.retired.see(dot);
-        if let Some(row) = row {
-            self.insert(rest.0, smallvec![row]);
+        if let Some(row) = row.filter(|row| !self.is_void(row)) {
+            self.insert(rest.0, &[row]);
         }
         Ok(())
     }
 
+    /// A replica with an empty disk cannot refuse a copy of an edit whose row is long gone.
+    #[inline]
+    fn is_void(&self, row: &Row) -> bool {
+        row.name.by_number && self.collected().has_forgotten(row.name)
+    }
+
     /// Stores rows whose dots `merged` has just seen, as fresh ones.
     #[inline]
-    fn insert(&mut self, item: &[u8], mut rows: SmallVec<[Row; 1]>) {
-        // A replica with an empty disk cannot refuse a copy of an edit whose row is long gone.
-        rows.retain(|row| !row.name.by_number || !self.collected().has_forgotten(row.name));
-        if rows.is_empty() {
-            return;
-        }
+    fn insert(&mut self, item: &[u8], rows: &[Row]) {
         if let Some(index) = &mut self.names {
             rows.iter().for_each(|row| index.note(row.name));
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
+use super::packed::Label;
 use super::shelf::Shelf;
 use crate::{EditName, Seen};
 
@@ -54,7 +55,7 @@ pub(super) fn search(shelf: &Shelf, origins: &Seen, wanted: EditName, forgotten:
         (false, Numbers { through: forgotten.unwrap_or(0), ..Numbers::default() });
     let mut own = smallvec::SmallVec::<[(u64, bool); 32]>::new();
     shelf.visit(origins, None, |_, pile| {
-        pile.for_each_name(|_, name| {
+        pile.for_each_label(|Label { name, .. }| {
             has_row |= if wanted.by_number { name == wanted } else { name.id == wanted.id && name.id != 0 };
             own.extend(
                 name.numbered.filter(|it| Some(it.writer) == writer).map(|it| (it.number, is_lapsed(name))),
@@ -76,7 +77,7 @@ pub(super) struct NameIndex {
 impl NameIndex {
     pub fn of(shelf: &Shelf, origins: &Seen) -> Self {
         let mut index = Self::default();
-        shelf.visit(origins, None, |_, pile| pile.for_each_name(|_, name| index.note(name)));
+        shelf.visit(origins, None, |_, pile| pile.for_each_label(|label| index.note(label.name)));
         index
     }
 

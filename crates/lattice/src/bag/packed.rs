@@ -230,12 +230,21 @@ impl<'a> Packed<'a> {
     }
 
     #[inline]
-    pub fn names(mut self) -> impl Iterator<Item = (Dot, EditName)> + 'a {
+    pub fn labels(mut self) -> impl Iterator<Item = Label> + 'a {
         std::iter::from_fn(move || {
             let (dot, mut content) = self.read_dot().ok()?;
-            Some((dot, self.coder.read_name(&mut content).ok()?.1))
+            let (head, name) = self.coder.read_name(&mut content).ok()?;
+            Some(Label { dot, name, is_fold: head & KIND == Kind::Fold as u8 })
         })
     }
+}
+
+/// As much of a row as can be read quickly.
+#[derive(Clone, Copy)]
+pub(super) struct Label {
+    pub dot: Dot,
+    pub name: EditName,
+    pub is_fold: bool,
 }
 
 impl Iterator for Packed<'_> {

@@ -2,12 +2,12 @@
 
 use std::borrow::Cow;
 
-use super::packed::Packed;
+use super::packed::{Label, Packed};
 use super::row::{Context, Detail, Kind, Row};
 use super::sum::Scene;
 use super::tally::Tally;
 use crate::wire::clamp;
-use crate::{Dot, EditName, Point, Seen};
+use crate::{Point, Seen};
 
 /// An item with more rows than this is *tall*: it is kept unpacked, with running tallies.
 pub(super) const TALL: usize = 32;
@@ -181,10 +181,11 @@ impl<'a> Pile<'a> {
     }
 
     #[inline]
-    pub fn for_each_name(self, mut visit: impl FnMut(Dot, EditName)) {
+    pub fn for_each_label(self, visit: impl FnMut(Label)) {
+        let label = |row: &Row| Label { dot: row.dot, name: row.name, is_fold: row.kind == Kind::Fold };
         match self {
-            Self::Packed(packed) => packed.names().for_each(|(dot, name)| visit(dot, name)),
-            Self::Tall(tall) => tall.rows.iter().for_each(|row| visit(row.dot, row.name)),
+            Self::Packed(packed) => packed.labels().for_each(visit),
+            Self::Tall(tall) => tall.rows.iter().map(label).for_each(visit),
         }
     }
 

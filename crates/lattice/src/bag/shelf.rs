@@ -6,8 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use smallvec::SmallVec;
-
 use super::packed::{Packed, put_rows};
 use super::pile::{Pile, Summary, TALL, Tall};
 use super::row::{Context, Row};
@@ -95,6 +93,7 @@ impl Shelf {
 
     pub fn prefetch(&self) {
         self.shown.prefetch();
+        self.hidden.prefetch();
     }
 
     #[inline]
@@ -164,46 +163,43 @@ impl Shelf {
 
     /// Adds rows that `merged` had not seen, in the order of their places.
     #[inline]
-    pub fn insert(&mut self, cx: Context, item: &[u8], new: SmallVec<[Row; 1]>) {
+    pub fn insert(&mut self, cx: Context, item: &[u8], new: &[Row]) {
         let Self { shown, hidden, ledger } = self;
-        let (mut news, mut everything) = (Seen::default(), None);
-        new.iter().for_each(|row| _ = news.add(row.dot));
+        let news = new.iter().map(|row| row.dot).collect();
         let stamp = Stamp { news: &news, all: cx.merged };
-        let mut new = Some(new);
-        let mut grow = |old: &[u8], is_shown, body: &mut Body| {
-            let (before, packed) = split(old, is_shown, cx.merged);
-            let after = ledger.grow(cx, item, before, packed, new.take().unwrap_or_default(), body);
+        // An item that changes tables takes rows with it that the stamps there do not cover.
+        let moved = Stamp { news: cx.merged, ..stamp };
+        let mut grow = |old: &[u8], was_shown, body: &mut Body| {
+            let (before, packed) = split(old, was_shown, cx.merged);
+            let after = ledger.grow(cx, item, before, packed, new, body);
             ledger.recount(item, before, after);
             after.quantity > 0
         };
-        // An item that changes tables takes rows with it that the stamps there do not cover.
-        let (mut to_hide, mut to_show) = (None, None);
+        let mut to_show = None;
         shown.update(item, stamp, |old, body| {
             if let Some(old) = old {
-                return if grow(old, true, body) {
-                    Verdict::Write
-                } else {
-                    (to_hide = Some(std::mem::take(body)), Verdict::Delete).1
-                };
+                if grow(old, true, body) {
+                    return Verdict::Write;
+                }
+                put(hidden, item, body, moved);
+                return Verdict::Delete;
             }
             let mut verdict = Verdict::Keep;
             hidden.update(item, stamp, |old, hidden_body| {
-                if !grow(old.unwrap_or_default(), false, hidden_body) {
+                if !grow(old.unwrap_or_default(), false, body) {
+                    hidden_body.put(body);
                     return Verdict::Write;
                 }
                 match old {
-                    Some(_) => to_show = Some(std::mem::take(hidden_body)),
-                    None => verdict = (std::mem::swap(body, hidden_body), Verdict::Write).1,
+                    Some(_) => to_show = Some(std::mem::take(body)),
+                    None => verdict = Verdict::Write,
                 }
                 Verdict::Delete
             });
             verdict
         });
-        for (table, body) in [(shown, to_show), (hidden, to_hide)] {
-            if let Some(body) = body {
-                let all = *everything.get_or_insert(cx.merged);
-                put(table, item, &body, Stamp { news: all, all });
-            }
+        if let Some(body) = to_show {
+            put(shown, item, &body, moved);
         }
     }
 
@@ -364,19 +360,19 @@ impl Ledger {
         item: &[u8],
         before: Summary,
         packed: Packed,
-        new: SmallVec<[Row; 1]>,
+        new: &[Row],
         body: &mut Body,
     ) -> Summary {
         if let Some(TallPiles { piles, rows }) = self.tall.as_deref_mut().filter(|_| packed.bytes.is_empty())
             && let Some(tall) = piles.get_mut(item)
         {
             *rows += new.len();
-            tall.extend(cx, new.into_iter());
+            tall.extend(cx, new.iter().cloned());
             put_summary(body, tall.summary());
             return tall.summary();
         }
         let mut read = packed;
-        if let [row] = &new[..]
+        if let [row] = new
             && let Some(after) = before.appending(cx, &mut read, row)
         {
             put_summary(body, after);
@@ -384,7 +380,7 @@ impl Ledger {
             read.coder.put(body, row);
             return after;
         }
-        self.store(cx, item, packed.chain(new).collect(), None, body)
+        self.store(cx, item, packed.chain(new.iter().cloned()).collect(), None, body)
     }
 
     /// Puts together in `body` the entry of an item that is not tall so far. Without rows, it has none.

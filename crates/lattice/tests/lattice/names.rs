@@ -1,7 +1,7 @@
 //! How long a name is remembered, and what a name or an old token is refused for.
 
 use trellis_lattice::list::{self, Edit};
-use trellis_lattice::{Cut, Dot, EditName, Garbage, Numbered, Object, Origin, Point, Rejected, counter};
+use trellis_lattice::{Cut, Dot, EditName, Numbered, Object, Origin, Point, Rejected, counter};
 
 use crate::replica::{Manner, Replica, Token};
 
@@ -107,7 +107,6 @@ fn a_removal_waits_for_what_its_session_saw_until_that_can_never_arrive() {
     let mut list = Replica::new(list::KIND, 1);
     remove(&mut list, "milk", &Manner { token: Token { turn: 0, ..stranded.token() }, ..Manner::under(7) });
     list.collect(Replica::whole_cut);
-    assert_eq!(list.object.garbage(), Garbage::None);
 
     let mut returned = list.clone();
     returned.receive(&sent);

@@ -79,6 +79,8 @@ pub struct Limits {
     /// How long an edit from behind damage in the log waits for an ordered operation that it saw. Only the loss of
     /// several disks can lose one, but even that must not keep the log for ever.
     pub salvage_timeout: Duration,
+    /// Whether an entry collects an object that has only a few edits to forget.
+    pub collects_little: bool,
     /// How much a shard remembers for absent replicas, before it forgets without them.
     pub remembered_bytes: u64,
 }
@@ -113,6 +115,7 @@ impl Default for Limits {
             bytes_between_probes: 4096,
             salvage_timeout: Duration::from_secs(600),
             edit_id_life: Duration::from_secs(62),
+            collects_little: false,
             remembered_bytes: u64::MAX,
         }
     }
@@ -137,6 +140,7 @@ impl Limits {
             raft_entries: 3,
             unagreed_edits: 5,
             dead_origins: 0,
+            collects_little: true,
             bid_bytes: 300,
             checkpoint_slice: 1,
             spelled_origins: 5,

@@ -164,7 +164,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn note_untidiness(&mut self) {
         match self.slot.object.garbage() {
             Garbage::Much => self.replica.untidy.insert(&self.slot.key),
-            Garbage::Little => {}
+            Garbage::Little | Garbage::Some => {}
             Garbage::None => remove_rare(&mut self.replica.untidy.keys, &self.slot.key),
         }
         if self.crowd_among(self.slot.seen()).is_none() {
@@ -176,7 +176,14 @@ impl<O: Object> Visit<'_, O> {
 
     /// What an entry made here, with this replica's delta, may collect.
     pub fn cut(&mut self) -> Option<Cut> {
-        if self.slot.object.garbage() == Garbage::None || self.replica.damage.is_provisional(&self.slot.key) {
+        let is_worthwhile = match self.slot.object.garbage() {
+            Garbage::None => false,
+            Garbage::Little => {
+                self.cx.settings.limits.collects_little || self.replica.untidy.keys.contains(&self.slot.key)
+            }
+            Garbage::Some | Garbage::Much => true,
+        };
+        if !is_worthwhile || self.replica.damage.is_provisional(&self.slot.key) {
             return None;
         }
         let (aged, passed_index) = self.replica.stability.cut(self.replica.lives.digest())?;
