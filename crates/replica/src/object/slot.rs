@@ -10,10 +10,12 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
 use super::retired::Unspoken;
 use crate::host::context::Context;
+use crate::object::task::Caller;
 use crate::order::ask::Ask;
 use crate::order::entry::EarlyEntries;
 use crate::order::lead::Desk;
 use crate::order::offer::Attempt;
+use crate::spread::edit::Edit;
 use crate::spread::fetch::Fetching;
 use crate::spread::history::HistoryJobs;
 use crate::spread::read::Reader;
@@ -105,6 +107,7 @@ impl Tenths {
 pub struct Busy {
     pub delayed: Vec<Delayed>,
     pub salvaging_since: Option<Duration>,
+    pub edits: Vec<(Caller, Edit)>,
     pub readers: Vec<Reader>,
     pub asks: VecDeque<Ask>,
     pub desk: Option<Desk>,
@@ -124,6 +127,7 @@ impl Busy {
     pub fn has_waiters(&self) -> bool {
         !self.delayed.is_empty()
             || self.salvaging_since.is_some()
+            || !self.edits.is_empty()
             || !self.readers.is_empty()
             || !self.asks.is_empty()
             || self.desk.is_some()

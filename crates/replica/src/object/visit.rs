@@ -78,7 +78,7 @@ impl<O: Object> Visit<'_, O> {
         match action {
             Action::Edit { id, number, only_seen, edit } => {
                 let name = EditName::new(id.as_ref().map(|id| &id.0[..]), number);
-                self.edit(&caller, &Edit { bytes: edit, name, only_seen, token, lacks_object })
+                self.submit(caller, Edit { bytes: edit, name, only_seen, token, lacks_object })
             }
             Action::Read => self.read(caller, Wants::View),
             Action::Outcome { id } => self.read(caller, Wants::Outcome(id, None)),
@@ -95,6 +95,7 @@ impl<O: Object> Visit<'_, O> {
             self.take_early_entries();
             self.advance_delayed();
             self.advance_salvage();
+            self.advance_edits();
             self.advance_readers();
             self.advance_asks();
             self.advance_desk();
@@ -111,6 +112,7 @@ impl<O: Object> Visit<'_, O> {
         let Some(busy) = &self.slot.busy else { return Duration::MAX };
         let only_orders = busy.delayed.is_empty()
             && busy.salvaging_since.is_none()
+            && busy.edits.is_empty()
             && busy.readers.is_empty()
             && busy.early.is_empty()
             && !busy.fetching.is_about_to_ask();

@@ -1,4 +1,6 @@
-//! Taking an edit: one log record, and no word with any peer.
+//! Taking an edit: one log record, and no word with any peer, unless the disk is empty.
+
+use std::time::Duration;
 
 use trellis_lattice::{Dot, EditName, Object, Point, Rejected, Seen, Submission};
 use trellis_mesh::Lane;
@@ -8,7 +10,10 @@ use crate::disk::record::Record;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::{Answer, EditBytes, Refusal};
+use crate::{Answer, EditBytes, Frontier, Refusal};
+
+/// How long an edit waits for an object that this disk lacks. With a tick and a sync, that stays within a second.
+const OBJECT_TIMEOUT: Duration = Duration::from_millis(900);
 
 pub struct Edit {
     pub bytes: EditBytes,
@@ -22,7 +27,39 @@ pub struct Edit {
 }
 
 impl<O: Object> Visit<'_, O> {
-    pub fn edit(&mut self, caller: &Caller, edit: &Edit) {
+    /// Without a token or the object, a removal would be acknowledged and take nothing. So that one waits a little.
+    pub fn submit(&mut self, caller: Caller, edit: Edit) {
+        let is_blind = (self.replica.is_refilling() || edit.lacks_object)
+            && caller.session == Frontier::default()
+            && !edit.only_seen
+            && self.slot.object.takes_away(&edit.bytes);
+        if is_blind && self.slot.busy().edits.len() < self.cx.settings.limits.waiters {
+            self.slot.busy().edits.push((caller, edit));
+        } else {
+            self.edit(&caller, &edit);
+        }
+    }
+
+    pub fn advance_edits(&mut self) {
+        for (caller, edit) in std::mem::take(&mut self.slot.busy().edits) {
+            if self.replica.tenancy.seat.is_none() {
+                self.refuse(&caller, Refusal::NotHere);
+            } else if self.cx.since(caller.arrived) < OBJECT_TIMEOUT && self.awaits_object(&caller) {
+                self.slot.busy().edits.push((caller, edit));
+            } else {
+                self.edit(&caller, &Edit { lacks_object: self.lacks_object(), ..edit });
+            }
+        }
+    }
+
+    fn awaits_object(&mut self, caller: &Caller) -> bool {
+        match self.replica.is_unusable(&self.slot.key) {
+            true => !self.replica.peers_in_reach(self.cx).is_empty(),
+            false => self.replica.is_refilling() && self.bring_up_to_date(caller).is_none(),
+        }
+    }
+
+    fn edit(&mut self, caller: &Caller, edit: &Edit) {
         if self.unsalvaged().any(|(name, _)| name.is_some_and(|name| name.is_same(edit.name))) {
             // The first copy may yet be saved, or turn out to be lost.
             return self.answer(caller, Answer::Unknown);

@@ -70,15 +70,20 @@ impl<O: Object> Visit<'_, O> {
         if !self.covers(&caller.session) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
-        if !self.is_verified(caller) && self.verify(caller)? {
-            self.slot.verified = Some(Tenths::of(caller.arrived));
-        }
-        let unverified = !self.is_verified(caller);
+        let unverified = !self.bring_up_to_date(caller)?;
         if unverified && self.replica.is_refilling() {
             return Some(Answer::Refused(Refusal::Behind));
         }
         let token = self.slot.frontier(Point::Merged);
         Some(Answer::Shown { token, view: self.view(Point::Merged), unverified, unheard: Seats::NONE })
+    }
+
+    /// Makes sure that no old or empty disk shows in the object. When that is over, says whether it succeeded.
+    pub fn bring_up_to_date(&mut self, caller: &Caller) -> Option<bool> {
+        if !self.is_verified(caller) && self.verify(caller)? {
+            self.slot.verified = Some(Tenths::of(caller.arrived));
+        }
+        Some(self.is_verified(caller))
     }
 
     fn is_verified(&self, caller: &Caller) -> bool {

@@ -194,3 +194,26 @@ fn a_replaced_node_keeps_asking_for_the_turn_that_an_edit_from_behind_damage_saw
     "
     ));
 }
+
+#[test]
+fn a_remove_at_an_empty_disk_first_gets_the_list_unless_that_takes_a_second() {
+    for (lost, left) in [("Listed", "empty"), ("Listed Fetched", "milk 1")] {
+        tell(&format!(
+            "
+            ann@east add milk 1    -> ok
+            wait 500
+            drop {lost} to west
+            crash west
+            wipe west
+            mend west
+            wait 500
+            bob@west remove milk
+            wait 1000
+            bob -> ok
+            heal
+            settle
+            cat@east read ordered  -> {left}
+        "
+        ));
+    }
+}
