@@ -104,6 +104,13 @@ groups:
           summary: "{{ $labels.instance }} lacks {{ $value | humanize }} edits, and is not gaining."
           action: Its link, disk or CPU cannot carry live traffic and the backlog together. Widen whichever is full.
 
+      - alert: TrellisCatchUpStalled
+        expr: trellis_catch_up_stalled_seconds > 120
+        labels: {severity: page}
+        annotations:
+          summary: "A shard at {{ $labels.instance }} has been catching up for {{ $value | humanizeDuration }} with nothing coming."
+          action: It shows old lists meanwhile. Look for a full or stalled disk there or at its peers, and for a link that carries only heartbeats.
+
       - alert: TrellisRememberingForAnAbsentReplica
         expr: trellis_remembered_share > 0.5
         for: 1m

@@ -11,8 +11,6 @@ use trellis_replica::backup::{Founding, Item};
 use trellis_replica::store::Row;
 
 const COMPRESSION_LEVEL: i32 = 1;
-/// A larger object could not travel between nodes either.
-const MOST_ITEM_BYTES: u32 = 128 << 20;
 /// Holds the decompressor to a few megabytes, whatever a file asks for.
 const MOST_WINDOW_LOG: u32 = 23;
 /// Far more than any name has, and few enough for the store's keys.
@@ -48,7 +46,8 @@ impl<W: Write> Writer<W> {
     pub fn write(&mut self, item: &Item) -> io::Result<()> {
         self.item.clear();
         self.item = postcard::to_extend(item, std::mem::take(&mut self.item)).map_err(io::Error::other)?;
-        self.encoder.write_all(&(self.item.len() as u32).to_le_bytes())?;
+        let length = u32::try_from(self.item.len()).map_err(|_| io::Error::other("an item is over 4 GiB"))?;
+        self.encoder.write_all(&length.to_le_bytes())?;
         self.encoder.write_all(&self.item)
     }
 
@@ -102,7 +101,6 @@ fn next_item<'a>(input: &mut impl Read, bytes: &'a mut Vec<u8>) -> Result<Item<'
     let mut length = [0; 4];
     input.read_exact(&mut length).context("it ends too soon")?;
     let length = u32::from_le_bytes(length);
-    ensure!(length <= MOST_ITEM_BYTES, "an item is too large");
     bytes.clear();
     ensure!(input.take(length.into()).read_to_end(bytes)? == length as usize, "it ends too soon");
     postcard::from_bytes(bytes).context("an item cannot be read")

@@ -24,7 +24,7 @@ const SURVEYED_AT_ONCE: usize = 64;
 const SURVEY_PATIENCE: Duration = Duration::from_secs(10);
 const MOST_SURVEY_BYTES: u64 = 1 << 30;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
-/// For one shard, which at full size is a few dozen megabytes.
+/// For a copy to begin, and then for each further byte. One that keeps coming takes as long as it needs.
 const COPY_PATIENCE: Duration = Duration::from_secs(300);
 /// A node that has failed this many times in a row is asked only when no other has a copy.
 const FAILURES_TO_SHUN: u32 = 3;
@@ -193,8 +193,13 @@ impl Copier<'_> {
     fn ask(&self, node: &Surveyed, order: &CopyOrder) -> Result<Result<Copied, usize>> {
         let attempt = || {
             let request = self.http.post(&node.member.http, COPY_PATH).config();
-            let answer =
-                request.timeout_connect(Some(CONNECT_PATIENCE)).build().send(postcard::to_stdvec(order)?)?;
+            let answer = request
+                .timeout_connect(Some(CONNECT_PATIENCE))
+                .timeout_global(None)
+                .timeout_per_read(Some(COPY_PATIENCE))
+                .timeout_per_write(Some(COPY_PATIENCE))
+                .build()
+                .send(postcard::to_stdvec(order)?)?;
             let lacks = answer.headers().get(LACKS_HEADER).cloned();
             let body = Http::body(answer)?;
             let lacks: Vec<NodeId> =

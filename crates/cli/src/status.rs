@@ -14,6 +14,7 @@ use crate::members;
 use crate::target::Target;
 
 const ASKED_AT_ONCE: usize = 64;
+const STALL_WORTH_A_NOTE_S: f64 = 5.0;
 const HEADINGS: [&str; 9] = ["NODE", "REGION", "TAKES", "SHARDS", "LEADS", "BEHIND", "DISK", "UP", "NOTES"];
 
 #[derive(clap::Args)]
@@ -157,6 +158,12 @@ fn notes(status: &NodeStatus) -> Vec<String> {
         shards(status.rejoining, "rejoining"),
         shards(status.unsettled.saturating_sub(status.rejoining), "unsettled"),
         shards(status.catching_up, "catching up"),
+        (status.objects_to_copy > 0).then(|| format!("{} lists to copy", status.objects_to_copy)),
+        (status.download_bytes >= 1 << 20)
+            .then(|| format!("{} MiB coming in pages", status.download_bytes >> 20)),
+        (status.catch_up_stalled_s >= STALL_WORTH_A_NOTE_S).then(|| {
+            format!("a catch-up has made no progress for {}", age(status.catch_up_stalled_s as u64))
+        }),
         shards(status.moving, "moving"),
     ];
     notes.into_iter().flatten().collect()

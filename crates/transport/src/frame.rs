@@ -12,8 +12,9 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use trellis_mesh::{Lane, MOST_RELAYS, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The longest payload: a 64 MiB object and its wrapping.
-pub const MAX_FRAME: usize = (64 << 20) + (64 << 10);
+/// The longest payload. Replicas page what is long, but the answer to a call that was passed on goes whole, since its
+/// client waits only seconds. So this is the longest message that protobuf allows, and its wrapping.
+pub const MAX_FRAME: usize = (2 << 30) + (64 << 10);
 
 const CHECKSUM: usize = 8;
 const SHORTEST_HEADER: usize = 16;

@@ -129,7 +129,16 @@ impl Hub {
         }
         let routes = self.routes.load();
         let relays = routes.get(&to);
-        if payload.len() > MAX_FRAME || relays.is_none() && self.chosen.load().contains(&to) {
+        let is_too_long = payload.len() > MAX_FRAME;
+        if is_too_long {
+            tracing::error!(
+                to = to.0,
+                channel = channel.0,
+                bytes = payload.len(),
+                "a frame is too long to send"
+            );
+        }
+        if is_too_long || relays.is_none() && self.chosen.load().contains(&to) {
             self.peer(to).counters.dropped_frames.fetch_add(1, Relaxed);
             return false;
         }

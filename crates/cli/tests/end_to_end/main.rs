@@ -8,6 +8,8 @@ mod harness;
 mod answers;
 mod backups;
 mod bad_input;
+#[cfg(target_os = "linux")]
+mod catching_up;
 mod concurrent;
 mod counters;
 mod demo;

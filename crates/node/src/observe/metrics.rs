@@ -124,6 +124,14 @@ impl Snapshot {
         );
         let help = "Edits that peers in reach have and this node still lacks.";
         self.gauge("trellis_edits_behind", help, status.edits_behind as f64);
+        let help = "Objects that catch-ups have had listed, and have yet to copy.";
+        self.gauge("trellis_objects_to_copy", help, status.objects_to_copy as f64);
+        let help = "The longest that a shard has been catching up with no page or object coming.";
+        self.gauge("trellis_catch_up_stalled_seconds", help, status.catch_up_stalled_s);
+        let help = "Messages too long for one frame, kept for peers to take in pages.";
+        self.gauge("trellis_upload_bytes", help, status.upload_bytes as f64);
+        let help = "What has yet to come of such messages from peers.";
+        self.gauge("trellis_download_bytes", help, status.download_bytes as f64);
         let help = "About how much is stored for replicas that have not caught up.";
         self.gauge("trellis_remembered_bytes", help, status.remembered_bytes as f64);
         let help = "The same for the fullest shard, as a share of its limit. At 1 an absent replica's repeats may count twice.";

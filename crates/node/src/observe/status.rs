@@ -37,6 +37,13 @@ pub struct NodeStatus {
     pub moving: usize,
     /// Edits that peers in reach have and this node still lacks.
     pub edits_behind: u64,
+    /// Objects that its catch-ups have had listed, and have yet to copy.
+    pub objects_to_copy: usize,
+    /// The longest that one of its shards has been catching up with no page or object coming.
+    pub catch_up_stalled_s: f64,
+    /// Of messages too long for one frame: those that it keeps for peers, and what has yet to come of theirs.
+    pub upload_bytes: usize,
+    pub download_bytes: u64,
     /// About how much it stores for replicas that have not caught up, and the fullest shard's share of its limit.
     pub remembered_bytes: u64,
     pub remembered_share: f64,
@@ -98,6 +105,12 @@ impl NodeStatus {
             catching_up: seated(|shard| shard.catching_up),
             moving: held().count() - shards,
             edits_behind: held().map(|shard| shard.edits_behind).sum(),
+            objects_to_copy: held().map(|shard| shard.objects_to_copy).sum(),
+            catch_up_stalled_s: held()
+                .map(|shard| shard.catch_up_stalled_for.as_secs_f64())
+                .fold(0.0, f64::max),
+            upload_bytes: sum(|report| report.host.upload_bytes),
+            download_bytes: reports.iter().map(|report| report.host.download_bytes).sum(),
             remembered_bytes: held().map(|shard| shard.remembered_bytes).sum(),
             remembered_share: held().map(|shard| shard.remembered_share).fold(0.0, f64::max),
             given_up: seated(|shard| !shard.given_up.is_empty()),

@@ -14,6 +14,8 @@ use crate::{errors, frames, render};
 const MOST_HOPS: usize = 6;
 /// A client waits for these frames, but they may be large, and must not delay the ordering of other lists.
 const LANE: Lane = Lane::Live;
+/// Answers this long would fill that lane's queue, and the edits behind them would be dropped.
+const BULKY: usize = 4 << 20;
 
 /// The calls that go to one node at the end of this turn.
 #[derive(Default)]
@@ -119,7 +121,8 @@ impl Worker {
             return;
         }
         for (node, worker, responses) in self.replies.send() {
-            self.node.transport.send(node, LANE, frames::ANSWERS, frames::of_worker(responses, worker));
+            let lane = if responses.len() > BULKY { Lane::Bulk } else { LANE };
+            self.node.transport.send(node, lane, frames::ANSWERS, frames::of_worker(responses, worker));
         }
         self.node.inboxes.dozers.note_answers();
     }

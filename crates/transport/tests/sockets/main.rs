@@ -66,10 +66,10 @@ fn frames_from_many_threads_arrive_whole_once_and_in_order() {
 }
 
 #[test]
-fn the_longest_frame_arrives_and_a_longer_one_is_refused() {
+fn a_giant_frame_arrives_and_one_beyond_the_limit_is_refused() {
     for tls in [None, Some(certificate())] {
         let cluster = Cluster::new(2, None, tls);
-        let payload: Vec<u8> = (0..MAX_FRAME).map(|at| (at % 251) as u8).collect();
+        let payload: Vec<u8> = (0..80 << 20).map(|at| (at % 251) as u8).collect();
         let send = |payload| cluster.nodes[0].transport.send(id(1), Lane::Bulk, Channel(0), payload);
         assert!(!send(vec![0; MAX_FRAME + 1]));
         assert!(send(payload.clone()));
