@@ -22,6 +22,8 @@
 //! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
 //! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
 //! | `skew SECONDS NODE…` | their clocks are so far ahead, until `mend` |
+//! | `scans MILLISECONDS NODE…`, `narrow BYTES NODE…` | each scan takes about so long; the bulk lane to them carries so much a second |
+//! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `reconnect` | ends the troubles of the network, and no others |
 //! | `copy NODE`, `wipe\|flip\|unstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
@@ -32,6 +34,7 @@
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
+//! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
 //! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
@@ -87,6 +90,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
             ["no", "cache"] => shape.cache_bytes = 0,
             ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,
             [sessions, "sessions"] => shape.sessions_per_object = number(sessions)?,
+            [lists, "lists"] => shape.lists = number(lists)?,
             [regions, "regions"] => shape.regions = number(regions)?,
             ["checkpoints", "every", millis] => shape.checkpoint_every = ms(number(millis)?),
             _ => return Err(nonsense(line)),
@@ -129,7 +133,8 @@ impl Teller {
             return self.hear(line, name, ticket, expected);
         }
         let Some((name, node)) = words[0].split_once('@') else { return self.befall(&words) };
-        let (node, call) = (self.node(node)?, self.compose(name, &words[1..])?);
+        let (node, list) = node.split_once(':').unwrap_or((node, "0"));
+        let (node, call) = (self.node(node)?, self.compose(name, number(list)?, &words[1..])?);
         let ticket = self.world.call(node, &call);
         self.sessions.entry(name.into()).or_default().1 = Some(call);
         let Some(expected) = expected else {
@@ -157,13 +162,14 @@ impl Teller {
         Ok(())
     }
 
-    fn compose(&mut self, name: &str, words: &[&str]) -> Checked<Call> {
+    fn compose(&mut self, name: &str, list: usize, words: &[&str]) -> Checked<Call> {
         let (token, last) = self.sessions.get(name).cloned().unwrap_or_default();
         let (words, age) = match words {
             [words @ .., "aged", seconds] => (words, number(seconds)?),
             _ => (words, 0),
         };
-        let (list, id) = (self.world.clients.keys[0].name().to_owned(), self.world.id_aged(age).to_string());
+        let (list, id) =
+            (self.world.clients.keys[list].name().to_owned(), self.world.id_aged(age).to_string());
         let (words, sync) = match words {
             [words @ .., "all"] => (words, api::Sync::All),
             [words @ .., "session"] => (words, api::Sync::Session),
@@ -250,12 +256,26 @@ impl Teller {
                 troubles.retain(|(_, trouble)| matches!(trouble, Trouble::Network(..)));
                 return troubles.into_iter().try_for_each(|(id, _)| self.world.end(id));
             }
+            ["weigh", node, "under", most] => {
+                let (node, key) = (self.node(node)?, self.world.clients.keys[0].clone());
+                let bytes = self.world.stored(node, ShardId(0))?.object_bytes.get(&key).copied();
+                demand!(
+                    bytes.is_some() && bytes < Some(number(most)?),
+                    "the story went otherwise",
+                    "{bytes:?} bytes"
+                );
+                return Ok(());
+            }
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
         }
-        let mut sides = words
-            [if ["lag", "flap", "drop", "crawl", "skew"].contains(&words[0]) { 2 } else { 1 }..]
-            .split(|word| *word == "from");
+        let mut sides =
+            words[if ["lag", "flap", "drop", "crawl", "skew", "scans", "narrow"].contains(&words[0]) {
+                2
+            } else {
+                1
+            }..]
+                .split(|word| *word == "from");
         let mut side = || {
             sides.next().map(|names| names.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>())
         };
@@ -285,6 +305,14 @@ impl Teller {
             "crawl" => {
                 let slow = Ailment::SlowStore(ms(number(words[1])?));
                 nodes.into_iter().try_for_each(|node| self.world.begin(Trouble::Node(node, slow)).map(drop))
+            }
+            "scans" => {
+                let slow = Ailment::SlowScans(ms(number(words[1])?));
+                nodes.into_iter().try_for_each(|node| self.world.begin(Trouble::Node(node, slow)).map(drop))
+            }
+            "narrow" => {
+                let narrow = Hazard::Narrow(Some(Lane::Bulk), number(words[1])?);
+                self.world.begin(Trouble::Network(Links::from_to(&others, &nodes), narrow)).map(drop)
             }
             "drop" => {
                 let lane = match words[1] {

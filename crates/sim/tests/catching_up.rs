@@ -1,0 +1,201 @@
+//! A replica that says it has caught up has everything, and every catch-up ends.
+
+use trellis_sim::tell;
+
+/// So long that no origin still has its changes to send again.
+const LONG_CUT: &str = "wait 25000";
+
+fn lines(count: usize, line: impl Fn(usize) -> String) -> String {
+    (0..count).map(|n| line(n) + "\n").collect()
+}
+
+#[test]
+fn a_change_merged_behind_one_that_never_is_reaches_everyone() {
+    tell(
+        "
+        with 2 lists
+        drop Any from east
+        ann@east add tea 1     -> ok
+        crash east
+        mend east
+        wait 1000
+        pass Change from east to south
+        bob@east add jam 1     -> ok   # South cannot merge it without the tea.
+        cat@east:1 add milk 1  -> ok
+        wait 200
+        dan@south:1 read       -> milk 1
+        crash east
+        wipe east
+        wait 10000
+        eve@west:1 read        -> milk 1
+    ",
+    );
+}
+
+#[test]
+fn a_list_is_not_stored_with_every_origin_of_its_shard() {
+    let restart =
+        |node: &str, n| format!("crash {node}\nmend {node}\nwait 30\n{node}{n}@{node}:1 add tea 1 -> ok");
+    let restarts = lines(60, |n| restart(["west", "central", "north", "south"][n % 4], n) + "\nwait 300");
+    tell(&format!(
+        "
+        with 2 lists
+        with tiny limits
+        with checkpoints every 200
+        ann@east add milk 1  -> ok
+        wait 500
+        crash east
+        mend east
+        settle
+        bob@east claim milk  -> won 1
+        rest                           # The list retires the origin of the milk.
+        {restarts}
+        rest
+        crash east
+        wipe east
+        mend east
+        settle
+        wait 2000
+        weigh east under 250
+    "
+    ));
+}
+
+#[test]
+fn a_listing_that_takes_longer_than_any_timeout_to_cross_still_counts() {
+    let adds = lines(120, |n| format!("s{n}@west:{n} add milk 1 -> ok"));
+    tell(&format!(
+        "
+        with 120 lists
+        cut east
+        {adds}
+        {LONG_CUT}
+        reconnect
+        narrow 300 east
+        wait 120000
+        ann@east:0 read    -> milk 1
+        bob@east:99 read   -> milk 1
+    "
+    ));
+}
+
+#[test]
+fn a_long_list_that_is_in_use_arrives_over_a_narrow_link() {
+    let adds = lines(600, |n| format!("ann@west add {n:0>250} 1 -> ok"));
+    let claims = |count| lines(count, |_| "ann@west release tea session -> not_held\nwait 800".into());
+    tell(&format!(
+        "
+        with 2 lists
+        cut east
+        {adds}
+        bob@west:1 add milk 1  -> ok
+        {LONG_CUT}
+        crash east
+        reconnect
+        narrow 10000 east
+        mend east
+        {}
+        expect east settled
+    ",
+        claims(32)
+    ));
+}
+
+#[test]
+fn a_scan_that_takes_longer_than_any_timeout_still_counts() {
+    tell(&format!(
+        "
+        with no cache
+        with checkpoints every 200
+        cut east
+        ann@west add milk 1  -> ok
+        {LONG_CUT}
+        scans 20000 west central north south
+        reconnect
+        wait 24000
+        bob@east read        -> milk 1
+    "
+    ));
+}
+
+#[test]
+fn a_replica_that_erases_its_shard_during_a_listing_sends_no_empty_page() {
+    tell(&format!(
+        "
+        with two nodes a region
+        with no cache
+        with checkpoints every 200
+        cut east
+        ann@west add milk 1  -> ok
+        {LONG_CUT}
+        drop Progress to west-1        # It cannot tell that it has handed over, and keeps its copy.
+        move west
+        wait 8000
+        scans 4800 west-1
+        drop Progress from central north south west-2 to east
+        reconnect
+        await Progress from west-1 to east
+        wait 900                       # East has asked it for a listing, and the scan is queued.
+        pass Progress to west-1
+        wait 6000
+        pass Progress
+        wait 4000
+        bob@east read        -> milk 1
+    "
+    ));
+}
+
+#[test]
+fn a_replica_that_has_just_copied_a_long_history_serves_all_of_it() {
+    let rush = lines(80, |_| "cat@west claim milk session -> lost to ann".into());
+    tell(&format!(
+        "
+        with tiny limits
+        ann@west add milk 1           -> ok
+        ann@west claim milk           -> won 1
+        wait 1000
+        crash east
+        wait 2000
+        bob@south claim milk session  -> lost to ann   # South has this outcome only in its log and its memory.
+        wait 1000
+        crash south
+        wait 2000
+        {rush}
+        ann@west release milk session -> released
+        mend south
+        await south settled
+        cut south east
+        mend east
+        wait 4000
+        heal
+        settle
+        bob@east again                -> lost to ann
+    "
+    ));
+}
+
+#[test]
+fn edits_entries_receipts_and_objects_that_are_each_many_frames_long_all_arrive() {
+    let items = |node: &'static str| (0..30).map(move |n| format!("{node}{n:0>240}"));
+    let adds =
+        |node| items(node).map(|item| format!("{node}@{node} add {item} 1 -> ok\n")).collect::<String>();
+    let all: Vec<_> = items("east").chain(items("west")).map(|item| item + " 1").collect();
+    let (east, west, all) = (adds("east"), adds("west"), all.join(", "));
+    tell(&format!(
+        "
+        with tiny limits
+        cut east
+        {east}
+        {west}
+        crash south
+        reconnect
+        wait 8000
+        ann@north read                -> {all}
+        ann@north checkout 0 session  -> won, {all}
+        wipe south
+        mend south
+        settle
+        ann@south again               -> won, {all}
+    "
+    ));
+}
