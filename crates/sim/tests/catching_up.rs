@@ -126,9 +126,9 @@ fn a_replica_that_erases_its_shard_during_a_listing_sends_no_empty_page() {
         with no cache
         with checkpoints every 200
         cut east
+        drop Progress to west-1        # It cannot tell that it has handed over, and keeps its copy.
         ann@west add milk 1  -> ok
         {LONG_CUT}
-        drop Progress to west-1        # It cannot tell that it has handed over, and keeps its copy.
         move west
         wait 8000
         scans 4800 west-1

@@ -23,6 +23,8 @@ use trellis_demo::ClusterConfig;
 use crate::harness::*;
 
 const HOT_LIST: &str = "party";
+/// Of a claim that was won: its id, stamp and position, and a shopper's name as long as an id.
+const OUTCOME_BYTES: usize = 80;
 
 /// Of one shard.
 #[derive(Clone, Copy)]
@@ -78,15 +80,17 @@ fn survive_everything(size: Size) {
 
     step("a refill over narrow links, in at most twice the shard's bytes", || {
         cluster.network().set_bandwidth(Some(size.link_mbit)).unwrap();
-        let stored = status(&cluster, WEST)["store_bytes"].as_f64().unwrap();
+        let row_bytes = |list| {
+            get(&cluster.url(WEST, &format!("/v1/status/lists/{}", name(list)))).json["stored_bytes"].as_f64()
+        };
+        get(&cluster.url(WEST, &format!("/v1/lists/{}", name(lists - 1)))).expect_ok();
+        let needed = lists as f64 * (row_bytes(lists - 1).unwrap() + name(0).len() as f64)
+            + (outcomes / 2 * OUTCOME_BYTES) as f64;
         start_empty(&cluster, EAST);
         await_calm(&cluster, size);
-        let needed = status(&cluster, EAST)["counters"].clone();
-        assert_eq!((&needed["catch_ups_abandoned"], &needed["objects_asked_again"]), (&json!(0), &json!(0)));
-        eprintln!(
-            "   received {} bytes; a peer stores {stored}",
-            metric(&cluster, EAST, "peer_received_bytes")
-        );
+        let received = metric(&cluster, EAST, "peer_received_bytes");
+        eprintln!("   received {received} bytes for {needed}; {}", status(&cluster, EAST)["counters"]);
+        assert!(received <= 2.0 * needed);
     });
 
     // Shoppers go on at the one founder that nothing happens to.

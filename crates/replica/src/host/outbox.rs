@@ -96,7 +96,7 @@ impl Outbox {
 
     /// A message of any length. A long one is only announced on this lane, and its pages go by the bulk lane.
     pub fn send(&mut self, to: impl Iterator<Item = NodeId>, lane: Lane, shard: ShardId, message: &Message) {
-        let is_object = matches!(message, Message::Fetched { fetched, .. } if wire::size(&fetched.body) > 2 * self.limits.page_bytes);
+        let is_object = matches!(message, Message::Fetched { fetched, .. } if wire::size(&fetched.body) > self.limits.message_bytes / 4);
         let longest = if is_object { 0 } else { self.limits.message_bytes };
         let topic = || message.topic(is_object);
         let (mut piece, mut long) = (std::mem::take(&mut self.piece), None);
@@ -149,15 +149,15 @@ impl Outbox {
     }
 
     fn append(&mut self, node: NodeId, lane: Lane, pieces: &[u8]) {
+        // A frame is delivered whole or not at all, so on a narrow link a full one would look like silence.
+        let full = if lane == Lane::Bulk { self.limits.page_bytes } else { self.limits.frame_bytes };
         let gated = if lane == Lane::Live { &mut self.live } else { &mut self.open };
         let frames = &mut gated.frames;
         let at = frames.iter().rposition(|frame| (frame.0, frame.1) == (node, lane));
-        let at = at
-            .filter(|at| frames[*at].2.len() + pieces.len() <= self.limits.frame_bytes)
-            .unwrap_or_else(|| {
-                frames.push((node, lane, Vec::with_capacity(4096)));
-                frames.len() - 1
-            });
+        let at = at.filter(|at| frames[*at].2.len() + pieces.len() <= full).unwrap_or_else(|| {
+            frames.push((node, lane, Vec::with_capacity(4096)));
+            frames.len() - 1
+        });
         frames[at].2.extend_from_slice(pieces);
         gated.bytes += pieces.len();
     }

@@ -49,9 +49,9 @@ pub struct Limits {
     pub spelled_origins: usize,
     /// A frame takes no more messages once they would make it longer than this.
     pub frame_bytes: usize,
-    /// A longer message is sent in pages.
+    /// A longer message is sent in pages. So is a fetched object of a quarter of this, since hundreds are asked for at once.
     pub message_bytes: usize,
-    /// One of those pages. A fetched object of more than two is paged as well, since hundreds are asked for at once.
+    /// One of those pages, and a frame of the bulk lane.
     pub page_bytes: usize,
     /// Objects kept for one peer to take in pages.
     pub upload_bytes: usize,
@@ -101,10 +101,10 @@ impl Default for Limits {
             spelled_origins: 8,
             frame_bytes: 256 << 10,
             message_bytes: 512 << 10,
-            page_bytes: 64 << 10,
+            page_bytes: 32 << 10,
             upload_bytes: 16 << 20,
             transfer_life: Duration::from_secs(60),
-            listing_bytes: 64 << 10,
+            listing_bytes: 32 << 10,
             scan_bytes: 4 << 20,
             listed_objects: 32_768,
             history_bytes: 1 << 20,

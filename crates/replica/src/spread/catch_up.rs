@@ -134,8 +134,7 @@ impl Replica {
         if !cx.reaches(source) {
             return self.pause_catch_up();
         }
-        let is_late = self.is_source_late(cx) && self.useful_sources(cx).iter().any(|other| *other != source);
-        if is_late || self.has_better_source(cx, source) {
+        if self.should_leave_source(cx) {
             let doublings = self.catch_up.left.map_or(0, |(_, count)| count);
             self.catch_up.left = Some((source, (doublings + 1).min(MAX_DOUBLINGS)));
             return self.break_off_catch_up(cx);
@@ -148,20 +147,29 @@ impl Replica {
         }
     }
 
-    fn is_source_late(&self, cx: &Context) -> bool {
+    fn should_leave_source(&mut self, cx: &Context) -> bool {
         let CatchUp { active: Some(pull), left, began, moved, .. } = &self.catch_up else { return false };
+        let (source, sources_left) = (pull.source(), left.map_or(0, |(_, count)| count));
+        let queue = cx.queueing(source, Lane::Bulk).min(LONGEST_QUEUE);
+        let scaled = |timeout: Duration| timeout * (1 << sources_left) + queue;
+        // Serving this replica may be what makes a source ail, and then the next would ail too.
+        if self.has_better_source(cx, source)
+            && (sources_left == 0 || cx.since(*began) > scaled(AILING_TIMEOUT))
+        {
+            return true;
+        }
         let Some(asked) = pull.waiting_since() else { return false };
-        let queue = cx.queueing(pull.source(), Lane::Bulk).min(LONGEST_QUEUE);
-        let scaled = |timeout: Duration| timeout * (1 << left.map_or(0, |(_, count)| count)) + queue;
         let stalled = cx.since(asked.max(*began).max(*moved));
-        let is_well = cx.health(pull.source()) == Health::Well;
-        stalled.min(pull.silence(cx.now())) > scaled(SILENCE_TIMEOUT)
-            || stalled > scaled(if is_well { PROGRESS_TIMEOUT } else { AILING_TIMEOUT })
+        let is_late = stalled.min(pull.silence(cx.now())) > scaled(SILENCE_TIMEOUT)
+            || stalled > scaled(PROGRESS_TIMEOUT);
+        let ails = cx.health(source) != Health::Well && stalled > scaled(AILING_TIMEOUT);
+        let would_do = |other: &NodeId| *other != source && (is_late || cx.health(*other) == Health::Well);
+        (is_late || ails) && self.useful_sources(cx).iter().any(would_do)
     }
 
     fn begin_catch_up(&mut self, cx: &mut Context, admitted: bool) {
         self.ask_for_resends(cx);
-        let useful = self.useful_sources(cx);
+        let mut useful = self.useful_sources(cx);
         self.forget_overtaken_catch_up();
         self.catch_up.is_wanted = !useful.is_empty() || !self.catch_up.ranges.is_empty();
         // A shard that needs this replica's vote does not wait its turn.
@@ -178,12 +186,15 @@ impl Replica {
             let (source, goal) = if let Some((source, keys)) = catch_up.ranges.pop_front() {
                 (source, Goal { keys, kind: Kind::Everything })
             } else {
+                let rank =
+                    |node: &NodeId| (catch_up.left.is_none_or(|(left, _)| left != *node), cx.health(*node));
+                let best = useful.iter().map(rank).max();
+                useful.retain(|node| Some(rank(node)) == best);
                 // Shards take different peers, so that no one region serves a whole healed one.
-                let turn = self.id.0 as usize / cx.settings.hosts + catch_up.attempts;
-                let mut in_turn = useful.iter().cycle().skip(turn % useful.len()).take(useful.len());
-                let source = in_turn.find(|node| catch_up.left.is_none_or(|(left, _)| left != **node));
+                let source =
+                    useful[(self.id.0 as usize / cx.settings.hosts + catch_up.attempts) % useful.len()];
                 let rest = catch_up.paused.take().map(|pull| pull.rest()).or(catch_up.rest.take());
-                (*source.unwrap_or(&useful[0]), rest.unwrap_or_else(Goal::whole_shard))
+                (source, rest.unwrap_or_else(Goal::whole_shard))
             };
             cx.counters.catch_ups += 1;
             catch_up.attempts += 1;
@@ -228,7 +239,7 @@ impl Replica {
             useful = damaged;
         }
         useful.retain(|node| !self.has_better_source(cx, *node));
-        useful.sort_unstable_by_key(|node| (cx.health(*node), *node));
+        useful.sort_unstable();
         useful
     }
 

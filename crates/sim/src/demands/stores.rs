@@ -81,7 +81,7 @@ impl World {
         Ok(true)
     }
 
-    pub(super) fn stored(&mut self, node: NodeId, shard: ShardId) -> Checked<Stored> {
+    pub fn stored(&mut self, node: NodeId, shard: ShardId) -> Checked<Stored> {
         demand!(self.checkpoint(node, shard)?, "a tenant does not hold its shard", "n{}, {shard:?}", node.0);
         let deadline = self.now() + self.time_to_recover();
         loop {

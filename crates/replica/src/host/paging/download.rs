@@ -14,9 +14,10 @@ use crate::{Limits, ShardId};
 /// Pages asked of one peer at once. The least keeps any link moving, and the most fills a long, fast one.
 const MIN_WINDOW: f32 = 1.0;
 const FIRST_WINDOW: f32 = 4.0;
-const MAX_WINDOW: f32 = 64.0;
+const MAX_WINDOW: f32 = 128.0;
 /// Beyond twice the time of its last page, a peer that is silent this long no longer keeps others waiting.
-const SILENCE: Duration = Duration::from_secs(2);
+const SILENCE: Duration = Duration::from_secs(10);
+const AILING_SILENCE: Duration = Duration::from_secs(2);
 /// Announcements beyond this are dropped. Their senders repeat them when they are asked again.
 const MAX_DOWNLOADS: usize = 4096;
 const ENDED_REMEMBERED: usize = 256;
@@ -203,7 +204,9 @@ impl Downloads {
             let (from, shard, id) = (download.from, download.shard, download.id);
             let pace = self.links.entry(from).or_default();
             let waited = download.asked.values().min().map(|asked| now - *asked);
-            let is_silent = waited.is_some_and(|waited| waited > SILENCE + 2 * pace.last_trip);
+            let silence = if peers.link(from).health == Health::Well { SILENCE } else { AILING_SILENCE };
+            let is_silent =
+                waited.is_some_and(|waited| waited.min(now - download.moved) > silence + 2 * pace.last_trip);
             let has_turn = download.object().is_none_or(|(shard, key)| {
                 let object = (shard, key.clone());
                 is_silent || being_taken.insert(object)
