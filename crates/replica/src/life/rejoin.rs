@@ -23,6 +23,7 @@ use crate::message::Message;
 use crate::order::offer::Offer;
 use crate::order::raft_log::LogEnd;
 use crate::replica::Replica;
+use crate::spread::baseline::BaselineId;
 use crate::spread::progress::Progress;
 use crate::{MAX_COUNT, Seat, Seats};
 
@@ -46,6 +47,8 @@ pub struct Rejoined {
     present: u64,
     holds: Vec<Offer>,
     progress: Progress,
+    /// What its progress leaves out.
+    baseline: Option<BaselineId>,
 }
 
 /// What a disk has been in its node's present tenancy. Survives restarts.
@@ -173,6 +176,8 @@ impl Replica {
         let Some(me) = self.tenancy.seat.filter(|_| self.standing.announced) else { return };
         let is_inheriting = self.may_yet_inherit(cx, me);
         let forgotten = self.standing.disk.forgot.unwrap_or_default();
+        let mut progress = self.progress();
+        let baseline = self.abbreviate_for(cx, from, Lane::Order, &mut progress.have);
         let answer = Rejoined {
             lives: self.lives.all().to_vec(),
             founded: self.standing.disk.founded || self.is_rejoined() || self.is_founder(cx),
@@ -183,16 +188,20 @@ impl Replica {
             founder: self.is_founder(cx),
             present: cx.expiry.present(),
             holds: self.holds.to_vec(),
-            progress: self.progress(),
+            progress,
+            baseline,
         };
         self.send(cx, from, Lane::Order, &Message::Rejoined(Box::new(answer)));
     }
 
-    pub fn on_rejoined(&mut self, cx: &mut Context, from: NodeId, answer: Rejoined) {
+    pub fn on_rejoined(&mut self, cx: &mut Context, from: NodeId, mut answer: Rejoined) {
         if answer.term >= MAX_COUNT || !answer.holds.iter().all(|it| it.can_be_held(self.tenancy.seats())) {
             return cx.counters.messages_rejected += 1;
         }
         self.learn_lives(cx, &answer.lives);
+        if !self.spell_out(cx, from, answer.baseline, &mut answer.progress.have) {
+            return;
+        }
         let (Some(me), Some(seat)) = (self.tenancy.seat, self.tenancy.seat_of(from)) else { return };
         let knows = |seat: Seat| answer.lives.get(seat.index()) == Some(&self.lives.of(seat));
         if !self.standing.announced || !knows(me) || !knows(seat) || self.lives.of(seat).node() != Some(from)

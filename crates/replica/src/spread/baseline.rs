@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Origin, Seen};
+use trellis_lattice::{Dot, Seen};
 use trellis_mesh::{Lane, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,15 +34,12 @@ impl BaselineId {
     }
 }
 
-/// A peer, its incarnation if that is known, and a lane. Only within a lane is a baseline sure to arrive first.
-pub type Audience = (NodeId, Option<Origin>, Lane);
-
 #[derive(Default)]
 pub struct Baselines {
     own: Option<BaselineId>,
     /// The last to be used comes last.
     known: Vec<Known>,
-    told: VecDeque<(Audience, BaselineId)>,
+    told: VecDeque<(NodeId, BaselineId)>,
 }
 
 struct Known {
@@ -114,29 +111,60 @@ impl Baselines {
     }
 
     /// The baseline, if it has yet to be sent there.
-    fn tell(&mut self, audience: Audience, id: BaselineId) -> Option<Seen> {
-        if self.told.contains(&(audience, id)) {
+    fn tell(&mut self, peer: NodeId, id: BaselineId) -> Option<Seen> {
+        if self.told.contains(&(peer, id)) {
             return None;
         }
-        self.told.push_front((audience, id));
+        self.told.push_front((peer, id));
         self.told.truncate(MAX_TOLD);
         self.get(id).cloned()
     }
 
-    /// The peer has lost one, or never got it.
+    /// The peer has started again, or has lacked one.
     pub fn tell_again(&mut self, peer: NodeId) {
-        self.told.retain(|((node, ..), _)| *node != peer);
+        self.told.retain(|(node, _)| *node != peer);
     }
 }
 
 impl Replica {
-    /// Call it before sending a message that names these.
-    pub fn tell_baselines(&mut self, cx: &mut Context, audience: Audience, ids: &[BaselineId]) {
+    /// Call it before sending a message that names these, by the same lane so that they arrive first.
+    pub fn tell_baselines(&mut self, cx: &mut Context, to: NodeId, lane: Lane, ids: &[BaselineId]) {
         for id in ids {
-            if let Some(dots) = self.baselines.tell(audience, *id) {
-                self.send(cx, audience.0, audience.2, &Message::Baseline(dots));
+            if let Some(dots) = self.baselines.tell(to, *id) {
+                self.send(cx, to, lane, &Message::Baseline(dots));
             }
         }
+    }
+
+    /// Takes out of this replica's `have` what a baseline can say, for a message that is about to be sent.
+    pub fn abbreviate_for(
+        &mut self,
+        cx: &mut Context,
+        to: NodeId,
+        lane: Lane,
+        have: &mut Seen,
+    ) -> Option<BaselineId> {
+        let baseline;
+        (baseline, *have) =
+            self.baselines.abbreviate(std::mem::take(have), cx.settings.limits.spelled_origins);
+        self.tell_baselines(cx, to, lane, baseline.as_slice());
+        baseline
+    }
+
+    /// Puts it back, at the receiver. If this says no, the message must be dropped.
+    pub fn spell_out(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        baseline: Option<BaselineId>,
+        have: &mut Seen,
+    ) -> bool {
+        let is_known = self.knows_baselines(cx, from, baseline.as_slice());
+        if let Some(mut dots) = baseline.and_then(|id| self.baselines.get(id).cloned()) {
+            dots.join(have);
+            *have = dots;
+        }
+        is_known
     }
 
     /// Whether a message that names these can be read. If not, asks its sender to tell them again.
@@ -174,6 +202,8 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use trellis_lattice::Origin;
+
     use super::*;
 
     fn origins(count: u64, number: u64) -> Seen {

@@ -190,7 +190,7 @@ impl<O: Object> Visit<'_, O> {
         } else {
             Unspoken::default()
         };
-        self.replica.tell_baselines(self.cx, (to, Some(fetch.echo.asker), fetch.lane), &baselines);
+        self.replica.tell_baselines(self.cx, to, fetch.lane, &baselines);
         let slot = &*self.slot;
         seen.join(slot.seen());
         let fetched = Fetched {

@@ -143,14 +143,12 @@ impl Replica {
             .known
             .retain(|source| tenancy.names(source.node) || cx.since(source.heard) < FORGET_AFTER);
         let mine = self.progress();
-        let (baseline, have) =
-            self.baselines.abbreviate(mine.have.clone(), cx.settings.limits.spelled_origins);
         for node in self.correspondents(cx) {
             let wants_reply = !self.agrees_with(node, &mine);
             let source = self.sources.known.iter_mut().find(|source| source.node == node);
             if source.is_some_and(|source| std::mem::take(&mut source.owed_reply)) || wants_reply {
-                self.tell_baselines(cx, (node, None, Lane::Live), baseline.as_slice());
-                let progress = Progress { have: have.clone(), wants_reply, ..mine };
+                let mut progress = Progress { wants_reply, ..mine.clone() };
+                let baseline = self.abbreviate_for(cx, node, Lane::Live, &mut progress.have);
                 self.send(cx, node, Lane::Live, &Message::Progress(progress, baseline));
             }
         }
@@ -173,12 +171,8 @@ impl Replica {
         mut progress: Progress,
         baseline: Option<BaselineId>,
     ) {
-        if !self.knows_baselines(cx, from, baseline.as_slice()) {
+        if !self.spell_out(cx, from, baseline, &mut progress.have) {
             return;
-        }
-        if let Some(mut have) = baseline.and_then(|id| self.baselines.get(id).cloned()) {
-            have.join(&progress.have);
-            progress.have = have;
         }
         if progress.seated
             && cx.can_write()

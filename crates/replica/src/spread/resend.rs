@@ -70,6 +70,10 @@ impl Replica {
         if !self.tenancy.listeners().any(|node| node == cx.settings.node) {
             return;
         }
+        // The catch-up that an empty disk needs anyway brings every one of these changes.
+        if self.is_refilling() {
+            return;
+        }
         let mut asks = Vec::new();
         for source in self.sources.known.iter_mut().filter(|source| cx.reaches(source.node)) {
             if cx.is_jammed(source.node) {
