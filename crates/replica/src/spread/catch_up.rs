@@ -153,7 +153,8 @@ impl Replica {
         let queue = cx.queueing(source, Lane::Bulk).min(LONGEST_QUEUE);
         let scaled = |timeout: Duration| timeout * (1 << sources_left) + queue;
         // Serving this replica may be what makes a source ail, and then the next would ail too.
-        if self.has_better_source(cx, source)
+        if self.is_snapshot_urgent(cx)
+            && self.has_better_source(cx, source)
             && (sources_left == 0 || cx.since(*began) > scaled(AILING_TIMEOUT))
         {
             return true;
@@ -172,10 +173,8 @@ impl Replica {
         let mut useful = self.useful_sources(cx);
         self.forget_overtaken_catch_up();
         self.catch_up.is_wanted = !useful.is_empty() || !self.catch_up.ranges.is_empty();
-        // A shard that needs this replica's vote does not wait its turn.
-        let urgent =
-            self.group.awaited_snapshot().is_some() && self.voters(cx, Health::Well).len() <= self.majority();
-        let may_begin = (admitted || urgent) && cx.can_write() && self.checkpoints.replaying == 0;
+        let may_begin =
+            (admitted || self.is_snapshot_urgent(cx)) && cx.can_write() && self.checkpoints.replaying == 0;
         if !self.catch_up.is_wanted || !may_begin {
             return;
         }
@@ -241,6 +240,11 @@ impl Replica {
         useful.retain(|node| !self.has_better_source(cx, *node));
         useful.sort_unstable();
         useful
+    }
+
+    /// Whether the shard needs this replica's vote. It then waits for no turn, and for no slow source.
+    fn is_snapshot_urgent(&self, cx: &Context) -> bool {
+        self.group.awaited_snapshot().is_some() && self.voters(cx, Health::Well).len() <= self.majority()
     }
 
     /// Claims may be waiting for a snapshot, so it is not taken from an ailing peer if a well one has it.
