@@ -49,8 +49,7 @@ const PRODUCTION: Size = Size {
     link_mbit: 8.0,
     patience: Duration::from_secs(900),
 };
-const SMALL: Size =
-    Size { lists: 3000, items: 2, outcomes: 4000, patience: Duration::from_secs(180), ..PRODUCTION };
+const SMALL: Size = Size { lists: 2000, outcomes: 4000, patience: Duration::from_secs(180), ..PRODUCTION };
 
 #[test]
 fn a_shard_is_copied_whole_through_slow_disks_narrow_links_crashes_and_moves() {
@@ -89,8 +88,8 @@ fn survive_everything(size: Size) {
         start_empty(&cluster, EAST);
         await_calm(&cluster, size);
         let received = metric(&cluster, EAST, "peer_received_bytes");
-        eprintln!("   received {received} bytes for {needed}; {}", status(&cluster, EAST)["counters"]);
-        assert!(received <= 2.0 * needed);
+        eprintln!("   received {received} bytes for {needed}");
+        assert!(received <= 2.0 * needed, "{}", status(&cluster, EAST)["counters"]);
     });
 
     // Shoppers go on at the one founder that nothing happens to.

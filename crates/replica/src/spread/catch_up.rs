@@ -7,15 +7,14 @@
 //! No timeout ever throws work away, since some link or disk is slower than any timeout. A source is left only for
 //! another, which goes on from the first unfinished key, and is given twice as long.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
 use trellis_lattice::{Dot, Key, Object};
 use trellis_mesh::{Health, Lane, NodeId};
 
-use super::listing::{KeyRange, Mark, Query, Reply};
-use super::pull::{Broken, Goal, Kind, Need, Pull};
+use super::listing::{Mark, Query, Reply};
+use super::pull::{Bookmark, Broken, Need, Pull};
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
@@ -41,12 +40,8 @@ pub struct CatchUp {
     active: Option<Pull>,
     /// Its source is out of reach.
     paused: Option<Pull>,
-    /// What is left of one that was broken off.
-    rest: Option<Goal>,
-    /// Key ranges to copy in full, each from one peer.
-    ranges: VecDeque<(NodeId, KeyRange)>,
-    /// Those that have ended, and whether they were copied.
-    ended_ranges: Vec<(KeyRange, bool)>,
+    /// Of one that was broken off.
+    bookmark: Option<Bookmark>,
     /// One is needed, and may be waiting for its turn.
     is_wanted: bool,
     /// Counts catch-ups, so that each tries another source first.
@@ -73,13 +68,6 @@ impl CatchUp {
         self.active.as_ref()?.reached().map(|mark| mark.index)
     }
 
-    /// The ranges asked of [`Replica::copy_range`] that have ended since the last call, each with whether this
-    /// replica now covers every object that the peer had in it.
-    #[allow(dead_code)]
-    pub fn take_ended_ranges(&mut self) -> Vec<(KeyRange, bool)> {
-        std::mem::take(&mut self.ended_ranges)
-    }
-
     fn note_progress(&mut self, cx: &mut Context) {
         self.moved = cx.now();
         cx.window.note_progress(self.moved);
@@ -98,13 +86,6 @@ impl Replica {
 
     pub fn mark(&self) -> Mark {
         Mark { have: self.streams.have(), index: self.copied() }
-    }
-
-    /// Fetches whatever a peer has in these keys and this replica lacks, whatever their progress says.
-    #[allow(dead_code)]
-    pub fn copy_range(&mut self, from: NodeId, keys: KeyRange) {
-        self.catch_up.ranges.push_back((from, keys));
-        self.catch_up.is_wanted = true;
     }
 
     pub fn tick_catch_up(&mut self, cx: &mut Context, admitted: bool) {
@@ -172,7 +153,7 @@ impl Replica {
         self.ask_for_resends(cx);
         let mut useful = self.useful_sources(cx);
         self.forget_overtaken_catch_up();
-        self.catch_up.is_wanted = !useful.is_empty() || !self.catch_up.ranges.is_empty();
+        self.catch_up.is_wanted = !useful.is_empty();
         let may_begin =
             (admitted || self.is_snapshot_urgent(cx)) && cx.can_write() && self.checkpoints.replaying == 0;
         if !self.catch_up.is_wanted || !may_begin {
@@ -182,34 +163,29 @@ impl Replica {
         catch_up.began = cx.now();
         catch_up.active = catch_up.paused.take_if(|pull| useful.contains(&pull.source()));
         if catch_up.active.is_none() {
-            let (source, goal) = if let Some((source, keys)) = catch_up.ranges.pop_front() {
-                (source, Goal { keys, kind: Kind::Everything })
-            } else {
-                let rank =
-                    |node: &NodeId| (catch_up.left.is_none_or(|(left, _)| left != *node), cx.health(*node));
-                let best = useful.iter().map(rank).max();
-                useful.retain(|node| Some(rank(node)) == best);
-                // Shards take different peers, so that no one region serves a whole healed one.
-                let source =
-                    useful[(self.id.0 as usize / cx.settings.hosts + catch_up.attempts) % useful.len()];
-                let rest = catch_up.paused.take().map(|pull| pull.rest()).or(catch_up.rest.take());
-                (source, rest.unwrap_or_else(Goal::whole_shard))
-            };
+            let rank =
+                |node: &NodeId| (catch_up.left.is_none_or(|(left, _)| left != *node), cx.health(*node));
+            let best = useful.iter().map(rank).max();
+            useful.retain(|node| Some(rank(node)) == best);
+            // Shards take different peers, so that no one region serves a whole healed one.
+            let source = useful[(self.id.0 as usize / cx.settings.hosts + catch_up.attempts) % useful.len()];
+            let bookmark =
+                catch_up.paused.take().and_then(|pull| pull.bookmark()).or(catch_up.bookmark.take());
             cx.counters.catch_ups += 1;
             catch_up.attempts += 1;
-            catch_up.active = Some(Pull::new(cx.rng.random(), source, goal, mark, cx.now()));
+            catch_up.active = Some(Pull::new(cx.rng.random(), source, bookmark, mark, cx.now()));
         }
         self.ask_for_page(cx);
     }
 
     /// The streams may have brought all that an interrupted catch-up was after.
     fn forget_overtaken_catch_up(&mut self) {
-        if self.catch_up.paused.is_none() && self.catch_up.rest.is_none() {
+        if self.catch_up.paused.is_none() && self.catch_up.bookmark.is_none() {
             return;
         }
         let mark = self.mark();
         self.catch_up.paused.take_if(|pull| pull.reached().is_none_or(|to| mark.covers(&to)));
-        self.catch_up.rest.take_if(|goal| matches!(&goal.kind, Kind::Changes(Some(to)) if mark.covers(to)));
+        self.catch_up.bookmark.take_if(|bookmark| mark.covers(&bookmark.reached));
     }
 
     /// The peers in reach that have something which will not come by itself.
@@ -263,16 +239,13 @@ impl Replica {
     /// the disk has lost.
     pub fn forget_transfers(&mut self, cx: &mut Context) {
         self.break_off_catch_up(cx);
-        (self.catch_up.paused, self.catch_up.rest) = (None, None);
+        (self.catch_up.paused, self.catch_up.bookmark) = (None, None);
         self.stored_ahead = Default::default();
         self.listings.clear();
     }
 
     fn pause_catch_up(&mut self) {
         let Some(mut pull) = self.catch_up.active.take() else { return };
-        if pull.goal().kind == Kind::Everything {
-            return self.catch_up.ended_ranges.push((pull.goal().keys.clone(), false));
-        }
         pull.pause();
         self.catch_up.paused = Some(pull);
     }
@@ -282,10 +255,7 @@ impl Replica {
         self.query(cx, Query::End);
         let Some(pull) = self.catch_up.active.take() else { return };
         cx.counters.catch_ups_abandoned += 1;
-        match pull.goal().kind {
-            Kind::Changes(_) => self.catch_up.rest = Some(pull.rest()),
-            Kind::Everything => self.catch_up.ended_ranges.push((pull.goal().keys.clone(), false)),
-        }
+        self.catch_up.bookmark = pull.bookmark();
     }
 
     /// Starts on as many objects and pages as the window allows.
@@ -322,9 +292,7 @@ impl Replica {
     fn finish_pull(&mut self, cx: &mut Context) {
         let Some(pull) = self.catch_up.active.take_if(|pull| pull.is_done()) else { return };
         self.catch_up.left = None;
-        let Some(reached) = pull.reached() else {
-            return self.catch_up.ended_ranges.push((pull.goal().keys.clone(), true));
-        };
+        let reached = pull.reached().expect("it has had every page");
         if !pull.is_conclusive() {
             // What it brought is ahead of the streams, and is passed on as such.
             if let Some(source) = self.sources.known.iter_mut().find(|source| source.node == pull.source()) {

@@ -43,25 +43,11 @@ impl Mark {
     }
 }
 
-/// The keys from `start` up to but not including `end`, in the order of their bytes. The default is all of them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyRange {
-    pub start: Vec<u8>,
-    pub end: Option<Vec<u8>>,
-}
-
-impl KeyRange {
-    pub fn contains(&self, key: &[u8]) -> bool {
-        *key >= *self.start && self.end.as_ref().is_none_or(|end| *key < **end)
-    }
-}
-
-/// What a listing is asked to name.
+/// What a listing is asked to name: the objects from this key on that have gone beyond this mark.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scope {
-    pub keys: KeyRange,
-    /// Only the objects that have gone beyond this. None for every object.
-    pub since: Option<Mark>,
+    pub start: Vec<u8>,
+    pub since: Mark,
 }
 
 /// A scope, and how far the replica that lists it had come.
@@ -74,7 +60,7 @@ struct Selection {
 impl Selection {
     /// Dots are numbered across the shard, so an object's own version vector says whether it has changed.
     fn includes(&self, seen: &Seen, index: u64) -> bool {
-        let Some(from) = &self.scope.since else { return true };
+        let from = &self.scope.since;
         let behind_on = |origin| self.to.have.get(origin) > from.have.get(origin);
         // An object that has retired an origin no longer shows that it has that origin's edits.
         (self.to.index > from.index || seen.retirements() > 0) && index > from.index
@@ -197,7 +183,7 @@ impl Listings {
 
 impl Listing {
     fn memory_page(&self, from: Cursor, limits: &Limits) -> Page {
-        let start = self.selection.scope.keys.start.clone();
+        let start = self.selection.scope.start.clone();
         let mut rest = &self.in_memory[self.in_memory.partition_point(|it| *it.key.as_bytes() < *from.key)..];
         let (mut objects, mut bytes) = (Vec::new(), 0);
         while bytes < limits.listing_bytes
@@ -238,8 +224,7 @@ impl Scan {
         holes: &mut Vec<Hole>,
     ) -> Result<Option<(NodeId, Page)>, S::Error> {
         let Some(selection) = self.selection.upgrade() else { return Ok(None) };
-        let end = selection.scope.keys.end.as_ref();
-        let end = end.map_or_else(|| shard_end(shard).to_vec(), |end| object_key(shard, end));
+        let end = shard_end(shard);
         let (mut objects, mut next, mut listed, mut read) = (Vec::new(), None, 0, 0);
         let scanned =
             store.scan(Table::Objects, &object_key(shard, &self.from_key)..&end, false, &mut |key, row| {
@@ -278,7 +263,7 @@ impl Replica {
 
     fn serve_page(&mut self, cx: &mut Context, to: NodeId, pull: u64, from: Cursor) -> Option<Reply> {
         let listing = self.listings.wanted(cx, to, pull);
-        let Some(listing) = listing.filter(|listing| listing.selection.scope.keys.contains(&from.key)) else {
+        let Some(listing) = listing.filter(|listing| from.key >= listing.selection.scope.start) else {
             return Some(Reply::Declined);
         };
         if from.pass == Pass::Memory {
@@ -301,7 +286,7 @@ impl<O: Object> Shard<O> {
             // Until the log is replayed, objects lack some of what the streams say that they have.
             Query::Begin(_) if self.replica.checkpoints.replaying > 0 => None,
             Query::Begin(scope) => {
-                let start = Cursor { pass: Pass::Memory, key: scope.keys.start.clone() };
+                let start = Cursor { pass: Pass::Memory, key: scope.start.clone() };
                 if self.replica.listings.wanted(cx, from, pull).is_none() {
                     let listing = self.begin_listing(cx, pull, scope);
                     self.replica.listings.0.insert(from, listing);
@@ -329,8 +314,7 @@ impl<O: Object> Shard<O> {
         let replica = &self.replica;
         let selection = Selection { scope, to: replica.mark() };
         let selected = self.cache.slots.values().filter(|slot| {
-            selection.includes(slot.seen(), slot.head.index)
-                && selection.scope.keys.contains(slot.key.as_bytes())
+            selection.includes(slot.seen(), slot.head.index) && *slot.key.as_bytes() >= *selection.scope.start
         });
         let mut in_memory: Vec<_> =
             selected.map(|slot| Summary::new(slot.key.clone(), &slot.head, slot.seen().clone())).collect();

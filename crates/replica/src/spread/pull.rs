@@ -10,28 +10,14 @@ use std::time::Duration;
 use trellis_lattice::{Key, Origin};
 use trellis_mesh::NodeId;
 
-use super::listing::{Cursor, Heading, KeyRange, ListingId, Mark, Page, Pass, Query, Scope, Summary};
+use super::listing::{Cursor, Heading, ListingId, Mark, Page, Pass, Query, Scope, Summary};
 use crate::host::queues::poll_after;
 
-/// What a catch-up is to copy, or what is left of one that was broken off.
+/// How far a catch-up had come when it left its source: the objects before this key have reached this mark.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Goal {
-    pub keys: KeyRange,
-    pub kind: Kind,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// What has changed. The objects before `keys` have been brought up to this mark by earlier sources.
-    Changes(Option<Mark>),
-    /// Every object, whatever this replica is believed to have.
-    Everything,
-}
-
-impl Goal {
-    pub fn whole_shard() -> Self {
-        Self { keys: KeyRange::default(), kind: Kind::Changes(None) }
-    }
+pub struct Bookmark {
+    pub key: Vec<u8>,
+    pub reached: Mark,
 }
 
 /// Objects that are edited here too come first. They are few, and they are the ones on which a claim made here
@@ -45,8 +31,9 @@ pub enum Need {
 pub struct Pull {
     id: u64,
     source: NodeId,
-    goal: Goal,
-    since: Mark,
+    scope: Scope,
+    /// What earlier sources have brought the objects before the scope up to.
+    earlier: Option<Mark>,
     listing: Option<(ListingId, Heading)>,
     /// Every object before this has been named. None once all have.
     next_page: Option<Cursor>,
@@ -70,19 +57,20 @@ pub struct Broken;
 
 impl Pull {
     /// `since` is how far this replica has come.
-    pub fn new(id: u64, source: NodeId, goal: Goal, since: Mark, now: Duration) -> Self {
+    pub fn new(id: u64, source: NodeId, bookmark: Option<Bookmark>, since: Mark, now: Duration) -> Self {
+        let (start, earlier) = bookmark.map(|it| (it.key, Some(it.reached))).unwrap_or_default();
         Self {
             id,
             source,
-            since,
+            earlier,
             listing: None,
-            next_page: Some(Cursor { pass: Pass::Memory, key: goal.keys.start.clone() }),
+            next_page: Some(Cursor { pass: Pass::Memory, key: start.clone() }),
             page_asked: None,
             queues: Default::default(),
             in_flight: BTreeMap::new(),
             polled: now,
             heard: now,
-            goal,
+            scope: Scope { start, since },
         }
     }
 
@@ -92,10 +80,6 @@ impl Pull {
 
     pub fn source(&self) -> NodeId {
         self.source
-    }
-
-    pub fn goal(&self) -> &Goal {
-        &self.goal
     }
 
     pub fn in_flight(&self) -> usize {
@@ -123,11 +107,7 @@ impl Pull {
     pub fn ask_for_page(&mut self, now: Duration) -> Option<Query> {
         let next = self.next_page.clone().filter(|_| self.page_asked.is_none())?;
         self.page_asked = Some(now);
-        if self.listing.is_some() {
-            return Some(Query::Page(next));
-        }
-        let since = matches!(self.goal.kind, Kind::Changes(_)).then(|| self.since.clone());
-        Some(Query::Begin(Scope { keys: self.goal.keys.clone(), since }))
+        Some(if self.listing.is_some() { Query::Page(next) } else { Query::Begin(self.scope.clone()) })
     }
 
     /// Says whether it was the next page.
@@ -239,33 +219,35 @@ impl Pull {
 
     /// What the objects have that lie before everything that is still to do. For a finished one, that is all of them.
     pub fn reached(&self) -> Option<Mark> {
-        let (Kind::Changes(earlier), Some(to)) = (&self.goal.kind, self.target()) else { return None };
+        let to = self.target()?;
         if !self.is_conclusive() {
             return Some(Mark::default());
         }
-        Some(earlier.as_ref().map_or_else(|| to.clone(), |earlier| earlier.meet(to)))
+        Some(self.earlier.as_ref().map_or_else(|| to.clone(), |earlier| earlier.meet(to)))
     }
 
     pub fn is_conclusive(&self) -> bool {
         self.listing.as_ref().is_some_and(|(_, heading)| heading.is_conclusive)
     }
 
-    /// What another source would have to add. The keys before the first unfinished one are not listed again.
-    pub fn rest(&self) -> Goal {
+    /// Where another source would go on: at the first key that is unfinished.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        let start = &self.scope.start;
+        let at_start = || self.earlier.clone().map(|reached| Bookmark { key: start.clone(), reached });
         let Some((_, heading)) = self.listing.as_ref().filter(|_| self.is_conclusive()) else {
-            return self.goal.clone();
+            return at_start();
         };
-        let unlisted = self.next_page.as_ref().map(|next| match next.pass == heading.last_pass {
-            true => &next.key[..],
-            false => &self.goal.keys.start[..],
-        });
+        let unlisted = self
+            .next_page
+            .as_ref()
+            .map(|next| if next.pass == heading.last_pass { &next.key[..] } else { start });
         let named = self.queues.iter().flatten().chain(self.in_flight.values().map(|it| &it.summary));
-        let first = named.map(|summary| summary.key.as_bytes()).chain(unlisted).min();
-        let Some(start) = first.filter(|first| **first > *self.goal.keys.start) else {
-            return self.goal.clone();
-        };
-        let kind = self.reached().map_or(Kind::Everything, |reached| Kind::Changes(Some(reached)));
-        Goal { keys: KeyRange { start: start.to_vec(), end: self.goal.keys.end.clone() }, kind }
+        match named.map(|summary| summary.key.as_bytes()).chain(unlisted).min() {
+            Some(first) if *first > **start => {
+                Some(Bookmark { key: first.to_vec(), reached: self.reached()? })
+            }
+            _ => at_start(),
+        }
     }
 }
 
@@ -300,8 +282,8 @@ mod tests {
     }
 
     /// Has had the first pass, which named "m", and the store's objects before "d", which are "a" and "c".
-    fn halfway(goal: Goal) -> Pull {
-        let mut pull = Pull::new(1, NodeId(1), goal, Mark::default(), Duration::ZERO);
+    fn halfway(bookmark: Option<Bookmark>) -> Pull {
+        let mut pull = Pull::new(1, NodeId(1), bookmark, Mark::default(), Duration::ZERO);
         assert_eq!(take(&mut pull, page(at(Pass::Memory, ""), &["m"], Some(at(Pass::Store, "")))), Ok(true));
         assert_eq!(
             take(&mut pull, page(at(Pass::Store, ""), &["a", "c"], Some(at(Pass::Store, "d")))),
@@ -319,7 +301,7 @@ mod tests {
 
     #[test]
     fn a_last_page_after_a_gap_concludes_nothing() {
-        let mut pull = halfway(Goal::whole_shard());
+        let mut pull = halfway(None);
         finish_objects(&mut pull, 3);
         assert_eq!(take(&mut pull, page(at(Pass::Store, "x"), &[], None)), Ok(false));
         assert!(!pull.is_done());
@@ -330,31 +312,30 @@ mod tests {
     #[test]
     fn a_page_or_a_poll_from_another_incarnation_breaks_it() {
         let listing = ListingId { server: Origin(8), ..LISTING };
-        let mut pull = halfway(Goal::whole_shard());
+        let mut pull = halfway(None);
         assert_eq!(take(&mut pull, Page { listing, ..page(at(Pass::Store, "d"), &[], None) }), Err(Broken));
         assert_eq!((pull.note_poll(NOW, Origin(8)), pull.is_listed()), (Err(Broken), false));
     }
 
     #[test]
     fn another_source_goes_on_from_the_first_unfinished_key_and_only_what_both_had_is_concluded() {
-        let mut pull = halfway(Goal { kind: Kind::Changes(Some(Mark::default())), ..Goal::whole_shard() });
+        let mut pull = halfway(Some(Bookmark { key: Vec::new(), reached: Mark::default() }));
         finish_objects(&mut pull, 2);
-        assert_eq!(pull.rest().keys.start, b"c");
+        assert_eq!(pull.bookmark().map(|it| it.key), Some("c".into()));
         finish_objects(&mut pull, 1);
-        let keys = KeyRange { start: "d".into(), end: None };
-        assert_eq!(pull.rest(), Goal { keys, kind: Kind::Changes(Some(Mark::default())) });
+        assert_eq!(pull.bookmark(), Some(Bookmark { key: "d".into(), reached: Mark::default() }));
     }
 
     #[test]
     fn the_first_of_two_passes_covers_no_key() {
-        let mut pull = Pull::new(1, NodeId(1), Goal::whole_shard(), Mark::default(), Duration::ZERO);
+        let mut pull = Pull::new(1, NodeId(1), None, Mark::default(), Duration::ZERO);
         assert_eq!(take(&mut pull, page(at(Pass::Memory, ""), &[], Some(at(Pass::Memory, "q")))), Ok(true));
-        assert_eq!(pull.rest(), Goal::whole_shard());
+        assert_eq!(pull.bookmark(), None);
     }
 
     #[test]
     fn only_what_was_asked_before_a_poll_is_lost_by_its_echo() {
-        let mut pull = halfway(Goal::whole_shard());
+        let mut pull = halfway(None);
         for asked in [NOW, NOW, 3 * NOW] {
             let key = pull.start(Need::Soon).expect("one is queued");
             pull.note_asked(&key, asked);
