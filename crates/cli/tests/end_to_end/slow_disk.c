@@ -15,7 +15,7 @@ ssize_t pread64(int file, void *into, size_t bytes, off64_t at) {
     prctl(PR_GET_NAME, thread);
     int is_scan = !strcmp(thread, "store-bulk");
     while (is_scan && !access(getenv("SLOW_DISK_STALL"), F_OK)) usleep(10000);
-    if (is_scan || !strcmp(thread, "store-read")) {
+    if (is_scan || !strcmp(thread, "store-read") || !strcmp(thread, "store-check")) {
         pthread_mutex_lock(&arm);
         usleep(atol(getenv("SLOW_DISK_SEEK_US")) + bytes * 1000 / atol(getenv("SLOW_DISK_KIB_S")));
         pthread_mutex_unlock(&arm);

@@ -25,6 +25,7 @@ type Queue = Sender<(usize, Vec<Job>)>;
 pub struct JobThreads {
     reads: Queue,
     bulk: Queue,
+    background: Queue,
     /// One thread each, which keeps a host's writes in order.
     writes: Vec<Queue>,
     readers: Vec<BusySince>,
@@ -60,6 +61,7 @@ impl JobThreads {
             reads,
             readers,
             bulk: pool("store-bulk", workers.div_ceil(4))?.0,
+            background: pool("store-check", workers.div_ceil(4))?.0,
             writes: (0..workers.div_ceil(2))
                 .map(|_| Ok(pool("store-write", 1)?.0))
                 .collect::<io::Result<_>>()?,
@@ -81,6 +83,7 @@ impl JobThreads {
             match job.kind() {
                 JobKind::Read => reads.push(job),
                 JobKind::Bulk => send(&self.bulk, vec![job]),
+                JobKind::Background => send(&self.background, vec![job]),
                 JobKind::Write => send(&self.writes[worker % self.writes.len()], vec![job]),
             }
             if reads.len() == READS_AT_A_TIME {

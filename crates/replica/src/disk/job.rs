@@ -24,8 +24,10 @@ pub struct Job {
 pub enum JobKind {
     /// A request waits for it.
     Read,
-    /// Long, and in no hurry.
+    /// Long, and a peer's catch-up waits for it.
     Bulk,
+    /// Long, and always there is more of it, so it must not queue ahead of the others.
+    Background,
     /// Must run after the host's earlier writes.
     Write,
 }
@@ -200,7 +202,7 @@ impl Job {
     pub fn kind(&self) -> JobKind {
         match &self.work {
             Work::Repair(work) if work.writes() => JobKind::Write,
-            Work::Repair(_) => JobKind::Bulk,
+            Work::Repair(_) => JobKind::Background,
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
             Work::Scan(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,

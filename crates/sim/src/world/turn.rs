@@ -168,6 +168,11 @@ impl World {
                 }
                 continue;
             }
+            if let Some(longest) = self.scan_time(node).filter(|_| job.kind() == JobKind::Background) {
+                let (wait, began) = (self.dice.up_to(longest), now - self.process(node).started);
+                self.plan(node, wait, Step::ReadEnds { host, job, began });
+                continue;
+            }
             if job.kind() != JobKind::Write {
                 let began = self.process(node).uptime.read(now);
                 self.process(node).reads.extend((job.kind() == JobKind::Read).then_some(began));
