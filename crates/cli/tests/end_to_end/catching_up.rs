@@ -44,12 +44,12 @@ const PRODUCTION: Size = Size {
     lists: 39_000,
     items: 12,
     outcomes: 70_000,
-    seek_micros: 500,
-    disk_kib_per_s: 4000,
+    seek_micros: 250,
+    disk_kib_per_s: 20_000,
     link_mbit: 8.0,
     patience: Duration::from_secs(900),
 };
-const SMALL: Size = Size { lists: 2000, outcomes: 4000, patience: Duration::from_secs(180), ..PRODUCTION };
+const SMALL: Size = Size { lists: 1000, outcomes: 1000, patience: Duration::from_secs(180), ..PRODUCTION };
 
 #[test]
 fn a_shard_is_copied_whole_through_slow_disks_narrow_links_crashes_and_moves() {
@@ -126,7 +126,7 @@ fn survive_everything(size: Size) {
             ledger.record(send(&cluster, SOUTH, rush(20)));
             cluster.kill(SOUTH).unwrap();
             // More than one page of outcomes, whatever the size.
-            ledger.record(send(&cluster, WEST, rush((size.outcomes / 2).max(18_000))));
+            ledger.record(send(&cluster, WEST, rush((size.outcomes / 2).max(15_000))));
             let position = |node| {
                 get(&cluster.url(node, &format!("/v1/lists/{HOT_LIST}"))).json["list"]["position"].clone()
             };

@@ -172,10 +172,10 @@ impl Pull {
 
     /// A poll, if an answer is overdue, or the source has not been told for `keep_alive` that more pages are wanted.
     pub fn poll(&mut self, now: Duration, round_trip: Duration, keep_alive: Duration) -> Option<Query> {
-        let due = match self.waiting_since() {
-            Some(since) => self.polled.max(since) + poll_after(now - since, round_trip),
-            None => self.next_page.as_ref().map(|_| self.polled + keep_alive)?,
-        };
+        let overdue =
+            self.waiting_since().map(|since| self.polled.max(since) + poll_after(now - since, round_trip));
+        let due =
+            overdue.into_iter().chain(self.next_page.as_ref().map(|_| self.polled + keep_alive)).min()?;
         (now >= due).then(|| {
             self.polled = now;
             Query::Poll(now)
@@ -331,6 +331,14 @@ mod tests {
         let mut pull = Pull::new(1, NodeId(1), None, Mark::default(), Duration::ZERO);
         assert_eq!(take(&mut pull, page(at(Pass::Memory, ""), &[], Some(at(Pass::Memory, "q")))), Ok(true));
         assert_eq!(pull.bookmark(), None);
+    }
+
+    #[test]
+    fn a_listing_is_kept_alive_while_objects_come_promptly() {
+        let (mut pull, later) = (halfway(None), 20 * NOW);
+        let key = pull.start(Need::Soon).expect("one is queued");
+        pull.note_asked(&key, later);
+        assert!(pull.poll(later, NOW, 15 * NOW).is_some());
     }
 
     #[test]

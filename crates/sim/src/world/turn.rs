@@ -169,7 +169,7 @@ impl World {
                 continue;
             }
             if let Some(longest) = self.scan_time(node).filter(|_| job.kind() == JobKind::Background) {
-                let (wait, began) = (self.dice.up_to(longest), now - self.process(node).started);
+                let (wait, began) = (self.dice.up_to(longest), self.process(node).uptime.read(now));
                 self.plan(node, wait, Step::ReadEnds { host, job, began });
                 continue;
             }
