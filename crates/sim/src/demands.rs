@@ -176,12 +176,16 @@ impl World {
         let is_over = |world: &World| world.clients.describe_open_requests().is_none();
         let answered = self.run_until(LOOK_EVERY, ms(9000), is_over)?;
         demand!(answered, "a request was never answered", "{:?}", self.clients.describe_open_requests());
+        self.stop_replacing();
         self.demand_settling()?;
         // First without a claim, whose gather would make up for edits that failed to spread.
         self.demand_convergence()?;
         if self.shape.has(Feature::SlowRefill) || self.shape.has(Feature::Incarnations) {
             self.demand_a_refill(self.shape.has(Feature::SlowRefill))?;
             self.demand_convergence()?;
+        }
+        if self.shape.has(Feature::ColdLists) {
+            self.demand_that_last_words_spread()?;
         }
         if self.shape.has(Feature::ClockLeaps) {
             self.demand_order_after_a_leap()?;

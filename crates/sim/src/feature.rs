@@ -50,14 +50,14 @@ impl Feature {
             Self::SlowScans => 0.08,
             Self::NarrowLinks => 0.08,
             Self::SlowRefill => 0.0,
-            Self::ClockLeaps => 0.0,
+            Self::ClockLeaps => 0.1,
             Self::WrongDevices => 0.1,
-            Self::Incarnations => 0.0,
+            Self::Incarnations => 0.01,
             Self::Ageing => 0.02,
             Self::Rot => 0.1,
-            Self::Holes => 0.0,
+            Self::Holes => 0.08,
             Self::Operator => 0.1,
-            Self::Backups => 0.0,
+            Self::Backups => 0.1,
         }
     }
 

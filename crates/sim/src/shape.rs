@@ -187,9 +187,6 @@ impl Shape {
             // So many more jobs must still end within the time that a healed cluster is given.
             Feature::ColdLists => {
                 (self.cold_lists, self.job_time) = (dice.within(24..=40), self.job_time.min(ms(30)));
-                if dice.chance(0.5) {
-                    self.stress(Kind::LastWords);
-                }
             }
             Feature::SmallPages => (self.tiny_limits, self.job_time) = (true, self.job_time.min(ms(30))),
             Feature::SlowScans => self.stress(Kind::SlowScans),

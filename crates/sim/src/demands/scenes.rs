@@ -75,9 +75,7 @@ impl World {
         let key = self.clients.keys[0].clone();
         let mut replicas = self.dice.shuffled(self.replicas_of(&key));
         let victim = replicas.remove(0);
-        let may_forget = |world: &World| world.can_forget(victim, Forgetting::Wipe);
-        let in_time = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, may_forget)?;
-        demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());
+        self.await_leave_to_forget(victim)?;
         let (mut rows, mut bytes) = (0, 0);
         for shard in self.map.shard_ids() {
             if self.map.is_seated(victim, shard) {
@@ -86,7 +84,6 @@ impl World {
             }
         }
 
-        self.clients.expect_perfection = false;
         let down = self.begin(Trouble::Node(victim, Ailment::Down))?;
         self.forget(victim, Forgetting::Wipe);
         let needed = if is_slow { self.slow_down_a_refill(victim, rows, bytes)? } else { Duration::ZERO };
@@ -119,6 +116,61 @@ impl World {
         let hazard = Hazard::Narrow(Some(Lane::Bulk), bytes_per_s);
         self.begin(Trouble::Network(Links::from_to(&others, &[victim]), hazard))?;
         Ok(needed)
+    }
+
+    /// A node that was cut off reaches one peer for a moment, and is then lost with its disk. Whatever that peer got
+    /// must reach the rest. In a storm, the next catch-up or request would pass it on by chance.
+    pub(super) fn demand_that_last_words_spread(&mut self) -> Checked {
+        let first = self.dice.one_of(&self.clients.keys[..self.shape.lists]);
+        let mut others = self.dice.shuffled(self.replicas_of(&first));
+        let (node, peer) = (others.remove(0), others.remove(0));
+        self.await_leave_to_forget(node)?;
+        let deaf: Vec<_> = self.shape.nodes().filter(|other| *other != peer).collect();
+        self.begin(Trouble::Network(Links::between(&[node], &deaf), Hazard::Cut))?;
+        let cut = self.begin(Trouble::Network(Links::between(&[node], &[peer]), Hazard::Cut))?;
+        self.run_for(ms(1500))?;
+        let is_here = |key: &&Key| key.kind() == first.kind() && self.map.is_seated(node, self.shard_of(key));
+        let lists: Vec<_> = self
+            .clients
+            .keys
+            .iter()
+            .filter(is_here)
+            .filter(|key| key.name() != "heirloom")
+            .cloned()
+            .collect();
+        for life in 0..self.dice.within(1..=3) {
+            if life > 0 {
+                self.begin(Trouble::Node(node, Ailment::Down)).and_then(|down| self.end(down))?;
+            }
+            // The first edit of each life builds on one that no peer has.
+            let more: Vec<_> = (0..self.dice.within(0..=4)).map(|_| self.dice.one_of(&lists)).collect();
+            for key in [&first].into_iter().chain(&more) {
+                let ticket = self.add_at(node, key);
+                self.await_answer(ticket)?;
+            }
+        }
+        let delayed = |world: &World| {
+            let hosts = world.machine(peer).process().into_iter().flat_map(|process| &process.hosts);
+            hosts.map(|host| host.status().counters.changes_delayed).sum::<u64>()
+        };
+        let (before, longest) = (delayed(self), self.dice.span(ms(300), ms(3000)));
+        self.end(cut)?;
+        self.run_until(ms(5), longest, |world| delayed(world) > before)?;
+        self.begin(Trouble::Node(node, Ailment::Down))?;
+        self.forget(node, Forgetting::Wipe);
+        let away = self.dice.up_to(ms(5000));
+        self.run_for(away)?;
+        self.heal()?;
+        self.demand_settling()?;
+        self.demand_convergence().map(drop)
+    }
+
+    fn await_leave_to_forget(&mut self, node: NodeId) -> Checked {
+        self.clients.expect_perfection = false;
+        let in_time =
+            self.run_until(LOOK_EVERY, TIME_TO_RECOVER, |world| world.can_forget(node, Forgetting::Wipe))?;
+        demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());
+        Ok(())
     }
 
     /// Whatever the clocks said for a while, claims work again within seconds of their being right.

@@ -7,7 +7,7 @@ use trellis_mesh::{Lane, NodeId};
 use super::Event;
 use crate::dice::ms;
 use crate::failure::Checked;
-use crate::world::{self, Ailment, Forgetting, Hazard, Input, Links, Step, Trouble, TroubleId, World};
+use crate::world::{self, Ailment, Forgetting, Hazard, Input, Links, Step, Trouble, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -41,8 +41,6 @@ pub enum Kind {
     SlowScans,
     NarrowLink,
     ClockLeap,
-    /// A node that was cut off reaches one peer for a moment, and is then lost with its disk.
-    LastWords,
     RottenPages,
     RottenBursts,
     NewAddress,
@@ -172,7 +170,6 @@ impl World {
                 return self.spoil_disk(victim, how);
             }
             Kind::LonelyFlippedBit => return self.flip_bit_behind_cut(victim),
-            Kind::LastWords => return self.cut_off_until_last_words(victim),
             Kind::DroppedStore => return self.spoil_disk(victim, Forgetting::DropStore),
             Kind::EmptyDisk => return self.spoil_disk(victim, Forgetting::Wipe),
             Kind::OldDisk => return self.swap_disk(victim),
@@ -234,45 +231,6 @@ impl World {
         self.agenda.after(span, world::Event::Storm(Event::Strike(Kind::FlippedBit, victim)));
         self.agenda.after(span + ms(1), world::Event::Storm(Event::End(cut)));
         Ok(())
-    }
-
-    fn cut_off_until_last_words(&mut self, victim: NodeId) -> Checked {
-        let everyone: Vec<_> = self.shape.nodes().collect();
-        let cut = self.begin(Trouble::Network(Links::between(&[victim], &everyone), Hazard::Cut))?;
-        let span = self.dice.span(ms(1000), ms(5000));
-        // The edits of its next life then build on some that no peer has.
-        if self.dice.chance(0.7) {
-            let crash = self.dice.up_to(span / 2);
-            self.agenda.after(crash, world::Event::Storm(Event::Strike(Kind::Crash, victim)));
-        }
-        self.agenda.after(span, world::Event::Storm(Event::LastWords(victim, cut)));
-        Ok(())
-    }
-
-    pub(super) fn say_last_words(&mut self, node: NodeId, cut: TroubleId) -> Checked {
-        let mut deaf = self.dice.shuffled(self.shape.nodes().filter(|other| *other != node));
-        let Some(peer) = deaf.pop() else { return self.end(cut) };
-        let rest = self.begin(Trouble::Network(Links::between(&[node], &deaf), Hazard::Cut))?;
-        let span = self.dice.span(ms(300), ms(2000));
-        self.agenda.after(span, world::Event::Storm(Event::End(rest)));
-        self.overhear(node, peer, self.changes_delayed(peer), self.now() + span);
-        self.end(cut)
-    }
-
-    /// The node is lost once the peer has one of its edits and lacks what that built on, or else at the `end`.
-    pub(super) fn overhear(&mut self, node: NodeId, peer: NodeId, delayed: u64, end: Duration) {
-        let is_time = self.changes_delayed(peer) > delayed || self.now() >= end;
-        let next = if is_time {
-            Event::Strike(Kind::EmptyDisk, node)
-        } else {
-            Event::Overhear { node, peer, delayed, end }
-        };
-        self.agenda.after(ms(10), world::Event::Storm(next));
-    }
-
-    fn changes_delayed(&self, node: NodeId) -> u64 {
-        let hosts = self.machine(node).process().into_iter().flat_map(|process| &process.hosts);
-        hosts.map(|host| host.status().counters.changes_delayed).sum()
     }
 
     fn swap_disk(&mut self, victim: NodeId) -> Checked {

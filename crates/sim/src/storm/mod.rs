@@ -6,7 +6,6 @@ mod operator;
 mod rot;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 pub use kinds::Kind;
 use trellis_mesh::NodeId;
@@ -19,14 +18,6 @@ pub enum Event {
     Next,
     Strike(Kind, NodeId),
     GiveUpOn(NodeId),
-    /// Ends this cut for one peer, a moment before the node loses its disk.
-    LastWords(NodeId, TroubleId),
-    Overhear {
-        node: NodeId,
-        peer: NodeId,
-        delayed: u64,
-        end: Duration,
-    },
     End(TroubleId),
 }
 
@@ -110,11 +101,6 @@ impl World {
             Event::Strike(kind, node) if self.storm.raging => self.strike(kind, node),
             Event::GiveUpOn(node) if self.storm.raging => {
                 self.give_up_on(node);
-                Ok(())
-            }
-            Event::LastWords(node, cut) if self.storm.raging => self.say_last_words(node, cut),
-            Event::Overhear { node, peer, delayed, end } if self.storm.raging => {
-                self.overhear(node, peer, delayed, end);
                 Ok(())
             }
             Event::Next if self.storm.raging => {

@@ -33,8 +33,10 @@ impl World {
         let is_active = |node: &NodeId| self.map.standing(*node) == Standing::Active;
         let (active, others): (Vec<_>, Vec<_>) = self.shape.nodes_in(region).partition(is_active);
         if active.len() == 1 || self.dice.chance(0.3) {
-            let in_reach: Vec<_> =
-                others.into_iter().filter(|node| self.answers(*node, controller)).collect();
+            let in_reach: Vec<_> = others
+                .into_iter()
+                .filter(|node| !self.machine(*node).has_been_a_twin && self.answers(*node, controller))
+                .collect();
             match self.dice.any(in_reach) {
                 Some(node) => self.command("nodes readmitted", Change::Readmit(node)),
                 None if self.shape.has(Feature::Moves) && self.has_room() => {

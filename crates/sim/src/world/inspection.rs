@@ -100,6 +100,12 @@ impl World {
         if process.map.tenants(shard) != self.map.tenants(shard) {
             return None;
         }
+        self.own_status(node, shard)
+    }
+
+    /// The same, whatever its map.
+    pub(super) fn own_status(&self, node: NodeId, shard: ShardId) -> Option<ShardStatus> {
+        let process = self.machine(node).process()?;
         process.hosts[shard.host(self.shape.hosts)].status().shards.into_iter().find(|it| it.shard == shard)
     }
 
@@ -139,18 +145,18 @@ impl World {
 
     pub fn describe_nodes(&self) -> String {
         let mut text = format!("at {:?}: {:?}\n{:?}\n", self.now(), self.map.shards, self.troubles.all());
-        let stopped: Vec<_> = self
+        let state = |node| match self.machine(node).process() {
+            Some(process) => format!("map {}", process.map.epoch),
+            None => (if self.is_gone(node) { "gone" } else { "stopped" }).into(),
+        };
+        let nodes = self
             .shape
             .nodes()
-            .filter(|node| !self.is_running(*node))
-            .map(|node| (node, self.map.standing(node), self.is_gone(node)))
-            .collect();
-        writeln!(text, "not running, and whether for good: {stopped:?}\n{:?}", self.newcomers)
-            .expect("a string takes any text");
+            .map(|node| format!("n{} {:?}, {}; ", node.0, self.map.standing(node), state(node)));
+        text.extend(nodes.chain([format!("{:?}\n", self.newcomers)]));
         for node in self.shape.nodes() {
             for shard in self.statuses(node).flat_map(|status| status.shards) {
-                let standing = (self.map.standing(node), self.machine(node).map.epoch);
-                writeln!(text, "n{} {standing:?} {shard:?}", node.0).expect("a string takes any text");
+                writeln!(text, "n{} {shard:?}", node.0).expect("a string takes any text");
             }
         }
         text

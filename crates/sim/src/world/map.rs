@@ -34,8 +34,11 @@ impl World {
     /// The node that may write the next map.
     pub fn map_controller(&self) -> Option<NodeId> {
         let shard = ShardId(trellis_api::shard_of("map", self.shape.shards as u32));
-        let orders = |node: &NodeId| self.shard_status(*node, shard).is_some_and(|status| status.ordering);
-        self.leader_of(shard).filter(|node| self.is_awake(*node)).filter(orders)
+        let nodes =
+            self.shape.nodes().filter(|node| self.is_awake(*node) && self.machine(*node).twin_of.is_none());
+        let statuses = nodes.filter_map(|node| Some((self.own_status(node, shard)?, node)));
+        let leaders = statuses.filter(|(it, _)| it.ordering && it.seat.is_some() && it.leader == it.seat);
+        leaders.max_by_key(|(status, _)| status.term).map(|(_, node)| node)
     }
 
     pub(super) fn is_awake(&self, node: NodeId) -> bool {
@@ -118,6 +121,11 @@ impl World {
             .and_then(|_| map.correction(node, &machine.intent.me))
     }
 
+    /// From now on no node is replaced unasked.
+    pub fn stop_replacing(&mut self) {
+        self.controller.next_probe = Duration::MAX;
+    }
+
     fn probe_the_silent(&mut self, controller: NodeId) {
         let now = self.now();
         let Some(replace_after) = self.shape.replace_after.filter(|_| now >= self.controller.next_probe)
@@ -191,18 +199,12 @@ impl World {
                 continue;
             }
             let peers = self.shape.nodes().filter(|peer| self.answers(*peer, node));
-            let stored = (self.map_controller() == Some(node) || self.is_map_stranded()).then_some(&self.map);
+            let stored = (self.map_controller() == Some(node)).then_some(&self.map);
             let maps = peers.map(|peer| &self.machine(peer).map).chain(stored);
             if let Some(map) = maps.filter(|map| map.epoch > machine.map.epoch).max_by_key(|map| map.epoch) {
                 self.send_map(node, map.clone());
             }
         }
-    }
-
-    /// Only the register has the latest map, and whichever node next leads its shard will find it there.
-    fn is_map_stranded(&self) -> bool {
-        let has_it = |node: NodeId| self.machine(node).map.epoch == self.map.epoch && self.is_running(node);
-        self.troubles.is_empty() && !self.shape.nodes().any(has_it)
     }
 
     fn send_map(&mut self, node: NodeId, map: Rc<ClusterMap>) {
