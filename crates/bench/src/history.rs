@@ -2,10 +2,10 @@
 //!
 //! The sample depends only on a list's name, so the files of a load and of all parts of a run can be put together.
 
+use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, PoisonError, RwLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -34,8 +34,9 @@ struct Sink {
     sample: f64,
     /// One moment on both clocks. Later ones are counted from it, in case the wall clock is stepped.
     epoch: (Instant, Duration),
-    /// From then on a client's map may be stale, so any node may have passed a request on.
-    shards_move: Arc<AtomicBool>,
+    /// The regions in which shards have begun to move. There a client's map may be stale, so any node may have
+    /// passed a request on.
+    moving: Arc<RwLock<BTreeSet<String>>>,
 }
 
 impl Recorder {
@@ -48,12 +49,7 @@ impl Recorder {
             file.finish().map(drop)
         });
         Ok(Self {
-            sink: Sink {
-                records,
-                sample,
-                epoch: (Instant::now(), since_1970()),
-                shards_move: Arc::default(),
-            },
+            sink: Sink { records, sample, epoch: (Instant::now(), since_1970()), moving: Arc::default() },
             writer,
         })
     }
@@ -108,8 +104,8 @@ impl Recorder {
         self.sink.send(Setup { no_replica_excused: true, ..Setup::default() });
     }
 
-    pub fn shards_begin_to_move(&self) {
-        self.sink.shards_move.store(true, SeqCst);
+    pub fn shards_begin_to_move(&self, regions: impl IntoIterator<Item = String>) {
+        self.sink.moving.write().unwrap_or_else(PoisonError::into_inner).extend(regions);
         self.sink.send(Setup { shards_move: true, ..Setup::default() });
     }
 
@@ -152,7 +148,8 @@ impl Sink {
 
     fn convert(&self, attempt: &trellis_client::Attempt<'_>) -> Attempt {
         let (node, region) = (attempt.node.name.as_str().into(), attempt.node.region.as_str().into());
-        let passed_on = attempt.passed_on || self.shards_move.load(SeqCst);
+        let passed_on = attempt.passed_on
+            || self.moving.read().unwrap_or_else(PoisonError::into_inner).contains(&attempt.node.region);
         let route = Route { session: attempt.session, node, region, passed_on, ..Route::default() };
         Attempt::sent(route, self.micros(attempt.sent), attempt.call)
             .answered(self.micros(attempt.ended) + 1, attempt.answer)

@@ -146,7 +146,7 @@ fn record(args: &Args, plan: &mut Plan, scratch: &Path) -> Result<Option<PathBuf
     let recorder = Recorder::create(&path, sample, Duration::from_millis(args.clock_error_ms))?;
     // No one tells the benchmark when a spare joins a cluster that it did not start.
     if !args.nodes.is_empty() && plan.scenario.cluster.spares_per_region > 0 {
-        recorder.shards_begin_to_move();
+        recorder.shards_begin_to_move(plan.scenario.region_names());
     }
     if !args.nodes.is_empty() && !args.own_notes {
         recorder.nodes_may_stop_unnoted();

@@ -42,7 +42,7 @@ impl Saboteur<'_> {
     }
 
     pub fn join(&self, names: &[String]) -> Result<()> {
-        self.scene.plan.recorder.iter().for_each(|recorder| recorder.shards_begin_to_move());
+        self.expect_moves(names);
         self.spares_named(names).try_for_each(|spare| {
             lock(&self.spares.started).insert(spare.name.clone());
             self.cluster.start(&spare.name)

@@ -81,6 +81,15 @@ impl<'a> Saboteur<'a> {
             .try_for_each(|node| act(self.cluster, &node.name))
     }
 
+    /// From now on shards may move within the regions of these nodes, or in these regions. No name means all.
+    pub fn expect_moves(&self, names: &[String]) {
+        let is_named = |name: &String| names.is_empty() || names.contains(name);
+        let nodes = self.cluster.nodes().iter().filter(|node| is_named(&node.name) || is_named(&node.region));
+        if let Some(recorder) = &self.scene.plan.recorder {
+            recorder.shards_begin_to_move(nodes.map(|node| node.region.clone()));
+        }
+    }
+
     /// Puts these on one side and the rest on the other, on top of earlier cuts.
     pub fn isolate(&self, side: &[String]) -> Result<()> {
         self.cluster.network().isolate(side)?;

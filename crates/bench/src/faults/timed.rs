@@ -99,7 +99,8 @@ impl Fault {
         let names = self.names();
         saboteur.announce(self.kind(), names);
         match self {
-            Self::Kill(_) | Self::Lose(_) => saboteur.each(names, LocalCluster::kill),
+            Self::Kill(_) => saboteur.each(names, LocalCluster::kill),
+            Self::Lose(_) => saboteur.each(names, LocalCluster::kill).map(|()| saboteur.expect_moves(names)),
             Self::Start(_) => saboteur.each(names, LocalCluster::start),
             Self::Pause(_) => saboteur.each(names, LocalCluster::pause),
             Self::Stutter(_) => stutter(saboteur, names, STUTTER, until),
@@ -147,7 +148,8 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
             eprintln!("-- {LEADER} leads the list {}", cast::hot_list_name(scene));
         }
         if faults.iter().any(|timed| timed.fault.is_about_spares() || matches!(timed.fault, Fault::Lose(_))) {
-            scene.plan.recorder.iter().for_each(|recorder| recorder.shards_begin_to_move());
+            let regions = || scene.plan.scenario.region_names();
+            scene.plan.recorder.iter().for_each(|recorder| recorder.shards_begin_to_move(regions()));
         }
         for TimedFault { at_s, fault } in &faults {
             let time = since_1970() + scene.at(*at_s).saturating_duration_since(Instant::now());

@@ -339,7 +339,7 @@ impl World {
         if let Some(token) = token {
             self.clients.tokens.insert((request.key.clone(), node), token.clone());
         }
-        let is_acceptable = !self.clients.expect_perfection || is_perfect(&answer);
+        let is_acceptable = !self.clients.expect_perfection || is_perfect(&request.action, &answer);
         demand!(is_acceptable, format!("a healthy cluster fell short: {kind}"), "{request:?}: {answer:?}");
         self.trace.counts.add(&format!("answer: {kind}"), 1);
         self.trace.absorb(self.now(), kind.as_bytes());
@@ -436,11 +436,14 @@ fn classify(answer: &Answer) -> (&'static str, Option<&Frontier>) {
     }
 }
 
-fn is_perfect(answer: &Answer) -> bool {
+fn is_perfect(action: &Action, answer: &Answer) -> bool {
     match answer {
         Answer::Edited { .. } | Answer::Recorded { .. } => true,
         Answer::Shown { unverified, unheard, .. } => !unverified && unheard.is_empty(),
         Answer::Decided { outcome, .. } => outcome.unheard.is_empty(),
+        // The workload asks for these two now and then, and the history must justify each.
+        Answer::Refused(Refusal::IdReused) => matches!(action, Action::Edit { id: None, .. }),
+        Answer::Refused(Refusal::TokenTooOld) => matches!(action, Action::Edit { only_seen: true, .. }),
         Answer::Refused(refusal) => *refusal == Refusal::NotFound,
         Answer::Unknown => false,
     }
