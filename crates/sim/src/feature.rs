@@ -35,7 +35,7 @@ pub enum Feature {
     Holes,
     /// Machines get new addresses and wrong configs, are replaced under their names, and are cloned.
     Operator,
-    /// A backup is begun as the storm ends, and in the end another cluster is restored from it.
+    /// A backup is taken in the storm or as it ends, and in the end another cluster is restored from it.
     Backups,
 }
 

@@ -53,6 +53,8 @@ fn live(world: &mut World) -> Checked {
     world.start_sessions();
     world.begin_storm();
     world.run_for(world.shape.storm)?;
+    let backs_up = world.shape.has(Feature::Backups);
+    let mut backup = if backs_up && world.dice.chance(0.4) { world.back_up()? } else { None };
     if !is_calm
         && world.shape.regions > 1
         && world.dice.chance(if world.shape.has(Feature::Moves) { 0.8 } else { 0.4 })
@@ -60,7 +62,9 @@ fn live(world: &mut World) -> Checked {
         world.demand_order_from_a_majority()?;
     }
     world.end_storm()?;
-    let backup = if world.shape.has(Feature::Backups) { world.back_up()? } else { None };
+    if backs_up && backup.is_none() {
+        backup = world.back_up()?;
+    }
     let aftermath = world.dice.up_to(ms(1000));
     world.run_for(aftermath)?;
     world.stop_sessions();

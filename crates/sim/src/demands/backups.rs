@@ -90,6 +90,7 @@ impl World {
         mut lacking: Vec<&Reach>,
         backup: &mut Backup,
     ) -> Checked<bool> {
+        let life = self.machine(source).life;
         for _ in 0..TRIES {
             self.with_host(source, shard, |host| lacking.retain(|reach| !host.come_up_to(shard, reach)));
             if lacking.is_empty() {
@@ -97,7 +98,7 @@ impl World {
             }
             self.run_for(LOOK_EVERY)?;
         }
-        if !lacking.is_empty() || !self.checkpoint(source, shard)? {
+        if !lacking.is_empty() || !self.checkpoint(source, shard)? || self.machine(source).life != life {
             return Ok(false);
         }
         let mut founding =

@@ -64,7 +64,7 @@ impl World {
         Ok(())
     }
 
-    /// Has the node write the shard to its store, as a backup does. Says whether it kept its seat until then.
+    /// Has the node write the shard to its store, as a backup does. Says whether it did so in time.
     pub(super) fn checkpoint(&mut self, node: NodeId, shard: ShardId) -> Checked<bool> {
         let next_generation =
             |world: &mut Self| world.with_host(node, shard, |host| host.next_generation(shard)).flatten();
@@ -72,17 +72,22 @@ impl World {
             return Ok(false);
         };
         while self.with_host(node, shard, |host| host.store_through(shard, generation)) != Some(true) {
-            if next_generation(self).is_none() {
+            if next_generation(self).is_none() || self.now() >= deadline {
                 return Ok(false);
             }
-            demand!(self.now() < deadline, "a checkpoint did not end", "{}", self.describe_nodes());
             self.run_for(ms(10))?;
         }
         Ok(true)
     }
 
     pub fn stored(&mut self, node: NodeId, shard: ShardId) -> Checked<Stored> {
-        demand!(self.checkpoint(node, shard)?, "a tenant does not hold its shard", "n{}, {shard:?}", node.0);
+        demand!(
+            self.checkpoint(node, shard)?,
+            "a checkpoint did not end",
+            "n{}\n{}",
+            node.0,
+            self.describe_nodes()
+        );
         let deadline = self.now() + self.time_to_recover();
         loop {
             match self.read_store(node, shard) {
