@@ -36,6 +36,7 @@ Start with the first two.
 | [checking-quantities](checking-quantities.md) | Judging decreases and repeated edits, when no answer says what a replica had seen |
 | [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
+| [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |

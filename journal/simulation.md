@@ -12,7 +12,7 @@ without the help of a claim, and falls silent with nothing pending; a calm one f
     cargo run --release -p trellis-sim -- --seed 7 --messages
 
 A seed means something only on the commit that ran it, so each bug is kept as a story (`tests/bugs`), not as a seed.
-Not simulated: threads, sockets, the real object store, passing requests on, and `crates/map` (the simulator's operator moves seats by `Tenant`'s rules).
+The store and the map were restated at first. [They are now the real ones](widening-the-simulator.md).
 
 ## The long runs
 
