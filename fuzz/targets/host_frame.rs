@@ -5,7 +5,7 @@
 use trellis_fuzz::story;
 use trellis_mesh::NodeId;
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| trellis_fuzz::invariants::allowing_stops(|| run(input)));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| run(input));
 
 fn run(input: &[u8]) {
     let Some((&route, frame)) = input.split_first() else { return };
