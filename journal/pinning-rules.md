@@ -1,0 +1,114 @@
+# Pinning the rules that safety rests on
+
+*5 January 2027*
+
+## The problem
+
+A reviewer deleted twenty safety rules of `3d5162d`, one at a time. Eleven of the deletions left every story and 3,000
+seeds green. Each of those rules matters only after six to ten particular events, which random faults seldom line up.
+Stories could not say such a race either: they had only a clock (`wait 90; crash south; wait 810`), and the loss of
+a whole lane.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| More seeds | no new code | 3,000 had found none of the eleven |
+| Lean on the models | they have most of these rules as planted mistakes | they restate the rules, so deleting one from the code changes nothing there |
+| Drive single replicas by hand, with made-up messages | exact | no client, so no proof that the rule matters; tied to every message's fields |
+| **Let stories hold and deliver the real messages** | the real cluster, and a client that is told something | timers still run, so a story must fit inside them |
+
+A message is stopped as it reaches its receiver, so one that is held outlives its sender. Heartbeats pass, so the
+failure detector suspects nothing. That left no way to get an election at a chosen moment, since elections follow the
+detector; so `Host::campaign` starts one. Raft's safety does not depend on when they happen.
+
+Three parts were also cut loose and given unit tests, which cost milliseconds: whether a witness may hold
+(`Holds::check`), what a rejoining replica adopts (`life/adoption.rs`), and the outbox's gate.
+
+## The eleven
+
+The last column is what a client was told with the rule deleted. To see it, the simulator's comparison of the replicas'
+states was switched off, since that usually fails first.
+
+| Rule | Planted mistake | Without it |
+|---|---|---|
+| Recovery goes by three of five | `recall-from-two` | two winners |
+| `Recall` is answered only in its term | `recall-outside-the-term` | two winners |
+| `Released` ends no later term's hold | `release-later-terms` | two winners |
+| A leader frees only what Raft has recorded | `release-before-raft` | two winners |
+| A child is held only on its unchanged parent | `hold-on-an-amended-parent`, `hold-without-the-parent` | the winner is told that he lost; two winners |
+| Nothing builds on an inherited hold | `build-on-an-inherited-hold` | "won 1", where the record says 6 |
+| Rivals of different lives need the fourth answer | `adopt-without-the-fourth-answer` | an answered claim is lost to its rival |
+FOLDROW
+| A witness holds only once it has rejoined | `hold-before-rejoining` | redundant; a unit test pins it |
+| A new leader drops an earlier life's answers | `keep-recalled-answers` | redundant; a story pins that it asks again |
+| The store is not written ahead of the log | `store-before-the-sync` | no wrong answer found; a unit test pins it |
+
+The last three stay. Each costs one line, and the arguments below lean on code elsewhere that may change. They are
+arguments, not proofs, and assume one forgetful disk at a time.
+
+**Holding before rejoining.** A witness holds only an offer that names it, under the very lives that it knows itself.
+An asker names only seats that it knows to have rejoined in those lives, and forgets that whenever a seat's life or
+tenant changes. A replica starts a new life before it reads any message, and within a life never ceases to be rejoined.
+So no offer that passes the check of lives reaches a witness that has not rejoined.
+
+**An earlier life's answer to `Recall`.** An answer says: "this is all that my seat holds, and it will hold nothing
+more for earlier terms". The first half was true when a rejoined life said it. The second binds the next life too. The
+leader counted that answer, and the votes before it, without knowing of the next life. So at least two other seats were
+in the new term before they knew of that life. Any three peers that it rejoins through include one of them, and give it
+that term.
+
+**The store ahead of the log.** A checkpoint is a shard's whole state at one moment, and replay skips the log's records
+from before it. So one that is written early only makes some state durable early, and nobody has been told of that
+state, since frames and answers still wait for the log. The rule would matter for anything that the log has and a
+checkpoint lacks. Edit ids were such a thing, until they moved into the objects. Even before that, a story written to
+make an edit count twice did not, and we did not find out why.
+
+## Invariants in production
+
+A node stops, with a message that begins `invariant:`, if its own state is broken:
+
+| Invariant | Where |
+|---|---|
+| A witness backs one offer for each term and turn; an asker bids only for what it can hold | `order/witness.rs` |
+| An object takes every turn, in order | `order/entry.rs` |
+| A leader gives out turns without a gap | `order/lead.rs` |
+| Recovery goes by a majority's holds | `order/recall.rs` |
+| Only a leader proposes; no committed entry is replaced; term, vote and commit never go back; a replica has no say in Raft until it has rejoined | `order/group.rs` |
+| A batch is on disk only after it was handed to the log | `host/outbox.rs` |
+
+What a *peer* sends must never stop a node, or one defect would take down all five regions at once. Two things did:
+
+- **A committed entry that skips a turn** stopped every replica, and again at each start, with all their other shards.
+  Ignoring the entry would be worse: as leader, the replica would give the turn away a second time. Now the entry
+  waits, only that object stops ordering here, and it is fetched from the peers (`entries_out_of_turn`).
+- **The `raft` crate** stops on messages that no sound peer sends, such as an append after an entry of term 0. They are
+  now rejected before it sees them (`messages_rejected`).
+
+Either counter fails a simulated run, and raises an alert in production. `crates/sim/src/lies.rs` forges one byte of
+real messages of ordering and rejoining in a busy cluster. With the checks that we had thought of in place, 4,000 such
+runs found one more: a refusal whose hint overflowed inside the library. It does not forge the messages of replication,
+repair or moves.
+
+## Mutation testing
+
+[The report](../docs/reports/mutants.md) has the runs and every survivor. What they showed that reading had not:
+
+- Nothing tested the choice between rival holds on rejoining: 16 of its mutants survived, and all 5 of `Offer::outlasts`.
+- Nothing noticed if holds were never released by a later term or by the leader. Every test ends with claims of its
+  own, and those swept them up.
+- Nothing noticed a leader that took the fast path only for a list's first turn.
+- Seven more rules had no test. Each has a story now, with a wrong answer or a stale replica: `take-answers-to-earlier-lives`,
+  `heard-through-a-child`, `trust-a-witness-of-other-lives`, `recover-orphans`, `repeat-as-if-all-were-heard`,
+  `store-no-late-index`; or a stop: `recover-for-an-earlier-term`.
+- `trellis check` did not hold the answer to a repeated claim to its `unheard`. It does now.
+
+No survivor showed a bug in the protocol itself.
+
+## Wrong guesses
+
+- A story that passes proves nothing until it has failed. Four of ours passed with their rule deleted, or failed for
+  another reason: once the leader had already given out the next turn as well, and once a spontaneous election came
+  before the story's own.
+- We expected a child's refusal to leave its parent first in line. The leader puts first whichever has nothing to wait for.
+- Forging every message of a kind made `Lives` multiply without end, since each forgery is answered and each answer forged.
