@@ -60,12 +60,13 @@ use crate::shape::{REGIONS, Shape};
 use crate::trace::Detail;
 use crate::world::{Ailment, Forgetting, Hazard, Input, Links, Step, Trouble, World};
 
-/// A story must come true however the small delays fall.
+/// A story must come true however the small delays fall. The variable `TELLINGS` asks for more, or fewer.
 const TELLINGS: u64 = 8;
 
 /// Panics unless the story comes true, after printing the trace of the telling that did not.
 pub fn tell(story: &str) {
-    for seed in 0..TELLINGS {
+    let tellings = std::env::var("TELLINGS").map_or(TELLINGS, |it| it.parse().expect("TELLINGS is a number"));
+    for seed in 0..tellings {
         let told = catch_unwind(|| tell_once(story, seed, Detail::Silent));
         if !matches!(told, Ok(Ok(()))) {
             let detail = match std::env::var("TRACE").as_deref() {
