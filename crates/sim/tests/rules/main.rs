@@ -6,6 +6,7 @@
 //! holds are the only trace of a claim that was answered.
 
 mod answering;
+mod collecting;
 mod holding;
 mod recovery;
 mod rejoining;
