@@ -51,11 +51,13 @@ fn a_life_whose_edits_one_replica_lacks_is_not_retired() {
         with tiny limits
         drop Change Listed Fetched Offer Raft.Append Raft.Snapshot to north
         ann@east add milk 1  -> ok
+        wait 500
         bob@west claim tea session  -> absent
         wait 500
         crash east
         mend east
         await east rejoined
+        bob@west claim tea session  -> absent    # the leader notices that her edit's life has ended
         wait 3000
         ann@west read  -> milk 1                 # a retirement would take her edit out of her token
         ann@north remove milk  -> ok
