@@ -38,6 +38,7 @@ Start with the first two.
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
+| [pinning-rules](pinning-rules.md) | A story, told by message, for each rule that safety rests on; invariants in production; mutation testing |
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |

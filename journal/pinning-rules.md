@@ -39,7 +39,7 @@ states was switched off, since that usually fails first.
 | A child is held only on its unchanged parent | `hold-on-an-amended-parent`, `hold-without-the-parent` | the winner is told that he lost; two winners |
 | Nothing builds on an inherited hold | `build-on-an-inherited-hold` | "won 1", where the record says 6 |
 | Rivals of different lives need the fourth answer | `adopt-without-the-fourth-answer` | an answered claim is lost to its rival |
-FOLDROW
+| Nothing is forgotten or folded until all have it, and what they made meanwhile is here | `collect-what-not-all-have`, `collect-before-what-the-reports-name` | removed eggs come back |
 | A witness holds only once it has rejoined | `hold-before-rejoining` | redundant; a unit test pins it |
 | A new leader drops an earlier life's answers | `keep-recalled-answers` | redundant; a story pins that it asks again |
 | The store is not written ahead of the log | `store-before-the-sync` | no wrong answer found; a unit test pins it |
@@ -63,6 +63,10 @@ from before it. So one that is written early only makes some state durable early
 state, since frames and answers still wait for the log. The rule would matter for anything that the log has and a
 checkpoint lacks. Edit ids were such a thing, until they moved into the objects. Even before that, a story written to
 make an edit count twice did not, and we did not find out why.
+
+Folding was rebuilt meanwhile, and its rule now lives in `order/stability.rs`. The line that the reviewer deleted now
+guards only the retiring of ended lives, and is **not pinned**. With it deleted, a removal under a shortened token at a
+replica that lacked the edit still took that edit. We know of no wrong answer, and have no argument that there is none.
 
 ## Invariants in production
 
@@ -94,7 +98,7 @@ repair or moves.
 
 [The report](../docs/reports/mutants.md) has the runs and every survivor. What they showed that reading had not:
 
-- Nothing tested the choice between rival holds on rejoining: 16 of its mutants survived, and all 5 of `Offer::outlasts`.
+- Nothing tested the choice between rival holds on rejoining: 15 of its mutants survived, and all 5 of `Offer::outlasts`.
 - Nothing noticed if holds were never released by a later term or by the leader. Every test ends with claims of its
   own, and those swept them up.
 - Nothing noticed a leader that took the fast path only for a list's first turn.
@@ -107,8 +111,8 @@ No survivor showed a bug in the protocol itself.
 
 ## Wrong guesses
 
-- A story that passes proves nothing until it has failed. Four of ours passed with their rule deleted, or failed for
+- A story that passes proves nothing until it has failed. Several of ours passed with their rule deleted, or failed for
   another reason: once the leader had already given out the next turn as well, and once a spontaneous election came
-  before the story's own.
+  before the story's own. Two never failed, and were thrown away.
 - We expected a child's refusal to leave its parent first in line. The leader puts first whichever has nothing to wait for.
 - Forging every message of a kind made `Lives` multiply without end, since each forgery is answered and each answer forged.

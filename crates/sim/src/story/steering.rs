@@ -23,7 +23,6 @@
 //! | `expect no MESSAGES` | none is held |
 //! | `await NODE leads\|rejoined\|settled\|stalled`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
 //! | `campaign NODE`, `elect NODE` | it stands for election now, whoever leads; and time passes until it has won |
-//! | `stall log NODE` | its log syncs nothing, while its store goes on, until `mend` |
 //!
 //! Of two rules for one message the later counts. `heal` passes everything.
 
@@ -36,7 +35,7 @@ use super::{Teller, nonsense};
 use crate::dice::ms;
 use crate::failure::{Checked, demand};
 use crate::intercept::{Fate, Pattern, Which};
-use crate::world::{Ailment, Input, Step, Trouble, World};
+use crate::world::{Input, Step, World};
 
 /// How long a story waits for something that it says will happen.
 const TIMEOUT: Duration = ms(20_000);
@@ -63,7 +62,6 @@ impl Teller {
             ["expect", node, "not", state] => self.await_state(node, state, false, Duration::ZERO),
             ["campaign", node] => self.campaign(node),
             ["elect", node] => self.elect(node),
-            ["stall", "log", node] => self.stall_log(node),
             _ => return None,
         })
     }
@@ -83,10 +81,6 @@ impl Teller {
     fn campaign(&mut self, name: &str) -> Checked {
         self.world.plan(self.node(name)?, Duration::ZERO, Step::Input(Input::Campaign));
         self.world.run_for(ms(1))
-    }
-
-    fn stall_log(&mut self, name: &str) -> Checked {
-        self.world.begin(Trouble::Node(self.node(name)?, Ailment::StalledLog)).map(drop)
     }
 
     fn rule(&mut self, words: &[&str], fate: Fate) -> Checked {
