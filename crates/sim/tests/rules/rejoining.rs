@@ -95,3 +95,35 @@ fn answers_to_an_earlier_incarnation_do_not_count_for_a_later_one() {
     ",
     );
 }
+
+/// `rejoin-before-the-promises`: the new tenant adopts nothing, so ann and bob both win.
+#[test]
+fn a_new_tenant_waits_for_the_promises_of_the_last_though_three_peers_have_answered() {
+    tell(
+        "
+        with two nodes a region
+        ann@east add milk 1  -> ok
+        wait 500
+        copy south
+        drop Raft from west
+        drop Confirmed Stale Raft.RequestPreVote
+        drop Fetched to central south
+        ann@east claim milk session  -> won 1
+        hold Promises
+        drop Rejoined
+        move north
+        await Promises
+        crash south
+        rollback south                           # south forgets its hold, and tells the new tenant that it has none
+        mend south
+        pass Rejoined from central south east to north-2
+        wait 1500
+        pass Promises Rejoined
+        await south rejoined
+        crash west east
+        wait 1000
+        elect central
+        bob@central claim milk session  -> lost to ann
+    ",
+    );
+}
