@@ -21,8 +21,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no room on its disk, and refuses edits."
           action: >-
-            Grow the disk, or delete what is not the node's (`store.damaged` in its data folder may go too). It
+            Grow the disk, or delete what is not the node's (the `*.damaged` files in its data folder may go too). It
             recovers by itself. For the longer term, add a node to its region.
+
+      - alert: TrellisDataLost
+        expr: trellis_shards{state="lost"} > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has lost data in {{ $value }} shards that no other replica has."
+          action: >-
+            Those lists answer with an error, and the rest serve. `trellis accept-loss` says what is known of them.
+            Restore a backup, or run it with --yes. See "Damage" in docs/operating.md.
 
       - alert: TrellisShedsLoad
         expr: >-
@@ -35,6 +45,47 @@ groups:
           action: >-
             If its CPU is busy, raise `threads` or add a node to its region. If trellis_cache_misses_total rises
             fast, raise `memory_mib`. If trellis_unsynced_bytes is high, its disk is too slow.
+
+      - alert: TrellisDiskRots
+        expr: increase(trellis_damaged_files_total[1h]) > 0 or trellis_shards{state="forgetful"} > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has returned wrong bytes, or none."
+          action: >-
+            The node repairs itself. Check the disk's health, and if this repeats, add a node to the region and
+            remove this one.
+
+      - alert: TrellisDamageLasts
+        expr: trellis_shards{state="damaged"} > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not been able to repair {{ $value }} shards."
+          action: It needs a peer that has the lost rows. Run `trellis status`, and bring back whatever it cannot reach.
+
+      - alert: TrellisScrubStopped
+        expr: increase(trellis_scrubbed_bytes_total[1h]) == 0 and trellis_store_bytes > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not checked its disk for an hour, so rot would go unnoticed."
+          action: A read of its disk is probably stuck. Look in the kernel's log.
+
+      - alert: TrellisReplicasDiffered
+        expr: increase(trellis_differences_repaired_total[1h]) + increase(trellis_contradictions_found_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A comparison showed that {{ $labels.instance }} or a peer lacked something, and no checksum had failed."
+          action: >-
+            It repairs itself. Run `trellis status --verify`. Unless somebody has changed files in a data folder, keep
+            the logs and report it as a defect.
+
+      - alert: TrellisNoRoomToMerge
+        expr: increase(trellis_merges_without_room_total[30m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for a second copy of a shard, so it cannot free that shard's garbage."
+          action: Grow the disk before it fills, or add a node to its region.
 
       - alert: TrellisPeerBreaksProtocol
         expr: increase(trellis_messages_rejected_total[10m]) + increase(trellis_entries_out_of_turn_total[10m]) > 0

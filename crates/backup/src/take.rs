@@ -34,6 +34,8 @@ pub struct Source<'a> {
     pub access: &'a Access,
     /// Shards are copied from these nodes where possible. All are surveyed.
     pub is_preferred: &'a (dyn Fn(&Member) -> bool + Sync),
+    /// A replica may lack objects or outcomes without knowing it. One that differs from the others is asked last.
+    pub is_doubtful: &'a (dyn Fn(ShardId, &Member) -> bool + Sync),
     pub shards_at_once: usize,
 }
 
@@ -184,7 +186,11 @@ impl Copier<'_> {
         let first = shard.0 as usize % replicas.len().max(1);
         replicas.rotate_left(first);
         replicas.sort_by_cached_key(|node| {
-            (node.failures.load(Relaxed) >= FAILURES_TO_SHUN, !(self.source.is_preferred)(node.member))
+            (
+                (self.source.is_doubtful)(shard, node.member),
+                node.failures.load(Relaxed) >= FAILURES_TO_SHUN,
+                !(self.source.is_preferred)(node.member),
+            )
         });
         replicas
     }

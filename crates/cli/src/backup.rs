@@ -50,11 +50,13 @@ pub fn backup(args: BackupArgs) -> Result<ExitCode> {
         verify(&archive)?;
         archive.manifest().clone()
     } else {
-        let map = Admin::connect(&args.target)?.map;
+        let admin = Admin::connect(&args.target)?;
+        let (map, doubtful) = (&admin.map, crate::verify::doubtful_replicas(&admin));
         let source = Source {
             members: &map.members,
             access: &args.target.access()?,
             is_preferred: &|member| args.target.includes(member),
+            is_doubtful: &|shard, member| doubtful.contains(&(shard, member.name.clone())),
             shards_at_once: args.parallel.into(),
         };
         showing("copying", map.shards.len(), |progress| {

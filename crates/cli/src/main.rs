@@ -4,6 +4,7 @@
 mod admin;
 mod backup;
 mod init;
+mod loss;
 mod members;
 mod security;
 mod status;
@@ -44,6 +45,8 @@ enum Command {
     Node(members::NodeCommand),
     /// Copy a running cluster into a folder
     Backup(backup::BackupArgs),
+    /// Give up the lists whose every copy is damaged, so that they serve again
+    AcceptLoss(loss::LossArgs),
     /// Fill the data folder of one node of a new cluster from a backup
     Restore(Box<backup::RestoreArgs>),
     /// Make the certificates and the secret that secure a cluster
@@ -66,6 +69,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verb(verb) => return verb.run(),
         Command::Status(args) => return status::run(args),
         Command::Node(command) => members::run(command)?,
+        Command::AcceptLoss(args) => return loss::run(args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => return backup::backup(args),
         Command::Restore(args) => backup::restore(*args)?,
         Command::Cert(args) => security::cert(args)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
-use trellis_api::Error;
+use trellis_api::{Error, ErrorCode};
 use trellis_lattice::{AnyObject, Key};
 use trellis_replica::{Digest, Frontier, Refusal, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,6 +25,8 @@ static SCANS: Semaphore = Semaphore::const_new(2);
 pub struct DigestQuery {
     pub shard: ShardId,
     pub scope: DigestScope,
+    /// The outcomes of older ids are left out, since replicas drop them at different times.
+    pub oldest_id_millis: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub enum DigestScope {
 pub struct Digests {
     /// How many objects are in the scope.
     pub count: usize,
+    /// It began with an empty disk, and has yet to get every object.
+    pub is_refilling: bool,
     /// Of each bucket that has any.
     pub sums: BTreeMap<u64, u64>,
     pub objects: BTreeMap<Key, Digest>,
@@ -60,19 +64,37 @@ impl DigestScope {
     }
 }
 
-pub async fn digests(node: Arc<Node>, DigestQuery { shard, scope }: DigestQuery) -> Result<Digests, Error> {
+pub async fn digests(node: Arc<Node>, query: DigestQuery) -> Result<Digests, Error> {
+    let DigestQuery { shard, scope, oldest_id_millis } = query;
     let permit = SCANS.acquire().await.expect("it is never closed");
     let (sender, unstored) = oneshot::channel();
     let inbox = &node.inboxes.all()[shard.host(node.inboxes.all().len())];
     inbox.post(Event::Visit(Box::new(move |host| drop(sender.send(host.unstored_digests(shard))))));
     let unstored = unstored.await.ok().flatten().ok_or_else(|| errors::refused(Refusal::NotHere))?;
+    let damaged = || Error::new(ErrorCode::Behind, "its disk is damaged there; see the notes above");
+    if unstored.is_damaged {
+        return Err(damaged());
+    }
+    if oldest_id_millis < unstored.oldest_id_millis {
+        return Err(errors::invalid(
+            "it has dropped outcomes that were to be compared; check this machine's clock",
+        ));
+    }
     let scan = move || {
         let _permit = permit;
-        let mut objects = Digest::scan::<AnyObject, _>(&*node.disk.store, shard, |key| scope.includes(key))
-            .map_err(|error| errors::overloaded(&error.to_string()))?;
-        objects.extend(unstored.into_iter().filter(|(key, _)| scope.includes(key)));
+        let wanted = |key: &Key| scope.includes(key);
+        let objects = Digest::scan::<AnyObject, _>(
+            &*node.disk.store,
+            shard,
+            unstored.objects,
+            oldest_id_millis,
+            wanted,
+        );
+        let mut objects =
+            objects.map_err(|error| errors::overloaded(&error.to_string()))?.ok_or_else(damaged)?;
         objects.retain(|_, digest| digest.frontier != Frontier::default());
-        let mut digests = Digests { count: objects.len(), ..Digests::default() };
+        let mut digests =
+            Digests { count: objects.len(), is_refilling: unstored.is_refilling, ..Digests::default() };
         if matches!(scope, DigestScope::Sums) {
             for object in &objects {
                 let bytes = postcard::to_stdvec(&object).expect("a digest can be written to memory");

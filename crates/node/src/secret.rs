@@ -7,10 +7,10 @@ use trellis_storage::DataFolder;
 const OWN_FILE: &str = "secret";
 
 pub fn own(folder: &DataFolder) -> Result<Secret> {
-    if let Some(bytes) = folder.read_file(OWN_FILE)? {
+    if let Some(bytes) = folder.read_mirrored(OWN_FILE)? {
         return Ok(Secret::new(bytes));
     }
     let bytes: [u8; 32] = rand::random();
-    folder.replace_file(OWN_FILE, &bytes)?;
+    folder.replace_mirrored(OWN_FILE, &bytes)?;
     Ok(Secret::new(bytes.to_vec()))
 }

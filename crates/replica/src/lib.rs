@@ -31,7 +31,7 @@ pub mod store;
 mod wire;
 
 pub use disk::backup;
-pub use disk::digest::Digest;
+pub use disk::digest::{Digest, InMemory, Unstored};
 pub use disk::job::{Done, Job, JobKind};
 pub use host::Host;
 pub use host::outbox::{BatchId, Output};

@@ -12,6 +12,7 @@ mod bad_input;
 mod catching_up;
 mod concurrent;
 mod counters;
+mod damage;
 mod demo;
 mod descriptions;
 mod disks;

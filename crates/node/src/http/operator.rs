@@ -28,6 +28,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/status", get(status))
         .route("/v1/status/lists/{list}", get(list_status))
         .route("/v1/admin/vouch", post(vouch))
+        .route("/v1/admin/accept-loss", post(accept_loss))
 }
 
 async fn reports(node: &Node) -> Result<Vec<Report>, Failure> {
@@ -79,7 +80,27 @@ async fn list_status(State(node): Shared, Path(list): Path<String>) -> Result<Js
 
 /// An operator's word that this disk is no old copy, so that it counts without hearing from three peers.
 async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
+    let NodeStatus { forgetful, refilling, damaged, .. } = NodeStatus::of(&node, &reports(&node).await?);
+    let losses = [
+        (forgetful, "its log was damaged, or its store is older than its log"),
+        (refilling, "it began empty or lost its store, and is not yet filled"),
+        (damaged, "it has lost rows that are not yet repaired"),
+    ];
+    if let Some((shards, why)) = losses.into_iter().find(|(shards, _)| *shards > 0) {
+        return Err(errors::invalid(format!(
+            "nobody can vouch for this disk, since in {shards} shards {why}. It could give an item a second winner. \
+             Bring back more regions, so that it can rejoin by their word"
+        )).into());
+    }
     tracing::warn!("an operator vouches for this node's disk");
     node.inboxes.tell_all(|| Event::Vouch);
     status(State(node)).await
+}
+
+/// An operator's word that what is damaged here, and has no copy left, is to be given up.
+async fn accept_loss(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
+    let before = NodeStatus::of(&node, &reports(&node).await?);
+    tracing::warn!(shards = before.damaged, lists = ?before.damaged_names, "an operator accepts what is lost");
+    node.inboxes.tell_all(|| Event::Visit(Box::new(|host| host.accept_loss())));
+    Ok(Json(before))
 }

@@ -113,6 +113,9 @@ impl Snapshot {
             ("catching_up", status.catching_up),
             ("moving", status.moving),
             ("given_up_on_a_replica", status.given_up),
+            ("forgetful", status.forgetful),
+            ("damaged", status.damaged),
+            ("lost", status.lost),
         ];
         let help = "Shards on this node. One may be in several states.";
         self.labelled(
@@ -164,6 +167,18 @@ impl Snapshot {
             help,
             (store.appended_bytes + store.rewritten_bytes) as f64,
         );
+        self.counter(
+            "trellis_scrubbed_bytes",
+            "Bytes that the scrub has read from the disk.",
+            store.scrubbed_bytes as f64,
+        );
+        let help =
+            "Files of the object store that were found damaged and written anew, with a loss or without.";
+        self.counter("trellis_damaged_files", help, store.damaged_files as f64);
+        let help = "Objects that this disk is known to have lost, and has not got back.";
+        self.gauge("trellis_damaged_objects", help, status.damaged_objects as f64);
+        let help = "Merges of the object store that were given up, since they would have filled the disk.";
+        self.counter("trellis_merges_without_room", help, store.rewrites_without_room as f64);
         self.gauge(
             "trellis_disk_full",
             "1 while edits are refused for lack of room.",

@@ -9,6 +9,8 @@ use trellis_replica::{Counters, ShardStatus};
 use crate::node::{Node, Phase};
 use crate::worker::{Report, uptime};
 
+const MAX_NAMES: usize = 100;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
@@ -24,7 +26,7 @@ pub struct NodeStatus {
     pub takes_claims: bool,
     pub stopping: bool,
     pub disk_full: bool,
-    /// The shards in which it has a seat. The next five count among those.
+    /// The shards in which it has a seat. The counts up to `refilling` are among those.
     pub shards: usize,
     pub leading: usize,
     pub ordering: usize,
@@ -33,6 +35,17 @@ pub struct NodeStatus {
     /// They have not yet made up for whatever the disk may have forgotten.
     pub unsettled: usize,
     pub catching_up: usize,
+    /// Their log was damaged, or their store is older than their log. Nobody can vouch for this disk.
+    pub forgetful: usize,
+    /// They began on an empty disk, and have yet to get every object.
+    pub refilling: usize,
+    /// Shards, with a seat or without, of which the disk has lost something that is not yet repaired.
+    pub damaged: usize,
+    /// Those in which some of that has no copy left anywhere.
+    pub lost: usize,
+    /// The objects that are known to be affected, and the names of the first few.
+    pub damaged_objects: usize,
+    pub damaged_names: Vec<String>,
     /// The shards that it is copying in or handing over.
     pub moving: usize,
     /// Edits that peers in reach have and this node still lacks.
@@ -103,6 +116,16 @@ impl NodeStatus {
             rejoining: seated(|shard| !shard.rejoined),
             unsettled: seated(|shard| !shard.settled),
             catching_up: seated(|shard| shard.catching_up),
+            forgetful: seated(|shard| shard.has_forgotten),
+            refilling: seated(|shard| shard.refilling),
+            damaged: held().filter(|shard| shard.damage.holes + shard.damage.objects > 0).count(),
+            lost: held().filter(|shard| shard.damage.is_lost).count(),
+            damaged_objects: held().map(|shard| shard.damage.objects).sum(),
+            damaged_names: held()
+                .flat_map(|shard| &shard.damage.first_keys)
+                .map(|key| key.name().into())
+                .take(MAX_NAMES)
+                .collect(),
             moving: held().count() - shards,
             edits_behind: held().map(|shard| shard.edits_behind).sum(),
             objects_to_copy: held().map(|shard| shard.objects_to_copy).sum(),

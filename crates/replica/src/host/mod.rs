@@ -383,8 +383,8 @@ impl<O: Object> Host<O> {
     }
 
     /// Of the objects whose latest state is not in the store. `None` if this host has no seat in the shard.
-    pub fn unstored_digests(&self, id: ShardId) -> Option<Vec<(Key, crate::Digest)>> {
-        self.shard(id)?.unstored_digests()
+    pub fn unstored_digests(&self, id: ShardId) -> Option<crate::InMemory> {
+        self.shard(id)?.unstored_digests(&self.cx)
     }
 
     pub fn inspect(&self, id: ShardId, key: &Key) -> ObjectStatus {

@@ -50,6 +50,7 @@ use crate::store::{Hole, Scrubbed, Store, Table};
 /// Beyond the round trip. Each further time that a question is asked, the wait is doubled, up to the longest.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 const MAX_DOUBLINGS: u32 = 5;
+const MAX_KEYS_SHOWN: usize = 32;
 
 /// Tells the answers about the present damage from those about an earlier state of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,12 +199,13 @@ pub struct Damage {
 }
 
 /// How a shard's repairs stand.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct DamageStatus {
     /// Stretches of the store that are lost and not yet repaired.
     pub holes: usize,
     /// Objects that are known to be affected.
     pub objects: usize,
+    pub first_keys: Vec<Key>,
     /// Every peer has been asked, and some of it has no copy left.
     pub is_lost: bool,
 }
@@ -235,7 +237,12 @@ impl Damage {
             || self.objects.values().any(Provisional::is_lost)
             || self.name_search.as_ref().is_some_and(NameSearch::is_lost)
             || self.outcome_search.is_lost();
-        DamageStatus { holes: self.holes.len(), objects: self.objects.len(), is_lost }
+        DamageStatus {
+            holes: self.holes.len(),
+            objects: self.objects.len(),
+            first_keys: self.objects.keys().take(MAX_KEYS_SHOWN).cloned().collect(),
+            is_lost,
+        }
     }
 
     pub fn to_stored(&self) -> StoredDamage {

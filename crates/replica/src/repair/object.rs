@@ -255,7 +255,10 @@ impl<O: Object> Visit<'_, O> {
         }
         let merged = testimonies.clone().filter(|(_, it)| self.covers(&it.digest.frontier));
         let best = merged.clone().map(|(_, it)| it.coverage).max().unwrap_or(Coverage::Behind);
+        let index = merged.clone().map(|(_, it)| it.index).fold(self.slot.head.index, u64::max);
         let heard: Seats = merged.map(|(seat, _)| seat).collect();
+        // Listings go by it, and the entry that would have set it is not coming again.
+        self.slot.changed |= std::mem::replace(&mut self.slot.head.index, index) < index;
 
         // The best copy alone is usually enough, and each that is asked sends the whole object.
         let ahead = testimonies.filter(|(seat, _)| in_reach.minus(heard).has(*seat));

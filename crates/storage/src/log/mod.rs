@@ -20,7 +20,7 @@ pub use recovery::{Reading, Recovery};
 pub use writer::{LogEvent, LogStats, LogWriter};
 
 use crate::disk::{Disk, is_out_of_room};
-use frame::Group;
+use frame::{Format, Group};
 use head::Head;
 use segments::Segments;
 
@@ -53,6 +53,8 @@ pub struct LogOptions {
     pub reserve_bytes: u64,
     /// Seeds the checksums; the same for the whole life of a log. A data folder supplies its own.
     pub salt: u64,
+    /// A frame has parity for one part in so many, or none if this is zero. It too never changes for a log.
+    pub parity_parts: usize,
 }
 
 impl LogOptions {
@@ -63,12 +65,24 @@ impl LogOptions {
             most_segment_bytes: 32 << 20,
             reserve_bytes: 1 << 30,
             salt: 0,
+            parity_parts: 16,
         }
     }
 
-    /// Segments so small that a simulation recycles them all the time.
+    /// Segments so small that a simulation recycles them all the time, and no parity, so that a flipped bit is a loss.
     pub fn tiny(hosts: usize) -> Self {
-        Self { hosts, least_segment_bytes: 512, most_segment_bytes: 4096, reserve_bytes: 8192, salt: 0 }
+        Self {
+            hosts,
+            least_segment_bytes: 512,
+            most_segment_bytes: 4096,
+            reserve_bytes: 8192,
+            salt: 0,
+            parity_parts: 0,
+        }
+    }
+
+    fn format(&self) -> Format {
+        Format { salt: self.salt, parts: self.parity_parts }
     }
 }
 
@@ -159,7 +173,7 @@ impl<D: Disk> Log<D> {
             self.unsynced.retain(|(other, _)| *other != host);
             self.unsynced.push((host, id));
         }
-        self.written_end += self.queued.frame_bytes();
+        self.written_end += self.queued.frame_bytes(self.options.format());
         self.queued.clear();
         Ok(true)
     }
@@ -237,7 +251,7 @@ impl<D: Disk> Log<D> {
 
     /// Returns whether there was room.
     fn write_frame(&mut self) -> Result<bool, LogError> {
-        let (position, bytes) = (self.written_end, self.queued.frame_bytes());
+        let (position, bytes) = (self.written_end, self.queued.frame_bytes(self.options.format()));
         if self.needs_new_segment(bytes) {
             if unless_out_of_room(self.segments.begin(&mut self.disk, position))?.is_none() {
                 return Ok(false);
@@ -249,7 +263,7 @@ impl<D: Disk> Log<D> {
         let offset = position - segment.start;
         let write = |frame: &[u8]| self.disk.write(&segment.name, offset, frame);
         let written =
-            unless_out_of_room(self.queued.with_frame(position, self.options.salt, write))?.is_some();
+            unless_out_of_room(self.queued.with_frame(position, self.options.format(), write))?.is_some();
         if written {
             segment.length = segment.length.max(offset + bytes);
         }

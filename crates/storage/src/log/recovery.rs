@@ -9,7 +9,7 @@
 
 use std::ops::Range;
 
-use super::frame::{ALIGNMENT, Frame};
+use super::frame::{ALIGNMENT, Format, Frame};
 use super::head::{self, Head, Stretch};
 use super::segments::Segments;
 use super::{Log, LogError, LogOptions, unless_out_of_room};
@@ -46,10 +46,10 @@ impl<D: Disk> Log<D> {
         let mut head = load_head(&mut disk, &files, &mut segments)?;
         if head.salvage.is_some() {
             // New damage widens the stretch, so it must be found before any batch is shown.
-            head = Reader::new(head, &mut |_, _| {}).read(&mut disk, &segments, options.salt)?.head;
+            head = Reader::new(head, &mut |_, _| {}).read(&mut disk, &segments, options.format())?.head;
         }
         let Reader { mut head, position: end, recovery, unreadable, .. } =
-            Reader::new(head, visit).read(&mut disk, &segments, options.salt)?;
+            Reader::new(head, visit).read(&mut disk, &segments, options.format())?;
         if head.salvage.is_some_and(|stretch| stretch.until.is_none()) {
             unless_out_of_room(keep_remains(&mut disk, &segments, &unreadable))?;
         }
@@ -148,7 +148,7 @@ impl<'a> Reader<'a> {
         Self { head, position: head.start, recovery: Recovery::default(), unreadable: Vec::new(), visit }
     }
 
-    fn read(mut self, disk: &mut impl Disk, segments: &Segments, salt: u64) -> Result<Self, LogError> {
+    fn read(mut self, disk: &mut impl Disk, segments: &Segments, format: Format) -> Result<Self, LogError> {
         let mut buffer = Vec::new();
         for (index, segment) in segments.written.iter().enumerate() {
             self.skip_to(segment.start);
@@ -160,9 +160,11 @@ impl<'a> Reader<'a> {
             }
             buffer.resize(buffer.len().max(length), 0);
             read_or_zeros(disk, &segment.name, from - segment.start, &mut buffer[..length])?;
-            while let Some(frame) =
-                Frame::find(&buffer[(self.position - from) as usize..length], self.position, salt)
-            {
+            while let Some(frame) = Frame::find(
+                &buffer[length.min((self.position - from) as usize)..length],
+                self.position,
+                format,
+            ) {
                 self.take(&frame);
             }
         }

@@ -226,7 +226,7 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
     }
 
     fn commit(&mut self, began: Instant) -> Result<bool, LogError> {
-        let bytes = self.log.queued.frame_bytes();
+        let bytes = self.log.queued.frame_bytes(self.log.options.format());
         if !self.log.write()? {
             return Ok(false);
         }

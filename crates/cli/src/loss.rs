@@ -1,0 +1,60 @@
+//! `trellis accept-loss`: giving up what the disks have lost and no replica has any more.
+
+use anyhow::{Context, Result, bail};
+use trellis_node::NodeStatus;
+
+use crate::admin::Admin;
+use crate::target::Target;
+
+const WHAT_IT_DOES: &str = "\
+A list whose every copy is damaged answers with an error until this is run. It then goes on from the best that any
+replica still has, which may be an older state or nothing. Items that had been claimed may be won again, and a claim
+that is sent again may run again. If that is worse than going back in time everywhere, restore a backup instead.
+
+Whatever still has a whole copy is repaired as usual, so every node must answer. The damaged files are kept.";
+
+#[derive(clap::Args)]
+#[command(after_help = WHAT_IT_DOES)]
+pub struct LossArgs {
+    /// Do it. Without this, only say what is lost
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: LossArgs) -> Result<()> {
+    let admin = Admin::connect(&args.target)?;
+    let mut is_damaged = false;
+    for member in &admin.map.members {
+        let status: NodeStatus = admin.get(member, "/v1/status").with_context(|| {
+            format!(
+                "{} may still have a copy; bring it back, or remove it with `trellis node remove`",
+                member.name
+            )
+        })?;
+        if status.damaged + status.forgetful > 0 {
+            is_damaged = true;
+            let NodeStatus { damaged, lost, forgetful, damaged_names, .. } = &status;
+            println!(
+                "{}: {damaged} shards damaged, {lost} of them with no copy left, and {forgetful} with a damaged log. \
+                 Lists known so far: {damaged_names:?}",
+                member.name
+            );
+        }
+    }
+    if !is_damaged {
+        println!("No node knows of any damage.");
+        return Ok(());
+    }
+    if !args.yes {
+        bail!("nothing has been changed; add --yes to give up what has no copy left");
+    }
+    // A sound node too may be waiting for entries that only a damaged one has told it of.
+    for member in &admin.map.members {
+        let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &());
+        accepted.with_context(|| format!("{} was not told; run this again", member.name))?;
+    }
+    println!("Accepted. `trellis status` shows when the damage is gone.");
+    Ok(())
+}

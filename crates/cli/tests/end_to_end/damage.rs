@@ -1,0 +1,257 @@
+//! Rot in the object store costs the rows that it hits, and nothing while any replica has them.
+
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use trellis_replica::store::{Row, Store, Table};
+use trellis_storage::{FileDisk, ObjectStore, Sizes, StoreOptions};
+
+use crate::harness::*;
+
+const PAGE: usize = 4096;
+const LISTS: usize = 200;
+
+fn one_shard() -> Cluster {
+    Cluster::of(Cluster::config().with("shards", 1))
+}
+
+fn item(number: usize) -> String {
+    format!("an-item-of-list-{number:04}")
+}
+
+fn list(cluster: &Cluster, number: usize) -> List<'_> {
+    List::new(cluster, format!("list-{number:04}"))
+}
+
+fn fill(cluster: &Cluster, node: &str) {
+    concurrently(0..10, |first| {
+        (first..LISTS).step_by(10).for_each(|n| _ = list(cluster, n).add(node, &item(n), 2))
+    });
+}
+
+fn run(cluster: &Cluster, node: &str, line: &str) -> Ended {
+    trellis(TempDir::new().unwrap().path(), &format!("{line} --nodes {}", cluster.grpc(node)))
+}
+
+/// A backup makes the node that it copies from write its store.
+fn store(cluster: &Cluster, node: &str) {
+    assert_ne!(run(cluster, node, &format!("backup saved --node {node}")).code, Some(1));
+}
+
+fn store_files(cluster: &Cluster, node: &str) -> Vec<PathBuf> {
+    let folder = cluster.node(node).unwrap().data.join("store");
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Changes a byte wherever the text is stored, and with `pages` of two, one that parity would have mended it by.
+fn spoil(cluster: &Cluster, node: &str, text: &str, pages: usize) {
+    let mut hits = 0;
+    for path in store_files(cluster, node) {
+        let mut bytes = fs::read(&path).unwrap();
+        let places: Vec<_> =
+            (0..bytes.len()).filter(|at| bytes[*at..].starts_with(text.as_bytes())).collect();
+        for at in places {
+            (0..pages).for_each(|page| bytes[at + page * PAGE] ^= 1 << page);
+            hits += 1;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(hits > 0, "{node} has not stored {text}");
+}
+
+fn status(cluster: &Cluster, node: &str) -> Reply {
+    get(&cluster.url(node, "/v1/status"))
+}
+
+fn wait_for(cluster: &Cluster, node: &str, what: &str, test: impl Fn(&Reply) -> bool) {
+    eventually(&format!("{node} {what}"), || when(status(cluster, node), |it| it.is_ok() && test(it)));
+}
+
+fn wait_until_whole(cluster: &Cluster) {
+    for node in EVERY_REGION {
+        wait_for(cluster, node, "is scrubbed and whole", |it| {
+            it["counters"]["scrub_passes"] != 0 && it["damaged"] == 0 && it["unsettled"] == 0
+        });
+    }
+    run(cluster, WEST, "status --verify").prints(0, "0 differ");
+}
+
+fn restart_all(cluster: &Cluster, meanwhile: impl Fn(usize, &str)) {
+    EVERY_REGION.into_iter().for_each(|node| store(cluster, node));
+    EVERY_REGION.into_iter().for_each(|node| cluster.kill(node).unwrap());
+    EVERY_REGION.into_iter().enumerate().for_each(|(number, node)| meanwhile(number, node));
+    EVERY_REGION.into_iter().for_each(|node| cluster.start(node).unwrap());
+    EVERY_REGION.into_iter().for_each(|node| cluster.wait_until_takes_edits(node).unwrap());
+}
+
+fn claim(number: usize, shopper: &str) -> Value {
+    json!({"item": item(number), "shopper": shopper, "id": new_id()})
+}
+
+#[test]
+fn a_node_that_is_cut_off_loses_nothing_to_a_flipped_bit_and_only_a_block_to_worse() {
+    let cluster = one_shard();
+    cluster.cut_until_known(&["east"]);
+    fill(&cluster, EAST);
+    eventually("the east has stored every list", || {
+        let files: Vec<u8> = store_files(&cluster, EAST).iter().flat_map(fs::read).flatten().collect();
+        let files = String::from_utf8_lossy(&files);
+        when((0..LISTS).find(|n| !files.contains(&item(*n))), Option::is_none)
+    });
+    // The checkpoint counts once it is in the catalog.
+    wait_for(&cluster, EAST, "has committed it", |it| {
+        let on_disk = store_files(&cluster, EAST).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+        it["store_bytes"] == on_disk - PAGE as u64
+    });
+    cluster.kill(EAST).unwrap();
+    spoil(&cluster, EAST, &item(7), 1);
+    cluster.restart(EAST);
+    (0..LISTS).for_each(|n| assert_eq!(list(&cluster, n).items(EAST), json!({item(n): 2})));
+    eventually("the scrub rewrites the file", || {
+        when(get(&cluster.url(EAST, "/metrics")), |it| it.text.contains("trellis_damaged_files_total 1"))
+    });
+
+    cluster.kill(EAST).unwrap();
+    spoil(&cluster, EAST, &item(7), 2);
+    cluster.restart(EAST);
+    let (kept, lost): (Vec<_>, Vec<_>) = (0..LISTS).partition(|n| list(&cluster, *n).get(EAST, "").is_ok());
+    assert!(lost.contains(&7) && lost.len() < LISTS / 3, "two blocks are hit, and {lost:?} are lost");
+    list(&cluster, 7).get(EAST, "").expect_error("behind");
+    list(&cluster, lost[0]).add(EAST, "tea", 1);
+    post(&cluster.url(EAST, "/v1/admin/vouch"), "").expect_error("invalid");
+
+    cluster.restart(EAST);
+    cluster.heal();
+    kept.iter().for_each(|n| list(&cluster, *n).reaches(WEST, &json!({item(*n): 2})));
+    list(&cluster, lost[0]).reaches(WEST, &json!({"tea": 1}));
+    wait_for(&cluster, EAST, "knows that no copy is left", |it| it["lost"] == 1);
+    list(&cluster, lost[1]).get(EAST, "").expect_error("behind");
+
+    run(&cluster, WEST, "accept-loss --yes").prints(0, "Accepted");
+    wait_until_whole(&cluster);
+    assert_eq!(list(&cluster, lost[1]).items(EAST), json!({}));
+    assert!(
+        store_files(&cluster, EAST).iter().any(|path| path.extension().is_some_and(|it| it == "damaged"))
+    );
+}
+
+#[test]
+fn rot_in_one_shard_on_all_five_disks_costs_nothing() {
+    let cluster = one_shard();
+    fill(&cluster, WEST);
+    let claims: Vec<_> = (0..LISTS).map(|n| claim(n, &format!("shopper-{n:04}"))).collect();
+    let outcome =
+        |node, n: usize| list(&cluster, n).decide(node, "claim", claims[n].clone()).bytes_of("outcome");
+    let outcomes = concurrently(0..LISTS, |n| outcome(WEST, n));
+    // The name is in the list's row and in its outcome.
+    restart_all(&cluster, |number, node| spoil(&cluster, node, &format!("shopper-{:04}", number * 40), 2));
+    for (number, node) in EVERY_REGION.into_iter().enumerate() {
+        assert_eq!(outcome(node, number * 40), outcomes[number * 40]);
+        assert_eq!(
+            list(&cluster, number * 40).claim(node, &item(number * 40), "bob")["outcome"]["verdict"],
+            "lost"
+        );
+    }
+    wait_until_whole(&cluster);
+    for node in EVERY_REGION {
+        let counters = status(&cluster, node)["counters"].clone();
+        assert!(counters["holes_repaired"] != 0 && counters["differences_repaired"] == 0, "{counters}");
+    }
+    assert_eq!(concurrently(0..LISTS, |n| outcome(EVERY_REGION[n % 5], n)), outcomes);
+}
+
+#[test]
+fn a_list_with_no_copy_left_answers_with_an_error_until_the_loss_is_accepted() {
+    let cluster = one_shard();
+    let (doomed, won) = (list(&cluster, 0), claim(0, "ann"));
+    doomed.add(WEST, &item(0), 2);
+    doomed.decide(WEST, "claim", won.clone());
+    restart_all(&cluster, |_, node| spoil(&cluster, node, &item(0), 2));
+    for node in EVERY_REGION {
+        doomed.get(node, "").expect_error("behind");
+        wait_for(&cluster, node, "knows that no copy is left", |it| it["lost"] == 1);
+        doomed.post(node, "claim", claim(0, "bob")).expect_error("behind");
+        doomed.post(node, "claim", won.clone()).expect_error("behind");
+    }
+    let other = list(&cluster, 1).session();
+    other.add(EAST, "milk", 1);
+    assert_eq!(other.claim(WEST, "milk", "ann")["outcome"]["verdict"], "won");
+    assert_eq!(run(&cluster, WEST, "status --verify").code, Some(1));
+
+    // What is known of the damage must outlast a restart, and a replica that comes back empty must not hide it.
+    cluster.restart(WEST);
+    cluster.kill(EAST).unwrap();
+    cluster.wipe_disk(EAST).unwrap();
+    cluster.restart(EAST);
+    [WEST, EAST].into_iter().for_each(|node| assert_eq!(doomed.get(node, "").status, 503));
+    assert_eq!(run(&cluster, WEST, "accept-loss").code, Some(1));
+    run(&cluster, WEST, "accept-loss --yes").prints(0, "Accepted");
+    wait_until_whole(&cluster);
+    doomed.add(EAST, "tea", 1);
+    assert_eq!(doomed.claim(EAST, "tea", "bob")["outcome"]["verdict"], "won");
+}
+
+#[test]
+fn rows_that_are_missing_without_any_damage_are_found_by_comparing() {
+    let cluster = one_shard();
+    let (claimed, won) = (list(&cluster, 0), claim(0, "ann"));
+    [0, 1].into_iter().for_each(|n| _ = list(&cluster, n).add(WEST, &item(n), 2));
+    let outcome = claimed.decide(WEST, "claim", won.clone()).bytes_of("outcome");
+    list(&cluster, 1).settles_on(json!({item(1): 2}));
+    store(&cluster, EAST);
+    cluster.kill(EAST).unwrap();
+    let disk = FileDisk::open(&cluster.node(EAST).unwrap().data.join("store")).unwrap();
+    let store =
+        ObjectStore::open_on(std::sync::Arc::new(disk), StoreOptions { memory_bytes: 0 }, Sizes::USUAL)
+            .unwrap();
+    let mut deletions = Vec::new();
+    for (table, name) in [(Table::Outcomes, b"list-0000"), (Table::Objects, b"list-0001")] {
+        let mut delete = |key: &[u8], _: &[u8]| {
+            let is_named = key.windows(name.len()).any(|part| part == name);
+            deletions.extend(is_named.then(|| Row { table, key: key.into(), value: None }));
+            ControlFlow::Continue(())
+        };
+        store.scan(table, &[][..]..&[1][..], false, &mut delete).unwrap();
+    }
+    store.write(deletions).unwrap();
+
+    // Behind a cut it can compare with nobody, so the commands see the gaps first.
+    cluster.cut(&["east"]);
+    cluster.restart(EAST);
+    let verified = run(&cluster, WEST, "status --verify");
+    verified.prints(1, "\"list-0000\" has the same edits but other contents or outcomes at east-1");
+    verified.prints(1, "\"list-0001\" is behind at east-1");
+    run(&cluster, EAST, "backup saved --node east-1").prints(0, "7 objects and 6 outcomes");
+
+    cluster.heal();
+    eventually("both are repaired", || {
+        list(&cluster, 2).add(WEST, "milk", 1);
+        when(status(&cluster, EAST), |it| it["counters"]["differences_repaired"] == 2)
+    });
+    wait_until_whole(&cluster);
+    assert_eq!(list(&cluster, 1).items(EAST), json!({item(1): 2}));
+    assert_eq!(claimed.decide(EAST, "claim", won).bytes_of("outcome"), outcome);
+}
+
+#[test]
+fn nobody_can_vouch_for_a_disk_that_has_lost_its_store_or_a_part_of_its_log() {
+    let cluster = one_shard();
+    let data = cluster.node(WEST).unwrap().data.clone();
+    let losses: [&dyn Fn(); 2] = [&|| fs::remove_dir_all(data.join("store")).unwrap(), &|| {
+        fs::remove_dir_all(data.join("log")).unwrap()
+    }];
+    for lose in losses {
+        store(&cluster, WEST);
+        cluster.cut_until_known(&["south", "east"]);
+        cluster.kill(WEST).unwrap();
+        lose();
+        cluster.restart(WEST);
+        post(&cluster.url(WEST, "/v1/admin/vouch"), "").expect_error("invalid");
+        assert_eq!(status(&cluster, WEST)["rejoining"], 1);
+        cluster.heal();
+        wait_for(&cluster, WEST, "has made up for it", |it| it["unsettled"] == 0 && it["forgetful"] == 0);
+    }
+}
