@@ -47,11 +47,23 @@ impl World {
             if !self.run_until(LOOK_EVERY, TIME_TO_NOTICE, moved_on)? {
                 self.vouch_where_a_region_is_gone();
             }
-            let in_time = self.run_until(LOOK_EVERY, self.time_to_recover() - TIME_TO_NOTICE, moved_on)?;
+            let is_stuck = |world: &World| moved_on(world) || world.has_lost_its_only_copy();
+            let deadline = self.now() + self.time_to_recover() - TIME_TO_NOTICE;
+            if self.run_until(LOOK_EVERY, deadline - self.now(), is_stuck)? && !moved_on(self) {
+                self.trace.counts.add("world: losses accepted", 1);
+                self.shape.nodes().for_each(|node| self.plan(node, ms(0), Step::Input(Input::AcceptLoss)));
+            }
+            let in_time = self.run_until(LOOK_EVERY, deadline.saturating_sub(self.now()), moved_on)?;
             demand!(in_time, "a healthy cluster did not settle", "{}", self.describe_nodes());
         }
         self.is_founded = true;
         Ok(())
+    }
+
+    /// Rot has taken a list whose edits had not left their node. The history says whether anything else is missing.
+    fn has_lost_its_only_copy(&self) -> bool {
+        let statuses = self.shape.nodes().flat_map(|node| self.statuses(node));
+        self.shape.has(Feature::Holes) && statuses.flat_map(|it| it.shards).any(|shard| shard.damage.is_lost)
     }
 
     /// With pages of one or two outcomes, a replica may need a round trip for each that it lacks.

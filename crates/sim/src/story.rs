@@ -26,7 +26,7 @@
 //! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `reconnect` | ends the troubles of the network, and no others |
-//! | `copy NODE`, `wipe\|flip\|unstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
+//! | `copy NODE`, `wipe\|flip\|unstore\|oldstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch NODE` | the map's other changes; the operator's word for a disk |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
@@ -356,6 +356,7 @@ impl Teller {
                 world.meet_cluster(node)?;
             }
             "flip" => world.forget(node, Forgetting::FlipBit),
+            "oldstore" => world.forget(node, Forgetting::OldStore),
             "unstore" => world.forget(node, Forgetting::DropStore),
             "rollback" => world.forget(node, Forgetting::RollBack),
             "rollforward" => world.forget(node, Forgetting::RollForward),

@@ -103,7 +103,8 @@ fn a_node_that_is_cut_off_loses_nothing_to_a_flipped_bit_and_only_a_block_to_wor
     });
     // The checkpoint counts once it is in the catalog.
     wait_for(&cluster, EAST, "has committed it", |it| {
-        let on_disk = store_files(&cluster, EAST).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+        let on_disk =
+            store_files(&cluster, EAST).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
         it["store_bytes"] == on_disk - PAGE as u64
     });
     cluster.kill(EAST).unwrap();
@@ -254,4 +255,48 @@ fn nobody_can_vouch_for_a_disk_that_has_lost_its_store_or_a_part_of_its_log() {
         cluster.heal();
         wait_for(&cluster, WEST, "has made up for it", |it| it["unsettled"] == 0 && it["forgetful"] == 0);
     }
+}
+
+/// Changes so many bytes from wherever the text is in the log. A checkpoint may have let go of it already.
+fn spoil_log(cluster: &Cluster, node: &str, text: &str, length: usize) {
+    for entry in fs::read_dir(cluster.node(node).unwrap().data.join("log")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(text.len()).position(|part| part == text.as_bytes()) {
+            bytes[at..at + length].iter_mut().for_each(|byte| *byte ^= 1);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn rot_in_all_five_logs_makes_no_second_winner() {
+    let cluster = one_shard();
+    let long = "x".repeat(250);
+    for (number, length) in [(0, 1), (1, long.len())] {
+        let (list, marker) = (list(&cluster, number).session(), format!("{number}{long}"));
+        list.add(WEST, &marker, 1);
+        list.settles_on(json!({&marker: 1}));
+        list.add(WEST, &item(number), 1);
+        list.claim(WEST, &item(number), "ann");
+        EVERY_REGION.into_iter().for_each(|node| _ = list.read(node));
+        EVERY_REGION.into_iter().for_each(|node| cluster.kill(node).unwrap());
+        EVERY_REGION.into_iter().for_each(|node| spoil_log(&cluster, node, &marker, length));
+        EVERY_REGION.into_iter().for_each(|node| cluster.start(node).unwrap());
+        EVERY_REGION.into_iter().for_each(|node| cluster.wait_until_takes_edits(node).unwrap());
+        let stranger = self::list(&cluster, number);
+        if length == 1 {
+            assert_eq!(stranger.claim(EAST, &item(number), "bob")["outcome"]["holder"], "ann");
+            EVERY_REGION.into_iter().for_each(|node| assert_eq!(status(&cluster, node)["forgetful"], 0));
+        } else {
+            stranger.add(EAST, &item(number), 1);
+            for node in EVERY_REGION {
+                let reply = stranger.post(node, "claim", claim(number, "bob"));
+                assert!(!reply.is_ok() || reply["outcome"]["holder"] == "ann", "{reply:?}");
+            }
+        }
+    }
+    // If the claim is in no log that can be replayed, nothing is ordered until then.
+    assert_eq!(run(&cluster, WEST, "accept-loss --yes").code, Some(0));
+    assert_eq!(list(&cluster, 0).claim(EAST, &item(0), "bob")["outcome"]["verdict"], "lost");
 }

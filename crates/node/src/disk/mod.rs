@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use trellis_replica::BatchId;
+use trellis_replica::store::Store;
 use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, StoreOptions};
 
 use self::jobs::JobThreads;
@@ -44,12 +45,22 @@ impl Disk {
         let log = recovery::recover(&folder, &store, hosts)?;
         let jobs = JobThreads::start(&store, &inboxes)?;
         let news = Arc::new(LogNews::default());
-        let writer_news = news.clone();
+        let (writer_news, workers) = (news.clone(), inboxes.clone());
         let log = LogWriter::start(log, move |event| writer_news.take_in(event, &inboxes))?;
         store.defer_rewrites();
         let untidy = store.clone();
         std::thread::Builder::new().name("store-tidy".into()).spawn(move || {
+            let mut told = Vec::new();
             loop {
+                // Damage that a merge or a backup has met should not wait for the scrub.
+                let holes = untidy.holes();
+                if holes.iter().any(|hole| !told.contains(hole)) {
+                    workers.tell_all(|| {
+                        let holes = holes.clone();
+                        Event::Visit(Box::new(|host| host.note_holes(holes)))
+                    });
+                }
+                told = holes;
                 let rest = untidy.tidy().unwrap_or_else(|error| stop(&error));
                 std::thread::sleep(rest.map_or(TIDY_EVERY, |rest| rest.min(LONGEST_REST)));
             }

@@ -92,6 +92,12 @@ impl<O: Object> Host<O> {
         });
         let mut holes = scanned.map(|()| Vec::new()).or_else(S::holes_behind)?;
         holes.extend(store.holes());
+        self.note_holes(holes);
+        Ok(restored)
+    }
+
+    /// Takes holes that something other than its jobs has found, whichever hosts they are for.
+    pub fn note_holes(&mut self, mut holes: Vec<Hole>) {
         holes.sort_by(|a, b| a.keys.start.cmp(&b.keys.start));
         let shard_of = |hole: &Hole| hole.keys.start.first_chunk().map(|id| ShardId(u32::from_be_bytes(*id)));
         for holes in holes.chunk_by(|a, b| shard_of(a) == shard_of(b)) {
@@ -99,7 +105,6 @@ impl<O: Object> Host<O> {
                 self.with(id, |shard, cx| shard.note_holes(cx, holes.to_vec()));
             }
         }
-        Ok(restored)
     }
 
     /// Takes one row of [`Table::Bases`], whichever host it is for.

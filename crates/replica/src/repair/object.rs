@@ -25,7 +25,7 @@ use crate::order::entry::Entry;
 use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
 use crate::store::Table;
-use crate::{Action, Digest, Refusal, Seat, Seats};
+use crate::{Action, Digest, Frontier, Refusal, Seat, Seats};
 
 /// How long a request waits for the repair, beyond two round trips.
 const TIMEOUT: Duration = Duration::from_millis(1500);
@@ -118,6 +118,14 @@ impl<O: Object> Visit<'_, O> {
         self.replica.damage.objects.get_mut(&self.slot.key).expect("only a provisional object is repaired")
     }
 
+    /// Whether a change of this author can be merged now. One from before a retirement may be among the retired
+    /// dots, and a provisional object does not know those.
+    #[inline]
+    pub fn can_merge(&self, author: &Frontier) -> bool {
+        let may_be_retired = author.seen.retirements() < self.slot.seen().retirements();
+        self.covers(author) && !(may_be_retired && self.replica.damage.is_provisional(&self.slot.key))
+    }
+
     /// Gives a task on a provisional object back if it can run as usual.
     pub fn screen(&mut self, task: Task) -> Option<Task> {
         let (now, most) = (self.cx.now(), self.cx.settings.limits.waiters);
@@ -180,10 +188,10 @@ impl<O: Object> Visit<'_, O> {
         None
     }
 
-    /// A hole may have hidden the object's row. If it is sound in memory, it only has to be written again.
+    /// A hole may have hidden the object's row. What memory has of it must be written again.
     pub fn examine(&mut self) {
         let is_empty = self.slot.frontier(Point::Merged) == Default::default();
-        self.slot.changed |= !is_empty && !self.replica.damage.is_provisional(&self.slot.key);
+        self.slot.changed |= !is_empty;
         self.replica.damage.unexamined = self.replica.damage.unexamined.saturating_sub(1);
     }
 
@@ -322,9 +330,12 @@ impl<O: Object> Visit<'_, O> {
     fn finish_repair(&mut self) {
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;
-        let is_own =
-            |encoded: &&Bytes| node_of(Change::from_bytes(encoded).dot.origin) == self.cx.settings.node;
-        self.cx.counters.unsalvageable_edits += own.changes.iter().filter(is_own).count() as u64;
+        let is_own = |encoded: &&Bytes| {
+            let dot = Change::from_bytes(encoded).dot;
+            node_of(dot.origin) == self.cx.settings.node && !self.has(dot)
+        };
+        let lost = own.changes.iter().filter(is_own).count();
+        self.cx.counters.unsalvageable_edits += lost as u64;
         self.slot.changed |= self.slot.frontier(Point::Merged) != Default::default();
         self.replica.checkpoints.repaired_by = self.replica.want_checkpoint(self.cx);
         self.replica.sources.speak_soon();
@@ -338,7 +349,7 @@ impl<O: Object> Visit<'_, O> {
         let mut changes = std::mem::take(&mut self.provisional().changes);
         changes.retain(|encoded| {
             let change = Change::from_bytes(encoded);
-            let fits = !self.has(change.dot) && self.covers(&change.author);
+            let fits = !self.has(change.dot) && self.can_merge(&change.author);
             if fits {
                 if logs {
                     self.replica.write(self.cx, &Record::Change(change.clone()));

@@ -109,7 +109,7 @@ pub fn read_stretch<S: Store>(
 pub struct FindMissing {
     case: Case,
     holes: Vec<Hole>,
-    /// Of the objects whose outcomes have been stored ahead of their rows.
+    /// Of the objects in memory, whose rows may be lost or behind their outcomes.
     stored_through: BTreeMap<Key, u64>,
 }
 
@@ -358,10 +358,9 @@ impl<O: Object> Shard<O> {
             Stage::Idle if !holes.is_empty() => {
                 (search.stage, search.holes) =
                     (Stage::FindingMissing, holes.iter().map(|hole| hole.id).collect());
-                let unstored =
-                    self.cache.slots.values().filter(|slot| slot.saved_by > replica.checkpoints.stored);
+                let cached = self.cache.slots.values().filter(|slot| slot.history.stored_through > 0);
                 let stored_through =
-                    unstored.map(|slot| (slot.key.clone(), slot.history.stored_through)).collect();
+                    cached.map(|slot| (slot.key.clone(), slot.history.stored_through)).collect();
                 replica.run_repair(cx, RepairWork::FindMissing(FindMissing { case, holes, stored_through }));
             }
             Stage::Idle if !search.doubted.is_empty() => {

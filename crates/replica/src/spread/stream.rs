@@ -233,7 +233,7 @@ impl<O: Object> Visit<'_, O> {
         if self.has(change.dot) {
             return false;
         }
-        if self.covers(&change.author) {
+        if self.can_merge(&change.author) {
             self.cx.counters.changes_merged_ahead += 1;
             self.replica.write(self.cx, &Record::Change(change.clone()));
             self.merge_change(change);
@@ -266,7 +266,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn on_change(&mut self, change: &Change) {
-        if self.covers(&change.author) {
+        if self.can_merge(&change.author) {
             self.cx.counters.changes_merged += 1;
             self.replica.write(self.cx, &Record::Change(change.clone()));
             self.merge_change(change);
@@ -303,7 +303,7 @@ impl<O: Object> Visit<'_, O> {
         let mut waiting = usize::MAX;
         while std::mem::replace(&mut waiting, delayed.len()) > delayed.len() && !delayed.is_empty() {
             delayed.retain(|change| {
-                let ready = self.covers(&change.author);
+                let ready = self.can_merge(&change.author);
                 if ready {
                     self.on_parked_change(&change.encoded);
                 }

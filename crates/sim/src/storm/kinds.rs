@@ -32,6 +32,7 @@ pub enum Kind {
     /// Behind a cut, where the damage hides edits that no peer has.
     LonelyFlippedBit,
     DroppedStore,
+    OldStore,
     OldDisk,
     EmptyDisk,
     Vouch,
@@ -50,7 +51,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 25] = {
+    pub const ALL: [Self; 26] = {
         use Kind::*;
         [
             UnseenLoss,
@@ -73,6 +74,7 @@ impl Kind {
             FlippedBit,
             LonelyFlippedBit,
             DroppedStore,
+            OldStore,
             OldDisk,
             EmptyDisk,
             Vouch,
@@ -171,6 +173,12 @@ impl World {
             }
             Kind::LonelyFlippedBit => return self.flip_bit_behind_cut(victim),
             Kind::DroppedStore => return self.spoil_disk(victim, Forgetting::DropStore),
+            Kind::OldStore => {
+                self.spoil_disk(victim, Forgetting::OldStore)?;
+                let next = self.some_node();
+                self.copy_disk(next);
+                return Ok(());
+            }
             Kind::EmptyDisk => return self.spoil_disk(victim, Forgetting::Wipe),
             Kind::OldDisk => return self.swap_disk(victim),
             Kind::Vouch => return self.vouch_for(victim),

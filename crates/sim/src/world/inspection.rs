@@ -90,7 +90,7 @@ impl World {
         spelt_out.covers(session)
     }
 
-    fn statuses(&self, node: NodeId) -> impl Iterator<Item = Status> {
+    pub fn statuses(&self, node: NodeId) -> impl Iterator<Item = Status> {
         self.machine(node).process().into_iter().flat_map(|process| process.hosts.iter().map(Host::status))
     }
 

@@ -71,6 +71,8 @@ pub enum Forgetting {
     BadSector,
     /// As a node does with a store that it finds damaged. All of the log is then left to be salvaged.
     DropStore,
+    /// Puts back only the store of the copy made by `copy_disk`, under a log that has gone on since.
+    OldStore,
     /// Puts the copy made by `copy_disk` in the disk's place.
     RollBack,
     /// Puts back the disk that the last `RollBack` took out.
@@ -230,7 +232,7 @@ impl World {
                 Forgetting::Wipe | Forgetting::FlipBit | Forgetting::BadSector | Forgetting::DropStore => {
                     true
                 }
-                Forgetting::RollBack => machine.copy.is_some(),
+                Forgetting::RollBack | Forgetting::OldStore => machine.copy.is_some(),
                 Forgetting::RollForward => machine.set_aside.is_some(),
             }
     }
@@ -255,6 +257,11 @@ impl World {
             Forgetting::DropStore => {
                 machine.store_disk = SharedSimulatedDisk::new(SimulatedDisk::new(seed));
                 Log::distrust(machine.disk()).expect("a stopped machine's disk takes a write");
+            }
+            Forgetting::OldStore => {
+                let Some(copy) = machine.copy.take() else { return };
+                lost_since = copy.taken;
+                machine.store_disk = SharedSimulatedDisk::new(copy.store);
             }
             Forgetting::RollBack => {
                 let Some(copy) = machine.copy.take() else { return };

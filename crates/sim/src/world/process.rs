@@ -29,6 +29,7 @@ pub enum Input {
     Finished { host: usize, done: Done },
     Map(Rc<ClusterMap>),
     Vouch,
+    AcceptLoss,
     Campaign,
 }
 
@@ -161,6 +162,7 @@ impl Process {
             Input::Synced { host, batch } => self.stir(host).synced(batch),
             Input::Finished { host, done } => self.stir(host).finished(done),
             Input::Map(map) => self.place(&map),
+            Input::AcceptLoss => self.tell_all(Host::accept_loss),
             Input::Vouch => self.tell_all(Host::vouch),
             Input::Campaign => self.tell_all(Host::campaign),
         }

@@ -217,3 +217,28 @@ fn a_remove_at_an_empty_disk_first_gets_the_list_unless_that_takes_a_second() {
         ));
     }
 }
+
+#[test]
+fn a_store_that_is_older_than_its_log_is_taken_for_an_old_disk() {
+    tell(
+        "
+        with checkpoints every 1000
+        ann@west add eggs 6  -> ok
+        wait 3000
+        copy east
+        ann@west add milk 1  -> ok
+        wait 8000                                # the log lets go of it
+        crash east
+        ann@west add tea 1   -> ok
+        crash west
+        mend west east
+        settle                                   # by a catch-up, which is now in east's log
+        crash east
+        oldstore east
+        heal
+        settle
+        crash west
+        bob@east claim milk session  -> won 1
+    ",
+    );
+}
