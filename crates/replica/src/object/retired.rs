@@ -95,6 +95,11 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn has(&self, dot: Dot) -> bool {
+        // Only an origin's earliest dots are ever retired. A later one that `have` counts was lost with its disk.
+        let latest = self.slot.seen().get(dot.origin);
+        if latest > 0 {
+            return dot.number <= latest;
+        }
         self.has_merged(dot)
             || self.slot.has_retired()
                 && dot.number <= self.replica.merged_everywhere(dot.origin)

@@ -374,6 +374,10 @@ impl<O: Object> Shard<O> {
             self.replica.damage = Damage { comparison, ..Damage::default() };
             return;
         }
+        // Until then a crash would lose the copies in memory, and the edits in the log that build on them.
+        if self.replica.checkpoints.stored < self.replica.checkpoints.repaired_by {
+            self.checkpoint(cx);
+        }
         self.replica.open_case(cx);
         self.replica.tick_provisional_objects(cx);
         let Some((case, mark)) = self.replica.damage.case.clone() else { return };

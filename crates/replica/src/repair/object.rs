@@ -191,7 +191,10 @@ impl<O: Object> Visit<'_, O> {
     /// A hole may have hidden the object's row. What memory has of it must be written again.
     pub fn examine(&mut self) {
         let is_empty = self.slot.frontier(Point::Merged) == Default::default();
-        self.slot.changed |= !is_empty;
+        if !is_empty {
+            self.slot.changed = true;
+            self.replica.checkpoints.repaired_by = self.replica.checkpoints.generation + 1;
+        }
         self.replica.damage.unexamined = self.replica.damage.unexamined.saturating_sub(1);
     }
 
