@@ -36,7 +36,6 @@ use self::compare::{Comparison, Differences, Page};
 use self::names::{NameSearch, Names, NamesWanted};
 use self::object::{Provisional, Testimony};
 use self::outcomes::{OutcomeSearch, Positions, Supplied};
-use crate::ShardId;
 use crate::disk::job::{Job, Work, object_key};
 use crate::host::context::Context;
 use crate::message::Message;
@@ -46,6 +45,7 @@ use crate::shard::Shard;
 use crate::spread::listing::Mark;
 use crate::spread::stream::Change;
 use crate::store::{Hole, Scrubbed, Store, Table};
+use crate::{Seat, Seats, ShardId};
 
 /// Beyond the round trip. Each further time that a question is asked, the wait is doubled, up to the longest.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
@@ -155,10 +155,20 @@ impl Retry {
         cx.now() >= self.next
     }
 
+    /// Whether the peer has left enough questions unanswered for another to be worth a try.
+    fn is_in_vain(&self) -> bool {
+        self.times >= 2
+    }
+
     fn note_asked(&mut self, cx: &Context, round_trip: Duration) {
         self.next = cx.now() + (ASK_AGAIN + round_trip) * (1 << self.times);
         self.times = MAX_DOUBLINGS.min(self.times + 1);
     }
+}
+
+/// The first of `seats` that comes after `last`, going round.
+fn next_seat(seats: Seats, last: Option<Seat>) -> Option<Seat> {
+    seats.iter().find(|seat| Some(*seat) > last).or_else(|| seats.iter().next())
 }
 
 /// What a checkpoint keeps of the damage. The holes themselves are the store's to keep.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
-use super::{Case, Coverage, RepairMessage, RepairResult, RepairWork, Retry};
+use super::{Case, Coverage, RepairMessage, RepairResult, RepairWork, Retry, next_seat};
 use crate::disk::job::{object_key, shard_end};
 use crate::host::context::Context;
 use crate::object::task::Task;
@@ -241,6 +241,16 @@ impl<O: Object> Shard<O> {
         }
 
         search.asking.take_if(|asking| !cx.reaches(asking.node));
+        if let Some(silent) =
+            search.asking.as_mut().filter(|it| it.node != me && it.retry.is_in_vain() && it.retry.is_due(cx))
+        {
+            let next = next_seat(in_reach.minus(search.answered), replica.tenancy.seat_of(silent.node));
+            if let Some(node) =
+                next.map(|seat| replica.tenancy.node(seat)).filter(|node| *node != silent.node)
+            {
+                (silent.node, silent.from, silent.told) = (node, Vec::new(), None);
+            }
+        }
         if search.asking.is_none() && search.stored_by.is_none() {
             let peer = in_reach.minus(search.answered).iter().next().filter(|_| !search.hidden.is_empty());
             let node =

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Point, Seen};
-use trellis_mesh::{Lane, NodeId};
+use trellis_mesh::{Health, Lane, NodeId};
 
 use super::{Case, Coverage, RepairMessage, Retry};
 use crate::disk::job::object_key;
@@ -42,7 +42,7 @@ pub struct Testimony {
 
 #[derive(Default)]
 pub struct Provisional {
-    /// It has every turn, and every edit of the peers in reach. So it serves, like a replica on one side of a cut.
+    /// It has every turn, and every edit of the peers that are well. So it serves, like a replica on one side of a cut.
     is_usable: bool,
     /// All peers have answered, and none has a copy that could stand in.
     is_lost: bool,
@@ -273,8 +273,12 @@ impl<O: Object> Visit<'_, O> {
 
         // The best copy alone is usually enough, and each that is asked sends the whole object.
         let ahead = testimonies.filter(|(seat, _)| in_reach.minus(heard).has(*seat));
-        if let Some((seat, _)) = ahead.max_by_key(|(_, it)| (it.coverage, it.digest.frontier.turn)) {
-            self.hear_from(Seats::NONE.with(seat), self.cx.now().saturating_sub(super::ASK_AGAIN));
+        let best_ahead = ahead.clone().max_by_key(|(_, it)| (it.coverage, it.digest.frontier.turn));
+        let asks_all = self.provisional().retry.is_in_vain();
+        let asked: Seats =
+            best_ahead.into_iter().chain(ahead.filter(|_| asks_all)).map(|(seat, _)| seat).collect();
+        if !asked.is_empty() {
+            self.hear_from(asked, self.cx.now().saturating_sub(super::ASK_AGAIN));
         }
 
         let (has_heard_all, is_accepted) = (heard.covers(others), self.replica.damage.is_accepted);
@@ -282,10 +286,11 @@ impl<O: Object> Visit<'_, O> {
             self.take_waiting_entries();
         }
         let may_be_orphan = self.may_be_orphan();
+        let well = in_reach.and(self.replica.seats_at_least(self.cx, Health::Well));
         let own = self.provisional();
         let has_turns = best > Coverage::Behind && own.entries.is_empty() && !may_be_orphan;
         let is_whole = has_turns && (has_heard_all || best == Coverage::Everything && !own.is_disputed);
-        own.is_usable |= has_turns && heard.covers(in_reach);
+        own.is_usable |= has_turns && heard.covers(well);
         own.is_lost = has_heard_all && !own.is_usable && best == Coverage::Behind;
         is_whole || has_heard_all && is_accepted
     }

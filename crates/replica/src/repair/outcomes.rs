@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
-use super::{Case, RepairMessage, RepairResult, RepairWork, Retry};
+use super::{Case, RepairMessage, RepairResult, RepairWork, Retry, next_seat};
 use crate::disk::job::{
     decode_outcome, load, object_key, outcome_key, outcome_owner, outcome_rows, shard_end,
 };
@@ -23,7 +23,7 @@ use crate::object::slot::decode_row;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::store::{Hole, Store, Table};
-use crate::{Seats, ShardId};
+use crate::{Seat, Seats, ShardId};
 
 /// A longer stretch without rows is not tried against a hole's fingerprints position by position.
 const MAX_TRIED_POSITIONS: u64 = 1 << 22;
@@ -242,6 +242,7 @@ pub struct OutcomeSearch {
     doubted: Vec<Positions>,
     /// In this round: the seats that have said all that they can, and how many of the wanted the next has seen.
     exhausted: Seats,
+    asking: Option<Seat>,
     passed: usize,
     /// The last round asked every seat.
     was_in_vain: bool,
@@ -294,7 +295,10 @@ impl Replica {
         let (is_current, search) = (self.damage.is_current(case), &mut self.damage.outcome_search);
         let is_awaited =
             is_current && search.stage == Stage::Asking && search.batch() == asked && cx.can_write();
-        let Some(seat) = self.tenancy.seat_of(from).filter(|_| is_awaited) else { return };
+        let Some(seat) = self.tenancy.seat_of(from).filter(|seat| is_awaited && search.asking == Some(*seat))
+        else {
+            return;
+        };
         // A peer whose clock is ahead may have dropped outcomes that still count here.
         if horizon > cx.expiry.horizon() + EXPIRY_SLACK_MILLIS / 2 {
             let supplied =
@@ -375,8 +379,14 @@ impl<O: Object> Shard<O> {
                 }
             }
             Stage::Asking if search.retry.is_due(cx) => {
+                let useful = in_reach.minus(search.exhausted);
+                let kept = search.asking.filter(|seat| useful.has(*seat) && !search.retry.is_in_vain());
+                let asking = kept.or_else(|| next_seat(useful, search.asking));
+                if std::mem::replace(&mut search.asking, asking) != asking {
+                    search.passed = 0;
+                }
                 search.retry.note_asked(cx, round_trip);
-                if let Some(seat) = in_reach.minus(search.exhausted).iter().next() {
+                if let Some(seat) = asking {
                     let wanted = RepairMessage::OutcomesWanted(case, search.batch().to_vec());
                     return replica.send_repair(cx, replica.tenancy.node(seat), Lane::Bulk, wanted);
                 }
