@@ -1,9 +1,9 @@
 """A client under test, in a process of its own.
 
 The suite writes an order as a line of JSON. The process starts on it at once, beside any others, and ends it with a line
-that has the order's `tag`, the Unix times `sent_us` and `answered_us` around the library's call, and a `result`:
-`{"answer": …}`, `{"refused": code}` or `{"unknown": id, "last": code, "token": …}`. Answers have the shapes of the HTTP
-API, without tokens. Every order names a `session`.
+that has the order's `tag`, the Unix times `sent_us` and `answered_us` around the library's call, and its result:
+`"answer": …`, or `"refused": code`, or `"unknown": id` with `last` and `token`. Answers have the shapes of the HTTP
+API, without tokens. An order may name a `session`, so that one process can have several.
 
     open      kind, name, token. With nodes (nearest first; if only one, no other may be used) it makes a new client,
               from deadline, perhaps is_patient, and for a secured cluster ca_file and credential. Else it uses the last
@@ -49,7 +49,7 @@ def call(op, *args, **options):
 
 
 def answer_of(report):
-    match report["result"]:
+    match report:
         case {"refused": code}:
             raise Refused(code)
         case {"unknown": _} as result:

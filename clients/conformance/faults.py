@@ -45,10 +45,11 @@ class History:
         self.counts = collections.Counter()
 
     def call(self, language, session, order, report, **more):
-        ((kind, value), *_) = (pair for pair in report["result"].items() if pair[0] not in ("last", "token"))
+        kind = next(kind for kind in ("answer", "refused", "unknown") if kind in report)
         op = "watch" if order["op"] == "next" else order["op"]
-        line = {**order, **report, "op": op, "session": session.number, "list": session.name, "result": {kind: value}}
-        self._write({"call": {**line, **more}}, (language, op, kind))
+        line = {**order, "op": op, "session": session.number, "list": session.name, "result": {kind: report[kind]}}
+        times = {"sent_us": report["sent_us"], "answered_us": report["answered_us"]}
+        self._write({"call": {**line, **times, **more}}, (language, op, kind))
 
     def fault(self, kind, regions):
         self._write({"fault": {"other": {"kind": kind, "detail": " ".join(regions), "at_us": now_us()}}}, ("faults", kind, ""))
@@ -72,7 +73,7 @@ class Shopper:
     def make(self, order, **more):
         report = self.session.start(order).result(2 * PATIENCE)
         self.history.call(self.language, self.session, order, report, **more)
-        return report["result"]
+        return report
 
     def shop(self, draw):
         while not self.ended.done():

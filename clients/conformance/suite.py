@@ -306,7 +306,7 @@ class Conformance:
 
             gateway.script(*case.meets)
             options = {"id": id} if case.id in ("given", "old") and op != "outcome" else {}
-            result = ann.start(call(op, *args, **options)).result(2 * PATIENCE)["result"]
+            result = ann.start(call(op, *args, **options)).result(2 * PATIENCE)
             requests = [request for request in gateway.log() if request["verb"] != "join"]
 
             told = next(word for word in ("answer", "refused", "unknown") if word in result)

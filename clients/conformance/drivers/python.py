@@ -70,8 +70,8 @@ def result_of(number, order):
 
 def obey(order):
     sent_us = time.time_ns() // 1000
-    result = result_of(order["session"], order)
-    report = {"tag": order["tag"], "sent_us": sent_us, "answered_us": time.time_ns() // 1000 + 1, "result": result}
+    result = result_of(order.get("session"), order)
+    report = {"tag": order.get("tag"), "sent_us": sent_us, "answered_us": time.time_ns() // 1000 + 1, **result}
     with printing:
         print(json.dumps(report, default=dataclasses.asdict), flush=True)
 

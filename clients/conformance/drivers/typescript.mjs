@@ -56,7 +56,7 @@ async function obey(order) {
   const result = await perform(order.session, order).then((answer) => ({ answer: answer ?? null }), toResult);
   const ended = Date.now();
   const sent = order.op === "next" && result.answer ? ended : began;
-  console.log(JSON.stringify({ tag: order.tag, sent_us: sent * 1000, answered_us: (ended + 1) * 1000, result }, plain));
+  console.log(JSON.stringify({ tag: order.tag, sent_us: sent * 1000, answered_us: (ended + 1) * 1000, ...result }, plain));
 }
 
 for await (const line of createInterface({ input: process.stdin })) void obey(JSON.parse(line));

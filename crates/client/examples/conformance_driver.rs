@@ -41,10 +41,10 @@ async fn main() {
             let result = obey(&opened, &order).await;
             let ended = now_us();
             let sent = if order["op"] == "next" && result.is_ok() { ended } else { began };
-            println!(
-                "{}",
-                json!({"tag": order["tag"], "sent_us": sent, "answered_us": ended + 1, "result": report(result)})
-            );
+            let mut report = report(result);
+            (report["tag"], report["sent_us"], report["answered_us"]) =
+                (order["tag"].clone(), sent.into(), (ended + 1).into());
+            println!("{report}");
         });
     }
 }

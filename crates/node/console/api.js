@@ -3,6 +3,7 @@
 
 const PATIENCE_MS = 6000;
 const REOPEN_MS = 1000;
+const LABEL = "trellis-request";
 const FINAL = ["invalid", "unauthenticated", "forbidden"];
 
 export class Failure extends Error {
@@ -15,33 +16,36 @@ export class Failure extends Error {
 /** It is kept for this tab only. */
 export const setCredential = (credential) => sessionStorage.setItem("credential", credential.trim());
 
-async function send(url, request) {
+/** With a `label`, an error counts as the node's only if it repeats that. A gateway's own says nothing of the request. */
+async function send(url, request, label) {
   const credential = sessionStorage.getItem("credential");
-  const headers = credential ? { authorization: `Bearer ${credential}` } : {};
+  const headers = { ...(credential && { authorization: `Bearer ${credential}` }), ...(label && { [LABEL]: label }) };
   const response = await fetch(url, { ...request, headers, cache: "no-store" });
+  if (label && response.headers.get(LABEL) !== label) throw new Error("the answer is not from the node");
   if (!response.ok) throw new Failure((await response.json()).error);
   return response;
 }
 
 export const get = (url, patienceMs = PATIENCE_MS) => send(url, { signal: AbortSignal.timeout(patienceMs) });
 
+/** Only a `Failure` other than `unknown` means that it had no effect. */
 export async function post(url, body) {
   const request = { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MS) };
-  return (await send(url, request)).json();
+  return (await send(url, request, String(Math.random()))).json();
 }
 
 export const listUrl = (member, list) => `${member.url}/v1/lists/${encodeURIComponent(list)}`;
 
-/** Calls `show` with each state of a list, and `fail` with each interruption, until `signal` aborts. */
-export async function watch(member, list, { show, fail, signal }) {
-  let token = "";
+/** Calls `show` with each state of a list from `token` on, and `fail` with each interruption, until `signal` aborts. */
+export async function watch(member, list, { show, fail, signal, token = "" }) {
   while (!signal?.aborted) {
     try {
       // `EventSource` cannot send a credential.
       for await (const event of events(await send(`${listUrl(member, list)}/watch?token=${token}`, { signal }))) {
         if (event.error) throw new Failure(event.error);
+        if (signal?.aborted) return;
         token = event.token;
-        show(event.list);
+        show(event.list, token);
       }
     } catch (error) {
       if (signal?.aborted) return;

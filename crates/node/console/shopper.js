@@ -1,6 +1,6 @@
 // One shopper of the demo: a session at one node, and a log of what each request came to.
 
-import { listUrl, post, watch } from "./api.js";
+import { Failure, listUrl, post, watch } from "./api.js";
 import { html, milliseconds, setPill } from "./dom.js";
 import { drawItems } from "./items.js";
 
@@ -9,12 +9,13 @@ const EDITS = ["add", "change", "remove"];
 const REFUSALS = {
   no_majority: "Refused: no majority on this side of the cut",
   session_unreachable: "Refused: some of your edits are out of reach",
-  unknown: "No answer in time: it may yet take effect",
 };
+const IN_DOUBT = "No answer: it may yet take effect";
 
 export class Shopper {
   #tokens = new Set();
   #round = 0;
+  #watching;
 
   /** `onDone` hears of each request that has ended: `"edit"` or `"ordered"`. */
   constructor(card, name, member, list, onDone) {
@@ -30,7 +31,19 @@ export class Shopper {
       this.#send("add", { item }, () => `Added ${item}`);
     });
     form.checkout.addEventListener("click", () => this.#checkOut());
-    watch(member, list, { show: (state) => this.#show(state), fail: () => {} });
+    this.#watchAnew();
+  }
+
+  /** A list that is already on its way may be older than the answer that has just come, so each answer begins a new watch. */
+  #watchAnew() {
+    this.#watching?.abort();
+    this.#watching = new AbortController();
+    const show = (list, token) => {
+      this.#tokens = new Set([token]);
+      this.#show(list);
+    };
+    const fail = (error) => error.code === "session_lost" && this.#tokens.clear();
+    watch(this.member, this.list, { show, fail, signal: this.#watching.signal, token: [...this.#tokens].join(",") });
   }
 
   showState(state) {
@@ -78,11 +91,12 @@ export class Shopper {
       const answer = await post(`${listUrl(this.member, this.list)}/${verb}`, { ...fields, token: sent.join(",") });
       sent.forEach((token) => this.#tokens.delete(token));
       this.#tokens.add(answer.token);
+      this.#watchAnew();
       line = { tone: isEdit ? "edit" : "claim", text: tell(answer.outcome) };
     } catch (error) {
       if (error.code === "session_lost") this.#tokens.clear();
-      const text = error.code ? (REFUSALS[error.code] ?? error.message) : `No answer from ${this.member.name}`;
-      line = { tone: "bad", text };
+      const isRefused = error instanceof Failure && error.code !== "unknown";
+      line = { tone: "bad", text: isRefused ? (REFUSALS[error.code] ?? error.message) : IN_DOUBT };
     }
     const log = this.card.querySelector(".log");
     const took = html("time", {}, milliseconds(performance.now() - began));

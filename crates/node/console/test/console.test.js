@@ -86,6 +86,24 @@ test("two shoppers drift apart in a cut, only the majority claims, and healing m
   assert.equal(await page.locator("#tour li.done").count(), 5);
 });
 
+test("a gateway's error is no refusal, and a shopper's list follows on from each answer", async (context) => {
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  const ann = page.locator("#ann");
+  await eventually(async () => (await items(ann)()).length > 0, true);
+  const [watch, added] = [page.waitForRequest(/\/watch\?token=./), page.waitForResponse(/\/add$/)];
+  await add(ann, "tea");
+  const { token } = await (await added).json();
+  assert.ok(new URL((await watch).url()).searchParams.get("token").split(",").includes(token));
+
+  await page.route(/\/claim$/, async (route) => {
+    await route.fetch();
+    await route.fulfill({ status: 503, json: { error: { code: "no_majority", message: "said by a gateway" } } });
+  });
+  await press(ann, "Claim tea");
+  await ann.getByText("it may yet take effect").waitFor();
+  await ann.getByText("Ann has it").waitFor();
+});
+
 test("any node serves it, a list is shown live and as text, and the plots follow the traffic", async (context) => {
   const page = await open(context, `http://${demo.nodes[3].http.replace("127.0.0.1", "localhost")}/console`);
   const [card, name, markup] = [page.locator("#browser"), "a list/with?marks", "<img src=x onerror=alert(1)>"];
