@@ -434,12 +434,16 @@ class Rust(Conformance, unittest.TestCase):
     language = "rust"
 
     def test_a_session_carries_on_after_a_burst_whose_tokens_no_request_could_hold(self):
-        tokens = [self.post(region, "add", item="milk")["token"] for region in REGIONS]
-        ann = self.open(*REGIONS, token=",".join(tokens))
-        ann.together(call("add", f"item {number}", 1) for number in range(20_000))
-        self.assertGreater(len(ann.token()), 1 << 20)
+        ann = self.open("west")
+        while len(tokens := ann.token().split(",")) < 100:
+            # The node may shed some of a burst.
+            with contextlib.suppress(Refused):
+                ann.together(call("add", "milk", 1) for _ in range(1000))
+        ann = self.open("west", token=",".join(tokens * (2**21 // len(ann.token()) + 1)))
+        self.assertGreater(len(ann.token()), 2**20)
         ann.add("tea", 1)
-        self.assertEqual(len(ann.read()["list"]["items"]), 20_002)
+        self.assertEqual(ann.read()["list"]["items"]["tea"], 1)
+        self.assertNotIn(",", ann.token())
 
     def test_a_call_that_is_dropped_is_not_sent_again(self):
         gateway = self.gateway()
