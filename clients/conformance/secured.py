@@ -1,6 +1,7 @@
 """A cluster of one node with TLS and credentials, set up as an operator would."""
 
 import pathlib
+import shutil
 import socket
 import ssl
 import subprocess
@@ -25,11 +26,16 @@ class SecuredNode:
             --secret-file certs/secret --tls-authority certs/ca.crt
             --tls-certificate certs/alone.crt --tls-key certs/alone.key
         """
-        command = [BUILT / "trellis", "serve", *flags.split()]
-        self._process = subprocess.Popen(command, cwd=self._folder.name, env={"TRELLIS_LOG": "error"})
-        eventually("the secured node is live", lambda: self._passes("/livez"))
+        self._command = [BUILT / "trellis", "serve", *flags.split()]
         (pathlib.Path(self._folder.name) / "admin").write_text(self.credential("admin"))
-        self._run("init", "--nodes", grpc, "--ca", "certs/ca.crt", "--credential-file", "admin")
+        self._found()
+
+    def found_anew(self):
+        """Ends every token, as a restore or a new secret would."""
+        self._process.kill()
+        self._process.wait()
+        shutil.rmtree(f"{self._folder.name}/trellis-data")
+        self._found()
 
     def credential(self, *words):
         return self._run("credential", *words, "--secret-file", "certs/secret")
@@ -38,6 +44,11 @@ class SecuredNode:
         self._process.kill()
         self._process.wait()
         self._folder.cleanup()
+
+    def _found(self):
+        self._process = subprocess.Popen(self._command, cwd=self._folder.name, env={"TRELLIS_LOG": "error"})
+        eventually("the secured node is live", lambda: self._passes("/livez"))
+        self._run("init", "--nodes", self.member["grpc"], "--ca", "certs/ca.crt", "--credential-file", "admin")
 
     def _passes(self, probe):
         assert self._process.poll() is None, "the secured node has ended"

@@ -398,15 +398,78 @@ class Conformance:
         self.assertEqual([edit["writer"] for edit in edits], [edits[0]["writer"]] * 3 + [edits[3]["writer"]] * 3)
         self.assertNotEqual(edits[0]["writer"], edits[3]["writer"])
 
-    def test_a_session_is_told_once_that_its_past_is_lost_and_then_goes_on(self):
-        gateway = self.gateway()
+    def test_a_remove_made_again_takes_only_what_was_there_when_it_was_first_made(self):
+        for later in "the same session", "the same client", "another client":
+            with self.subTest(later):
+                self.name = f"list-{uuid.uuid4()}"
+                gateway = self.gateway(["west"])
+                self.post("west", "add", item="milk", quantity=5)
+                ann = self.open_at(gateway.nodes, is_patient=True, deadline=PATIENCE)
+                # It has been shown no list, so it reads one first.
+                gateway.script("pass", "dropped", "forbidden")
+                doubt = self.unknown("forbidden", lambda: ann.remove("milk"))
+                self.assertEqual([request["verb"] for request in gateway.log()], ["read", "remove", "remove"])
+                self.post("west", "add", item="milk", quantity=1)
+                ann.add("milk", 2)
+                self.shows(ann, {"milk": 8})
+                if later == "the same client":
+                    ann = ann.driver.open(self.name)
+                elif later == "another client":
+                    self.unknown("invalid", lambda: self.open("west").remove("milk", id=doubt.id))
+                    ann = self.open("west", token=doubt.token)
+                ann.remove("milk", id=doubt.id)
+                self.shows(ann, {"milk": 3})
+
+    def test_a_repeated_remove_takes_what_was_shown_though_an_older_list_came_last(self):
+        for readers in 1, 40:
+            gateway = self.gateway(["west"])
+            ann = self.open_at(gateway.nodes, is_patient=True)
+            gateway.script("slow-pass…")
+            slow = []
+            for _ in range(readers):
+                slow.append(ann.start(call("read")))
+                eventually("the read has left", gateway.log)
+                self.post("west", "add", item="milk")
+            gateway.script()
+            self.assertIn("milk", ann.read()["list"]["items"])
+            for read in slow:
+                read.result(PATIENCE)
+            gateway.script("dropped")
+            ann.remove("milk")
+            self.assertLess(gateway.log()[-1]["token"].count(","), 32)
+            self.shows(ann, {})
+
+    def test_a_repeated_remove_takes_its_sessions_add_and_the_session_keeps_its_past(self):
+        gateway = self.gateway(["east", "west"])
         ann = self.open_at(gateway.nodes, is_patient=True)
-        for order in call("add", "milk", 1), call("read"), call("next"):
-            ann.add("milk", 1), ann.read()
-            gateway.script("session_lost")
+        ann.read()
+        self.disturb().cut("east")
+        ann.add("milk", 5), ann.add("eggs", 6)
+        gateway.script("dropped", "no_replica")
+        ann.remove("milk")
+        self.assertEqual(gateway.log()[-1]["node"], demo.node("west")["name"])
+        with self.refused("behind"):
+            self.open("west", token=ann.token()).read()
+        demo.mend()
+        self.shows(ann, {"eggs": 6})
+
+    def test_a_session_is_told_once_that_its_past_is_lost_and_then_goes_on(self):
+        node = SecuredNode()
+        self.addCleanup(node.stop)
+        first = self.open_at([node.member], ca_file=node.ca_file, credential=node.credential("write"))
+        tokens = [first.add("tea", 1) and first.token() for _ in range(40)]
+        orders = [call("add", "milk", 1), call("remove", "tea"), call("claim", "milk", "ann"), call("read"), call("next")]
+        sessions = [(first.driver.open(self.name), order) for order in orders]
+        for session, _ in sessions:
+            session.read()
+        sessions.append((first.driver.open(self.name, token=",".join(tokens)), call("add", "milk", 1)))
+        node.found_anew()
+        eventually("the client is back", lambda: "answer" in first.driver.open(self.name).start(call("read")).result(PATIENCE))
+        for session, order in sessions:
             with self.refused("session_lost"):
-                ann.order(order)
-            self.assertEqual(ann.token(), "")
+                session.order(order)
+            session.order(order)
+        self.shows(session, {"milk": 2})
 
     def test_ids_take_the_nodes_time_when_the_devices_clock_is_wrong(self):
         for lag in 48 * HOUR, -48 * HOUR, HOUR // 2:

@@ -28,8 +28,10 @@ export interface Carried {
 export interface Place {
   writer: string;
   number: number;
-  /** The token of the last list that the caller was given. */
+  /** The token of the last list that the caller was given, and of any concurrent ones. */
   shown?: string;
+  /** There are more of those than a request should name. The session's own token covers them. */
+  hasManyShown: boolean;
   /** The token that the session was opened with. */
   resumed?: string;
 }
@@ -38,7 +40,8 @@ export class Past {
   /** In the order of the marks. */
   #marks = new Map<string, number>();
   #mark = NOTHING_SENT;
-  #shown?: Carried;
+  /** A slow call's list may be older than one that came before it, so those of concurrent calls are all kept. */
+  readonly #shown = new Map<string, number>();
   #resumed?: string;
   readonly #writer = randomHex(8);
   #edits = 0;
@@ -57,14 +60,16 @@ export class Past {
 
   /** Drops the tokens up to a mark, which no node will ever honour again. Those that have come since are good. */
   lose(sent = this.#mark): void {
-    this.#drop(sent);
+    drop(this.#marks, sent);
+    drop(this.#shown, sent);
     this.#resumed = undefined;
-    if (this.#shown && this.#shown.sent <= sent) this.#shown = undefined;
   }
 
   placeEdit(): Place {
     this.#edits += 1;
-    return { writer: this.#writer, number: this.#edits, shown: this.#shown?.token, resumed: this.#resumed };
+    const hasManyShown = this.#shown.size > MAX_TOKENS_SENT;
+    const shown = hasManyShown ? undefined : [...this.#shown.keys()].join(",") || undefined;
+    return { writer: this.#writer, number: this.#edits, shown, hasManyShown, resumed: this.#resumed };
   }
 
   /** A short text that covers all the answers so far. `join` asks a node for one token in place of many. */
@@ -132,15 +137,17 @@ export class Past {
   }
 
   #take(sent: number, token: string, showsList: boolean): void {
-    this.#drop(sent);
+    drop(this.#marks, sent);
     if (!this.#marks.has(token)) this.#marks.set(token, ++this.#mark);
-    if (showsList) this.#shown = { token, sent: this.#mark };
+    if (!showsList) return;
+    drop(this.#shown, sent);
+    if (!this.#shown.has(token)) this.#shown.set(token, this.#mark);
   }
+}
 
-  #drop(sent: number): void {
-    for (const [token, mark] of this.#marks) {
-      if (mark > sent) return;
-      this.#marks.delete(token);
-    }
+function drop(marks: Map<string, number>, sent: number): void {
+  for (const [token, mark] of marks) {
+    if (mark > sent) return;
+    marks.delete(token);
   }
 }

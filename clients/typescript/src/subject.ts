@@ -2,7 +2,7 @@
 
 import { Failed, Refused } from "./errors.js";
 import type { Answer, Body } from "./node.js";
-import { NOTHING_SENT, Past, type Carried } from "./past.js";
+import { NOTHING_SENT, Past, type Carried, type Place } from "./past.js";
 import type { FirstCopy, Takes } from "./repeats.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { Watch } from "./watch.js";
@@ -66,16 +66,15 @@ export abstract class Subject {
 
   protected edit(verb: string, takes: Takes, fields: Body, { id }: EditOptions): Promise<Edited> {
     return this.#call("edit", id, fields, async (call) => {
-      const first = (call.first = call.isGiven ? await this.#underGivenId(call, takes) : this.#firstCopy(call, takes));
+      call.first = this.#cluster.firstCopies.get(this.#path, call.id);
+      // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
+      const place = call.first ? undefined : this.#past.placeEdit();
       const { token, sent } = await this.#tokenToSend(call);
-      if (first.seen === undefined && takes !== "nothing" && !call.isGiven) {
-        // A repeat will need the token of a list from before the first copy.
-        first.seen = [token, await this.#glance(call)].filter(Boolean).join(",") || undefined;
-      }
+      if (place) call.first = await this.#firstCopy(call, takes, place, token);
       try {
         return { id: (await this.#send<Edited>(call, sent, `/${verb}`, { ...fields, token }, "id")).id };
       } catch (failure) {
-        if (call.inDoubt && !call.isGiven) this.#cluster.firstCopies.remember(this.#path, call.id, first);
+        if (call.first && call.inDoubt) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
         throw failure;
       }
     });
@@ -124,25 +123,27 @@ export abstract class Subject {
     }
   }
 
-  #firstCopy(call: Call, takes: Takes): FirstCopy {
-    const { writer, number, shown } = this.#past.placeEdit();
-    return { writer, number, made: call.made, takes, seen: takes === "nothing" ? undefined : shown };
+  async #firstCopy(call: Call, takes: Takes, place: Place, own: string): Promise<FirstCopy> {
+    const { firstCopies, clock } = this.#cluster;
+    const seen = await this.#seenBefore(call, takes, place, own);
+    const first = { writer: place.writer, number: place.number, made: call.made, takes, seen };
+    if (call.isGiven) {
+      // Only a node's time can tell whether the id is too old.
+      if (!clock.isChecked) await this.#askAside(call.until, "/join", { token: "" }, "token");
+      first.made = clock.momentOf(call.id);
+      firstCopies.remember(this.#path, call.id, first);
+    }
+    return first;
   }
 
-  /** Finds what an earlier call under the id had, or else takes this one for the first. */
-  async #underGivenId(call: Call, takes: Takes): Promise<FirstCopy> {
-    const { firstCopies, clock } = this.#cluster;
-    const known = firstCopies.get(this.#path, call.id);
-    if (known) return known;
+  /** The token for the edit's copies that need `only_seen`. `own` is the session's. */
+  async #seenBefore(call: Call, takes: Takes, place: Place, own: string): Promise<string | undefined> {
+    if (takes === "nothing") return undefined;
+    if (place.shown || place.hasManyShown) return place.shown ?? own;
+    if (!call.isGiven) return [own, await this.#glance(call)].filter(Boolean).join(",") || undefined;
     // Reading now could show what was added after the first copy, so the caller's word is all that there is.
-    const { writer, number, shown, resumed } = this.#past.placeEdit();
-    const seen = takes === "nothing" ? undefined : (shown ?? resumed);
-    if (takes === "all" && !this.token) throw new Failed("invalid", NOTHING_SEEN);
-    // Only a node's time can tell whether the id is too old.
-    if (!clock.isChecked) await this.#askAside(call.until, "/join", { token: "" }, "token");
-    const first = { writer, number, made: clock.momentOf(call.id), takes, seen };
-    firstCopies.remember(this.#path, call.id, first);
-    return first;
+    if (takes === "all" && !own) throw new Failed("invalid", NOTHING_SEEN);
+    return place.resumed;
   }
 
   async #send<A>(call: Call, sent: number, rest: string, body: Body | undefined, expected: string): Promise<A> {

@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Instant;
 
 use trellis_api::request::Call;
@@ -9,10 +10,10 @@ use trellis_api::response::Answer;
 use trellis_api::{
     CounterDecided, CounterRecorded, CounterShown, Decided, Edited, ErrorCode, Recorded, Shown,
 };
-use uuid::Uuid;
 
 use crate::call::{self, Takes};
 use crate::clock::parse_id;
+use crate::past::{self, Place};
 use crate::terms::{FirstCopy, Terms};
 use crate::{CallExt, Error, Session};
 
@@ -49,16 +50,20 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         Some(id) => error.under_given_id(&id.to_string()),
         None => error,
     };
-    let mut first =
-        call.is_edit().then(|| first_copy(&session, &call, given, &terms)).transpose().map_err(not_sent)?;
+    let known = given.filter(|_| call.is_edit()).and_then(|id| client.first_copies().get(&session.list, id));
+    // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
+    let place = (call.is_edit() && known.is_none()).then(|| session.past.place_edit());
     let (token, sent) = session.token_to_send(terms.deadline).await.map_err(not_sent)?;
-    if let Some(first) = &mut first {
-        if first.seen.is_none() && given.is_none() && call::takes(&call) != Takes::Nothing {
-            // A repeat will need the token of a list from before the first copy. The edit keeps half of its time.
-            let glance = session.glance(terms.deadline - client.deadline / 2).await;
-            let both = format!("{token},{glance}");
-            first.seen = Some(both.trim_matches(',')).filter(|seen| !seen.is_empty()).map(Into::into);
+    let mut first = known;
+    if let Some(Place { writer, number, shown }) = place {
+        let seen =
+            seen_before(&session, call::takes(&call), shown, &token, &terms).await.map_err(not_sent)?;
+        let copy = first.insert(FirstCopy { writer, number, made: terms.made, seen });
+        if let Some(id) = given {
+            client.first_copies().remember(&session.list, id, copy.clone(), &client.clock);
         }
+    }
+    if let Some(first) = &first {
         call.number(&first.writer, first.number);
         (terms.made, terms.seen) = (first.made, first.seen.clone());
     }
@@ -82,36 +87,32 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     result
 }
 
-/// Numbers a new edit, or finds what an earlier call under its id had.
-fn first_copy(
+/// The token for the edit's copies that need `only_seen`. `own` is the session's.
+async fn seen_before(
     session: &Session,
-    call: &Call,
-    given: Option<Uuid>,
+    takes: Takes,
+    shown: past::Shown,
+    own: &str,
     terms: &Terms,
-) -> Result<FirstCopy, Error> {
-    let client = &session.client;
-    if let Some(known) = given.and_then(|id| client.first_copies().get(&session.list, id)) {
-        return Ok(known);
-    }
-    let (place, takes) = (session.past.place_edit(), call::takes(call));
-    let mut first = FirstCopy {
-        writer: place.writer,
-        number: place.number,
-        made: terms.made,
-        seen: place.shown.filter(|_| takes != Takes::Nothing),
-    };
-    if let Some(id) = given {
-        // Reading now could show what was added after the first copy, so the caller's word is all that there is.
-        first.seen = first.seen.or(place.resumed.filter(|_| takes != Takes::Nothing));
-        if first.seen.is_none() && takes == Takes::All {
-            if session.past.token().is_empty() {
-                return Err(Error::refused(ErrorCode::Invalid, NOTHING_SEEN));
-            }
-            first.seen = Some("".into());
+) -> Result<Option<Arc<str>>, Error> {
+    Ok(match shown {
+        _ if takes == Takes::Nothing => None,
+        past::Shown::Lists(token) => Some(token),
+        past::Shown::Many => Some(own.into()),
+        _ if !terms.is_given => {
+            // The edit keeps half of its time, and goes even if the read fails.
+            let glance = session.glance(terms.deadline - session.client.deadline / 2).await;
+            let both = format!("{own},{glance}");
+            Some(both.trim_matches(',')).filter(|seen| !seen.is_empty()).map(Into::into)
         }
-        client.first_copies().remember(&session.list, id, first.clone(), &client.clock);
-    }
-    Ok(first)
+        // Reading now could show what was added after the first copy, so the caller's word is all that there is.
+        past::Shown::Resumed(token) => Some(token),
+        past::Shown::Nothing if takes == Takes::Part => None,
+        past::Shown::Nothing if own.is_empty() => {
+            return Err(Error::refused(ErrorCode::Invalid, NOTHING_SEEN));
+        }
+        past::Shown::Nothing => Some("".into()),
+    })
 }
 
 const NOTHING_SEEN: &str = "under a given id this takes only what the session has seen, which is nothing; \

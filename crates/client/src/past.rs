@@ -1,5 +1,6 @@
 //! What a session has been told, and how each request gets its share of that.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -30,8 +31,9 @@ pub(crate) struct Past {
 #[derive(Default)]
 struct State {
     tokens: Tokens,
-    /// The token of the last list that the caller was given, and the mark by which the session had it.
-    shown: Option<(Arc<str>, Sent)>,
+    /// The token of the last list that the caller was given, and the mark by which the session had it. The list of a
+    /// slow call may be older than one that came before it, so those of concurrent calls stay beside it.
+    shown: VecDeque<(Arc<str>, Sent)>,
     /// The tokens that the caller gave.
     resumed: Option<Arc<str>>,
     writer: Option<Arc<str>>,
@@ -43,8 +45,18 @@ struct State {
 pub(crate) struct Place {
     pub writer: Arc<str>,
     pub number: u64,
-    pub shown: Option<Arc<str>>,
-    pub resumed: Option<Arc<str>>,
+    pub shown: Shown,
+}
+
+/// What the caller knew of the list when it made an edit.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Shown {
+    Nothing,
+    /// No list, but the caller gave this token.
+    Resumed(Arc<str>),
+    Lists(Arc<str>),
+    /// More concurrent lists than a request should name. The session's own token covers them.
+    Many,
 }
 
 impl Past {
@@ -59,7 +71,7 @@ impl Past {
         let mut state = self.state();
         state.tokens.join(token);
         // The list that was shown covers none of this.
-        state.shown = None;
+        state.shown.clear();
         state.resumed = Some(state.tokens.send().0.into());
     }
 
@@ -79,8 +91,15 @@ impl Past {
         state.edits += 1;
         let writer =
             state.writer.get_or_insert_with(|| format!("{:016x}", rand::random::<u64>()).into()).clone();
-        let shown = state.shown.as_ref().map(|(token, _)| token.clone());
-        Place { writer, number: state.edits, shown, resumed: state.resumed.clone() }
+        let shown = match state.shown.len() {
+            0 => state.resumed.clone().map_or(Shown::Nothing, Shown::Resumed),
+            1 => Shown::Lists(state.shown[0].0.clone()),
+            2..=MAX_TOKENS_SENT => {
+                Shown::Lists(Vec::from_iter(state.shown.iter().map(|it| &*it.0)).join(",").into())
+            }
+            _ => Shown::Many,
+        };
+        Place { writer, number: state.edits, shown }
     }
 
     /// A short text that covers all the answers so far. `join` asks a node for one token in place of many.
@@ -157,14 +176,21 @@ impl State {
     fn take(&mut self, sent: Sent, token: &str, shows_list: bool) {
         self.tokens.answered(sent, token);
         if shows_list {
-            self.shown = Some((token.into(), self.tokens.mark()));
+            self.drop_shown(sent);
+            if self.shown.back().is_none_or(|(last, _)| **last != *token) {
+                self.shown.push_back((token.into(), self.tokens.mark()));
+            }
         }
     }
 
     fn lose(&mut self, sent: Sent) {
         self.tokens.drop_sent(sent);
-        self.shown.take_if(|(_, mark)| *mark <= sent);
+        self.drop_shown(sent);
         self.resumed = None;
+    }
+
+    fn drop_shown(&mut self, sent: Sent) {
+        self.shown.drain(..self.shown.partition_point(|(_, mark)| *mark <= sent));
     }
 }
 
@@ -206,9 +232,9 @@ mod tests {
         past.answered(Sent::default(), "old", true).await;
         let doomed = past.state().tokens.mark();
         past.lose(doomed);
-        assert!(past.token().is_empty() && past.place_edit().shown.is_none());
+        assert!(past.token().is_empty() && past.place_edit().shown == Shown::Nothing);
         past.answered(doomed, "new", true).await;
         past.lose(doomed);
-        assert_eq!((past.token(), past.place_edit().shown), ("new".into(), Some("new".into())));
+        assert_eq!((past.token(), past.place_edit().shown), ("new".into(), Shown::Lists("new".into())));
     }
 }

@@ -150,7 +150,7 @@ class Events:
     def __init__(self, node: Node, sock: socket.socket, response: http.client.HTTPResponse, is_labelled: bool) -> None:
         self._socket, self._is_labelled, self._pid = sock, is_labelled, os.getpid()
         self._arrived: queue.Queue[bytes | Failed] = queue.Queue(maxsize=1)
-        self._is_closed = False
+        self._is_closed, self._closing = False, threading.Lock()
         threading.Thread(target=self._read, args=(node, response), name="trellis-watch", daemon=True).start()
 
     def next(self, timeout: float) -> Json | None:
@@ -169,7 +169,7 @@ class Events:
         # In a forked process this would end the parent's stream.
         if os.getpid() == self._pid:
             self._is_closed = True
-            with suppress(OSError):
+            with self._closing, suppress(OSError):
                 # That of TLS would pull its state from under the thread.
                 socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
             with suppress(queue.Empty):
@@ -177,15 +177,18 @@ class Events:
 
     def _read(self, node: Node, response: http.client.HTTPResponse) -> None:
         ending = Failed("unknown", "the node ended the watch")
-        with self._socket, response:
-            try:
-                for line in response:
-                    if self._is_closed:
-                        break
-                    if line.startswith(b"data:"):
-                        self._arrived.put(line.removeprefix(b"data:"))
-            except (OSError, http.client.HTTPException, ValueError) as error:
-                ending = node.broken(error)
+        try:
+            for line in response:
+                if self._is_closed:
+                    break
+                if line.startswith(b"data:"):
+                    self._arrived.put(line.removeprefix(b"data:"))
+        except (OSError, http.client.HTTPException, ValueError) as error:
+            ending = node.broken(error)
+        # Once the socket is closed its number may be another's, which must not be shut down.
+        with self._closing:
+            response.close()
+            self._socket.close()
         if not self._is_closed:
             self._arrived.put(ending)
 

@@ -35,7 +35,9 @@ class Place:
     writer: str
     number: int
     shown: str | None
-    """The token of the last list that the caller was given."""
+    """The token of the last list that the caller was given, and of any concurrent ones."""
+    has_many_shown: bool
+    """There are more of those than a request should name. The session's own token covers them."""
     resumed: str | None
     """The token that the session was opened with."""
 
@@ -48,7 +50,8 @@ class Past:
         for token in filter(None, resumed.split(",")):
             self._take(NOTHING_SENT, token, shows_list=False)
         self._resumed = resumed or None
-        self._shown: tuple[str, int] | None = None
+        # A slow call's list may be older than one that came before it, so those of concurrent calls are all kept.
+        self._shown: OrderedDict[str, int] = OrderedDict()
         self._writer, self._edits = secrets.token_hex(8), 0
         self._joining, self._joined = threading.Lock(), ("", NOTHING_SENT)
         self._glancing, self._glanced = threading.Lock(), ("", -math.inf)
@@ -67,15 +70,16 @@ class Past:
     def lose(self, sent: int) -> None:
         """Drops the tokens that no node will ever honour again. Those that have come since are good."""
         with self._lock:
-            self._drop(sent)
+            _drop(self._marks, sent)
+            _drop(self._shown, sent)
             self._resumed = None
-            if self._shown and self._shown[1] <= sent:
-                self._shown = None
 
     def place_edit(self) -> Place:
         with self._lock:
             self._edits += 1
-            return Place(self._writer, self._edits, self._shown[0] if self._shown else None, self._resumed)
+            has_many = len(self._shown) > MAX_TOKENS_SENT
+            shown = None if has_many else ",".join(self._shown) or None
+            return Place(self._writer, self._edits, shown, has_many, self._resumed)
 
     def to_send(self, join: Callable[[str, int], str], until: float) -> tuple[str, int]:
         """A short text that covers all the answers so far, and its mark. `join` asks a node for one token for many."""
@@ -140,9 +144,10 @@ class Past:
             self._mark += 1
             self._marks[token] = self._mark
             self._marks.move_to_end(token)
-        self._drop(sent)
+        _drop(self._marks, sent)
         if shows_list:
-            self._shown = token, self._mark
+            _drop(self._shown, sent)
+            self._shown.setdefault(token, self._mark)
 
     def _replace(self, joined: str, sent: int) -> None:
         """Puts one token in place of those that it was joined from, unless they are gone by now."""
@@ -154,9 +159,10 @@ class Past:
             for token in set(replaced) - {joined}:
                 del self._marks[token]
 
-    def _drop(self, sent: int) -> None:
-        while self._marks and next(iter(self._marks.values())) <= sent:
-            self._marks.popitem(last=False)
+
+def _drop(marks: OrderedDict[str, int], sent: int) -> None:
+    while marks and next(iter(marks.values())) <= sent:
+        marks.popitem(last=False)
 
 
 @contextmanager

@@ -3,14 +3,14 @@
 import time
 from collections.abc import Generator, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Literal
 from urllib.parse import quote, urlencode
 
 from .errors import Failed
 from .forks import PerProcess
 from .node import Json
-from .past import NOTHING_SENT, Past
+from .past import NOTHING_SENT, Past, Place
 from .repeats import FirstCopy, Takes
 from .retry import Call, Cluster, Kind
 from .watch import Watch
@@ -52,16 +52,16 @@ class Subject:
 
     def _edit(self, verb: str, takes: Takes, id: str | None, **fields: object) -> Edited:
         with self._call("edit", id, fields) as call:
-            call.first = self._first_copy(call, takes)
+            call.first = self._cluster.first_copies.get().get(self._path, call.id)
+            # Edits are numbered in the order in which they were made, so this comes before any wait.
+            place = None if call.first else self._past.get().place_edit()
             token, sent = self._token_to_send(call)
-            if call.first.seen is None and takes != "nothing" and not call.is_given:
-                # A repeat will need the token of a list from before the first copy.
-                seen = ",".join(filter(None, [token, self._glance(call)]))
-                call.first = replace(call.first, seen=seen or None)
+            if place:
+                call.first = self._first_copy(call, takes, place, token)
             try:
                 return Edited(self._send(call, sent, f"/{verb}", {**fields, "token": token}, "id")["id"])
             except Failed:
-                if call.in_doubt and not call.is_given:
+                if call.first and call.in_doubt:
                     self._cluster.first_copies.get().remember(self._path, call.id, call.first)
                 raise
 
@@ -100,24 +100,29 @@ class Subject:
         except Failed as failure:
             raise call.error(failure) from failure.__cause__
 
-    def _first_copy(self, call: Call, takes: Takes) -> FirstCopy:
-        """Numbers a new edit, or finds what an earlier call under its id had."""
-        cluster, past = self._cluster, self._past.get()
-        if call.is_given and (known := cluster.first_copies.get().get(self._path, call.id)):
-            return known
-        place = past.place_edit()
+    def _first_copy(self, call: Call, takes: Takes, place: Place, own: str) -> FirstCopy:
+        cluster, seen = self._cluster, self._seen_before(call, takes, place, own)
         if not call.is_given:
-            return FirstCopy(place.writer, place.number, call.made, takes, place.shown if takes != "nothing" else None)
-        # Reading now could show what was added after the first copy, so the caller's word is all that there is.
-        seen = (place.shown or place.resumed) if takes != "nothing" else None
-        if takes == "all" and not past.token():
-            raise Failed("invalid", NOTHING_SEEN)
+            return FirstCopy(place.writer, place.number, call.made, takes, seen)
         if not cluster.clock.is_checked():
             # Only a node's time can tell whether the id is too old.
             self._ask_aside(call.until, "/join", {"token": ""}, "token")
         first = FirstCopy(place.writer, place.number, cluster.clock.moment_of(call.id), takes, seen)
         cluster.first_copies.get().remember(self._path, call.id, first)
         return first
+
+    def _seen_before(self, call: Call, takes: Takes, place: Place, own: str) -> str | None:
+        """The token for the edit's copies that need `only_seen`. `own` is the session's."""
+        if takes == "nothing":
+            return None
+        if place.shown or place.has_many_shown:
+            return place.shown or own
+        if not call.is_given:
+            return ",".join(filter(None, [own, self._glance(call)])) or None
+        # Reading now could show what was added after the first copy, so the caller's word is all that there is.
+        if takes == "all" and not own:
+            raise Failed("invalid", NOTHING_SEEN)
+        return place.resumed
 
     def _send(self, call: Call, sent: int, rest: str, body: Json | None, expected: str) -> Json:
         with self._carrying(sent):

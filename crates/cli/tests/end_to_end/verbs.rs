@@ -68,6 +68,18 @@ fn a_run_under_a_given_id_is_never_called_refused() {
 }
 
 #[test]
+fn a_remove_under_a_given_id_takes_only_what_its_token_covers() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    let seen = list.add(WEST, "milk", 5).token();
+    list.add(WEST, "milk", 1);
+    let remove = format!("remove LIST milk --id {} --region west", new_id());
+    assert_eq!(verb(&cluster, &list, &remove).code, Some(2));
+    verb(&cluster, &list, &format!("{remove} --token {seen}")).prints(0, "removed milk");
+    list.settles_on(json!({"milk": 1}));
+}
+
+#[test]
 fn watch_prints_each_new_state() {
     let cluster = Cluster::healthy();
     let list = cluster.list();

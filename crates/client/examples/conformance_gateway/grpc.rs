@@ -80,7 +80,7 @@ async fn relay(
     let channel = channel(&front);
     while let Ok(Some(batch)) = batches.message().await {
         for mut request in batch.requests {
-            let fate = request.call.as_mut().map_or(Fate::Pass, |call| {
+            let fate = request.call.as_mut().map_or(Fate::Pass(Default::default()), |call| {
                 if let Some(id) = call.id_mut() {
                     *id = front.plan().clocks.id_for_node(id);
                 }
@@ -103,7 +103,7 @@ async fn serve(front: Front, channel: Channel, request: Request, fate: Fate) -> 
         answers.message().await.ok()??.responses.pop()
     };
     match (fate, fate.meet(asking).await) {
-        (Fate::Pass, Some(mut response)) => {
+        (Fate::Pass(_), Some(mut response)) => {
             let clocks = &front.plan().clocks;
             if response.unix_millis > 0 {
                 response.unix_millis = clocks.time_for_client(&front.node.name, response.unix_millis);
@@ -140,7 +140,7 @@ async fn open_watch(
     let fate = front.plan().fate_of(&front.node.name, "watch", json!({"token": request.token}));
     let end = tokio::time::sleep(front.plan().life_of_watch());
     match fate {
-        Fate::Pass => {
+        Fate::Pass(_) => {
             Ok(ListsClient::new(channel(&front)).watch(request).await?.map(|states| states.take_until(end)))
         }
         Fate::Node(code, _) => Err(Error::new(code, "said by the gateway").into()),

@@ -37,11 +37,11 @@ async fn serve(
     let label = head.headers.get(REQUEST_HEADER).cloned();
     let fate = front.plan().fate_of(&front.node.name, &verb, fields);
     let mut response = match (fate, fate.meet(ask(front.node.http.clone(), head, body)).await) {
-        (Fate::Pass, Some(response)) if verb == "watch" => {
+        (Fate::Pass(_), Some(response)) if verb == "watch" => {
             let end = tokio::time::sleep(front.plan().life_of_watch());
             response.map(|events| Body::from_stream(events.into_data_stream().take_until(end)))
         }
-        (Fate::Pass, Some(response)) => {
+        (Fate::Pass(_), Some(response)) => {
             rewritten(response, |answer| {
                 if let Some(id) = answer["id"].as_str() {
                     answer["id"] = front.plan().clocks.id_for_client(id).into();

@@ -17,7 +17,8 @@ const RANDOM_STEPS: [&str; 8] =
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fate {
-    Pass,
+    /// The answer comes back after a pause.
+    Pass(Duration),
     /// The node gets the request, and the connection breaks.
     Lost,
     /// The connection breaks, and the node gets nothing.
@@ -38,7 +39,8 @@ impl Fate {
     fn named(name: &str) -> Self {
         let code = |name| ErrorCode::from_name(name).unwrap_or_else(|| panic!("no fate is called {name}"));
         match (name, name.split_once('-')) {
-            ("pass", _) => Self::Pass,
+            ("pass", _) => Self::Pass(Duration::ZERO),
+            ("slow-pass", _) => Self::Pass(SLOW),
             ("lost", _) => Self::Lost,
             ("dropped", _) => Self::Dropped,
             ("delayed", _) => Self::Delayed(SLOW),
@@ -70,6 +72,11 @@ impl Fate {
                 }
                 tokio::time::sleep(pause).await;
                 None
+            }
+            Self::Pass(pause) if !pause.is_zero() => {
+                let answer = asking.await;
+                tokio::time::sleep(pause).await;
+                answer
             }
             _ => asking.await,
         }
