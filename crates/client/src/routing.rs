@@ -70,6 +70,11 @@ async fn ask_for_map(channel: Channel) -> Result<Map, tonic::Status> {
     Ok(answer.map_err(|_| tonic::Status::unavailable("no node answered in time"))??.into_inner())
 }
 
+/// A restored cluster counts its epochs afresh, so going by epochs alone would keep the old map for good.
+pub(crate) fn supersedes(new: &Map, old: &Map) -> bool {
+    new.cluster != old.cluster || new.epoch > old.epoch
+}
+
 pub(crate) struct Router {
     /// Every node ever named by a map, so that an index stays valid.
     pub links: Vec<Link>,
@@ -251,4 +256,11 @@ impl Router {
         }
         warming
     }
+}
+
+#[test]
+fn a_restored_clusters_map_is_taken_whatever_its_epoch() {
+    let map = |cluster: &str, epoch| Map { cluster: cluster.into(), epoch, ..Map::default() };
+    assert!(supersedes(&map("restored", 1), &map("old", 9)) && supersedes(&map("old", 10), &map("old", 9)));
+    assert!(!supersedes(&map("old", 8), &map("old", 9)));
 }

@@ -32,6 +32,7 @@ pub fn for_clients(map: &ClusterMap, me: NodeId) -> trellis_api::Map {
         replicas: tenants.iter().filter_map(|tenant| index(tenant.node)).collect(),
     };
     trellis_api::Map {
+        cluster: map.charter.id.to_string(),
         epoch: map.epoch,
         members: map.members.values().map(member).collect(),
         shards: map.shards.iter().map(shard).collect(),

@@ -21,7 +21,7 @@ use crate::dial::Channel;
 use crate::health::{Advice, TICK};
 use crate::link::{Event, News, PING_TAG, State};
 use crate::retry::Budget;
-use crate::routing::Router;
+use crate::routing::{Router, supersedes};
 use crate::terms::Terms;
 use crate::{CallExt, Error, Options, Route, fetch_map};
 use attempts::{Pending, key_of, unknown};
@@ -211,7 +211,7 @@ impl<T> Pipeline<T> {
         let now = Instant::now();
         let (index, news) = match event {
             Event::Link { link, dial, news } if self.router.links[link].dial == dial => (link, news),
-            Event::Map(map) if map.epoch > self.router.map.epoch => {
+            Event::Map(map) if supersedes(&map, &self.router.map) => {
                 for link in self.router.adopt(map) {
                     self.router.links[link].close();
                     self.abandon(link, "the node left the cluster", now);
