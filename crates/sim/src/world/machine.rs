@@ -260,7 +260,7 @@ impl World {
             }
             Forgetting::OldStore => {
                 let Some(copy) = machine.copy.take() else { return };
-                lost_since = copy.taken;
+                // The copied store lacks what was then only in the log, and that log may have been freed since.
                 machine.store_disk = SharedSimulatedDisk::new(copy.store);
             }
             Forgetting::RollBack => {
