@@ -23,6 +23,7 @@ Start with the first two.
 | [disk-stalls](disk-stalls.md) | What the log waited for: small steps, paced rewrites, and a memory budget that counts edit ids |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
+| [cluster-identity](cluster-identity.md) | An id for each history, who may draw it, and how nodes find each other when addresses mean nothing |
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
 | [thousand-nodes](thousand-nodes.md) | What a thousand nodes cost, and two ways of making them cheaper that were not kept |
 | [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |

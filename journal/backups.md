@@ -29,7 +29,7 @@ that index, as if all had come in one snapshot.
 That index is the time of the backup, and the shard is not marked as founded, so that every seat must answer before the
 first election. A founder that was not restored is then just a replica that lags.
 
-The cluster's name must change. A token of the old cluster may name an edit that came after the backup: a read would wait
+The cluster's name had to change, until each restore came to draw [an id](cluster-identity.md). A token of the old cluster may name an edit that came after the backup: a read would wait
 for it for ever, and a remove under it would take away edits in advance.
 
 ## Measured, scaled

@@ -413,6 +413,23 @@ fn of_two_copies_of_a_folder_one_steps_aside_and_hands_over() {
     assert_eq!(view(&cluster)["members"].as_array().unwrap().len(), 3);
 }
 
+#[test]
+fn a_copy_steps_aside_though_the_map_does_not_yet_know_where_the_node_is() {
+    let cluster = Cluster::of(three_regions());
+    cluster.kill(WEST).unwrap();
+    cluster.cut(&[WEST]);
+    let moved = Node { peer: cluster.elsewhere(WEST).unwrap().peer, ..cluster.node(WEST).unwrap().clone() };
+    cluster.write_config(&moved, cluster.founders()).unwrap();
+    cluster.restart(WEST);
+    cluster.kill(WEST).unwrap();
+    let clone = cluster.elsewhere(WEST).unwrap();
+    cluster.copy_disk(WEST, &clone.data).unwrap();
+    cluster.restart(WEST);
+    let stray = cluster.start_stray(clone, cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/livez", true);
+    add_at(&stray.node, "picnic").expect_error("no_replica");
+}
+
 /// As when a name in the DNS is given to a new machine, and the old one boots with the same config.
 #[test]
 fn an_old_machine_that_nobody_can_dial_still_hands_over() {

@@ -70,6 +70,7 @@ impl Arrival<'_> {
                 return Err(error.into());
             }
         }
+        disk::note_address(self.data, &self.intent.me.peer);
         self.reception.set_map(encoded.into());
         self.reception.set_role(place.map.role_of(place.node));
         Ok(place)
@@ -123,7 +124,19 @@ impl Arrival<'_> {
             }
             place.map = map;
         }
-        if is_twin_found { Ok(self.retire(place).await) } else { Ok(place) }
+        if is_twin_found || self.has_left_a_twin_behind(&place).await {
+            return Ok(self.retire(place).await);
+        }
+        Ok(place)
+    }
+
+    /// A node may be copied when it has just moved, and then neither it nor the copy is at the map's address. A copy
+    /// that is there must not ask: the other would step aside for it, and it for the other.
+    async fn has_left_a_twin_behind(&self, Place { node, map, .. }: &Place) -> bool {
+        let (here, listed) = (&self.intent.me.peer, map.member(*node).map(|member| &member.peer));
+        let is_worth_asking = |last: &String| last != here && listed != Some(last) && listed != Some(here);
+        let Some(last) = disk::last_address(self.data).filter(is_worth_asking) else { return false };
+        is_twin_at(self.reception, last, map, *node).await
     }
 
     /// This folder may have edits that the other copy lacks. Under a number of its own it hands them over, as any
@@ -325,6 +338,10 @@ pub fn latest_map(answers: &[Answer], cluster: ClusterId) -> Option<ClusterMap> 
 /// Whether another process answers as `node`, at the address that the map has for it.
 pub async fn find_twin(reception: &Reception, map: &ClusterMap, node: NodeId) -> bool {
     let Some(listed) = map.member(node) else { return false };
-    let answer = reception.ask(&Contact::Peer(listed.peer.clone()), None, ASK_PATIENCE).await;
+    is_twin_at(reception, listed.peer.clone(), map, node).await
+}
+
+async fn is_twin_at(reception: &Reception, address: String, map: &ClusterMap, node: NodeId) -> bool {
+    let answer = reception.ask(&Contact::Peer(address), None, ASK_PATIENCE).await;
     answer.is_ok_and(|it| it.from.is_twin_of(reception.process, map.charter.id, node))
 }

@@ -6,6 +6,7 @@ use trellis_map::{DiskId, Folder, History};
 use trellis_storage::{DataFolder, FolderError};
 
 const FILE: &str = "membership";
+const ADDRESS_FILE: &str = "address";
 
 /// A new folder is given its id here. Lists that cannot say which history they are from are never adopted.
 pub fn load(data: &DataFolder) -> Result<Folder> {
@@ -27,4 +28,17 @@ pub fn load(data: &DataFolder) -> Result<Folder> {
 
 pub fn save(data: &DataFolder, encoded: &[u8]) -> Result<(), FolderError> {
     data.replace_mirrored(FILE, encoded)
+}
+
+/// The peer address at which this folder last served. The map may have yet to learn of it.
+pub fn last_address(data: &DataFolder) -> Option<String> {
+    String::from_utf8(data.read_file(ADDRESS_FILE).ok()??).ok()
+}
+
+pub fn note_address(data: &DataFolder, address: &str) {
+    if last_address(data).as_deref() != Some(address)
+        && let Err(error) = data.replace_file(ADDRESS_FILE, address.as_bytes())
+    {
+        tracing::warn!(%error, "cannot save this node's address");
+    }
 }

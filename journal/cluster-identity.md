@@ -1,0 +1,83 @@
+# A history needs an identity, and an address is none
+
+5 January 2027. Crashes had broken nothing, but ordinary steps of an operator had. A restore into a cluster that had
+started, a node started once without `--join`, and five emptied disks each gave an item two winners. Another cluster's
+folder crashed four healthy nodes. A founder took its number from the order of `members`, and a cluster whose machines
+all got new addresses never formed again.
+
+These have two causes. Nothing said which history a folder was from, so any disks that met and had the same name began or
+continued one. And a node was whoever had a name in a config, at whatever address the map had last stored.
+
+The options below were weighed on paper. Only the chosen ones were built.
+
+## Who draws the id
+
+| Option | Why not |
+|---|---|
+| A hash of the founders' disk ids, so that two `init`s agree with no coordinator | Snapshots of the empty folders would found a second history under the same id |
+| A hash of a nonce from each process | One restart between two surveys gives two ids |
+| Two phases, in which every founder promises | An interrupted one leaves promises that somebody must release |
+| **The first founder draws it, after a survey of all** | Chosen. Its saving the first map is the whole commit, and `init` is only a plea to it |
+
+The others learn of the founding just as a node on a new disk learns of its cluster, so there is one path for both. A
+restored folder makes the same plea unasked. The survey also checks that some restored node has each shard.
+
+## An id is not enough for a shard
+
+With several nodes in a region, all the disks of one shard can be emptied while other nodes keep the map. They then look
+just like founders. So the first map names the founders' disks, and a shard begins empty only if a majority of its seats are
+those very disks, and have yet to finish founding. To ask it of all seats would strand a cluster that loses one disk
+in its first second. A majority is enough, since nothing can have been decided without one of them.
+
+## Asking who is there
+
+Nodes that share no cluster or number cannot shake hands, so there is an inquiry: one signed question and answer. It goes to the
+peer port. The HTTP port, which joining already used, would have taken less code, but a cut does not apply to it, and `init`
+would have succeeded with the peer ports closed.
+
+The same inquiry finds new addresses. Those cannot wait for the map, since the map needs a majority that has met. A dial
+alternates between the map's address and the one at which the node was last found.
+
+A running node never exits on a peer's word. If the nodes that its config names are of another cluster, it only turns clients
+away, and only while it reaches less than half of its own neighbours.
+
+## Two processes, one node
+
+An empty disk at a **new address** gets a new number, and the old one is dismissed and awaited, like any node that was removed in its
+absence. An empty disk at the **same address** keeps the number, with no change of the map. Giving it a new one too would have
+been more uniform, but every replaced disk would then need `--destroyed`, and a majority without it.
+
+That leaves copies of a folder. "The newest disk wins" was set aside: a node that starts once with its volume not mounted would
+lock out its real disk. Instead the process that answers at the map's address keeps the number. The other takes a number outside the
+cluster, and hands over like a removed node. It may have the same address as the first, so it opens every lane itself.
+
+**A wrong guess:** that one of the two is always at the map's address. The operator's scenario moved a node and cloned it a second
+later, before the map had followed, and both served (seed 7, on the seventh run of that scenario). A folder now also remembers where it last
+ran, and a copy asks there.
+
+**What remains.** While two copies cannot reach each other, both take edits and `sync: all` does not wait for the second: a copied disk cannot be
+told from a moved one. And a new machine is no part of the majority that admits it. If the others have restarted and need its region
+to rejoin, an operator must vouch for them. Letting it take the old number instead would have dropped the old disk from
+`sync: all` on nobody's word.
+
+## Silence
+
+The first node to return from a region's outage was given all the region's shards, since the others had been silent for long
+enough. Neighbours cannot tell an outage from a death, as they may know only one node of a region. So they now report after a tenth of
+`replace_after_s`, and each steward counts only the time in which others of that region answered its probes.
+
+## Tokens
+
+A token from before a restore or a new secret got `invalid`, which no library recovers from. It now gets `session_lost`. It cannot be
+verified, so two short marks and a checksum tell it from a damaged one and from a stranger's. They choose only between two refusals.
+
+## What it costs
+
+Five nodes of 16 shards, with round trips of 100 ms, on a machine that was very busy with other work. Medians.
+
+| | Before | After |
+|---|---|---|
+| From a start until `/readyz`, of 7 | 0.47 s | 0.60 s |
+| The same behind a cut, of 5 | 1.58 s | 1.59 s |
+| A token after one edit | 27 characters | 36 |
+| The demo with 55 nodes, until it is ready, once | 2.7 s | 4.1 s |
