@@ -13,6 +13,7 @@ Start with the first two.
 | [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
 | [backlog](backlog.md) | Merging ten minutes of a region's edits, the lists in use first |
+| [catching-up](catching-up.md) | Pages that say what they cover, polls in place of timeouts, and messages of any size |
 | [jammed-lanes](jammed-lanes.md) | Measuring the queue in each lane, since asking again kept a full link full |
 | [expiry](expiry.md) | Forgetting outcomes by running time, ending an id by an ordered step, and finding one in two reads |
 | [succession](succession.md) | Passing a seat's promises on in a move, and counting a replaced node until it has handed over |

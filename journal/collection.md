@@ -52,7 +52,7 @@ the retirement as it would for any dot.
 **Beside the object.** An old token, change or disk may still name a retired dot, which must count as seen. The shard
 already remembers how much of each origin is merged into every object, so that vector, `have`, answers. Where it is
 behind, as on an empty disk that has just adopted the object, the slot keeps the difference until `have` catches up.
-An object that is sent whole comes with the sender's `have` for this reason.
+An object that is sent whole comes with the sender's `have` for this reason, [as a baseline](catching-up.md#old-origins) that is sent and stored once.
 
 So safety rests on one local rule: *a retired dot is covered by the shard's `have` or by its slot*. It does not depend
 on the life having really ended, or on what peers keep. A late edit of a retired origin has a higher number, and
@@ -95,8 +95,8 @@ sooner than 65 seconds, because it is also the record of edit ids.
 
 ## Known limits
 
-- A shard's `have` still gains an entry for each life that edited the shard. It travels in progress reports and with
-  a retired object that is sent whole, but not with edits, claims or tokens.
+- A shard's `have` still gains an entry for each life that edited the shard. It is stored once for the shard, and
+  travels at the start of a listing and when a peer is told a new baseline.
 - A retired origin stays in the stored object and in a claim's delta, at about a dozen bytes, from when it is retired
   with a live dot until the first retirement that finds it without one. Dots of different origins are never folded
   together, so an item that is changed in every life, and never set or bought, keeps a dot for each.
