@@ -166,7 +166,8 @@ fn a_replica_that_has_just_copied_a_long_history_serves_all_of_it() {
         await south settled
         cut south east
         mend east
-        wait 4000
+        wait 1000
+        dan@east read                 -> milk 1        # It gets the list from south.
         heal
         settle
         bob@east again                -> lost to ann
