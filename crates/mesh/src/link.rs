@@ -45,6 +45,7 @@ pub(crate) struct DirectLink {
     peer_stumbles: bool,
     /// Until then, a peer that does not hear us is merely telling of our own pause.
     excused_until: Duration,
+    leapt_at: Duration,
     /// The least sample of each recent period, newest first.
     round_trips: [Option<Duration>; PERIODS_KEPT],
     period_began: Duration,
@@ -97,6 +98,10 @@ impl DirectLink {
             if now >= self.excused_until {
                 self.lose(now);
             }
+            return;
+        }
+        // As a link's first sample it would be a round trip of hours, and timers that were set by it would never fire.
+        if echo.sent_micros < micros(self.leapt_at) {
             return;
         }
         let round_trip = now.saturating_sub(Duration::from_micros(echo.sent_micros)).saturating_sub(held);
@@ -189,8 +194,9 @@ impl DirectLink {
         self.clock.filter(|_| self.up)
     }
 
-    pub fn forget_clock(&mut self) {
-        self.clock = None;
+    /// This node's uptime may have leapt, so nothing that was timed across that moment counts.
+    pub fn note_leap(&mut self, now: Duration) {
+        (self.clock, self.leapt_at) = (None, now);
     }
 
     /// Samples are kept by time, not by count, or the backlog from a cut would crowd out the true ones.

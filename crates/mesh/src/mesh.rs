@@ -247,7 +247,7 @@ impl Mesh {
         }
         // It may be the uptime that leapt, and with it every clock that is kept as an offset from it.
         if away > LEAP {
-            self.neighbours.values_mut().for_each(|neighbour| neighbour.link.forget_clock());
+            self.neighbours.values_mut().for_each(|neighbour| neighbour.link.note_leap(now));
             (self.clocks, self.changed) = (Clocks::new(self.settings.regions), true);
         }
     }

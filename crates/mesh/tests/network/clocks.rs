@@ -96,3 +96,16 @@ fn what_has_passed_stays_passed_despite_jitter() {
         assert!(world.clock(0).passed_micros >= before);
     }
 }
+
+#[test]
+fn a_leap_of_the_uptime_is_never_taken_for_a_round_trip() {
+    for millis in (10..300).step_by(10) {
+        let mut world = World::settled(1, None);
+        world.restart(0);
+        world.run(millis);
+        world.nodes[0].leapt_millis = 3 * 3_600_000;
+        let round_trip = |world: &World, peer| world.nodes[0].mesh.peers().link(id(peer)).round_trip;
+        world.throughout(1000, |world| (1..5).all(|peer| round_trip(world, peer).as_secs() == 0));
+        world.within(5000, World::all_well);
+    }
+}

@@ -22,6 +22,8 @@ pub struct Node {
     pub running: bool,
     pub paused: bool,
     pub skew_micros: i64,
+    /// How far its uptime has leapt.
+    pub leapt_millis: u64,
     pub condition: Condition,
     inbox: Vec<(usize, Vec<u8>)>,
 }
@@ -105,6 +107,7 @@ impl World {
             running: true,
             paused: false,
             skew_micros: 0,
+            leapt_millis: 0,
             condition: Condition::default(),
             inbox: Vec::new(),
         }
@@ -146,7 +149,7 @@ impl World {
     pub fn now(&self, node: usize) -> Now {
         let node = &self.nodes[node];
         let system_micros = (EPOCH_MICROS + self.millis * 1000).saturating_add_signed(node.skew_micros);
-        Now { uptime: Duration::from_millis(self.millis - node.started), system_micros }
+        Now { uptime: Duration::from_millis(self.millis - node.started + node.leapt_millis), system_micros }
     }
 
     pub fn clock(&self, node: usize) -> Clock {

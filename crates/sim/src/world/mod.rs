@@ -242,7 +242,8 @@ impl World {
     }
 
     fn review_calm(&mut self) {
- self.is_founded = self.is_founded || self.shape.founders().all(|node| self.is_settled_everywhere(node));
+        self.is_founded =
+            self.is_founded || self.shape.founders().all(|node| self.is_settled_everywhere(node));
         let is_calm =
             self.troubles.is_empty() && self.forgetful.is_none() && self.map.is_finished() && self.is_founded;
         if !is_calm {
