@@ -184,7 +184,8 @@ impl Replica {
         self.drive_raft(cx);
         let since = self.tenancy.since;
         let has_passed_on = |seat| self.tenancy.since(seat).max(self.lives.of(seat).since) > since;
-        if self.tenancy.seat.is_some_and(has_passed_on) {
+        // A life that was never announced has promised nothing, and must not replace the promises of the one before.
+        if self.standing.announced && self.tenancy.seat.is_some_and(has_passed_on) {
             self.tenancy.left_promises = Some(Box::new(self.promises(self.is_rejoined().then_some(since))));
         }
         self.tenancy.seat = seat;

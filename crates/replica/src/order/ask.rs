@@ -173,6 +173,8 @@ impl<O: Object> Visit<'_, O> {
                 Judgement::Recorded(Recorded::NotKnownYet) => return Some(Next::Wait),
                 Judgement::Recorded(Recorded::No) => {}
                 Judgement::TooOld if ask.may_take_effect() => return Some(Next::Answer(Answer::Unknown)),
+                // It is judged again when it can be offered. The clocks may be wrong only until then.
+                Judgement::TooOld if !self.replica.can_order(self.cx) => {}
                 Judgement::TooOld => {
                     let barrier = Barrier { id: ask.id, expires: true };
                     *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));

@@ -230,3 +230,26 @@ fn a_disk_that_lost_its_seat_while_down_is_no_full_member_when_it_gets_it_back()
     ",
     );
 }
+
+#[test]
+fn a_tenant_that_hears_of_its_heir_before_the_map_does_still_passes_its_vote_on() {
+    tell(
+        "
+        with two nodes a region
+        ann@east add milk 1     -> ok
+        ann@east claim milk     -> won 1
+        hold Progress from west-2 to west-1
+        drop Rejoined from south east
+        move west
+        await Progress from west-2 to west-1
+        pass Progress
+        cut west-1
+        await Rejoin from west-2 to north
+        crash south east
+        drop Rejoined
+        reconnect
+        wait 5000
+        bob@central claim milk  -> lost to ann, unheard south east
+    ",
+    );
+}
