@@ -499,3 +499,12 @@ fn a_message_is_impossible_if_its_terms_go_back_or_its_numbers_could_overflow() 
     assert_eq!([answer(0, 7, None), answer(MAX_COUNT, 7, None)], [false; 2]);
     assert_eq!([answer(3, MAX_COUNT, None), answer(3, 7, Some(MAX_COUNT))], [false; 2]);
 }
+
+#[test]
+fn nothing_counts_as_applied_from_the_first_entry_on_whose_object_is_still_being_read() {
+    let mut group = Group::new(5);
+    group.dispatched = 7;
+    assert_eq!(group.applied(), 7);
+    group.unapplied.extend([4, 6]);
+    assert_eq!(group.applied(), 3);
+}

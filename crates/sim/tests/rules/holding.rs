@@ -176,6 +176,7 @@ fn a_hold_that_nobody_comes_back_for_is_ended_by_using_up_its_turn() {
     tell(
         "
         drop Offer from east to west
+        drop Released                            # the leader could yet hold the offer, so its word is not enough
         ann@east claim milk
         await Offer from east to central north south
         crash east

@@ -131,3 +131,18 @@ fn a_leader_does_not_finish_the_recovery_of_its_earlier_term_in_its_later_one() 
     ",
     );
 }
+
+#[test]
+fn a_deposed_leader_drops_the_entries_that_it_had_yet_to_propose() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        drop Raft.Append Raft.Heartbeat to west
+        ann@west claim milk  -> won 1            # all five hold it, so its entry is in no hurry
+        elect central
+        wait 500
+        bob@south claim milk session  -> lost to ann
+    ",
+    );
+}

@@ -127,3 +127,35 @@ fn a_new_tenant_waits_for_the_promises_of_the_last_though_three_peers_have_answe
     ",
     );
 }
+
+/// `vote-from-an-old-disk`, `lead-from-an-old-disk`: a log without ann's claim wins, and so does bob.
+#[test]
+fn a_replica_that_has_lost_an_entry_neither_votes_for_a_log_without_it_nor_stands_itself() {
+    for candidate in ["south", "north"] {
+        tell(&format!(
+            "
+            ann@east add milk 1  -> ok
+            wait 500
+            copy north
+            drop Offer Fetched Raft.RequestPreVote
+            drop Raft from west to south east
+            ann@west claim milk session  -> won 1    # only west, central and north have the entry
+            drop Raft from west
+            crash north
+            rollback north
+            mend north
+            await north rejoined
+            wait 1500
+            crash west
+            drop Raft to central
+            pass Offer
+            campaign {candidate}
+            wait 600
+            bob@south claim milk session
+            wait 1000
+            pass Raft Fetched
+            bob -> lost to ann
+        "
+        ));
+    }
+}
