@@ -114,6 +114,14 @@ impl Replica {
         !self.standing.disk.filled
     }
 
+    /// Whether it has come as far as one filled peer had. Being filled takes all of them, and two replicas that are
+    /// damaged can catch up from each other only once they are repaired.
+    pub fn has_caught_up_with_a_peer(&self) -> bool {
+        let (have, copied) = (self.streams.have(), self.copied());
+        let is_met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
+        self.standing.targets.iter().any(|(_, target)| !target.refilling && is_met(target))
+    }
+
     pub(super) fn set_disk_state(&mut self, cx: &mut Context, state: DiskState) {
         if std::mem::replace(&mut self.standing.disk, state) != state {
             self.write(cx, &Record::Disk(state));

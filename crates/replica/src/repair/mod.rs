@@ -308,9 +308,9 @@ impl Replica {
 
     /// A mark that is taken later than the loss covers more, so it is safe to wait for one that is complete.
     fn open_case(&mut self, cx: &mut Context) {
-        let is_complete =
-            self.checkpoints.replaying == 0 && !(self.tenancy.seat.is_some() && self.is_refilling());
-        if self.damage.case.is_none() && is_complete {
+        let knows_shard =
+            || self.tenancy.seat.is_none() || !self.is_refilling() || self.has_caught_up_with_a_peer();
+        if self.damage.case.is_none() && self.checkpoints.replaying == 0 && knows_shard() {
             let mut mark = self.mark();
             mark.have.join(&self.damage.strays);
             self.damage.case = Some((Case(cx.rng.random()), mark));
