@@ -22,6 +22,7 @@ Start with the first two.
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
 | [long-lists](long-lists.md) | Writing a large object as a patch, inside the store |
 | [disk-stalls](disk-stalls.md) | What the log waited for: small steps, paced rewrites, and a memory budget that counts edit ids |
+| [damage](damage.md) | Parity, holes and provisional objects, so that rot costs a block at most; scrubbing and comparing |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
 | [cluster-identity](cluster-identity.md) | An id for each history, who may draw it, and how nodes find each other when addresses mean nothing |

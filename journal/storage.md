@@ -53,6 +53,8 @@ Merges have since [moved to a thread that paces them](disk-stalls.md).
 - It relies on a disk writing one sector whole. A disk that does not is seen as damaged, never misread.
 - Damage is found when a piece is read or merged. Nothing scrubs shards that nobody touches.
 
+The last two have [since changed](damage.md).
+
 ## The log
 
 **The problem.** Every edit waits for one sync, shared by all hosts. Recovery must tell a torn tail from

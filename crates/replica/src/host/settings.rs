@@ -110,7 +110,7 @@ impl Default for Limits {
             history_bytes: 1 << 20,
             bulk_window: (256, 4096),
             scrub_pause: Duration::from_secs(1),
-            scrub_bytes_per_second: 4 << 20,
+            scrub_bytes_per_second: 2 << 20,
             compared_objects: 8192,
             bytes_between_probes: 4096,
             salvage_timeout: Duration::from_secs(600),

@@ -1,0 +1,58 @@
+# Damage costs a block, and nothing while a copy exists
+
+*5 January 2027*
+
+**The problem.** A node that met one bad checksum set its whole store aside and filled again from its peers. A node that
+was cut off thereby lost acknowledged edits to lists that were whole. With one bit on each of five disks, the refills
+tripped all five. Nothing read cold data, so rot waited for the moment when it was the last copy.
+
+## The choices
+
+The alternatives were reasoned about, not built.
+
+**Parity first.** Peers cannot help a node that is cut off, nor five logs that all lose the same claim. And an index
+stands for far more rows than its own bytes. So each write to the store has one page of parity for every 32, and each frame of
+the log a sixteenth. A write to the store now takes at least 8 KiB. The catalog is rebuilt from the files' own trailers.
+
+**A hole is part of the store.** Beyond parity, a lost block becomes a range of keys and their fingerprints. It lies among
+the runs and hides what is older, so merges and restarts keep it with no second record that could disagree. A read there
+gives an error. Dropping only the shard would have been simpler, but still loses a cut-off node's edits.
+
+**An object in a hole is provisional.** Refusing its edits would break "any replica takes edits". Taking them under the
+old origin would hide the loss, since a later dot passes for covering the lost ones. So the replica draws a new origin,
+and the object merges as any other. Only showing it and ordering on it wait for the peers.
+
+**Outcomes are repaired by position.** They are the same everywhere, so any peer may supply any one, and no replica
+needs a whole history. Until then a lookup in the hole has no answer, and the operation does not run again.
+
+**Holes are not passed on.** A damaged replica lets peers copy from it, but tells them to conclude nothing. Handing the
+hole on with the copy would let them finish, at the price of a second kind of hole. What that gives up: a replica that is behind, and
+reaches only damaged ones, waits for their repair, and a bare majority waits with it.
+
+**A store older than its log** is found by a chain: each checkpoint's log record names the one before. If the log has
+nothing after that store, it is an old disk like any other.
+
+**Comparing proves little, so it only asks.** Stores are written at different moments, so summaries that differ are
+common. The peer answers with how far that object has come. A difference is counted only if the object lacks what the
+replica's own progress claims for every object. So the simulator can fail on any count.
+
+## What it costs
+
+The peak's mix at a scale of 0.005 on five shards, so that each has the peak's 39,000 lists or so; five nodes on a machine
+with a load average near 85, for 100 s. Scrubbing at 4 MiB/s and comparing 8,192 lists after each shard took 0.5% of a core on each
+node (0.2 to 0.9% over ten seconds), on the thread that scans. The pace is by bytes, so that should not grow with the number of
+shards. A node at the full peak uses about one core. The figure leaves out the workers' part and a full hour of outcomes, so the rate was halved.
+
+## Wrong guesses
+
+The simulator found each of these in the first version.
+
+- *An object that shows nothing can do no harm.* It took a turn that Raft repeated, from its older state: a second winner in waiting.
+- *Merging an older row is always safe.* After a retirement it brought back a removed edit.
+- *Every peer answers in the end.* A repair waited for a silent one, though another had the rows.
+- *A replica should be filled before it is repaired.* Two that had both lost their base waited for each other.
+
+## Room for a merge
+
+A merge writes a second copy of its shard, and could fill a disk that was 80% full. It now borrows its room as it goes, and
+gives up well before the end. The log does not count borrowed room as used. A shard too large to copy is not merged, and an alert says so.
