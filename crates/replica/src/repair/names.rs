@@ -125,14 +125,11 @@ impl NameSearch {
     }
 
     fn note_whole_answer(&mut self, told: &Names) {
-        let meet = |own: &[Hole]| {
-            own.iter().flat_map(|own| told.holes.iter().filter_map(|it| own.meet(it))).collect()
-        };
         if told.coverage == Coverage::Everything {
-            self.hidden = meet(&self.hidden);
+            self.hidden = meet(&self.hidden, &told.holes);
         }
         if told.coverage >= Coverage::Entries {
-            self.hidden_turns = meet(&self.hidden_turns);
+            self.hidden_turns = meet(&self.hidden_turns, &told.holes);
         }
     }
 
@@ -148,12 +145,27 @@ impl NameSearch {
         };
         let mut rest = parts(&self.hidden_turns);
         let is_orphaned = rest.is_empty();
-        let is_new =
-            |hole: &Hole| !parts(&self.hidden_turns).iter().any(|it| hole.meet(it).as_ref() == Some(hole));
+        let is_new = |hole: &Hole| !parts(&self.hidden_turns).iter().any(|it| is_within(hole, it));
         rest.extend(parts(&self.hidden).into_iter().filter_map(unnamed).filter(is_new));
         let is_orphaned = is_orphaned && !rest.is_empty();
         (rest, is_orphaned)
     }
+}
+
+fn is_within(part: &Hole, whole: &Hole) -> bool {
+    part.id == whole.id && part.meet(whole).as_ref() == Some(part)
+}
+
+/// No part lies within another. Holes may overlap, so two damaged replicas would otherwise multiply each other's.
+fn meet(own: &[Hole], theirs: &[Hole]) -> Vec<Hole> {
+    let mut parts = Vec::new();
+    for part in own.iter().flat_map(|own| theirs.iter().filter_map(|it| own.meet(it))) {
+        if !parts.iter().any(|it| is_within(&part, it)) {
+            parts.retain(|it| !is_within(it, &part));
+            parts.push(part);
+        }
+    }
+    parts
 }
 
 impl Replica {
@@ -305,4 +317,13 @@ impl<O: Object> Shard<O> {
         }
         self.replica.damage.name_search = Some(search);
     }
+}
+
+#[test]
+fn overlapping_holes_do_not_multiply() {
+    let hole =
+        |id, start, end| Hole { id, table: Table::Objects, keys: vec![start]..vec![end], fingerprints: None };
+    let own = [hole(1, 0, 9), hole(2, 3, 7)];
+    let theirs = meet(&[hole(3, 0, 9), hole(4, 2, 8)], &own);
+    assert_eq!(meet(&own, &theirs), own);
 }
