@@ -67,7 +67,7 @@ The list of 12 items then took 576 bytes before the 260 restarts, and 540 after.
 ## What failed
 
 - The first listings named each row's vector together with what it had retired, which is more than a fetch of it brings. With
-  "covers" as the test, such a catch-up never ended. The simulator showed it in 3 of 400 seeds. Rows now keep the two apart.
+  "covers" as the test, such a catch-up never ended. The simulator showed it at once. Rows now keep the two apart.
 - We first left a well source after 2 s of silence, and forgot the doubling at each page. On narrow links the replica went from
   peer to peer, and fetched one list from each: 10 of 150 seeds with a slow refill.
 - Pages were bounded, but eight of them shared a frame, which arrives whole or not at all. Bulk frames are now one page long.
@@ -75,11 +75,13 @@ The list of 12 items then took 576 bytes before the 260 restarts, and 540 after.
   all four, never ended.
 - A listing was kept alive only by overdue answers. At production size answers were prompt and the queue took minutes, so the
   server forgot the listing, and it began again twelve times in one refill. No smaller test showed it.
+- Each live change of a busy list that had yet to be copied asked for that list again, and on a narrow link the answers
+  crowded out the catch-up. Now one such question is out at a time.
 - The scrub shared the scans' queue, and went ahead of them. It has its own thread now.
 
 ## Measured
 
-Single runs of real processes on one overloaded machine, so the times are rough.
+Single runs of real processes on one overloaded machine, so the times are rough. "Before" is from the reports of the faults.
 
 | Case | Before | After |
 |---|---|---|
@@ -95,6 +97,9 @@ The last two are `cargo test --release -p trellis --test end_to_end catching_up 
 
 - Each object costs about 150 bytes beside its own, in its listing and its answer. For lists of one or two items, that is more than the list.
 - The source scans a shard to list it, and then reads each object again by itself. On a disk that is short of seeks, sending rows from the scan would be much quicker.
+- A shard keeps 8,192 live changes behind a gap, which is half a minute of the peak. A catch-up that takes longer ends with a new
+  gap, and another follows for what changed meanwhile. If even that one takes so long, as when every scan queues for a minute, the
+  replica stays that far behind until the load or the queue falls.
 - A giant Raft entry holds up its shard's other claims until a majority has it.
 - The leader keeps eight times the usual entries for a seat that is catching up. A list that takes more than those while it is copied once is copied again.
 - A catch-up that is cut short by a restart lists from the beginning, though it fetches only what it lacks.

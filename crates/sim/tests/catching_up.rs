@@ -200,3 +200,27 @@ fn edits_entries_receipts_and_objects_that_are_each_many_frames_long_all_arrive(
     "
     ));
 }
+
+#[test]
+fn the_changes_of_a_busy_list_do_not_crowd_out_the_catch_up_that_brings_it() {
+    let others = lines(8, |n| format!("s{n}@west:{} add milk 1 -> ok", n + 1));
+    let items = lines(8, |n| format!("ann@west add {n:0>250} 1 -> ok"));
+    let edits = lines(100, |n| {
+        format!("e{}@{} add tea 1 -> ok\nwait 250", n % 4, ["west", "central", "north", "south"][n % 4])
+    });
+    tell(&format!(
+        "
+        with 9 lists
+        {items}
+        {others}
+        wait 1000
+        crash east
+        wipe east
+        narrow 600 east
+        mend east
+        bob@east add jam 1
+        {edits}
+        expect east settled
+    "
+    ));
+}

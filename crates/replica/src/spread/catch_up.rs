@@ -7,6 +7,7 @@
 //! No timeout ever throws work away, since some link or disk is slower than any timeout. A source is left only for
 //! another, which goes on from the first unfinished key, and is given twice as long.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -42,6 +43,8 @@ pub struct CatchUp {
     paused: Option<Pull>,
     /// Of one that was broken off.
     bookmark: Option<Bookmark>,
+    /// Objects that were asked for beside it, for a live change, and when. They have not come yet.
+    extras: BTreeMap<Key, Duration>,
     /// One is needed, and may be waiting for its turn.
     is_wanted: bool,
     /// Counts catch-ups, so that each tries another source first.
@@ -68,6 +71,16 @@ impl CatchUp {
         self.active.as_ref()?.reached().map(|mark| mark.index)
     }
 
+    pub fn awaits_extra(&self, cx: &Context, key: &Key) -> bool {
+        self.active.is_some() && self.extras.get(key).is_some_and(|asked| cx.since(*asked) < SILENCE_TIMEOUT)
+    }
+
+    pub fn note_extra(&mut self, cx: &Context, key: &Key) {
+        if self.active.is_some() {
+            self.extras.insert(key.clone(), cx.now());
+        }
+    }
+
     fn note_progress(&mut self, cx: &mut Context) {
         self.moved = cx.now();
         cx.window.note_progress(self.moved);
@@ -90,6 +103,7 @@ impl Replica {
 
     pub fn tick_catch_up(&mut self, cx: &mut Context, admitted: bool) {
         self.listings.expire(cx);
+        self.catch_up.extras.retain(|_, asked| cx.since(*asked) < SILENCE_TIMEOUT);
         let pages_came = cx.downloads.last_progress(self.id).filter(|_| self.catch_up.active.is_some());
         if !self.is_catching_up() {
             self.catch_up.left = None;
@@ -403,6 +417,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// A fetch that was sent at `sent` has been answered and merged. It counts whoever asked, and whenever.
     pub fn pulled(&mut self, from: NodeId, sent: Duration, bulk: bool) {
+        self.replica.catch_up.extras.remove(&self.slot.key);
         if let Some(pull) = self.replica.catch_up.active.as_mut().filter(|pull| bulk && pull.source() == from)
         {
             pull.note_answer(self.cx.now());

@@ -247,10 +247,15 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn fetch_for_change(&mut self, seats: Seats, since: Duration) {
+        // Each change of a busy object would ask again, and on a narrow link the answers would crowd out the catch-up.
+        if self.is_being_pulled() || self.replica.catch_up.awaits_extra(self.cx, &self.slot.key) {
+            return;
+        }
         if self.cx.window.has_room_for_extra() && !self.slot.busy().fetching.is_about_to_ask() {
             self.hear_at_leisure(seats, since);
             if self.slot.busy().fetching.is_about_to_ask() {
                 self.cx.window.take_extra();
+                self.replica.catch_up.note_extra(self.cx, &self.slot.key);
             }
         }
     }
