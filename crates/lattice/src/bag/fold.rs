@@ -38,7 +38,7 @@ impl Pass<'_> {
         let is_sealed = |row: &Row| row.kind == Kind::Fold || within.has(row.dot) && self.is_settled(row);
         let sealed: Vec<_> =
             tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
-        (sealed.len() >= 2 + unfolded / 4).then(|| dots_of(scene, &sealed))
+        (count_rows(&sealed) >= 2 + unfolded / 4).then(|| dots_of(scene, &sealed))
     }
 
     /// Sums as many of the sealed edits as it can, and says whether it did. `rows` are the item's agreed rows.
@@ -49,7 +49,7 @@ impl Pass<'_> {
         let mut inside: Vec<_> =
             tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
         for tries in 0..MAX_TRIES {
-            if inside.len() < 2 {
+            if count_rows(&inside) < 2 {
                 break;
             }
             if let Some(folded) = self.folded(scene, &tally, &inside) {
@@ -128,6 +128,10 @@ fn could_tell(scene: Scene, fold: &Row, sum: &Sum, inside: &[&Standing], outside
     let at_stake: i128 = decreases.map(|edit| -i128::from(row(edit).amount)).sum();
     let forgives_less = |increase: &&&Standing| sum.forgiven(scene).any(|it| !scene.is_after(increase, it));
     !increases.is_empty() && (sum.value() < at_stake || increases.iter().any(forgives_less))
+}
+
+fn count_rows(edits: &[&Standing]) -> usize {
+    edits.iter().map(|edit| edit.copies().count()).sum()
 }
 
 fn dots_of(scene: Scene, edits: &[&Standing]) -> Seen {

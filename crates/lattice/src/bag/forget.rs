@@ -85,27 +85,21 @@ impl Pass<'_> {
         let gone: HashSet<Dot> = (0..rows.len()).filter(|at| goes(*at)).map(|at| rows[at].dot).collect();
         let gone_fold = (0..rows.len()).find(|at| goes(*at) && rows[*at].kind == Kind::Fold);
         let gone_fold = gone_fold.map_or_else(Seen::default, |at| rows[at].saw.clone());
+        let is_gone = |dot: Dot| gone.contains(&dot) || gone_fold.has(dot);
         let shrinks = |at: usize| {
             if stands[at] && !gone.is_empty() { tally.removed_since(scene, &rows[at], goes) } else { 0 }
         };
-        let changes: Vec<_> =
-            (0..rows.len()).map(|at| (shrinks(at), tally.twins(scene, at).len() <= 1)).collect();
-        for (at, (row, (shrunk, is_single))) in rows.iter_mut().zip(changes).enumerate() {
-            let is_worthless = match &mut row.detail {
-                Detail::Named { parts, overdraft } => {
-                    parts.retain(|(dot, _)| !gone.contains(dot) && !gone_fold.has(*dot));
-                    parts.is_empty() && *overdraft == 0
-                }
-                Detail::Blind(blind) => {
-                    blind.shrunk = blind.shrunk.saturating_add(shrunk);
-                    blind.shrunk.saturating_add(row.amount) >= 0
-                }
-                Detail::None | Detail::Increases(_) => false,
-            };
-            if is_single && self.is_settled(row) {
-                row.name.id = 0;
-                stays[at] &= !is_worthless;
+        let shrinks: Vec<_> = (0..rows.len()).map(shrinks).collect();
+        let is_worthless: Vec<_> =
+            rows.iter_mut().zip(shrinks).map(|(row, by)| shrink(row, by, is_gone)).collect();
+        for edit in tally.standing().iter().filter(|edit| is_worthless[edit.row]) {
+            if edit.copies().all(|at| self.is_settled(&rows[at])) {
+                edit.copies().for_each(|at| stays[at] = false);
             }
+        }
+        // Twins need their ids to count once.
+        for row in rows.iter_mut().filter(|row| self.is_settled(row) && tally.copies_of(row).len() <= 1) {
+            row.name.id = 0;
         }
         let mut stays = stays.into_iter();
         rows.retain(|_| stays.next() == Some(true));
@@ -148,6 +142,21 @@ impl Pass<'_> {
                 return stays;
             }
         }
+    }
+}
+
+/// Takes out of a decrease what it took from increases that are gone, and says whether nothing is left of it.
+fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
+    match &mut row.detail {
+        Detail::Named { parts, overdraft } => {
+            parts.retain(|(dot, _)| !is_gone(*dot));
+            parts.is_empty() && *overdraft == 0
+        }
+        Detail::Blind(blind) => {
+            blind.shrunk = blind.shrunk.saturating_add(by);
+            blind.shrunk.saturating_add(row.amount) >= 0
+        }
+        Detail::None | Detail::Increases(_) => false,
     }
 }
 

@@ -28,7 +28,7 @@ impl Summary {
 
     /// After one more row that came after all the others, as nearly every row does. That needs no tally.
     #[inline]
-    fn followed_by(self, cx: Context, row: &Row) -> Option<Self> {
+    fn followed_by(self, row: &Row) -> Option<Self> {
         let plus = |amount| Self {
             quantity: self.quantity.saturating_add(amount).max(0),
             stands: self.stands || row.counts(),
@@ -37,11 +37,8 @@ impl Summary {
             (Kind::Remove | Kind::Set, _) => Some(Self { quantity: row.amount, stands: row.counts() }),
             (Kind::Add | Kind::Change, Detail::None) => Some(plus(row.amount)),
             (Kind::Change, Detail::Named { parts, overdraft }) => {
-                let is_bought = |dot| cx.clears.last().is_some_and(|clear| clear.seen.has(dot));
-                let standing = parts.iter().filter(|(dot, _)| !is_bought(*dot));
-                Some(plus(
-                    standing.fold(overdraft.saturating_neg(), |sum, (_, part)| sum.saturating_sub(*part)),
-                ))
+                let taken = parts.iter().fold(*overdraft, |sum, (_, part)| sum.saturating_add(*part));
+                Some(plus(taken.saturating_neg()))
             }
             _ => None,
         }
@@ -58,10 +55,15 @@ impl Summary {
             if is_twin || row.depth >= new.depth || !cx.knows(new, &row) || cx.knows(&row, new) {
                 return None;
             }
+            // A part may have ended with a twin of its increase: one that a checkout took, or that the new row's replica
+            // lacked. The row would still know that twin, by its writer's number.
+            if !parts.is_empty() && (!cx.covers(&new.saw, &row) || cx.is_cleared(&row, u64::MAX)) {
+                return None;
+            }
             count += 1;
             parts_found += parts.iter().filter(|(dot, _)| *dot == row.dot && row.increases() > 0).count();
         }
-        self.followed_by(cx, new).filter(|_| count < TALL && parts_found == parts.len())
+        self.followed_by(new).filter(|_| count < TALL && parts_found == parts.len())
     }
 }
 

@@ -54,6 +54,10 @@ impl Bag {
                 return Err(Rejected::TokenTooOld);
             }
         }
+        let retirements = self.seen.agreed.retirements();
+        self.retired.abbreviate(&mut had, retirements);
+        let within_token = if row.only_seen { submission.token.retirements() } else { u64::MAX };
+        self.retired.abbreviate(&mut row.saw, retirements.min(within_token));
         if is_decrease {
             let has_gap = name.numbered.is_some_and(|it| found.through < it.number.saturating_sub(1));
             let has_past = submission.covers_session && !submission.lacks_object && !has_gap;

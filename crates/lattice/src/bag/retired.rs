@@ -62,6 +62,17 @@ impl Retired {
         self.elders().iter().take_while(move |(_, by)| *by <= retirements).map(|(dot, _)| *dot)
     }
 
+    /// Lets a retirement, which `seen` may claim, stand for the elders in it. Otherwise the rows of an item that is
+    /// changed in every life of a replica would grow with the square of the lives.
+    pub fn abbreviate(&self, seen: &mut Seen, retirements: u64) {
+        let mark = Seen::from_iter([Dot { origin: Origin::RETIRED, number: retirements }]);
+        let (before, elders) = (seen.iter().len(), self.stood_for(&mark).collect::<Seen>());
+        seen.retain(|dot| !elders.has(dot));
+        if seen.iter().len() < before {
+            seen.join(&mark);
+        }
+    }
+
     /// The elders that have made no edit since, and whose origins are not `in_use`.
     pub fn idle_elders(&self, agreed: &Seen, in_use: &Seen) -> Seen {
         let is_idle = |dot: &Dot| agreed.get(dot.origin) == dot.number && in_use.get(dot.origin) == 0;

@@ -137,6 +137,7 @@ impl World {
             }
             ["again", index, at, ref flags @ ..] => self.again(index.parse().unwrap(), place(at), flags),
             ["read", who, at] => self.read(session(who).unwrap(), place(at)),
+            ["forget", who] => self.tokens[session(who).unwrap()] = Known::default(),
             ["checkout", at] => self.checkout(place(at)),
             ["sync", from, to] => places(to).for_each(|to| self.hear(to, &self.states[place(from)].clone())),
             ["heal"] => self.heal(),
@@ -188,6 +189,8 @@ impl World {
         self.states[at] = self.states[at].join(state);
         let state = self.states[at].clone();
         self.check(&state);
+        // Rows that come one by one are mostly counted by a shortcut, and those that come together never.
+        self.check(&self.log[state.it.turn as usize].join(&state));
         let agreed = items_of(list::View::decode(&state.it.view(Point::Agreed)).unwrap());
         assert_eq!(agreed, self.log[state.it.turn as usize].it.items(), "agreed follows the log alone");
         for turn in state.it.turn as usize + 1..self.log.len() {
@@ -405,6 +408,16 @@ const STORIES: &[(&str, &[i64])] = &[
     ("ann +1 a; heal; bob -1 b; bob +1 b; ann -1 a; sync a abc; tidy 0; tidy", &[0]),
     ("phone +1 a; phone remove outbox; ann +2 a; heal; minute; report abc; collect a 0; again 1 b", &[2]),
     ("ann +1 a; read phone a; phone remove outbox; ann +2 a; heal; tidy 0; tidy; again 1 b", &[3]),
+    // A checkout takes one twin of what a decrease took from.
+    (
+        "phone +5 a; phone +2 a; again 1 b; forget phone; checkout b; sync b c; sync a c; phone -1 a; sync a c",
+        &[2, 5],
+    ),
+    (
+        "phone +5 a; phone +2 a; bob +0 b; bob +0 b; again 1 b; sync b ac; checkout b; sync b c; sync a c; phone -1 a; sync a c",
+        &[2, 5],
+    ),
+    ("library -1 a only_seen; again 0 c; again 0 a empty; again 0 b", &[0]),
 ];
 
 #[test]
@@ -417,10 +430,11 @@ fn every_story_ends_as_promised() {
 }
 
 /// Each word is one of its alternatives, and `_` is none.
-const OTHER_MOVES: [(&str, u32); 13] = [
+const OTHER_MOVES: [(&str, u32); 14] = [
     ("phone +2|-1|=3|remove outbox", 1),
     ("again 0|1|2|3 a|b|c empty", 1),
     ("read ann|phone a|b|c", 1),
+    ("forget library|phone", 3),
     ("heal", 2),
     ("checkout a|b|c", 2),
     ("tidy _|0|1|2", 4),

@@ -139,6 +139,22 @@ fn two_hundred_lives_leave_a_list_under_twice_its_size() {
 }
 
 #[test]
+fn an_item_that_is_changed_in_every_life_grows_only_in_proportion() {
+    let mut list = list_of(0);
+    for life in 1..=260 {
+        list = list.copy(life);
+        list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+        list.settle();
+        if life % 4 == 0 {
+            list.retire(&list.seen().clone());
+        }
+    }
+    assert!(list.bytes().len() < 260 * 40, "{} bytes", list.bytes().len());
+    list.edit(&Edit::Remove { item: "milk" }.encode());
+    assert!(list.items().is_empty());
+}
+
+#[test]
 fn items_at_zero_and_claims_are_bounded_in_bytes_and_removing_makes_room() {
     let long = |number: usize| format!("{number:-<256}");
     let (mut full, mut ids) = (list_of(0), 1..);
