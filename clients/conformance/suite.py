@@ -8,6 +8,7 @@ sees to that.
 
 import contextlib
 import json
+import random
 import threading
 import time
 import unittest
@@ -358,16 +359,20 @@ class Conformance:
         self.assertEqual(self.open(*reversed(REGIONS), token=ann.token()).next()["list"], won)
 
     def test_a_watch_keeps_up_with_a_session_whose_answers_never_pause(self):
-        ann, is_over, answered = self.open("west"), threading.Event(), []
+        gateway = self.gateway(["west"])
+        ann, is_over, answered = self.open_at(gateway.nodes, is_patient=True), threading.Event(), []
+        # Some answer now comes while any new stream is on its way.
+        gateway.script("far-pass…")
 
         def keep_adding():
-            while not is_over.is_set():
+            while not is_over.wait(random.uniform(0, 0.2)):
                 answered.append(ann.start(call("add", "milk", 1)).result(PATIENCE)["answered_us"])
 
         with ThreadPoolExecutor(16) as threads:
             adding = [threads.submit(keep_adding) for _ in range(16)]
             try:
-                events = [ann.start(call("next")).result(PATIENCE) for _ in range(4)]
+                eventually("answers come", lambda: answered)
+                events = [ann.start(call("next")).result(PATIENCE) for _ in range(3)]
             finally:
                 is_over.set()
         for thread in adding:

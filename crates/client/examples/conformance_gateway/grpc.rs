@@ -140,8 +140,10 @@ async fn open_watch(
     let fate = front.plan().fate_of(&front.node.name, "watch", json!({"token": request.token}));
     let end = tokio::time::sleep(front.plan().life_of_watch());
     match fate {
-        Fate::Pass(_) => {
-            Ok(ListsClient::new(channel(&front)).watch(request).await?.map(|states| states.take_until(end)))
+        Fate::Pass(pause) => {
+            let opened = ListsClient::new(channel(&front)).watch(request).await?;
+            tokio::time::sleep(pause).await;
+            Ok(opened.map(|states| states.take_until(end)))
         }
         Fate::Node(code, _) => Err(Error::new(code, "said by the gateway").into()),
         _ => Err(own_status(fate)),

@@ -12,6 +12,7 @@ use uuid::Uuid;
 
 /// Long enough for whatever a client sends next to be late.
 const SLOW: Duration = Duration::from_millis(1200);
+const FAR: Duration = Duration::from_millis(250);
 const RANDOM_STEPS: [&str; 8] =
     ["lost", "lost", "dropped", "delayed", "timeout", "fake-overloaded", "fake-forbidden", "stranger"];
 
@@ -40,6 +41,7 @@ impl Fate {
         let code = |name| ErrorCode::from_name(name).unwrap_or_else(|| panic!("no fate is called {name}"));
         match (name, name.split_once('-')) {
             ("pass", _) => Self::Pass(Duration::ZERO),
+            ("far-pass", _) => Self::Pass(FAR),
             ("slow-pass", _) => Self::Pass(SLOW),
             ("lost", _) => Self::Lost,
             ("dropped", _) => Self::Dropped,
