@@ -217,6 +217,23 @@ fn a_row_beneath_a_hole_is_kept_but_never_passes_for_the_latest() {
 }
 
 #[test]
+fn a_repaired_row_does_not_build_on_a_piece_that_is_left_only_in_the_cache() {
+    for offset in (0..4096).step_by(128) {
+        let mut it = Fixture::new(0, Sizes::TINY);
+        it.write(0, 0..10);
+        assert!(it.lost_keys().is_empty());
+        let (name, length) = it.files().into_iter().find(|(name, _)| name.starts_with("shard")).unwrap();
+        it.overwrite(&name, offset % length, &[0; 192]);
+        let holes =
+            it.store.scan_remains(Table::Objects, &[][..]..&[1][..], &mut |_, _| ControlFlow::Continue(()));
+        it.write(0, 0..10);
+        holes.unwrap().iter().for_each(|hole| drop(it.store.narrow(0, hole.id, Vec::new()).unwrap()));
+        it.repair();
+        assert!(it.lost_keys().is_empty());
+    }
+}
+
+#[test]
 fn a_lost_catalog_costs_nothing() {
     let mut it = Fixture::new(0, Sizes::USUAL);
     it.write_at_random(20);

@@ -363,6 +363,10 @@ impl Shard {
         let is_large =
             |value: &&[u8]| row.table == Table::Objects && value.len() >= self.file.sizes.patched_from_bytes;
         let Some(new) = row.value.as_deref().filter(is_large) else { return Ok(None) };
+        // The cache may still lead to a row that the disk has lost, and this write may be its repair.
+        if self.file.is_flawed() {
+            return Ok(None);
+        }
         let old = match self.get(cache, row.table, &row.key) {
             Err(StoreError::Damaged(_)) => None,
             other => other?,
