@@ -47,3 +47,11 @@ Asking a majority what it holds would cost no entry, but an offer that is still 
 Each outcome has a second, small row: from its id to its position. A lookup is two reads. Those still in memory get an
 index only when a search would pass more than 32. Bisecting by position would need no rows for ids that came in order,
 but costs twenty reads on a hot list, and the others need rows anyway.
+
+Measured on a lone node on a busy machine, once each: one claim with an id an hour ahead, then 500 claims a second on
+that list over HTTP. The node's CPU for each claim, in µs:
+
+| Half-minute | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Searching backwards (`3d5162d`) | 709 | 1,681 | 2,963 | 4,206 | 5,605, and it fell behind |
+| With the index | 504 | 447 | 455 | 417 | 402 |

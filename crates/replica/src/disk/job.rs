@@ -177,17 +177,16 @@ pub fn outcome_rows(shard: ShardId, key: &Key, kept: &Kept) -> [Row; 2] {
 }
 
 /// Takes two reads at most, however many outcomes the object has.
-fn find_outcome<S: Store>(
-    store: &S,
+fn find_outcome<E>(
+    mut get: impl FnMut(&[u8]) -> Result<Option<Bytes>, E>,
     shard: ShardId,
     key: &Key,
     id: RequestId,
-) -> Result<Option<Outcome>, S::Error> {
-    let Some(pointer) = store.get(Table::Outcomes, &index_key(shard, key, id))? else { return Ok(None) };
+) -> Result<Option<Outcome>, E> {
+    let Some(pointer) = get(&index_key(shard, key, id))? else { return Ok(None) };
     let position =
         wire::decode(&pointer[size_of::<u64>()..]).expect("the store returns what was written to it");
-    let value = store.get(Table::Outcomes, &outcome_key(shard, key, position))?;
-    Ok(value.map(|value| decode_outcome(&value).outcome))
+    Ok(get(&outcome_key(shard, key, position))?.map(|value| decode_outcome(&value).outcome))
 }
 
 pub fn base_row(shard: ShardId, base: Vec<u8>) -> Row {
@@ -216,16 +215,18 @@ impl Job {
                 let load = |key: Key| load(store, shard, &key, &mut holes).map(|loaded| (key, loaded));
                 JobResult::Loaded(keys.into_iter().map(load).collect::<Result<_, _>>()?)
             }
-            Work::Find { key, id, through } => match find_outcome(store, shard, &key, id) {
-                Ok(found) => {
-                    let found = found.filter(|outcome| outcome.position <= through);
-                    JobResult::Continue(key, Task::Found(id, through, found.map(Box::new)))
+            Work::Find { key, id, through } => {
+                match find_outcome(|row| store.get(Table::Outcomes, row), shard, &key, id) {
+                    Ok(found) => {
+                        let found = found.filter(|outcome| outcome.position <= through);
+                        JobResult::Continue(key, Task::Found(id, through, found.map(Box::new)))
+                    }
+                    Err(error) => {
+                        holes = S::holes_behind(error)?;
+                        JobResult::Continue(key, Task::Unfindable(id))
+                    }
                 }
-                Err(error) => {
-                    holes = S::holes_behind(error)?;
-                    JobResult::Continue(key, Task::Unfindable(id))
-                }
-            },
+            }
             Work::History { key, to, after, through, most_bytes } => {
                 let mut stretch =
                     read_stretch(store, shard, (&key, after + 1..through + 1), most_bytes, &mut holes)?;
@@ -261,4 +262,26 @@ impl Job {
 
 pub fn shard_end(shard: ShardId) -> [u8; 4] {
     (shard.0 + 1).to_be_bytes()
+}
+
+#[test]
+fn an_outcome_is_found_in_two_reads_behind_any_history() {
+    let (shard, key) = (ShardId(0), Key::new('l', "hot"));
+    let id = |millis: u64| RequestId((u128::from(millis) << 80).to_be_bytes());
+    let rows_at = |position| {
+        let (unheard, bytes) = Default::default();
+        let outcome = Outcome { id: id(position), fingerprint: 0, position, stamp: 0, unheard, bytes };
+        outcome_rows(shard, &key, &Kept { newest_id: u64::MAX, outcome })
+    };
+    let rows: std::collections::BTreeMap<_, _> =
+        (1..=1000).flat_map(rows_at).map(|row| (row.key, row.value)).collect();
+    for (millis, position, most_reads) in [(1, Some(1), 2), (1000, Some(1000), 2), (1001, None, 1)] {
+        let mut reads = 0;
+        let get = |row: &[u8]| {
+            reads += 1;
+            Ok::<_, ()>(rows.get(row).cloned().flatten().map(Bytes::from))
+        };
+        assert_eq!(find_outcome(get, shard, &key, id(millis)).unwrap().map(|it| it.position), position);
+        assert_eq!(reads, most_reads);
+    }
 }
