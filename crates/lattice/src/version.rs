@@ -62,6 +62,23 @@ impl Seen {
         true
     }
 
+    /// Makes `dot` its origin's last, whatever was. The number 0 takes the origin out.
+    pub(crate) fn set(&mut self, dot: Dot) {
+        if let Ok(at) = self.0.binary_search_by_key(&dot.origin, |known| known.origin) {
+            self.0.remove(at);
+        }
+        self.add(dot);
+    }
+
+    /// What must be [`set`](Self::set) in `other` to make it this.
+    pub(crate) fn changes_from(&self, other: &Self) -> Vec<Dot> {
+        let number = |seen: &Self, dot: &Dot| {
+            seen.0.binary_search_by_key(&dot.origin, |known| known.origin).map_or(0, |at| seen.0[at].number)
+        };
+        let dropped = other.iter().filter(|dot| number(self, dot) == 0).map(|dot| Dot { number: 0, ..dot });
+        self.iter().filter(|dot| number(other, dot) != dot.number).chain(dropped).collect()
+    }
+
     /// Includes all of `other`, and says whether anything was new.
     pub fn join(&mut self, other: &Self) -> bool {
         other.iter().fold(false, |changed, dot| self.add(dot) | changed)

@@ -72,11 +72,14 @@ impl Bag {
             body.clear();
             match pile {
                 Pile::Tall(tall) => put_rows(&mut body, origins, tall.beyond(&self.seen.agreed, since)),
-                Pile::Packed(rows) if rows.dots().all(|dot| since.has(dot)) => {}
-                Pile::Packed(rows) if rows.dots().all(|dot| !since.has(dot)) => body.put(rows.bytes),
-                Pile::Packed(rows) => {
+                Pile::Packed(packed) if packed.dots().all(|dot| since.has(dot)) => {}
+                Pile::Packed(packed) if packed.dots().all(|dot| !since.has(dot)) => body.put(packed.bytes),
+                Pile::Packed(packed) => {
                     let mut coder = Coder::new(origins);
-                    rows.filter(|row| !since.has(row.dot)).for_each(|row| coder.put(&mut body, &row));
+                    packed
+                        .rows()
+                        .filter(|row| !since.has(row.dot))
+                        .for_each(|row| coder.put(&mut body, &row));
                 }
             }
             if !body.is_empty() {
@@ -99,8 +102,8 @@ impl Bag {
     }
 
     fn merge_items(&mut self, items: Reader, span: &Points, retired: &Seen) -> Result<(), Malformed> {
-        for_each_item(items, span, |item, rows| {
-            rows.check(&Seen::NONE, |_| ())?;
+        for_each_item(items, span, |item, packed| {
+            packed.rows().check(&Seen::NONE, |_| ())?;
             if is_name(item) { Ok(()) } else { Err(Malformed) }
         })?;
         let is_new = |before: &Seen, dot| !before.has(dot) && !retired.has(dot);
@@ -111,10 +114,10 @@ impl Bag {
         self.see(span.merged.iter().filter(|dot| is_new(&before, *dot)));
         self.retired.follow(&self.seen);
         let mut new = Vec::new();
-        for_each_item(items, span, |item, rows| {
+        for_each_item(items, span, |item, packed| {
             new.clear();
-            if rows.dots().any(|dot| is_new(&before, dot)) {
-                new.extend(rows.filter(|row| is_new(&before, row.dot) && !self.is_void(row)));
+            if packed.dots().any(|dot| is_new(&before, dot)) {
+                new.extend(packed.rows().filter(|row| is_new(&before, row.dot) && !self.is_void(row)));
             }
             if !new.is_empty() {
                 self.insert(item, &new);

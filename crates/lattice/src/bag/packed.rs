@@ -2,7 +2,7 @@
 //!
 //! A packed row is its size, its dot and its content. A change is a row's content and its item's name.
 //! A dot names its origin by its place in a version vector that is stored beside it, if it has one there.
-//! A row's depth and writer are written against those of the row before.
+//! A row's depth, its writer and a long vector are written against those of the rows before.
 
 use smallvec::SmallVec;
 
@@ -18,18 +18,22 @@ const BY_NUMBER: u8 = 1 << 5;
 const SAME_WRITER: u8 = 1 << 6;
 /// It says `only_seen`, or saw more than its own origin's rows.
 const HAS_SAW: u8 = 1 << 7;
+/// A vector with more dots than this is written as its difference from the last such, if that is shorter.
+const LONG_SAW: usize = 4;
 
 /// Writes or reads the rows of one item, in order.
-#[derive(Clone, Copy)]
 pub(super) struct Coder<'a> {
     origins: &'a Seen,
     writer: u64,
     depth: u64,
+    /// The last long vector that a row saw. Without it, the rows of an item that many lives have changed would grow
+    /// with the square of the lives.
+    long_saw: Seen,
 }
 
 impl<'a> Coder<'a> {
     pub fn new(origins: &'a Seen) -> Self {
-        Self { origins, writer: 0, depth: 0 }
+        Self { origins, writer: 0, depth: 0, long_saw: Seen::NONE }
     }
 
     #[inline]
@@ -43,15 +47,11 @@ impl<'a> Coder<'a> {
     #[inline]
     pub fn put_content(&mut self, out: &mut impl Put, row: &Row) {
         let EditName { id, numbered, by_number } = row.name;
-        let saw = || {
-            row.saw
-                .iter()
-                .filter(|dot| !sees_own_origin(row.kind, row.only_seen) || dot.origin != row.dot.origin)
-        };
-        let saw_count = saw().count() as u64;
+        let is_implied = |dot: &Dot| sees_own_origin(row.kind, row.only_seen) && dot.origin == row.dot.origin;
+        let saw: Seen = row.saw.iter().filter(|dot| !is_implied(dot)).collect();
         let same_writer = numbered.is_some_and(|it| it.writer == self.writer);
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
-        let has_saw = saw_count > 0 || row.only_seen;
+        let has_saw = !saw.is_empty() || row.only_seen;
         let naming = flag(id != 0, HAS_ID) | flag(numbered.is_some(), NUMBERED) | flag(by_number, BY_NUMBER);
         out.put_byte(row.kind as u8 | naming | flag(same_writer, SAME_WRITER) | flag(has_saw, HAS_SAW));
         if id != 0 {
@@ -69,10 +69,37 @@ impl<'a> Coder<'a> {
             out.put_signed(row.amount);
         }
         if has_saw {
-            out.put_number(saw_count << 1 | u64::from(row.only_seen));
-            saw().for_each(|dot| self.put_dot(out, dot));
+            self.put_saw(out, saw, row.only_seen);
         }
         self.put_detail(out, &row.detail);
+    }
+
+    fn put_saw(&mut self, out: &mut impl Put, saw: Seen, only_seen: bool) {
+        let is_long = saw.iter().len() > LONG_SAW;
+        let changes =
+            is_long.then(|| saw.changes_from(&self.long_saw)).filter(|it| it.len() < saw.iter().len());
+        let count = changes.as_ref().map_or(saw.iter().len(), Vec::len) as u64;
+        out.put_number(count << 2 | u64::from(changes.is_some()) << 1 | u64::from(only_seen));
+        match changes {
+            Some(changes) => changes.into_iter().for_each(|dot| self.put_dot(out, dot)),
+            None => saw.iter().for_each(|dot| self.put_dot(out, dot)),
+        }
+        if is_long {
+            self.long_saw = saw;
+        }
+    }
+
+    /// Also says whether the row is `only_seen`.
+    fn read_saw(&mut self, reader: &mut Reader) -> Result<(Seen, bool), Malformed> {
+        let head = reader.number()?;
+        let mut saw = if head & 2 == 0 { Seen::NONE } else { self.long_saw.clone() };
+        for _ in 0..head >> 2 {
+            saw.set(self.read_dot(reader)?);
+        }
+        if saw.iter().len() > LONG_SAW {
+            self.long_saw = saw.clone();
+        }
+        Ok((saw, head & 1 == 1))
     }
 
     #[inline]
@@ -148,8 +175,8 @@ impl<'a> Coder<'a> {
         let kind = *KINDS.get(usize::from(head & KIND)).ok_or(Malformed)?;
         self.depth = self.depth.wrapping_add(reader.number()?);
         let amount = if kind == Kind::Remove { 0 } else { reader.signed()? };
-        let saw = if head & HAS_SAW == 0 { 0 } else { reader.number()? };
-        let (only_seen, mut saw) = (saw & 1 == 1, self.read_dots(reader, saw >> 1)?);
+        let (mut saw, only_seen) =
+            if head & HAS_SAW == 0 { (Seen::NONE, false) } else { self.read_saw(reader)? };
         if sees_own_origin(kind, only_seen) {
             saw.add(Dot { number: dot.number.saturating_sub(1), ..dot });
         }
@@ -180,19 +207,49 @@ fn sees_own_origin(kind: Kind, only_seen: bool) -> bool {
     !only_seen && kind != Kind::Fold
 }
 
-/// The packed rows of one item. Iterating stops at the first that is malformed.
+/// The packed rows of one item.
 #[derive(Clone, Copy)]
 pub(super) struct Packed<'a> {
     pub bytes: &'a [u8],
-    /// Ready to write the row that follows those that were read.
-    pub coder: Coder<'a>,
+    origins: &'a Seen,
 }
 
 impl<'a> Packed<'a> {
     pub fn new(bytes: &'a [u8], origins: &'a Seen) -> Self {
-        Self { bytes, coder: Coder::new(origins) }
+        Self { bytes, origins }
     }
 
+    #[inline(always)]
+    pub fn rows(self) -> Unpacker<'a> {
+        Unpacker { bytes: self.bytes, coder: Coder::new(self.origins) }
+    }
+
+    /// Much faster than reading whole rows.
+    #[inline]
+    pub fn dots(self) -> impl Iterator<Item = Dot> + 'a {
+        let mut rows = self.rows();
+        std::iter::from_fn(move || Some(rows.read_dot().ok()?.0))
+    }
+
+    #[inline]
+    pub fn labels(self) -> impl Iterator<Item = Label> + 'a {
+        let mut rows = self.rows();
+        std::iter::from_fn(move || {
+            let (dot, mut content) = rows.read_dot().ok()?;
+            let (head, name) = rows.coder.read_name(&mut content).ok()?;
+            Some(Label { dot, name, is_fold: head & KIND == Kind::Fold as u8 })
+        })
+    }
+}
+
+/// Reads packed rows, up to the first that is malformed.
+pub(super) struct Unpacker<'a> {
+    bytes: &'a [u8],
+    /// Ready to write the row that follows those that were read.
+    pub coder: Coder<'a>,
+}
+
+impl<'a> Unpacker<'a> {
     #[inline(always)]
     fn read_dot(&mut self) -> Result<(Dot, Reader<'a>), Malformed> {
         let mut rest = Reader(self.bytes);
@@ -222,21 +279,6 @@ impl<'a> Packed<'a> {
         }
         if count > 0 { Ok(count) } else { Err(Malformed) }
     }
-
-    /// Much faster than reading whole rows.
-    #[inline]
-    pub fn dots(mut self) -> impl Iterator<Item = Dot> + 'a {
-        std::iter::from_fn(move || Some(self.read_dot().ok()?.0))
-    }
-
-    #[inline]
-    pub fn labels(mut self) -> impl Iterator<Item = Label> + 'a {
-        std::iter::from_fn(move || {
-            let (dot, mut content) = self.read_dot().ok()?;
-            let (head, name) = self.coder.read_name(&mut content).ok()?;
-            Some(Label { dot, name, is_fold: head & KIND == Kind::Fold as u8 })
-        })
-    }
 }
 
 /// As much of a row as can be read quickly.
@@ -247,7 +289,7 @@ pub(super) struct Label {
     pub is_fold: bool,
 }
 
-impl Iterator for Packed<'_> {
+impl Iterator for Unpacker<'_> {
     type Item = Row;
 
     #[inline]

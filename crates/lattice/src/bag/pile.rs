@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::packed::{Label, Packed};
+use super::packed::{Label, Packed, Unpacker};
 use super::row::{Context, Detail, Kind, Row};
 use super::sum::Scene;
 use super::tally::Tally;
@@ -47,7 +47,7 @@ impl Summary {
     /// The summary once `new` is appended to the packed rows, if that is all there is to it.
     /// Leaves `rows` ready to write it.
     #[inline]
-    pub fn appending(self, cx: Context, rows: &mut Packed, new: &Row) -> Option<Self> {
+    pub fn appending(self, cx: Context, rows: &mut Unpacker, new: &Row) -> Option<Self> {
         let (mut count, mut parts_found) = (0, 0);
         let parts = if let Detail::Named { parts, .. } = &new.detail { &parts[..] } else { &[] };
         for row in rows.by_ref() {
@@ -142,7 +142,7 @@ pub(super) enum Pile<'a> {
 impl<'a> Pile<'a> {
     pub fn rows(self) -> Cow<'a, [Row]> {
         match self {
-            Self::Packed(packed) => Cow::Owned(packed.collect()),
+            Self::Packed(packed) => Cow::Owned(packed.rows().collect()),
             Self::Tall(tall) => Cow::Borrowed(&tall.rows),
         }
     }
@@ -168,7 +168,7 @@ impl<'a> Pile<'a> {
             Self::Tall(tall) => tall.extent.clone(),
             Self::Packed(packed) => {
                 let mut extent = Extent::default();
-                packed.for_each(|row| extent.include(&row));
+                packed.rows().for_each(|row| extent.include(&row));
                 extent
             }
         }
@@ -193,7 +193,7 @@ impl<'a> Pile<'a> {
 
     pub fn has_twin_of(self, row: &Row) -> bool {
         match self {
-            Self::Packed(mut packed) => packed.any(|other| other.twin_key() == row.twin_key()),
+            Self::Packed(packed) => packed.rows().any(|other| other.twin_key() == row.twin_key()),
             Self::Tall(tall) => !tall.merged.copies_of(row).is_empty(),
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::packed::{Packed, put_rows};
+use super::packed::{Coder, Packed, put_rows};
 use super::pile::{Pile, Summary, TALL, Tall};
 use super::row::{Context, Row};
 use super::sum::Scene;
@@ -272,10 +272,10 @@ impl Shelf {
     pub fn repack(&mut self, old: &Seen, new: &Seen) {
         for (table, is_shown) in [(&mut self.shown, true), (&mut self.hidden, false)] {
             table.sweep(None, Stamp { news: &Seen::default(), all: new }, |row, body| {
-                let (summary, rows) = split(row.body, is_shown, old);
-                let mut coder = super::packed::Coder::new(new);
+                let (summary, packed) = split(row.body, is_shown, old);
+                let mut coder = Coder::new(new);
                 put_summary(body, summary);
-                rows.for_each(|row| coder.put(body, &row));
+                packed.rows().for_each(|row| coder.put(body, &row));
                 Verdict::Write
             });
         }
@@ -371,7 +371,7 @@ impl Ledger {
             put_summary(body, tall.summary());
             return tall.summary();
         }
-        let mut read = packed;
+        let mut read = packed.rows();
         if let [row] = new
             && let Some(after) = before.appending(cx, &mut read, row)
         {
@@ -380,7 +380,7 @@ impl Ledger {
             read.coder.put(body, row);
             return after;
         }
-        self.store(cx, item, packed.chain(new.iter().cloned()).collect(), None, body)
+        self.store(cx, item, packed.rows().chain(new.iter().cloned()).collect(), None, body)
     }
 
     /// Puts together in `body` the entry of an item that is not tall so far. Without rows, it has none.
@@ -437,8 +437,8 @@ impl Ledger {
                 return Err(Malformed);
             }
             self.recount(row.name, Summary::default(), summary);
-            if packed.check(cx.agreed, &mut *note)? > TALL {
-                self.keep_tall(cx, row.name, packed.collect());
+            if packed.rows().check(cx.agreed, &mut *note)? > TALL {
+                self.keep_tall(cx, row.name, packed.rows().collect());
                 tall.push((row.name, &row.body[..row.body.len() - packed.bytes.len()]));
             }
             Ok(())

@@ -140,12 +140,17 @@ fn two_hundred_lives_leave_a_list_under_twice_its_size() {
 
 #[test]
 fn an_item_that_is_changed_in_every_life_grows_only_in_proportion() {
+    changed_in_every_life(4);
+    changed_in_every_life(u64::MAX);
+}
+
+fn changed_in_every_life(retires_every: u64) {
     let mut list = list_of(0);
-    for life in 1..=260 {
+    for life in 1..=260_u64 {
         list = list.copy(life);
         list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
         list.settle();
-        if life % 4 == 0 {
+        if life.is_multiple_of(retires_every) {
             list.retire(&list.seen().clone());
         }
     }

@@ -52,7 +52,7 @@ pub fn scripts(
         15 => (1..5_usize).prop_map(Move::TakeEntries),
         3 => Just(Move::Reload),
         1 => Just(Move::SaveDisk),
-        1 => any().prop_map(Move::RestoreDisk),
+        2 => any().prop_map(Move::RestoreDisk),
     ];
     prop::collection::vec((0..REPLICAS, moves), 0..200)
 }
