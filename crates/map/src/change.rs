@@ -58,6 +58,10 @@ pub enum Refusal {
     #[error("the disk of {0} was declared destroyed; start it on an empty data folder first")]
     Destroyed(String),
     #[error(
+        "another machine has the name that {0} runs under; let it hand over its edits, then start it on an empty folder"
+    )]
+    Superseded(String),
+    #[error(
         "{name} is the last active node in {region}, and every list needs a replica there; add another first"
     )]
     LastInRegion { name: String, region: String },
@@ -84,6 +88,10 @@ impl ClusterMap {
         let after = match (change, before) {
             (Change::Readmit(_), _) if self.destroyed.contains(&node) => {
                 return Err(Refusal::Destroyed(member.name));
+            }
+            // On its next empty disk it would ask for its old name, and leave this number seated for ever.
+            (Change::Readmit(_), _) if self.is_superseded(node) => {
+                return Err(Refusal::Superseded(member.name));
             }
             (Change::Readmit(_), Standing::Removed) => {
                 self.check_vacant(&member, None)?;
@@ -159,6 +167,7 @@ impl ClusterMap {
         let node = self.new_number()?;
         self.members.entry(old).and_modify(|it| it.name = it.name_with(&format!("old-{}", old.0)));
         self.members.insert(node, member.clone());
+        self.superseded.push(old);
         self.set_standing(old, seat, Standing::Dismissed);
         Ok(true)
     }
@@ -179,6 +188,7 @@ impl ClusterMap {
         }
         let node = self.new_number()?;
         self.former.push((node, member.clone()));
+        self.superseded.push(node);
         Ok(true)
     }
 

@@ -28,6 +28,8 @@ pub struct ClusterMap {
     pub(crate) standings: BTreeMap<NodeId, Standing>,
     /// The latest to be removed, oldest first.
     pub(crate) former: Vec<(NodeId, Member)>,
+    /// Nodes whose names have gone to other machines. Their configs still say those names.
+    pub(crate) superseded: Vec<NodeId>,
     /// Edits carry their node's number, so none is given out twice.
     pub(crate) next_id: u16,
     /// For each region and shard, the node that ought to have the seat.
@@ -67,6 +69,7 @@ impl ClusterMap {
             destroyed: Vec::new(),
             standings: BTreeMap::new(),
             former: Vec::new(),
+            superseded: Vec::new(),
             wanted,
             settling: BTreeMap::new(),
         }
@@ -124,6 +127,11 @@ impl ClusterMap {
     pub fn standing(&self, node: NodeId) -> Standing {
         let usual = if self.members.contains_key(&node) { Standing::Active } else { Standing::Removed };
         self.standings.get(&node).copied().unwrap_or(usual)
+    }
+
+    /// Such a node only hands over its edits, and is never a member again.
+    pub fn is_superseded(&self, node: NodeId) -> bool {
+        self.superseded.contains(&node)
     }
 
     /// The seat of the node's region.

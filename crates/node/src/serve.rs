@@ -54,10 +54,11 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     let node = Node::start(&config, admitted, peer)?;
     tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
 
-    if node.is_removed() {
-        let name = node.map.borrow().member(node.id).map(|member| member.name.clone()).unwrap_or_default();
+    if let Some(why) = node.membership.why_closed() {
+        tracing::warn!("{why}");
+    } else if node.is_removed() {
         tracing::warn!(
-            "this node is no member, and only hands over its edits; `trellis node add {name}` makes it one"
+            "this node was removed, and only hands over its edits; `trellis node add` takes it back"
         );
     }
 

@@ -146,6 +146,7 @@ fn a_new_machine_gets_a_new_number_and_the_old_one_is_awaited() {
     cluster.come_to_rest();
     assert_eq!(number_taken(&blank(99), &new, &cluster.map), (5, false));
     assert_eq!(cluster.map.node_once_named("n0.old-0"), Some(NodeId(0)));
+    assert!(matches!(cluster.apply(Change::Readmit(NodeId(0))), Err(Refusal::Superseded(_))));
     assert!(cluster.map.awaited().contains_key(&NodeId(0)));
 }
 

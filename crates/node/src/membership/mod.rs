@@ -97,8 +97,7 @@ impl Membership {
     }
 
     pub fn note_map(&self, node: NodeId, map: &ClusterMap) {
-        let is_renamed = map.member(node).is_some_and(|it| it.name != self.reception.config().name);
-        self.is_superseded.store(is_renamed && map.standing(node).is_out(), Relaxed);
+        self.is_superseded.store(map.is_superseded(node), Relaxed);
     }
 
     /// Only the membership thread calls this.
