@@ -23,7 +23,8 @@ const CHURNERS: RangeInclusive<u32> = 32..=1024;
 const CLAIMS_PER_SECOND: f64 = 20.0;
 /// Of a fresh list's size, what counts as collected.
 const COLLECTED: f64 = 2.0;
-const COLLECTION_PATIENCE: Duration = Duration::from_secs(20);
+/// An edit may be sent again for a minute, and its name must be kept that long. Collecting it may take 20 s more.
+const COLLECTION_PATIENCE: Duration = Duration::from_secs(60 + 20);
 const OLD_DISK: &str = "before-the-heal";
 /// The list on which the part that measures tells the others that it has finished.
 const MEASURED: &str = "measured";
