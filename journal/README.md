@@ -12,6 +12,7 @@ Start with the first two.
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
+| [edit-names](edit-names.md) | Counting a repeated edit once and a decrease rightly, and what must be remembered for that |
 | [backlog](backlog.md) | Merging ten minutes of a region's edits, the lists in use first |
 | [catching-up](catching-up.md) | Pages that say what they cover, polls in place of timeouts, and messages of any size |
 | [jammed-lanes](jammed-lanes.md) | Measuring the queue in each lane, since asking again kept a full link full |

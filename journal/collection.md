@@ -1,5 +1,8 @@
 # Collecting garbage
 
+Removed items now do leave rows for a while, folding has other rules, and the log is no longer kept for ids:
+see [edit-names](edit-names.md). Settling and retiring are as described here.
+
 ## The problem
 
 A list that is used for years must cost what a new one with the same items does: on disk, in a claim, and in a token.

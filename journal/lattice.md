@@ -1,5 +1,8 @@
 # How a list is held
 
+The table and the tall items are as described here. The three stretches of dots, and removing by leaving out, have given way
+to named rows: see [edit-names](edit-names.md).
+
 ## The problem
 
 At peak, five regions together apply 1.5 million edits a second, write 900,000 views and take 100,000 steps, on two

@@ -31,14 +31,19 @@ struct Scratch {
 
 impl Scratch {
     fn edit(&mut self, list: &mut AnyObject, edit: &[u8]) {
+        self.edit_at(ORIGIN, list, edit);
+    }
+
+    fn edit_at(&mut self, origin: Origin, list: &mut AnyObject, edit: &[u8]) -> Dot {
         self.change.clear();
         self.edits += 1;
-        let nothing = &Seen::default();
+        let (nothing, last) = (&Seen::default(), list.seen(Point::Merged).get(origin).max(FIRST_NUMBER));
+        let number = last - FIRST_NUMBER + 1;
         let submission = Submission {
             edit,
             name: EditName::new(
                 Some(&self.edits.to_le_bytes()),
-                Some(Numbered { writer: 1, number: self.edits }),
+                Some(Numbered { writer: origin.0 + 1, number }),
             ),
             only_seen: false,
             token: nothing,
@@ -46,12 +51,13 @@ impl Scratch {
             turn: 0,
             covers_session: true,
             lacks_object: false,
-            origin: ORIGIN,
+            origin,
         };
         list.prepare(&submission, &mut self.change).unwrap();
         let author = list.seen(Point::Merged).clone();
-        let dot = Dot { origin: ORIGIN, number: author.get(ORIGIN).max(FIRST_NUMBER) + 1 };
+        let dot = Dot { origin, number: last + 1 };
         list.apply(dot, &author, &self.change).unwrap();
+        dot
     }
 
     fn settle(&mut self, list: &mut AnyObject) {
@@ -195,6 +201,64 @@ fn many_lists(count: usize, names: &[String]) {
     });
 }
 
+/// What lists store while a region is away, at the peak's mix: a fifth changes, a tenth sets, the rest adds and removes.
+fn remembered(names: &[String]) {
+    const LISTS: usize = 1000;
+    const EDITS: usize = 200;
+    let (mut random, mut scratch, mut grown) = (SmallRng::seed_from_u64(1), Scratch::default(), 0);
+    for _ in 0..LISTS {
+        let mut list = scratch.list(&names[..12]);
+        let (mut present, mut unused) = (names[..12].to_vec(), names[12..].iter());
+        list.encode(scratch.out());
+        let before = scratch.out.len();
+        for _ in 0..EDITS {
+            let at = random.random_range(0..present.len());
+            let edit = match random.random_range(0..10) {
+                0..2 => {
+                    Edit::Change { item: &present[at], by: if random.random() { 1 } else { -1 } }.encode()
+                }
+                2 => Edit::Set { item: &present[at], quantity: 3 }.encode(),
+                _ if present.len() > 12 => Edit::Remove { item: &present.swap_remove(at) }.encode(),
+                _ => {
+                    Edit::Add { item: present.push_mut(unused.next().unwrap().clone()), quantity: 2 }.encode()
+                }
+            };
+            scratch.edit(&mut list, &edit);
+        }
+        list.encode(scratch.out());
+        grown += scratch.out.len() - before;
+    }
+    println!("\nwith nothing collected, {:.1} bytes for each edit", grown as f64 / (LISTS * EDITS) as f64);
+}
+
+/// Five replicas change one item by 1 or -1, and hear of each other some rounds late. It keeps touching zero.
+fn contended_item() {
+    const ROUNDS: usize = 10_000;
+    const LAG: usize = 15;
+    let (mut random, mut sent) = (SmallRng::seed_from_u64(1), Vec::new());
+    let mut lists: Vec<_> = (0..5).map(|_| AnyObject::empty(&Key::new(list::KIND, "home"))).collect();
+    let mut scratch = Scratch::default();
+    let nanos = nanos_each(ROUNDS, |round| {
+        for (at, list) in lists.iter_mut().enumerate() {
+            let (author, origin) = (list.seen(Point::Merged).clone(), Origin(at as u64));
+            let by = if random.random() { 1 } else { -1 };
+            let dot = scratch.edit_at(origin, list, &Edit::Change { item: "milk", by }.encode());
+            sent.push((dot, author, scratch.change.clone()));
+        }
+        for (dot, author, change) in round.checked_sub(LAG).map_or(&[][..], |late| &sent[5 * late..][..5]) {
+            let others = lists.iter_mut().filter(|list| !list.seen(Point::Merged).has(*dot));
+            others.for_each(|list| list.apply(*dot, author, change).unwrap());
+        }
+    });
+    lists[0].encode(scratch.out());
+    let decoding = nanos_each(1, |_| drop(AnyObject::decode(&Key::new(list::KIND, "home"), &scratch.out)));
+    println!(
+        "50,000 concurrent changes of one item: {:.0} ns each at a replica, {:.0} ms to decode",
+        nanos / 25.0,
+        decoding / 1e6
+    );
+}
+
 fn main() {
     let names: Vec<_> = (0..25_000).map(name).collect();
     let columns = ["prepare + apply", "unagreed", "agree", "claim"];
@@ -203,7 +267,9 @@ fn main() {
     one_list("100 items", &names[..100], 0);
     one_list("500 items", &names[..500], 0);
     one_list("25,000 items", &names, 0);
-    one_list("an item of 50,000 dots", &names[..12], 50_000);
+    one_list("an item of 50,000 rows", &names[..12], 50_000);
+    remembered(&names);
+    contended_item();
     many_lists(
         std::env::args().nth(1).map_or(2_000_000, |count| count.parse().expect("a number of lists")),
         &names,

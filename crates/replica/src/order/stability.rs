@@ -15,8 +15,8 @@ use trellis_lattice::Seen;
 use crate::Seats;
 use crate::life::lives::Digest;
 
-/// What an object stores for an edit that it may not forget, as measured at the peak's mix of edits.
-pub const BYTES_PER_EDIT: u64 = 40;
+/// What an object stores for an edit that it may not forget, a little more than at the peak's mix (journal/edit-names.md).
+const BYTES_PER_EDIT: u64 = 32;
 /// How many marks wait to come of age. An edit is remembered for up to this fraction longer than it must be.
 const MARKS_PER_LIFE: u32 = 8;
 
