@@ -114,3 +114,20 @@ fn a_witness_reports_an_edit_that_is_in_its_log_and_not_yet_back_in_its_list() {
     ",
     );
 }
+
+/// `expire-what-was-offered`: ann is told that her claim never took effect, though she has won.
+#[test]
+fn a_claim_whose_id_grows_too_old_after_it_was_offered_is_not_called_expired() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        drop Raft Report Verdict to east         # it is decided, and east does not hear so
+        ann@east claim milk aged 3599
+        wait 3000
+        pass Any
+        ann -> unknown
+        bob@west claim milk  -> lost to ann
+    ",
+    );
+}
