@@ -66,4 +66,5 @@ interleaved, and demands that any two states with the same edits show the same. 
 
 - An item at or below zero is kept until it is removed or bought. It counts towards the list's bytes, and no read or claim carries it.
 - A fetch across a collection sends the whole object, with the last minute or two of removed rows.
+- A collection counts a tall item several times over, on its shard's thread, about every eight seconds while the item is changed.
 - The fold of an item keeps one dot for each life that changed it.

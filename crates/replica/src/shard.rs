@@ -348,6 +348,7 @@ impl Replica {
             || departing
             || self.damage.exists()
             || self.tidying() > 0
+            || self.awaits_cut()
             || self.is_catching_up()
             || self.holds.len() + self.strays.len() > 0
             || self.has_news(cx)

@@ -57,6 +57,7 @@ pub struct Stability {
     round: Option<(Mark, Option<Seen>)>,
     /// The mark of the last round that ended.
     passed: Mark,
+    passed_at: Duration,
     /// Earlier ones, oldest first, each with when its round ended.
     ageing: VecDeque<(Mark, Duration)>,
     aged: Mark,
@@ -71,12 +72,13 @@ pub struct Stability {
 
 impl Stability {
     pub fn new(life: Duration) -> Self {
-        let (passed, aged, ageing) = Default::default();
+        let (passed, passed_at, aged, ageing) = Default::default();
         let (holds_for, lives) = (None, None);
         Self {
             life,
             round: None,
             passed,
+            passed_at,
             ageing,
             aged,
             holds_for,
@@ -94,6 +96,11 @@ impl Stability {
     /// A replica that was given up may yet bring an edit that cuts into a sum.
     pub fn allows_folding(&self) -> bool {
         self.given_up.is_empty()
+    }
+
+    /// Whether time alone will move the cut.
+    pub fn is_ageing(&self) -> bool {
+        self.holds_for.is_some() && self.aged != self.passed
     }
 
     pub fn given_up(&self) -> Seats {
@@ -135,7 +142,7 @@ impl Stability {
         if *newest != self.passed
             && self.ageing.back().is_none_or(|it| is_due(it, self.life / MARKS_PER_LIFE))
         {
-            self.ageing.push_back((self.passed.clone(), survey.now));
+            self.ageing.push_back((self.passed.clone(), self.passed_at));
         }
         while let Some((mark, _)) = self.ageing.pop_front_if(|it| is_due(it, self.life)) {
             self.aged = mark;
@@ -153,6 +160,9 @@ impl Stability {
         };
         if let Some((mark, _)) = self.round.take_if(has_ended) {
             self.note_passed_edits(mark.edits());
+            if mark != self.passed {
+                self.passed_at = survey.now;
+            }
             (self.passed, self.holds_for) = (mark, Some(survey.lives));
         }
     }

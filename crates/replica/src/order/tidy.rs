@@ -29,7 +29,7 @@ const MAX_LISTED: usize = 1024;
 const RETIREMENTS_A_TICK: usize = 16;
 const COLLECTIONS_A_TICK: usize = 64;
 /// Sweeps begin at most this many times in the life of an edit's id.
-const SWEEPS_PER_LIFE: u32 = 8;
+const SWEEPS_PER_LIFE: u32 = 32;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// The newest edits of an item that are never folded, so that a recent token can tell them apart.
 const UNFOLDED_EDITS: u32 = 32;
@@ -82,6 +82,11 @@ impl Replica {
     /// How many objects could be tidied now. A follower keeps its lists only in case it comes to lead.
     pub fn tidying(&self) -> usize {
         self.group.leading_term().map_or(0, |_| self.crowded.len() + usize::from(self.untidy.sweep.is_some()))
+    }
+
+    /// Whether it leads, and will soon have objects to collect.
+    pub fn awaits_cut(&self) -> bool {
+        !self.untidy.keys.is_empty() && self.stability.is_ageing() && self.group.leading_term().is_some()
     }
 
     pub fn tick_tidying(&mut self, cx: &Context) {
