@@ -51,6 +51,16 @@ The simulator found each of these in the first version.
 - *Merging an older row is always safe.* After a retirement it brought back a removed edit.
 - *Every peer answers in the end.* A repair waited for a silent one, though another had the rows.
 - *A replica should be filled before it is repaired.* Two that had both lost their base waited for each other.
+- *What is left of a hole is its meet with the peer's.* Holes overlap, so two damaged replicas multiplied each other's until a
+  sweep held 75 GB. No part is now kept that lies within another.
+- *A row that has been written again is safe.* It was written as a patch, on a run that only the cache could still find. The
+  hole was then closed over an older row. A flawed file now takes no patches.
+
+## Still open
+
+An edit can be acknowledged after the rot, on a list that is still whole in memory. If the node crashes before it has noticed, that
+edit is lost with those that it built on, unless they had spread. And once a lost edit's origin is retired, its session is served
+without `session_lost`. The simulator shows both, rarely.
 
 ## Room for a merge
 
