@@ -149,8 +149,11 @@ impl Fixture {
         self.folder.path().join("store").join(name)
     }
 
+    /// The store's own, so not the folder's empty mark.
     fn files(&self) -> Files {
-        let paths = fs::read_dir(self.path("")).unwrap().map(|entry| entry.unwrap().path());
+        let entries = fs::read_dir(self.path("")).unwrap().map(Result::unwrap);
+        let own = entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with("owner-"));
+        let paths = own.map(|entry| entry.path());
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
     }
 
