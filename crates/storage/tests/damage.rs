@@ -277,3 +277,29 @@ fn a_rewrite_never_takes_the_last_of_the_disk() {
     assert!(it.store.tidy().unwrap().is_some());
     assert!(it.lost_keys().is_empty());
 }
+
+#[test]
+fn damage_to_an_unused_slot_makes_no_loss_of_a_first_write_that_never_ended() {
+    for operations in 0..8 {
+        let mut it = Fixture::new(operations, Sizes::TINY);
+        it.disk.lock().garble("catalog", 1000..1001, |_, byte| !byte);
+        it.disk.lock().fail_after(operations);
+        let _ = it.store.write(vec![base(0)]);
+        it.reopen();
+        assert_eq!(it.store.holes(), []);
+    }
+}
+
+#[test]
+fn a_slot_that_outlived_the_one_before_it_hides_no_later_write() {
+    let (mut it, mut unused) = (Fixture::new(0, Sizes::TINY), [0; 64]);
+    it.disk.lock().read("catalog", 0, &mut unused).unwrap();
+    // Two first commits that were under way at once, of which only the second reached the disk.
+    it.store.write(vec![base(0)]).unwrap();
+    it.write(1, 0..3);
+    it.disk.lock().garble("catalog", 0..64, |at, _| unused[at as usize]);
+    it.reopen();
+    it.write(1, 0..3);
+    it.reopen();
+    assert_eq!(it.store.get(Table::Objects, &key(1, 0)).unwrap().unwrap(), it.model[&key(1, 0)]);
+}

@@ -31,9 +31,15 @@ pub(super) fn open(disk: &Arc<dyn SharedDisk>, cache: &Cache, sizes: Sizes) -> R
     for pointer in &pointers {
         shards.insert(pointer.file.shard, as_committed(&**disk, sizes, *pointer)?);
     }
-    let intact: Option<Vec<_>> = slots.into_iter().collect();
-    let is_intact = intact.is_some();
-    for files in files.chunk_by(|a, b| a.shard == b.shard).filter(|_| !is_intact) {
+    // Slots are taken in order, so no committed one follows an unused one. Damage there has lost nothing, and to look
+    // for it in the files would take a first write that never ended for a loss.
+    let first_unused = slots.iter().position(|slot| *slot == Some(None)).unwrap_or(slots.len());
+    let may_lack_shards = slots[..first_unused].contains(&None);
+    let is_intact = !slots.contains(&None);
+    // A loss of power may keep the later of two first commits. Its shard would then get a second slot, in the gap.
+    let has_gap = slots[first_unused..].iter().flatten().any(Option::is_some);
+    let intact = slots.into_iter().collect::<Option<Vec<_>>>().filter(|_| !has_gap);
+    for files in files.chunk_by(|a, b| a.shard == b.shard).filter(|_| may_lack_shards) {
         if !shards.contains_key(&files[0].shard) {
             let (shard, pointer) = from_files(&**disk, sizes, files)?;
             pointers.push(pointer);
