@@ -143,7 +143,7 @@ impl World {
         Ok(())
     }
 
-    fn demand_refusal(&mut self, node: NodeId, key: &Key) -> Checked {
+    pub fn demand_refusal(&mut self, node: NodeId, key: &Key) -> Checked {
         self.trace.counts.add("demand: refusal from a minority", 1);
         let (claim, sent) = (self.new_claim(key), self.now());
         let ticket = self.call(node, &claim);

@@ -30,6 +30,7 @@
 //! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch NODE` | the map's other changes; the operator's word for a disk |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
+//! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
 //! | `backup` | takes one, which must have all that was acknowledged |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
@@ -355,6 +356,8 @@ impl Teller {
                 world.forget(node, Forgetting::Wipe);
                 world.meet_cluster(node)?;
             }
+            "ruin" => world.ruin_store(node),
+            "refusing" => world.demand_refusal(node, &world.clients.keys[0].clone())?,
             "flip" => world.forget(node, Forgetting::FlipBit),
             "oldstore" => world.forget(node, Forgetting::OldStore),
             "unstore" => world.forget(node, Forgetting::DropStore),

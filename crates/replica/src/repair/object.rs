@@ -29,6 +29,8 @@ use crate::{Action, Digest, Frontier, Refusal, Seat, Seats};
 
 /// How long a request waits for the repair, beyond two round trips.
 const TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same without a majority in reach. With a tick, the refusal then comes within the promised second.
+const MINORITY_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_OBJECTS_PER_TICK: usize = 512;
 
 /// What a peer says of its own copy.
@@ -385,7 +387,12 @@ impl<O: Object> Visit<'_, O> {
     /// Runs what has waited if the object is usable, and otherwise gives up on what has waited in vain.
     fn release_waiting(&mut self) {
         let in_reach = self.replica.peers_in_reach(self.cx);
-        let timeout = TIMEOUT + 2 * self.replica.round_trip(self.cx, in_reach);
+        let is_minority = in_reach.len() + 1 < self.replica.majority() && !self.cx.is_greeting();
+        let timeout = if is_minority {
+            MINORITY_TIMEOUT
+        } else {
+            TIMEOUT + 2 * self.replica.round_trip(self.cx, in_reach)
+        };
         let is_alone = in_reach.is_empty() && !self.cx.is_greeting();
         let Provisional { is_usable, is_lost, .. } = *self.provisional();
         for (since, task) in std::mem::take(&mut self.provisional().waiting) {

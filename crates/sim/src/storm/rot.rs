@@ -47,9 +47,21 @@ impl World {
             };
             self.rot(node, &name, start..length.min(start + bytes));
             self.trace.counts.add("world: bursts of damage", 1);
-            let (since_us, at_us) = (self.spread_until.as_micros() as u64, self.now().as_micros() as u64);
-            self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
+            self.note_damage(node);
         }
+    }
+
+    /// Wipes out the files of all its shards, while it runs.
+    pub fn ruin_store(&mut self, node: NodeId) {
+        for (name, length) in self.files_of(node, |name| name.starts_with("shard-")) {
+            self.rot(node, &name, 0..length);
+        }
+        self.note_damage(node);
+    }
+
+    fn note_damage(&mut self, node: NodeId) {
+        let (since_us, at_us) = (self.spread_until.as_micros() as u64, self.now().as_micros() as u64);
+        self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
     }
 
     fn victims_of_rot(&mut self, victim: NodeId) -> Vec<NodeId> {

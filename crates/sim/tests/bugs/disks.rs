@@ -242,3 +242,19 @@ fn a_store_that_is_older_than_its_log_is_taken_for_an_old_disk() {
     ",
     );
 }
+
+#[test]
+fn a_minority_that_has_lost_a_list_still_refuses_in_time() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1  -> ok
+        wait 2000
+        cut west central
+        wait 3000
+        ruin west central
+        refusing west
+    ",
+    );
+}
