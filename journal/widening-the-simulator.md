@@ -50,6 +50,9 @@ Rot, the operator's slips and the new kinds of edit were not run against the old
 | A leap of one monotonic clock ended an edit's minute, and its repeat counted twice | 1 in 100 with `clock-leaps` | that feature |
 | A start under wrong clocks gave `id_expired` to a young id | 8 in 300 with `clock-leaps` | `bugs/ids.rs` |
 | A replaced node with a damaged log never handed over: it waited for itself, and for a turn that only Raft would bring | 1 in 300 with `rot` | a story in `bugs/disks.rs` |
+| A leap of the uptime was taken for a link's first round trip, and timers that were set by it never fired | 2 in 3,000 | the mesh's tests |
+| A minority that had lost a list took 1.5 s to refuse | 2 in 45,000 | a story in `bugs/disks.rs` |
+| Damage to an unused slot of the catalog made a loss of a first write that a crash had cut short. Reading that code showed a worse case: a gap among the slots hid later writes. | 7 in 4,000 lone nodes with `rot` | the store's tests |
 
 ## Wrong guesses
 
@@ -64,6 +67,8 @@ Rot, the operator's slips and the new kinds of edit were not run against the old
 
 ## Left alone
 
+- With scans that take seconds and a list in use, each catch-up can end behind the live stream, so that another begins. `slow-refill` rarely fails on that.
+- A lone node whose catalog is damaged in its first unused slot, and whose first write of a shard was cut short, reports that shard as lost.
 - A leader whose links carry 1 KB a second while its heartbeats pass keeps its shard, and the majority beside it cannot order. As with links that
   drop frames unseen, answers are checked but progress is not demanded.
 - With three regions, a disk that is gone and a restart of another node need `vouch`. The simulated operator gives it after three seconds.

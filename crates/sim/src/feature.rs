@@ -49,7 +49,7 @@ impl Feature {
             Self::SmallPages => 0.2,
             Self::SlowScans => 0.08,
             Self::NarrowLinks => 0.08,
-            Self::SlowRefill => 0.0,
+            Self::SlowRefill => 0.05,
             Self::ClockLeaps => 0.1,
             Self::WrongDevices => 0.1,
             Self::Incarnations => 0.01,
