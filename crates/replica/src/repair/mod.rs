@@ -161,7 +161,8 @@ impl Retry {
     }
 
     fn note_asked(&mut self, cx: &Context, round_trip: Duration) {
-        self.next = cx.now() + (ASK_AGAIN + round_trip) * (1 << self.times);
+        // A round trip that was measured during a fault may be seconds long, and must not be doubled again and again.
+        self.next = cx.now() + ASK_AGAIN * (1 << self.times) + round_trip * (1 << self.times.min(1));
         self.times = MAX_DOUBLINGS.min(self.times + 1);
     }
 }
