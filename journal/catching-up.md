@@ -77,6 +77,8 @@ The list of 12 items then took 576 bytes before the 260 restarts, and 540 after.
   server forgot the listing, and it began again twelve times in one refill. No smaller test showed it.
 - Each live change of a busy list that had yet to be copied asked for that list again, and on a narrow link the answers
   crowded out the catch-up. Now one such question is out at a time.
+- With 16 MiB of memory, a moving shard came at 55 lists a second, and five moves would have outlasted the test. The store's cache was
+  split into parts of 32 KiB, too small for a full shard's indexes, so each list cost six reads and 120 kB. A part now has 2 MiB.
 - The scrub shared the scans' queue, and went ahead of them. It has its own thread now.
 
 ## Measured

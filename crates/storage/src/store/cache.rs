@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use quick_cache::Weighter;
+use quick_cache::{OptionsBuilder, Weighter};
 
 use super::StoreError;
 use super::piece::{Extent, FileId, ShardFile};
@@ -14,6 +14,10 @@ use super::run::{Index, Run};
 /// The cache's own bookkeeping and the allocator's, for one page.
 const OVERHEAD_BYTES: usize = 256;
 const USUAL_PAGE_BYTES: usize = 1024;
+/// The cache is split into parts with a lock each. A large run's index takes tens of kilobytes, and one that does
+/// not fit into its part would be read again for every row.
+const MIN_PART_BYTES: usize = 2 << 20;
+const MAX_PARTS: usize = 128;
 
 /// No client chooses its keys, so the hash can be fixed, and a simulation then evicts the same pages every time.
 pub(super) struct Cache(quick_cache::sync::Cache<(FileId, u64), Page, ByBytes, FixedState>);
@@ -39,10 +43,14 @@ impl Weighter<(FileId, u64), Page> for ByBytes {
 
 impl Cache {
     pub(super) fn new(bytes: usize) -> Self {
-        let pages = bytes / USUAL_PAGE_BYTES + 1;
-        Self(quick_cache::sync::Cache::with(
-            pages,
-            bytes as u64,
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(bytes / USUAL_PAGE_BYTES + 1)
+            .weight_capacity(bytes as u64)
+            .shards((bytes / MIN_PART_BYTES).clamp(1, MAX_PARTS))
+            .build()
+            .expect("both capacities are given");
+        Self(quick_cache::sync::Cache::with_options(
+            options,
             ByBytes,
             FixedState::default(),
             Default::default(),
@@ -81,4 +89,11 @@ impl Cache {
             }
         }
     }
+}
+
+#[test]
+fn a_small_cache_keeps_pages_as_large_as_the_indexes_of_a_full_shard() {
+    let (cache, page) = (Cache::new(2 << 20), Page::Directory(vec![0; 48 << 10].into()));
+    (0..12).for_each(|offset| cache.0.insert((FileId { shard: 0, generation: 0 }, offset), page.clone()));
+    assert_eq!(cache.0.len(), 12);
 }
