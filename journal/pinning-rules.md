@@ -105,9 +105,10 @@ repair or moves.
 - Seven more rules had no test. Each has a story now, with a wrong answer or a stale replica: `take-answers-to-earlier-lives`,
   `heard-through-a-child`, `trust-a-witness-of-other-lives`, `recover-orphans`, `repeat-as-if-all-were-heard`,
   `store-no-late-index`; or a stop: `recover-for-an-earlier-term`.
+- Later runs found that nothing tested the bar on votes by itself, nor several smaller rules. They have stories too.
 - `trellis check` did not hold the answer to a repeated claim to its `unheard`. It does now.
 
-No survivor showed a bug in the protocol itself.
+No survivor showed a bug in the protocol itself. The report lists those that are neither pinned nor shown harmless.
 
 ## Wrong guesses
 
