@@ -43,6 +43,12 @@ The bytes are exact, and the times are rough.
 | One of 50,000 changes to one item, made by five replicas 15 rounds apart, around zero | 3.8 µs at each replica |
 | Decoding that item | 95 ms |
 
+**The whole server costs 15 to 16% more CPU than at `3d5162d`, where 5% was allowed.** Three runs of each side by side on 32 quiet
+cores, `trellis bench scenarios/peak.toml --scale 0.03 --set 'lists.count = 4000000' --warm-up 68 --duration 15`: 64.9, 68.9 and
+66.0 µs an operation before, and 75.6, 79.9 and 76.0 at `7bd0bb6`. That commit has other changes too, and its benchmark another
+workload. In five seconds of profile the lattice's own share of the samples, benchmark included, went from 6-8% to 12-13%. Most of
+it is in prefetching, which now takes in the removed rows even for a read, and then in the collecting pass.
+
 A twin, or a decrease that arrives after its writer's later increase, makes a tall item count itself anew, in time
 proportional to its rows.
 
@@ -53,6 +59,8 @@ proportional to its rows.
 - **The shortcut for a row that came after all others.** By its writer's number a decrease knows a twin that its replica never
   saw. If a checkout had taken that twin, the shortcut counted a part that was dead, and two replicas differed. 20,000 random
   histories missed it, since none dropped its token; the simulator found it.
+- **Waiting for a fold to be provably safe against concurrent increases.** An item that both sides of a cut had moved up and down
+  near zero never folded. Once all its edits are old, comparing the quantity is enough.
 - **A whole vector in each row.** An item that was added to in each of 260 lives took 70 to 90 KB. A retirement now stands for its
   origins, and a long vector is written as its difference from the last.
 

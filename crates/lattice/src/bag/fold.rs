@@ -94,7 +94,11 @@ impl Pass<'_> {
             detail: Detail::Increases(increases),
         };
         let outside: Vec<_> = tally.standing().iter().filter(|edit| !is_inside[edit.row]).collect();
-        if could_tell(scene, &fold, &sum, inside, &outside) {
+        // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared below.
+        let is_at_rest = rows.iter().all(|row| self.is_settled(row));
+        if could_tell(scene, &fold, inside, &outside)
+            || !is_at_rest && could_forgive_otherwise(scene, &fold, &sum, &outside)
+        {
             return None;
         }
 
@@ -106,8 +110,8 @@ impl Pass<'_> {
     }
 }
 
-/// Whether some standing edit outside the fold may come to count differently for it.
-fn could_tell(scene: Scene, fold: &Row, sum: &Sum, inside: &[&Standing], outside: &[&Standing]) -> bool {
+/// Whether a set or a blind decrease outside the fold may come to count differently for it.
+fn could_tell(scene: Scene, fold: &Row, inside: &[&Standing], outside: &[&Standing]) -> bool {
     let row = |edit: &Standing| &scene.rows[edit.row];
     // Of concurrent sets only the largest counts, and the sum is no set.
     let has_set = |edits: &[&Standing]| edits.iter().any(|edit| row(edit).kind == Kind::Set);
@@ -115,10 +119,13 @@ fn could_tell(scene: Scene, fold: &Row, sum: &Sum, inside: &[&Standing], outside
     // A blind decrease shrinks by just those increases that it saw.
     let saw_a_part =
         |edit: &&Standing| row(edit).blind().is_some() && inside.iter().any(|it| scene.knows(row(edit), it));
-    if has_set(inside) && has_set(outside) || concurrent().any(saw_a_part) {
-        return true;
-    }
-    // A concurrent increase could forgive some of the summed decreases, or fail to forgive those that the sum does.
+    has_set(inside) && has_set(outside) || concurrent().any(saw_a_part)
+}
+
+/// Whether a concurrent increase could forgive some of the summed decreases, or fail to forgive those that the sum does.
+fn could_forgive_otherwise(scene: Scene, fold: &Row, sum: &Sum, outside: &[&Standing]) -> bool {
+    let row = |edit: &Standing| &scene.rows[edit.row];
+    let concurrent = || outside.iter().filter(|edit| !scene.cx.knows(row(edit), fold));
     let increases: Vec<_> =
         concurrent().filter(|edit| row(edit).amount > 0 && row(edit).kind != Kind::Count).collect();
     let mut known = Knowledge::default();

@@ -160,6 +160,18 @@ fn changed_in_every_life(retires_every: u64) {
 }
 
 #[test]
+fn changes_from_both_sides_of_a_cut_fold_once_they_are_at_rest() {
+    let mut sides = [list_of(1), list_of(1).copy(6)];
+    for by in [1, -1].repeat(500) {
+        sides.iter_mut().for_each(|side| drop(side.edit(&Edit::Change { item: &name(0), by }.encode())));
+    }
+    let mut healed = sides[0].join(&sides[1]);
+    healed.collect(Replica::whole_cut);
+    assert_eq!(healed.items()[&name(0)], 1);
+    assert!(healed.bytes().len() < 1200, "{} bytes are left", healed.bytes().len());
+}
+
+#[test]
 fn items_at_zero_and_claims_are_bounded_in_bytes_and_removing_makes_room() {
     let long = |number: usize| format!("{number:-<256}");
     let (mut full, mut ids) = (list_of(0), 1..);
