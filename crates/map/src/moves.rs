@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
-use trellis_replica::{Origin, Seat, ShardId, ShardStatus, Succession};
+use trellis_replica::{Seat, ShardId, ShardStatus, Succession};
 
 use crate::{ClusterMap, Standing};
 
@@ -26,8 +26,8 @@ const FORMER_MEMBERS_KEPT: usize = 1024;
 /// What one node says of its moves. Each shard comes with its tenant's `since`, so that old news does nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// With the run of the replica that is ready.
-    pub ready: BTreeMap<(ShardId, u64), Origin>,
+    /// With the run of the process that is ready.
+    pub ready: BTreeMap<(ShardId, u64), u64>,
     pub settled: BTreeSet<(ShardId, u64)>,
     pub handed_over: BTreeSet<(ShardId, u64)>,
     /// It is leaving, and has erased its last shard.
@@ -56,7 +56,7 @@ impl ClusterMap {
             if tenant.successor == Some(node)
                 && let Some(status) = status.filter(|status| status.ready)
             {
-                progress.ready.insert((shard, tenant.since), status.origin);
+                progress.ready.insert((shard, tenant.since), status.run);
             }
             if tenant.node == node && self.is_settling(shard, seat) && status.is_some_and(|it| it.settled) {
                 progress.settled.insert((shard, tenant.since));

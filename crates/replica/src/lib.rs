@@ -43,7 +43,7 @@ pub use repair::DamageStatus;
 pub use request::{
     Action, Answer, EditBytes, Frontier, Outcome, Refusal, Request, RequestId, SyncLevel, Ticket, View,
 };
-pub use trellis_lattice::Origin;
+
 pub use wire::{describe_batch, describe_frame, is_message_name, message_name, split};
 
 /// No term, index or count of starts gets this far, so counting on from one below it cannot overflow.

@@ -5,7 +5,7 @@
 //! that let a node come back with an empty disk.
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::Origin;
+
 use trellis_mesh::NodeId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -124,8 +124,8 @@ pub struct Tenant {
 pub struct Succession {
     /// The `since` of the tenant before.
     pub after: u64,
-    /// The run of the successor that said it was ready. Being older than the move, it is the seat's first since.
-    pub heir: Origin,
+    /// The run of the successor's process that said it was ready. Being older than the move, it is the seat's first since.
+    pub heir: u64,
 }
 
 impl Tenant {

@@ -303,7 +303,7 @@ impl<O: Object> Shard<O> {
         let remembered_bytes = replica.stability.remembered_bytes(&replica.own_mark());
         ShardStatus {
             shard: replica.id,
-            origin: replica.origin,
+            run: cx.run(),
             seat: replica.tenancy.seat,
             rejoined: replica.is_rejoined(),
             settled: replica.is_settled() && !replica.damage.exists(),

@@ -201,6 +201,7 @@ impl Founding {
                     // So every seat must answer before the first election, which only a restored one can win.
                     disk: DiskState { founded: false, filled: true, forgot: None },
                     present: 0,
+                    tag: 0,
                     raft,
                     holds: Vec::new(),
                     damage: Default::default(),

@@ -40,6 +40,8 @@ pub struct Base {
 
 #[derive(Serialize, Deserialize)]
 pub struct State {
+    /// Unique to it. A store that was lost or put back may have had another checkpoint of this generation.
+    pub tag: u64,
     pub have: Seen,
     /// Those that rows name.
     pub baselines: Vec<Seen>,
@@ -67,6 +69,9 @@ pub struct Checkpoints {
     pub generation: u64,
     /// The generation that the store has.
     pub stored: u64,
+    /// Of the checkpoint that the store had at the start, and of the latest that was begun. 0 if there is none.
+    pub tag: u64,
+    pub latest_tag: u64,
     /// Covers the objects that were in the store at the start.
     pub restored: Evicted,
     /// Records from the log that still wait for their objects.
@@ -75,6 +80,8 @@ pub struct Checkpoints {
     pub replays_onto: Seen,
     pub salvage: Salvage,
     pub chain: Chain,
+    /// The log is damaged between the last generation that was replayed and the next.
+    pub has_gap: bool,
     /// The generation whose first record has been written.
     pub opened: Option<u64>,
     /// The generation that will hold the last object that was repaired.
@@ -105,11 +112,14 @@ impl Checkpoints {
         Self {
             generation: 0,
             stored: 0,
+            tag: 0,
+            latest_tag: 0,
             restored: Evicted::default(),
             replaying: 0,
             replays_onto: Seen::default(),
             salvage: Salvage::default(),
             chain: Chain::default(),
+            has_gap: false,
             opened: None,
             repaired_by: 0,
             first_batch: None,
@@ -153,8 +163,13 @@ impl Replica {
         let checkpoints = &mut self.checkpoints;
         if checkpoints.opened != Some(checkpoints.generation) {
             let was_broken = std::mem::replace(&mut checkpoints.chain, Chain::Whole) == Chain::Broken;
-            let base = if was_broken { checkpoints.stored } else { checkpoints.generation };
-            cx.outbox.write(self.id, checkpoints.generation, &Record::Continues(base));
+            let (base, tag) = if was_broken {
+                (checkpoints.stored, checkpoints.tag)
+            } else {
+                (checkpoints.generation, checkpoints.latest_tag)
+            };
+            checkpoints.latest_tag = tag;
+            cx.outbox.write(self.id, checkpoints.generation, &Record::Continues(base, tag));
             checkpoints.opened = Some(checkpoints.generation);
             checkpoints.note_write(cx.outbox.newest());
         }
@@ -239,9 +254,11 @@ impl<O: Object> Shard<O> {
         let checkpoints = &mut replica.checkpoints;
         cx.counters.checkpoints += 1;
         (checkpoints.generation, checkpoints.last) = (checkpoints.generation + 1, cx.now());
+        checkpoints.latest_tag = cx.run() ^ checkpoints.generation;
         checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
 
         let state = State {
+            tag: replica.checkpoints.latest_tag,
             have: replica.streams.have(),
             baselines: replica.baselines.needed(),
             copied: replica.copied(),

@@ -38,8 +38,8 @@ pub enum Record<'a> {
         era: u64,
     },
 
-    /// Comes first in each generation. It and all that follows can be replayed on the store's base of this generation.
-    Continues(u64),
+    /// Comes first in each generation. It and all that follows can be replayed on the base of this generation and tag.
+    Continues(u64, u64),
     Lives(Vec<Life>),
     Disk(DiskState),
     /// A Unix millisecond by clocks that were believed.

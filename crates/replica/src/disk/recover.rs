@@ -53,6 +53,7 @@ impl Replica {
         }
         self.lives.restore(&state.lives);
         self.standing.disk = state.disk;
+        (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
         cx.expiry.corroborate(state.present);
         for encoded in state.unsalvaged {
             self.salvage(cx, &wire::decode(&encoded)?);
@@ -85,8 +86,13 @@ impl<O: Object> Shard<O> {
         replica.tenancy.presence = Presence::Closed;
         let checkpoints = &mut replica.checkpoints;
         checkpoints.note_write(BatchId(0));
+        // A checkpoint that the store has lost may have held what was in the damage.
+        if checkpoints.has_gap && matches!(record, Record::Continues(_, tag) if tag != checkpoints.latest_tag)
+        {
+            checkpoints.chain = Chain::Broken;
+        }
         if checkpoints.chain != Chain::Whole
-            && !matches!(record, Record::Continues(base) if base == checkpoints.stored)
+            && !matches!(record, Record::Continues(base, tag) if (base, tag) == (checkpoints.stored, checkpoints.tag))
         {
             // A later generation, so that the next start skips these records once there is a checkpoint.
             checkpoints.generation = checkpoints.generation.max(plausible(generation)? + 1);
@@ -98,7 +104,9 @@ impl<O: Object> Shard<O> {
         checkpoints.generation = checkpoints.generation.max(plausible(generation)?);
         (checkpoints.chain, checkpoints.opened) = (Chain::Whole, Some(checkpoints.generation));
         match record {
-            Record::Continues(_) => {}
+            Record::Continues(_, tag) => {
+                (replica.checkpoints.latest_tag, replica.checkpoints.has_gap) = (tag, false)
+            }
             Record::Change(change) => {
                 replica.streams.replayed(change.dot);
                 replica.replay_on(change.key.clone(), Replay::Change(change.to_bytes()));

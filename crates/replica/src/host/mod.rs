@@ -131,7 +131,10 @@ impl<O: Object> Host<O> {
     pub fn salvage(&mut self, batch: &[u8]) {
         if batch.is_empty() {
             // The place of the damage, which may have held records of any shard.
-            self.shards.iter_mut().flatten().for_each(|shard| shard.replica.note_forgotten());
+            for shard in self.shards.iter_mut().flatten() {
+                shard.replica.note_forgotten();
+                shard.replica.checkpoints.has_gap = true;
+            }
         }
         for (id, piece) in wire::split(batch).flatten() {
             if let Ok((generation, record)) = wire::decode(wire::body(piece)) {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use trellis_lattice::Origin;
 
 use crate::{DamageStatus, Seat, Seats, ShardId};
 
@@ -165,8 +164,8 @@ pub struct Status {
 #[derive(Clone, Debug, Serialize)]
 pub struct ShardStatus {
     pub shard: ShardId,
-    /// Of this run of the replica.
-    pub origin: Origin,
+    /// Tells this run of the process from all others.
+    pub run: u64,
     /// With a seat it takes edits. Without, it is a guest: copying the shard in, or handing it over.
     pub seat: Option<Seat>,
     /// It has heard from enough peers since its start to count towards a majority.

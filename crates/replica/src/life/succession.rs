@@ -103,10 +103,9 @@ impl Replica {
             self.install_log(cx, me, &log);
         }
         let tenant = self.tenancy.tenant(me);
-        let first_life = |heir| Life { since: tenant.since, count: 1, origin: heir };
-        if tenant
-            .succession
-            .is_some_and(|it| whole_of == Some(it.after) && self.lives.of(me) == first_life(it.heir))
+        let is_first_life = self.lives.of(me).count == 1;
+        if is_first_life
+            && tenant.succession.is_some_and(|it| whole_of == Some(it.after) && it.heir == cx.run())
         {
             cx.counters.votes_inherited += u64::from(!self.is_rejoined());
             self.take_up_promises(cx, log.hard.term, bar, holds);
