@@ -258,3 +258,25 @@ fn a_minority_that_has_lost_a_list_still_refuses_in_time() {
     ",
     );
 }
+
+#[test]
+fn a_store_from_before_a_new_disk_is_not_taken_for_the_one_that_the_log_continues() {
+    for millis in [1000, 2000, 3000] {
+        tell(&format!(
+            "
+            with checkpoints every 1000
+            with 3 sessions
+            wait 1000
+            copy east
+            wait 2000
+            crash east
+            wipe east
+            mend east
+            wait {millis}
+            crash east
+            oldstore east
+            heal
+        "
+        ));
+    }
+}
