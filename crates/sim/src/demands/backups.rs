@@ -52,7 +52,7 @@ impl World {
         self.trace.counts.add("demand: a whole backup", 1);
         let horizon = self.unix_micros() / 1000 - self.shape.outcome_life.as_millis() as u64;
         let missing = decided.difference(&backup.outcomes).find(|(_, id)| id.unix_millis() > horizon);
-        demand!(missing.is_none(), "a backup lacks an outcome", "{missing:?}");
+        demand!(missing.is_none(), "a backup lacks an outcome", "{missing:?}, and has {:?}", backup.objects);
         // A token may name an edit that went with its disk.
         if self.history.faults.iter().all(|fault| matches!(fault, Fault::Cut { .. })) {
             for ((key, node), token) in &tokens {
@@ -101,6 +101,7 @@ impl World {
         if !lacking.is_empty() || !self.checkpoint(source, shard)? || self.machine(source).life != life {
             return Ok(false);
         }
+        self.trace.event(self.now(), || format!("BACKUP of shard {} from n{}", shard.0, source.0));
         let mut founding =
             Founding { shard, regions: self.shape.regions, index: 1000, have: Seen::default() };
         let (mut rows, mut is_whole) = (Vec::new(), false);
