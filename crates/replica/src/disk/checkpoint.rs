@@ -22,6 +22,7 @@ use crate::order::raft_log::RaftLog;
 use crate::repair::StoredDamage;
 use crate::replica::Replica;
 use crate::shard::Shard;
+use crate::spread::history::LoggedRuns;
 use crate::store::{Row, Table};
 use crate::{BatchId, PREFETCHED, ShardId, wire};
 
@@ -82,6 +83,7 @@ pub struct Checkpoints {
     pub chain: Chain,
     /// The log is damaged between the last generation that was replayed and the next.
     pub has_gap: bool,
+    pub logged_runs: LoggedRuns,
     /// The generation whose first record has been written.
     pub opened: Option<u64>,
     /// The generation that will hold the last object that was repaired.
@@ -120,6 +122,7 @@ impl Checkpoints {
             salvage: Salvage::default(),
             chain: Chain::default(),
             has_gap: false,
+            logged_runs: LoggedRuns::default(),
             opened: None,
             repaired_by: 0,
             first_batch: None,

@@ -9,6 +9,7 @@ use crate::message::Confirmed;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{Hard, LogEnd, Logged};
 use crate::spread::fetch::Fetched;
+use crate::spread::history::Run;
 use crate::spread::listing::Mark;
 use crate::spread::stream::Change;
 
@@ -44,4 +45,6 @@ pub enum Record<'a> {
     Disk(DiskState),
     /// A Unix millisecond by clocks that were believed.
     Present(u64),
+    /// Outcomes that went to the store ahead of their object.
+    History(Key, Run),
 }

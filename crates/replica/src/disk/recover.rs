@@ -111,7 +111,11 @@ impl<O: Object> Shard<O> {
                 replica.streams.replayed(change.dot);
                 replica.replay_on(change.key.clone(), Replay::Change(change.to_bytes()));
             }
-            Record::Fetched(fetched) => replica.replay_on(fetched.key.clone(), Replay::Fetched(fetched)),
+            Record::History(key, run) => replica.checkpoints.logged_runs.add(key, run),
+            Record::Fetched(mut fetched) => {
+                replica.checkpoints.logged_runs.complete(&mut fetched);
+                replica.replay_on(fetched.key.clone(), Replay::Fetched(fetched));
+            }
             Record::Baseline(dots) => replica.baselines.restore(dots),
             Record::CaughtUp(mark) => {
                 let restored = &mut replica.checkpoints.restored;

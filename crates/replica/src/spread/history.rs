@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
-use super::fetch::Fetch;
+use super::fetch::{Body, Fetch, Fetched};
 use crate::disk::job::{Job, Work};
+use crate::disk::record::Record;
 use crate::object::history::Kept;
 use crate::object::visit::Visit;
 use crate::wire;
@@ -46,6 +47,37 @@ impl StoredAhead {
 
     pub fn forget_old(&mut self, now: Duration) {
         self.0.retain(|_, (_, at)| now < *at + FORGET_AFTER);
+    }
+}
+
+/// The runs that were stored ahead, as the log has them at a start.
+///
+/// Storing a run does not change the shard's base. So a store from before it, put back under a whole log, would pass
+/// for current, and the replayed object would claim outcomes that it lacks. It gets them from the log instead.
+#[derive(Default)]
+pub struct LoggedRuns(BTreeMap<Key, Run>);
+
+impl LoggedRuns {
+    pub fn add(&mut self, key: Key, run: Run) {
+        match self.0.get_mut(&key).filter(|so_far| (so_far.after..=so_far.through).contains(&run.after)) {
+            Some(so_far) => {
+                let known = so_far.through;
+                so_far.outcomes.extend(run.outcomes.into_iter().filter(|kept| kept.outcome.position > known));
+                so_far.through = known.max(run.through);
+            }
+            None => _ = self.0.insert(key, run),
+        }
+    }
+
+    /// Puts an object's runs before the outcomes that came with it.
+    pub fn complete(&mut self, fetched: &mut Fetched) {
+        if let Body::Whole { after, outcomes, .. } = &mut fetched.body
+            && let Some(run) =
+                self.0.get(&fetched.key).filter(|run| run.after < *after && *after <= run.through)
+        {
+            outcomes.splice(..0, run.outcomes.iter().filter(|kept| kept.outcome.position <= *after).cloned());
+            *after = run.after;
+        }
     }
 }
 
@@ -136,6 +168,7 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         self.cx.counters.history_pages += 1;
+        self.replica.write(self.cx, &Record::History(self.slot.key.clone(), run.clone()));
         self.slot.busy().history_jobs.write = Some(run.through);
         // The adopted object will say that the store has everything before its last run. So the outcomes that are
         // only in memory must go there too, or a peer that is served from the store would never get them.

@@ -280,3 +280,21 @@ fn a_store_from_before_a_new_disk_is_not_taken_for_the_one_that_the_log_continue
         ));
     }
 }
+
+#[test]
+fn an_older_store_under_a_whole_log_lacks_no_outcome_that_a_catch_up_had_stored() {
+    let claims = "ann@west claim milk -> absent, unheard east\n".repeat(80);
+    tell(&format!(
+        "
+        with tiny limits
+        copy east
+        cut east
+        wait 3000
+        {claims}
+        heal
+        wait 3000
+        crash east
+        oldstore east
+    "
+    ));
+}
