@@ -7,6 +7,7 @@ use trellis_sim::tell;
 fn an_edit_that_one_replica_lacks_is_not_forgotten() {
     tell(
         "
+        with tiny limits                         # so that even a little garbage is collected
         drop Any to north
         pass Progress Probe Probed to north      # north is in touch, and says truly what it lacks
         ann@west add eggs 6   -> ok
@@ -27,6 +28,7 @@ fn an_edit_that_one_replica_lacks_is_not_forgotten() {
 fn an_edit_is_not_forgotten_while_a_second_copy_of_it_is_on_its_way() {
     tell(
         "
+        with tiny limits
         drop Change Listed Fetched from north
         hold Change to north
         ann@west add eggs 6   -> ok
