@@ -195,6 +195,9 @@ impl<'a> Edits<'a> {
                 edit.add_copy(at, timeline, run);
                 edit.acted_us = edit.acted_us.max(run.latest(acted_us));
                 forgotten += u32::from(!name_is_known);
+            } else if !edit.acks.iter().any(|ack| run.precedes(ack.attempt.answered_us, attempt.sent_us)) {
+                // There is one copy, but a repeat that was sent before any answer may have been the one to make it.
+                edit.may_be_only_seen |= edit.takes_only_seen(attempt);
             }
             if acknowledged {
                 edit.acks.push(Ack { attempt, custody: run.custody(attempt) });
@@ -221,7 +224,7 @@ impl Edit<'_> {
     fn add_copy(&mut self, at: usize, timeline: &Timeline, run: &Circumstances) {
         let (attempt, link) = (timeline.attempts[at], &timeline.links[at]);
         let done_us = if attempt.answer.token().is_some() { attempt.answered_us } else { NEVER };
-        let only_seen = attempt.only_seen && (self.kind != Kind::Amount || self.amount < 0);
+        let only_seen = self.takes_only_seen(attempt);
         // A token covers nothing that was sent after it was given.
         let given_us = link.parents.iter().map(|&parent| timeline.attempts[parent].answered_us).max();
         let horizon_us = if only_seen && link.traced { given_us.unwrap_or(0) } else { done_us };
@@ -231,6 +234,10 @@ impl Edit<'_> {
         self.may_be_only_seen |= only_seen || attempt.route.through_library;
         self.is_only_seen &= only_seen;
         self.may_lack_list |= run.may_lack_list(attempt);
+    }
+
+    fn takes_only_seen(&self, attempt: &Attempt) -> bool {
+        attempt.only_seen && (self.kind != Kind::Amount || self.amount < 0)
     }
 
     fn promise_nothing(&mut self) {

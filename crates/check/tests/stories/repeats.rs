@@ -63,6 +63,22 @@ fn a_repeated_remove_spares_a_later_add_if_it_is_only_seen() {
 }
 
 #[test]
+fn only_a_repeat_that_was_sent_before_the_answer_can_overtake_the_first_attempt() {
+    let beginning = "ann west add milk 5 -> ok\nbob west read -> milk=5\nann west add milk 2 -> ok\n\
+                     bob west remove milk #r -> ok";
+    let repeat = "bob west remove milk #r only_seen token=shown -> ok";
+    judge(
+        &format!("{beginning}\n& {repeat}"),
+        &[("final ->", None), ("final -> milk=2", None), ("final -> milk=7", Some(RemovalsHold))],
+    );
+    judge(&format!("{beginning}\n{repeat}"), &[("final -> milk=2", Some(RemovalsHold))]);
+    judge(
+        &format!("{beginning}\n& bob west remove milk #r -> ok"),
+        &[("final -> milk=2", Some(RemovalsHold))],
+    );
+}
+
+#[test]
 fn an_only_seen_edit_takes_what_its_token_covers_and_nothing_else() {
     judge(
         "ann west add milk 5 -> ok\nbob west read -> milk=5\nann west add milk 2 -> ok",
