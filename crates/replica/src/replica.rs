@@ -98,7 +98,7 @@ impl Replica {
             stored_ahead: StoredAhead::default(),
             strays: Strays::default(),
             disowned: Disowned::default(),
-            group: Group::new(cx.settings.regions),
+            group: Group::new(cx.settings.regions, &cx.settings.limits),
             election: Election::default(),
             office: Office::default(),
             holds: Holds::new(cx),

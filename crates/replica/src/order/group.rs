@@ -20,7 +20,7 @@ use crate::message::Message;
 use crate::object::task::Task;
 use crate::replica::Replica;
 use crate::spread::resend;
-use crate::{MAX_COUNT, Seat, wire};
+use crate::{Limits, MAX_COUNT, Seat, wire};
 
 /// The kinds of message that cross the wire. Proposals and the library's local messages never do.
 const KINDS: [MessageType; 10] = [
@@ -113,14 +113,19 @@ pub struct Group {
     awaited: VecDeque<u64>,
     awaited_snapshot: Option<u64>,
     snapshot_era: u64,
+    append_bytes: u64,
 }
 
 impl Group {
-    pub fn new(seats: usize) -> Self {
+    pub fn new(seats: usize, limits: &Limits) -> Self {
+        // An append that travels in pages is overtaken by the next, and the follower then rejects both.
+        // So entries are put together only as far as they fit in one message.
+        let append_bytes = limits.message_bytes as u64 / 2;
         let mut log = RaftLog::default();
         log.seats = seats as u64;
         Self {
-            node: start(log, Seat(0), 0),
+            node: start(log, Seat(0), 0, append_bytes),
+            append_bytes,
             deferred: (0, Vec::new()),
             dispatched: 0,
             unapplied: BTreeSet::new(),
@@ -132,7 +137,7 @@ impl Group {
 
     /// Starts Raft afresh on the log as it stands, as a follower.
     pub fn restart(&mut self, seat: Seat) {
-        self.node = start(std::mem::take(self.log_mut()), seat, self.dispatched);
+        self.node = start(std::mem::take(self.log_mut()), seat, self.dispatched, self.append_bytes);
         self.awaited.clear();
         self.awaited_snapshot = None;
     }
@@ -218,13 +223,13 @@ impl Group {
     }
 }
 
-fn start(log: RaftLog, seat: Seat, applied: u64) -> RawNode<RaftLog> {
+fn start(log: RaftLog, seat: Seat, applied: u64, append_bytes: u64) -> RawNode<RaftLog> {
     let config = Config {
         id: raft_id(seat),
         applied,
         pre_vote: true,
         skip_bcast_commit: true,
-        max_size_per_msg: 256 << 10,
+        max_size_per_msg: append_bytes,
         max_inflight_msgs: 512,
         ..Config::default()
     };
@@ -502,7 +507,7 @@ fn a_message_is_impossible_if_its_terms_go_back_or_its_numbers_could_overflow() 
 
 #[test]
 fn nothing_counts_as_applied_from_the_first_entry_on_whose_object_is_still_being_read() {
-    let mut group = Group::new(5);
+    let mut group = Group::new(5, &Limits::default());
     group.dispatched = 7;
     assert_eq!(group.applied(), 7);
     group.unapplied.extend([4, 6]);
