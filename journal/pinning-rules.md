@@ -115,5 +115,7 @@ No survivor showed a bug in the protocol itself. The report lists those that are
 - A story that passes proves nothing until it has failed. Several of ours passed with their rule deleted, or failed for
   another reason: once the leader had already given out the next turn as well, and once a spontaneous election came
   before the story's own. Two never failed, and were thrown away.
+- A story can lose its teeth later. When a little garbage came to be left alone, both stories of collecting went on passing
+  with their rules deleted. Only `scripts/plant-mistakes` showed it, so it should be run after any change to the protocol.
 - We expected a child's refusal to leave its parent first in line. The leader puts first whichever has nothing to wait for.
 - Forging every message of a kind made `Lives` multiply without end, since each forgery is answered and each answer forged.

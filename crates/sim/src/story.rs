@@ -435,6 +435,8 @@ fn retell(answer: Answer) -> (String, Option<String>) {
                 (None, None) => verdict,
             }];
             parts.extend(items(&outcome.receipt.unwrap_or_default().items));
+            // No story asks for a brief answer.
+            parts.extend(decided.list.is_none().then(|| "without the list".into()));
             (parts, decided.unheard, decided.token)
         }
         _ => unreachable!("stories are of lists"),

@@ -159,3 +159,25 @@ fn a_replica_that_has_lost_an_entry_neither_votes_for_a_log_without_it_nor_stand
         ));
     }
 }
+
+/// `verify-by-the-log-alone`: north shows a list without the milk, and does not call it unverified.
+#[test]
+fn an_old_disk_is_not_trusted_for_reads_until_it_has_the_edits_as_well_as_the_log() {
+    tell(
+        "
+        ann@east add eggs 6  -> ok
+        wait 1500
+        copy north
+        ann@east add milk 1  -> ok
+        wait 1500
+        crash north
+        rollback north
+        drop Change Listed Fetched to north
+        mend north
+        await north rejoined
+        wait 2000
+        pass Fetched
+        bob@north read  -> eggs 6, milk 1
+    ",
+    );
+}
