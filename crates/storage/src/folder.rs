@@ -1,7 +1,6 @@
 //! The data folder: whose it is, who is using it, and the rules that tie the log to the object store.
 //!
 //! ```text
-//! lock             held by the running node
 //! identity         format, cluster and node, in text; `identity.copy` stands in if it is damaged
 //! log/             the shared log
 //! store/           the object store, and an empty `owner-SALT` that ties it to this folder
@@ -26,7 +25,6 @@ use crate::store::{ObjectStore, StoreError, StoreOptions};
 
 const FORMAT: u32 = 2;
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
-const LOCK: &str = "lock";
 const LOG: &str = "log";
 const STORE: &str = "store";
 const OWNER_PREFIX: &str = "owner-";
@@ -41,9 +39,13 @@ pub struct Identity {
 pub enum FolderError {
     #[error("the data folder {0} is in use by another process; stop it, or choose another folder")]
     InUse(PathBuf),
-    #[error("the data folder {path} belongs to cluster {found}, not {wanted}; choose another folder")]
+    #[error(
+        "the data folder {path} belongs to cluster {found}, not {wanted}; put `cluster` back, or choose another folder"
+    )]
     OtherCluster { path: PathBuf, found: String, wanted: String },
-    #[error("the data folder {path} belongs to node {found}, not {wanted}; choose another folder")]
+    #[error(
+        "the data folder {path} belongs to node {found}, not {wanted}; put `name` back, or choose another folder"
+    )]
     OtherNode { path: PathBuf, found: String, wanted: String },
     #[error("the data folder {path} has format {found}, newer than this build's {FORMAT}; upgrade trellis")]
     NewerFormat { path: PathBuf, found: u32 },
@@ -77,7 +79,8 @@ pub struct DataFolder {
     replacing: Mutex<()>,
     /// The room that rewrites of the store have borrowed.
     borrowed_bytes: Arc<AtomicU64>,
-    _lock: File,
+    /// The folder itself, since a lock file could be deleted as stale.
+    lock: File,
 }
 
 impl DataFolder {
@@ -88,7 +91,7 @@ impl DataFolder {
         if let Some(file) = sign_of_other_use(path).map_err(failed)? {
             return Err(FolderError::Unrelated { path: path.to_owned(), file });
         }
-        let lock = File::options().append(true).create(true).open(path.join(LOCK)).map_err(failed)?;
+        let lock = File::open(path).map_err(failed)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => FolderError::InUse(path.to_owned()),
             TryLockError::Error(cause) => failed(cause),
@@ -98,7 +101,7 @@ impl DataFolder {
             salt: 0,
             replacing: Mutex::new(()),
             borrowed_bytes: Arc::default(),
-            _lock: lock,
+            lock,
         };
         folder.salt = folder.establish(identity)?;
         if folder.store_owners().iter().any(|owner| *owner != folder.owner_name()) {
@@ -137,6 +140,7 @@ impl DataFolder {
     /// Atomic, and durable when it returns.
     pub fn replace_file(&self, name: &str, contents: &[u8]) -> Result<(), FolderError> {
         let _one_at_a_time = self.replacing.lock();
+        small_file::ensure_unmoved(&self.lock, &self.path).map_err(|cause| self.failed(cause))?;
         small_file::replace(&self.state_path(name), contents).map_err(|cause| self.failed(cause))
     }
 
@@ -301,7 +305,7 @@ fn sign_of_other_use(path: &Path) -> io::Result<Option<OsString>> {
         let name = name.to_string_lossy();
         let name = name.trim_end_matches(small_file::DRAFT);
         let is_ours =
-            [LOCK, LOG, STORE].contains(&name) || IDENTITY_FILES.contains(&name) || name.ends_with(".state");
+            [LOG, STORE].contains(&name) || IDENTITY_FILES.contains(&name) || name.ends_with(".state");
         // File systems put these on a new volume.
         !is_ours && name != "lost+found" && !name.starts_with('.')
     };

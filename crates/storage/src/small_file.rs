@@ -3,6 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -72,6 +73,17 @@ pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
     create_folder(parent(path))?;
     fs::create_dir_all(path)?;
     sync_parent(path)
+}
+
+/// An operator may move a folder aside while its node runs, and put another in its place. Going on by name would
+/// write into that one, and leave the first without what was acknowledged.
+pub(crate) fn ensure_unmoved(folder: &File, path: &Path) -> io::Result<()> {
+    let (held, named) = (folder.metadata()?, fs::metadata(path)?);
+    if (held.dev(), held.ino()) == (named.dev(), named.ino()) {
+        return Ok(());
+    }
+    let why = format!("{} was moved or replaced while this node was using it", path.display());
+    Err(io::Error::new(io::ErrorKind::NotFound, why))
 }
 
 pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {

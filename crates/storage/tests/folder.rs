@@ -5,7 +5,7 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use trellis_replica::store::{Row, Store, Table};
-use trellis_storage::{DataFolder, FolderError, Identity, LogOptions, Reading, StoreOptions};
+use trellis_storage::{DataFolder, Disk, FileDisk, FolderError, Identity, LogOptions, Reading, StoreOptions};
 
 const OPTIONS: StoreOptions = StoreOptions { memory_bytes: 1 << 20 };
 const KEY: &[u8] = b"\0\0\0\0list";
@@ -72,7 +72,7 @@ fn a_folder_of_other_things_is_refused_and_left_as_it_was() {
 fn a_new_volume_a_first_start_that_crashed_and_an_operators_notes_are_no_obstacle() {
     let temporary = tempfile::tempdir().unwrap();
     let path = temporary.path();
-    for name in ["lost+found", ".snapshot", "lock", "identity.new"] {
+    for name in ["lost+found", ".snapshot", "identity.new"] {
         fs::write(path.join(name), "").unwrap();
     }
     drop(used_folder(path));
@@ -158,4 +158,25 @@ proptest! {
         fs::write(path, bytes).unwrap();
         prop_assert!(matches!(folder.read_file("map"), Err(FolderError::Damaged(_))));
     }
+}
+
+#[test]
+fn a_folder_that_is_moved_aside_while_in_use_leaves_its_successor_alone() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (path, aside) = (temporary.path().join("data"), temporary.path().join("aside"));
+    let folder = open(&path, "demo", "west-1").unwrap();
+    let mut log = FileDisk::open(&path.join("log")).unwrap();
+    fs::rename(&path, aside).unwrap();
+    fs::create_dir_all(path.join("log")).unwrap();
+    assert!(folder.replace_file("map", b"old").unwrap_err().to_string().contains("was moved"));
+    assert!(log.write("segment", 0, b"old").is_err());
+    assert_eq!([&path, &path.join("log")].map(|it| fs::read_dir(it).unwrap().count()), [1, 0]);
+}
+
+#[test]
+fn deleting_a_folders_files_does_not_unlock_it() {
+    let temporary = tempfile::tempdir().unwrap();
+    let _in_use = open(temporary.path(), "demo", "west-1").unwrap();
+    fs::read_dir(temporary.path()).unwrap().for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+    assert!(complaint(temporary.path(), "demo", "west-1").contains("in use"));
 }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::{Disk, OpenFile, Space};
 use crate::reclaim;
+use crate::small_file::ensure_unmoved;
 
 /// The log works on three files at a time: its head, a segment and a spare.
 const MOST_OPEN_FILES: usize = 8;
@@ -38,13 +39,17 @@ impl FileDisk {
         Self { borrowed_bytes, ..self }
     }
 
+    fn place(&self) -> io::Result<&Path> {
+        ensure_unmoved(&self.folder, &self.path).map(|()| &*self.path)
+    }
+
     fn file(&mut self, name: &str, create: bool) -> io::Result<&File> {
         if !self.open.contains_key(name) {
             if self.open.len() >= MOST_OPEN_FILES {
                 self.open.clear();
             }
             let mut options = File::options();
-            let file = options.read(true).write(true).create(create).open(self.path.join(name))?;
+            let file = options.read(true).write(true).create(create).open(self.place()?.join(name))?;
             self.open.insert(name.to_owned(), file);
         }
         Ok(&self.open[name])
@@ -53,7 +58,7 @@ impl FileDisk {
 
 impl Disk for FileDisk {
     fn list(&mut self) -> io::Result<Vec<(String, u64)>> {
-        fs::read_dir(&self.path)?
+        fs::read_dir(self.place()?)?
             .map(|entry| {
                 let entry = entry?;
                 Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
@@ -76,12 +81,12 @@ impl Disk for FileDisk {
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         self.open.remove(from);
         self.open.remove(to);
-        fs::rename(self.path.join(from), self.path.join(to))
+        fs::rename(self.place()?.join(from), self.place()?.join(to))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.open.remove(name);
-        let path = self.path.join(name);
+        let path = self.place()?.join(name);
         let file = File::options().write(true).open(&path);
         fs::remove_file(path)?;
         if let Some(file) = file.ok().filter(reclaim::is_worthwhile) {
@@ -106,25 +111,28 @@ impl Disk for FileDisk {
 
 impl super::SharedDisk for FileDisk {
     fn names(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        fs::read_dir(self.place()?)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
         let mut options = File::options();
-        let file = options.read(true).write(true).create(true).truncate(true).open(self.path.join(name))?;
+        let file =
+            options.read(true).write(true).create(true).truncate(true).open(self.place()?.join(name))?;
         Ok(Box::new(RealFile(file)))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
-        Ok(Box::new(RealFile(File::options().read(true).write(true).open(self.path.join(name))?)))
+        Ok(Box::new(RealFile(File::options().read(true).write(true).open(self.place()?.join(name))?)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        fs::rename(self.place()?.join(from), self.place()?.join(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.place()?.join(name))
     }
 
     fn sync_names(&self) -> io::Result<()> {
