@@ -65,7 +65,8 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     } else {
         write_table(&mut out, &nodes)?;
         awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
-        nodes.iter().filter_map(cannot_rejoin).try_for_each(|advice| writeln!(out, "{advice}"))?;
+        let mut advice = nodes.iter().filter_map(cannot_rejoin).chain(all_have_forgotten(&nodes));
+        advice.try_for_each(|advice| writeln!(out, "{advice}"))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
     Ok(if verdict.is_none_or(|verdict| verdict.is_clean()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -129,6 +130,16 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
         progress.into_iter().chain(notes(status)).collect::<Vec<_>>().join("; "),
     ];
     (style, cells)
+}
+
+/// One node makes up for its log from the others. All cannot.
+fn all_have_forgotten(asked: &[Asked]) -> Option<String> {
+    let is_stuck = |it: &Asked| it.status.as_ref().is_ok_and(|it| it.forgetful > 0 && it.rejoining > 0);
+    asked.iter().all(is_stuck).then(|| {
+        "Every node has lost some of its log. If claims do not resume, restore a backup, \
+         or see `trellis accept-loss --help`."
+            .into()
+    })
 }
 
 /// Only an operator can end this, if the regions that are missing stay away.

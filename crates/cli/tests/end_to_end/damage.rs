@@ -257,6 +257,32 @@ fn nobody_can_vouch_for_a_disk_that_has_lost_its_store_or_a_part_of_its_log() {
     }
 }
 
+#[test]
+fn stores_whose_logs_are_all_gone_make_no_second_winner_until_the_loss_is_accepted() {
+    let cluster = one_shard();
+    let list = list(&cluster, 0);
+    list.add(WEST, "milk", 1);
+    list.settles_on(json!({"milk": 1}));
+    EVERY_REGION.into_iter().for_each(|node| store(&cluster, node));
+    list.claim(WEST, "milk", "ann");
+    cluster.kill_all();
+    cluster.nodes().iter().for_each(|node| fs::remove_dir_all(node.data.join("log")).unwrap());
+    // A restart must not make them forget what they lack.
+    for _ in 0..2 {
+        cluster.kill_all();
+        EVERY_REGION.into_iter().for_each(|node| cluster.start(node).unwrap());
+        EVERY_REGION.into_iter().for_each(|node| cluster.wait_until_takes_edits(node).unwrap());
+        list.add(WEST, "tea", 1);
+        for _ in 0..3 {
+            let claim = list.post(WEST, "claim", json!({"item": "milk", "shopper": "bob"}));
+            assert!(!claim.is_ok(), "{claim:?}");
+        }
+    }
+    run(&cluster, WEST, "status").prints(0, "trellis accept-loss");
+    run(&cluster, WEST, "accept-loss --yes").prints(0, "Accepted");
+    assert_eq!(list.claim(WEST, "tea", "bob")["outcome"]["verdict"], "won");
+}
+
 /// Changes so many bytes from wherever the text is in the log. A checkpoint may have let go of it already.
 fn spoil_log(cluster: &Cluster, node: &str, text: &str, length: usize) {
     for entry in fs::read_dir(cluster.node(node).unwrap().data.join("log")).unwrap() {

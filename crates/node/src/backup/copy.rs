@@ -115,7 +115,7 @@ pub async fn copy(node: Arc<Node>, shard: ShardId) -> Result<impl Stream<Item = 
     };
     timeout(CHECKPOINT_PATIENCE, stored)
         .await
-        .map_err(|_| errors::overloaded("this node's disk is behind, or damaged"))?;
+        .map_err(|_| errors::overloaded("this node's disk is behind, damaged, or not yet filled"))?;
 
     let place = COPIES.acquire().await;
     let (chunks, mut received) = mpsc::channel(QUEUED_CHUNKS);

@@ -50,6 +50,13 @@ impl Replica {
     /// This disk has lost records of the shard, or may have.
     pub fn note_forgotten(&mut self) {
         self.standing.disk.forgot.get_or_insert_default();
+        // Until a checkpoint says so, only the damage does. If the log let go of it, the next start would not know.
+        self.checkpoints.note_write(BatchId(0));
+    }
+
+    /// With not one record left to say how far it had come, it counts for no more than an empty disk.
+    pub fn note_log_gone(&mut self) {
+        self.standing.disk.founded = false;
     }
 
     /// Takes what it can from a record that cannot be replayed.

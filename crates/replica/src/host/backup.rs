@@ -26,11 +26,16 @@ impl<O: Object> Host<O> {
     }
 
     /// Whether the store has that generation. If not, a checkpoint begins as soon as one can.
-    /// A damaged shard has no generation whole, until a checkpoint has followed its repair.
+    /// A damaged shard has no generation whole, until a checkpoint has followed its repair. Nor has one that
+    /// is refilling, however well it matches its peers: they may be as empty. Nor has one whose log is gone.
     pub fn store_through(&mut self, id: ShardId, generation: u64) -> bool {
         self.with_seated(id, |shard, cx| {
+            let disk = shard.replica.standing.disk;
             let generation = generation.max(shard.replica.checkpoints.repaired_by);
-            shard.store_through(cx, generation) && !shard.replica.damage.exists()
+            shard.store_through(cx, generation)
+                && !shard.replica.damage.exists()
+                && disk.filled
+                && !disk.lacks_its_log()
         }) == Some(true)
     }
 

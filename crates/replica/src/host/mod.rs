@@ -61,6 +61,15 @@ pub struct Host<O> {
     /// The batch by which every shard had been founded.
     founded_by: Option<BatchId>,
     scrubber: Scrubber,
+    log_so_far: LogSoFar,
+}
+
+/// What start-up has been shown of the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LogSoFar {
+    Nothing,
+    OnlyDamage,
+    Batches,
 }
 
 impl<O: Object> Host<O> {
@@ -80,6 +89,7 @@ impl<O: Object> Host<O> {
             malformed: Vec::new(),
             founded_by: None,
             scrubber: Scrubber::default(),
+            log_so_far: LogSoFar::Nothing,
         }
     }
 
@@ -117,6 +127,7 @@ impl<O: Object> Host<O> {
 
     /// Start-up, second: each batch of the log, oldest first.
     pub fn replay(&mut self, batch: &[u8]) -> Result<(), Malformed> {
+        self.end_salvage();
         for piece in wire::split(batch) {
             let (id, piece) = piece?;
             if self.create(id) {
@@ -129,6 +140,8 @@ impl<O: Object> Host<O> {
 
     /// In place of `replay`, for the batches that follow damage in the log.
     pub fn salvage(&mut self, batch: &[u8]) {
+        let is_bare = batch.is_empty() && self.log_so_far != LogSoFar::Batches;
+        self.log_so_far = if is_bare { LogSoFar::OnlyDamage } else { LogSoFar::Batches };
         if batch.is_empty() {
             // The place of the damage, which may have held records of any shard.
             for shard in self.shards.iter_mut().flatten() {
@@ -144,9 +157,16 @@ impl<O: Object> Host<O> {
         }
     }
 
+    fn end_salvage(&mut self) {
+        if std::mem::replace(&mut self.log_so_far, LogSoFar::Batches) == LogSoFar::OnlyDamage {
+            self.shards.iter_mut().flatten().for_each(|shard| shard.replica.note_log_gone());
+        }
+    }
+
     /// Start-up, last, and whenever the map changes: who sits in each seat of a shard.
     pub fn place(&mut self, id: ShardId, tenants: &[Tenant]) {
         assert_eq!(tenants.len(), self.cx.settings.regions, "one tenant for each region");
+        self.end_salvage();
         self.has_news = true;
         let me = self.cx.settings.node;
         if tenants.iter().any(|tenant| tenant.node == me || tenant.successor == Some(me)) {

@@ -43,6 +43,8 @@ pub struct Rejoined {
     promised: LogEnd,
     /// Its disk has never been a full member.
     is_blank: bool,
+    /// See [`DiskState::lacks_its_log`].
+    lacks_its_log: bool,
     /// The Unix millisecond, if it has reason to believe its clocks.
     present: u64,
     holds: Vec<Offer>,
@@ -60,6 +62,13 @@ pub struct DiskState {
     pub filled: bool,
     /// It is known to have lost records, and has not yet made up for them. They had this entry as committed.
     pub forgot: Option<LogEnd>,
+}
+
+impl DiskState {
+    /// Its store is of some earlier moment, and nothing tells how much was decided after that.
+    pub fn lacks_its_log(self) -> bool {
+        !self.founded && self.forgot == Some(LogEnd::default())
+    }
 }
 
 #[derive(Default)]
@@ -120,6 +129,21 @@ impl Replica {
         let (have, copied) = (self.streams.have(), self.copied());
         let is_met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
         self.standing.targets.iter().any(|(_, target)| !target.refilling && is_met(target))
+    }
+
+    /// Whether replicas that are all refilling have the whole shard between them. They have not if it was lost, or if
+    /// its only copy went away before they were filled, and would then show its lists as empty.
+    pub fn can_do_without_a_filled_peer(&self, cx: &Context) -> bool {
+        self.standing.disk.founded || self.is_founder(cx) || self.damage.exists()
+    }
+
+    /// A filled peer that has gone out of reach is not waited for, but only another filled one makes up for it.
+    fn has_a_whole_copy(&self, cx: &Context) -> bool {
+        let (have, copied) = (self.streams.have(), self.copied());
+        let is_matched = |it: &Progress| !it.refilling && have.covers(&it.have) && copied >= it.copied;
+        let targets = || self.standing.targets.iter().map(|(_, target)| target);
+        targets().chain(self.sources.known.iter().map(|source| &source.progress)).any(is_matched)
+            || targets().all(|target| target.refilling) && self.can_do_without_a_filled_peer(cx)
     }
 
     pub(super) fn set_disk_state(&mut self, cx: &mut Context, state: DiskState) {
@@ -193,6 +217,7 @@ impl Replica {
             log: if is_inheriting { self.promised_log() } else { self.own_log() }.max(forgotten),
             promised: self.promised_log().max(forgotten),
             is_blank: !self.standing.disk.founded,
+            lacks_its_log: self.standing.disk.lacks_its_log(),
             founder: self.is_founder(cx),
             present: cx.expiry.present(),
             holds: self.holds.to_vec(),
@@ -298,12 +323,13 @@ impl Replica {
     /// Disks that have all been emptied look just like new ones, and a shard begun on them would give every item a
     /// second winner. So some seat must have the shard's history or a restored copy of it, or else a majority must be
     /// the disks on which an operator founded the cluster, which shows that nothing has been decided yet.
+    /// Stores whose logs are gone would do the same to the latest claims.
     fn has_history_to_continue(&self, cx: &Context) -> bool {
         let answers = || self.standing.answers.iter().map(|(_, answer)| answer);
         let founders = answers().filter(|it| it.founder).count() + usize::from(self.is_founder(cx));
         self.standing.disk.founded
-            || self.group.log().end().index > 0
-            || answers().any(|it| it.founded || it.log.index > 0)
+            || self.group.log().end().index > 0 && !self.standing.disk.lacks_its_log()
+            || answers().any(|it| it.founded || it.log.index > 0 && !it.lacks_its_log)
             || founders >= self.majority()
             || self.damage.is_accepted()
     }
@@ -355,8 +381,10 @@ impl Replica {
     /// On an operator's word that the committed entries which this disk has lost are on no other either.
     /// It rejoins as a new life, since the answers that it has may speak of those entries.
     pub fn give_up_lost_entries(&mut self, cx: &mut Context) {
-        if self.standing.bar.is_some() && self.group.leader().is_none() {
-            let forgot = self.standing.disk.forgot.map(|_| LogEnd::default());
+        let is_stuck = self.standing.bar.is_some() || self.standing.disk.lacks_its_log();
+        if is_stuck && self.group.leader().is_none() {
+            let DiskState { founded, forgot, .. } = self.standing.disk;
+            let forgot = forgot.filter(|_| founded).map(|_| LogEnd::default());
             self.set_disk_state(cx, DiskState { forgot, ..self.standing.disk });
             self.begin_life(cx, self.tenancy.seat);
         }
@@ -372,7 +400,7 @@ impl Replica {
         *verified |= !alone && targets.iter().all(|(seat, target)| met(target) || !in_reach.has(*seat));
         let (DiskState { founded, filled, forgot }, has_log) =
             (self.standing.disk, self.standing.bar.is_none());
-        let has_objects = self.standing.verified && self.follows_streams();
+        let has_objects = self.standing.verified && self.follows_streams() && self.has_a_whole_copy(cx);
         self.set_disk_state(
             cx,
             DiskState {

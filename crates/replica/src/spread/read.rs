@@ -111,7 +111,8 @@ impl<O: Object> Visit<'_, O> {
             .filter(is_prompt)
             .map_or(in_reach, |seat| Seats::NONE.with(seat));
         let heard = self.hear_from(awaited, caller.arrived);
-        let has_it = heard.covers(others) || !heard.and(filled).is_empty();
+        let has_it = !heard.and(filled).is_empty()
+            || heard.covers(others) && self.replica.can_do_without_a_filled_peer(self.cx);
         let is_told = has_it || known == in_reach;
         let may_yet_come = self.may_yet_meet_peers() && self.cx.since(caller.arrived) < GREETING_PATIENCE;
         (heard.covers(awaited) && is_told && !may_yet_come || self.has_waited_for_peers(caller))

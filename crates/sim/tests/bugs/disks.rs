@@ -298,3 +298,27 @@ fn an_older_store_under_a_whole_log_lacks_no_outcome_that_a_catch_up_had_stored(
     "
     ));
 }
+
+#[test]
+fn empty_disks_do_not_pass_for_filled_when_the_only_copy_goes_away() {
+    tell(
+        "
+        ann@west add milk 1   -> ok
+        wait 3000
+        crash central north south east
+        wipe central
+        wipe north
+        wipe south
+        wipe east
+        drop bulk west
+        mend central north south east
+        await north rejoined
+        crash west
+        wait 5000
+        bob@north read        -> behind
+        heal
+        settle
+        bob@north read        -> milk 1
+    ",
+    );
+}
