@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
 
-use crate::{BackupId, ClusterId, DiskId, Member};
+use crate::{BackupId, ClusterId, ClusterMap, DiskId, Member};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Introduction {
@@ -41,6 +41,11 @@ pub enum Role {
 impl Introduction {
     pub fn cluster(&self) -> Option<ClusterId> {
         if let Role::Member { cluster, .. } = self.role { Some(cluster) } else { None }
+    }
+
+    pub fn is_at_its_address_in(&self, map: &ClusterMap) -> bool {
+        let Role::Member { cluster, node, .. } = self.role else { return false };
+        cluster == map.charter.id && map.member(node).is_some_and(|listed| listed.peer == self.member.peer)
     }
 
     /// Two processes under one number push each other off every connection, and each answers for edits that only

@@ -215,7 +215,9 @@ impl Shell for PeerListener {
         if let Some(node) = self.node.get() {
             node.inboxes.tell_all(|| Event::Look);
             let map = node.map.borrow().clone();
-            self.reach.lock().expect("a panic ends the process").note(&map, node.id, peers);
+            if self.reach.lock().expect("a panic ends the process").note(&map, node.id, peers) {
+                node.membership.has_lost_a_link.notify_one();
+            }
         }
     }
 

@@ -35,6 +35,9 @@ const LONGEST_DRAIN: Duration = Duration::from_millis(900);
 /// For the last answers and deltas to leave the sockets.
 const LINGER: Duration = Duration::from_millis(100);
 
+/// In the environment, since only a neighbour may be able to see the twin.
+const IS_A_COPY: &str = "TRELLIS_IS_A_COPY";
+
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
     let config = Config::load(args)?;
@@ -98,12 +101,18 @@ fn find_place(config: &Config, ports: &Ports) -> Result<Admitted> {
 }
 
 /// Runs the same command in place of this process. Whatever was answered is on disk.
-pub fn start_again() -> ! {
+pub fn start_again_as_a_copy() -> ! {
     let program = std::env::current_exe();
-    let error =
-        program.map_or_else(|error| error, |it| Command::new(it).args(std::env::args_os().skip(1)).exec());
+    let error = program.map_or_else(
+        |error| error,
+        |it| Command::new(it).args(std::env::args_os().skip(1)).env(IS_A_COPY, "1").exec(),
+    );
     tracing::error!("stopping, since the node cannot start itself again: {error}");
     std::process::exit(1)
+}
+
+pub fn has_started_as_a_copy() -> bool {
+    std::env::var_os(IS_A_COPY).is_some()
 }
 
 fn listen(config: &Config, what: &str, address: &str) -> Result<TcpListener> {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
@@ -138,6 +140,8 @@ fn emptied_disks_found_neither_a_cluster_nor_a_shard() {
         when(peers, |peers| peers.as_array().unwrap().iter().all(|peer| peer["health"] != "down"))
     });
     concurrently(&lists, |list| {
+        let read = list.get(WEST, "");
+        assert!(!read.is_ok() || read["list"]["claims"]["milk"] == "ann", "{read:?}");
         list.post(WEST, "add", json!({"item": "milk"}));
         let claim = list.post(WEST, "claim", json!({"item": "milk", "shopper": "bob"}));
         assert!(!claim.is_ok() || claim["outcome"]["holder"] == "ann", "{claim:?}");
@@ -308,6 +312,39 @@ fn a_cluster_forms_again_when_every_machine_has_new_addresses() {
 }
 
 #[test]
+fn old_machines_that_boot_empty_do_not_displace_the_folders_that_have_moved() {
+    let cluster = Cluster::of(three_regions());
+    let list = cluster.list().session();
+    list.add(WEST, "milk", 1);
+    list.claim(WEST, "milk", "ann");
+    cluster.kill_all();
+    let moved = [WEST, CENTRAL, EAST].map(|name| cluster.elsewhere(name).unwrap());
+    moved.iter().for_each(|new| fs::rename(&cluster.node(&new.name).unwrap().data, &new.data).unwrap());
+    start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
+    let strays = moved.clone().map(|new| {
+        let stray = cluster.start_stray(new, &moved, &[]).unwrap();
+        await_probe(&stray, "/readyz", true);
+        stray
+    });
+    strays.iter().for_each(|stray| await_probe(stray, "/readyz/ordered", true));
+    let url = format!("http://{}/v1/lists/{}?ordered=true", moved[0].http, list.name);
+    assert_eq!(eventually("it is read", || when(get(&url), Reply::is_ok))["list"]["claims"]["milk"], "ann");
+}
+
+/// As when two join under one name at once, and the first has yet to hear that it has the number.
+#[test]
+fn a_machine_that_is_still_entering_is_not_replaced_by_a_namesake() {
+    let cluster = Cluster::of(three_regions());
+    cluster.kill(WEST).unwrap();
+    cluster.wipe_disk(WEST).unwrap();
+    let (west, nowhere) = (cluster.node(WEST).unwrap().clone(), ["--peer-proxy", "127.0.0.1:1"]);
+    let entering = cluster.start_stray(west, cluster.founders(), &nowhere).unwrap();
+    await_probe(&entering, "/readyz", false);
+    let namesake = cluster.start_stray(cluster.elsewhere(WEST).unwrap(), cluster.founders(), &[]).unwrap();
+    expect_refusal(namesake, "stop the one that is running");
+}
+
+#[test]
 fn a_removed_node_hands_over_from_a_new_address_and_only_an_operator_takes_it_back() {
     let cluster = with_spares();
     cluster.join(WEST_2).unwrap();
@@ -448,6 +485,50 @@ fn an_old_machine_that_nobody_can_dial_still_hands_over() {
     let stray = cluster.start_stray(old, cluster.founders(), &[&listen[0], &listen[1]]).unwrap();
     concurrently(&lists, |list| list.settles_on(json!({"milk": 1})));
     add_at(&stray.node, "picnic").expect_error("no_replica");
+}
+
+/// A proxy for one machine, on which `name` leads to `own` and every other address to itself.
+fn resolver(name: SocketAddr, own: SocketAddr) -> SocketAddr {
+    let tunnel = move |mut near: TcpStream| -> io::Result<()> {
+        let mut from_near = BufReader::new(near.try_clone()?);
+        let head: Vec<String> =
+            from_near.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+        let wanted = head.first().and_then(|line| line.split(' ').nth(1)?.parse::<SocketAddr>().ok());
+        let wanted = wanted.ok_or(io::ErrorKind::InvalidData)?;
+        let far = TcpStream::connect(if wanted == name { own } else { wanted })?;
+        near.write_all(b"HTTP/1.1 200 OK\r\n\r\n")?;
+        std::thread::scope(|scope| {
+            scope.spawn(|| (io::copy(&mut from_near, &mut &far), far.shutdown(Shutdown::Both)));
+            let _ = io::copy(&mut &far, &mut &near);
+            near.shutdown(Shutdown::Both)
+        })
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let serve = move |near| drop(std::thread::spawn(move || tunnel(near)));
+    std::thread::spawn(move || listener.incoming().flatten().for_each(serve));
+    address
+}
+
+/// As with the line that many systems put in `/etc/hosts`.
+#[test]
+fn an_old_machine_whose_name_resolves_to_itself_still_steps_aside() {
+    let cluster = Cluster::of(three_regions());
+    let (west, old) = (cluster.node(WEST).unwrap(), cluster.elsewhere(WEST).unwrap());
+    cluster.cut(&[WEST]);
+    let lists = lists_with_milk(&cluster, west);
+    cluster.kill(WEST).unwrap();
+    cluster.network().heal();
+    fs::rename(&west.data, &old.data).unwrap();
+    cluster.restart(WEST);
+    cluster.wait_until_ready().unwrap();
+
+    let (listen, proxy) = (old.peer.to_string(), resolver(west.peer, old.peer).to_string());
+    let flags = ["--listen-peer", &listen, "--peer-proxy", &proxy];
+    let stray = cluster.start_stray(Node { peer: west.peer, ..old }, cluster.founders(), &flags).unwrap();
+    await_probe(&stray, "/readyz", false);
+    concurrently(&lists, |list| list.settles_on(json!({"milk": 1})));
+    cluster.wait_until_ready().unwrap();
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! answers, it starts. One without a history waits until it meets its cluster, or until an operator founds one.
 //! The decisions are `trellis_map`'s. This asks the questions, and saves the result.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,9 @@ const AWAITING_FOUNDERS: &str =
 
 const AWAITING_MAP: &str = "the cluster's map has yet to name this node, which takes a majority of the regions \
                             without it; if this lasts, `trellis status` tells what they lack";
+
+const AWAITING_ADDRESSES: &str = "the cluster is moving to new addresses, and this node's own folder may be on its way; \
+                                  if this machine was left behind, stop it, and if not, see `trellis status`";
 
 pub struct Arrival<'a> {
     pub reception: &'a Reception,
@@ -124,7 +128,8 @@ impl Arrival<'_> {
             }
             place.map = map;
         }
-        if is_twin_found || self.has_left_a_twin_behind(&place).await {
+        if is_twin_found || crate::serve::has_started_as_a_copy() || self.has_left_a_twin_behind(&place).await
+        {
             return Ok(self.retire(place).await);
         }
         Ok(place)
@@ -225,9 +230,29 @@ impl Arrival<'_> {
         let mut is_of_it = answers.iter().map(|it| it.from.cluster() == Some(cluster));
         met.retain(|_| is_of_it.next() == Some(true));
         match latest_map(&answers, cluster) {
+            Some(map)
+                if !map.charter.disks.contains(&folder.disk)
+                    && backup.is_none()
+                    && self.may_be_left_behind(&map, &answers).await =>
+            {
+                Ok(Step::Wait(AWAITING_ADDRESSES.into()))
+            }
             Some(map) => self.enter(folder, &map, &met).await,
             None => Ok(Step::Wait(obstacle)),
         }
+    }
+
+    /// When folders are moved to new machines, the old ones may boot with empty disks, at the addresses that the map
+    /// still has. If they took their numbers back, every real disk would step aside for an empty one.
+    async fn may_be_left_behind(&self, map: &ClusterMap, answers: &[Answer]) -> bool {
+        let Some(node) = map.number_at_address(&self.intent.me) else { return false };
+        if !answers.iter().any(|it| it.from.is_at_its_address_in(map)) {
+            return true;
+        }
+        let elsewhere = answers.iter().flat_map(|it| it.sightings_of(node));
+        let elsewhere: BTreeSet<&String> = elsewhere.filter(|it| **it != self.intent.me.peer).collect();
+        let asked = elsewhere.into_iter().map(|it| is_twin_at(self.reception, it.clone(), map, node));
+        futures_util::future::join_all(asked).await.contains(&true)
     }
 
     /// `None` if the folders no longer are what the plea was about.
@@ -240,6 +265,18 @@ impl Arrival<'_> {
         Ok(Some(map))
     }
 
+    /// One that has only just been given the number does not know it yet, and must not be replaced for that.
+    async fn has_namesake(&self, map: &ClusterMap, node: NodeId) -> bool {
+        let Some(listed) = map.member(node) else { return false };
+        let answer = self.reception.ask(&Contact::Peer(listed.peer.clone()), None, ASK_PATIENCE).await;
+        answer.is_ok_and(|Answer { from, .. }| {
+            let is_entering = matches!(from.role, Role::Newcomer | Role::Founder { .. })
+                && from.process != self.reception.process
+                && from.member.name == listed.name;
+            is_entering || from.is_twin_of(self.reception.process, map.charter.id, node)
+        })
+    }
+
     async fn enter(&self, folder: &Folder, map: &ClusterMap, members: &[Contact]) -> Result<Step> {
         let (entry, me) = (folder.enter(&self.intent, map), &self.intent.me);
         let namesake = match &entry {
@@ -248,7 +285,7 @@ impl Arrival<'_> {
             _ => None,
         };
         if let Some(node) = namesake
-            && find_twin(self.reception, map, node).await
+            && self.has_namesake(map, node).await
         {
             let (name, region) = (me.name.clone(), me.region.clone());
             bail!("{}, or stop the one that is running", Refusal::NameTaken { name, region });

@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use trellis_lattice::Malformed;
 use trellis_map::{Folder, Place, Role};
 use trellis_mesh::NodeId;
@@ -68,6 +68,7 @@ pub struct Membership {
     /// The highest epoch that any other node has named.
     latest_heard_of: Mutex<Option<u64>>,
     desk: Desk,
+    pub has_lost_a_link: Notify,
 }
 
 impl Membership {
@@ -85,6 +86,7 @@ impl Membership {
             heard_at: Mutex::default(),
             latest_heard_of: Mutex::default(),
             desk: Desk::default(),
+            has_lost_a_link: Notify::new(),
         };
         (membership, mailbox)
     }
@@ -126,6 +128,8 @@ pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
             gossip::run(&node, mailbox),
             report::run(&node),
             scout::run(&node),
+            scout::ask_for_a_second_look(&node),
+            node.membership.reception.look_for_twins(arrival::ASK_PATIENCE),
             end_founding(&node),
             steward::run(&node),
             steward::hold_inquests(&node)

@@ -50,6 +50,8 @@ pub enum Plea {
     Found(Option<BackupId>),
     /// Of any member: take this to the map's stewards.
     Change(Change),
+    /// Of any member: see whether another process answers as the asker, at the asker's own address.
+    LookForTwin,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,9 +68,18 @@ pub struct Answer {
     map: Option<Bytes>,
     /// Where the answerer has found other nodes of its cluster.
     pub found: Vec<(NodeId, String)>,
+    /// What came of an earlier [`Plea::LookForTwin`] from this very process.
+    pub has_seen_twin: bool,
 }
 
 impl Answer {
+    /// The peer addresses at which the answerer knows `node` to have been.
+    pub fn sightings_of(&self, node: NodeId) -> impl Iterator<Item = &String> {
+        let is_it = matches!(self.from.role, Role::Member { node: its, .. } if its == node);
+        let found = self.found.iter().filter(move |(other, _)| *other == node);
+        found.map(|(_, address)| address).chain(is_it.then_some(&self.from.member.peer))
+    }
+
     pub fn map(&self) -> Option<ClusterMap> {
         let map = ClusterMap::decode(self.map.as_ref()?).ok()?;
         (self.from.cluster() == Some(map.charter.id)).then_some(map)
@@ -84,6 +95,7 @@ pub struct Reception {
     state: Mutex<State>,
     /// Notified when a member or a plea has come to a node that is waiting for a history.
     pub has_news: Notify,
+    has_suspects: Notify,
 }
 
 struct State {
@@ -94,6 +106,10 @@ struct State {
     /// The peer address of the last member of any cluster that asked.
     visitor: Option<String>,
     asked_to_found: Option<Option<BackupId>>,
+    /// Those that have made a [`Plea::LookForTwin`].
+    suspects: BTreeMap<NodeId, Introduction>,
+    /// For each number, a process that has run under it while another answered at its address.
+    copies: BTreeMap<NodeId, u64>,
 }
 
 impl Reception {
@@ -103,15 +119,24 @@ impl Reception {
         tls: Option<&trellis_transport::Tls>,
         (disk, role): (DiskId, Role),
     ) -> Result<Self> {
-        let (encoded_map, found) = Default::default();
+        let (encoded_map, found, suspects, copies) = Default::default();
         Ok(Self {
             config: config.clone(),
             key: hmac::Key::new(hmac::HMAC_SHA256, &secret.derive("inquiries", &config.cluster)),
             inquirer: Arc::new(Inquirer::new(&config.name, config.peer_proxy.as_deref(), tls)?),
             process: rand::random(),
             disk,
-            state: Mutex::new(State { role, encoded_map, found, visitor: None, asked_to_found: None }),
+            state: Mutex::new(State {
+                role,
+                encoded_map,
+                found,
+                visitor: None,
+                asked_to_found: None,
+                suspects,
+                copies,
+            }),
             has_news: Notify::new(),
+            has_suspects: Notify::new(),
         })
     }
 
@@ -153,6 +178,22 @@ impl Reception {
         lock(&self.state).asked_to_found.take()
     }
 
+    /// Grants each [`Plea::LookForTwin`]. The plea comes before the look, so a restart is never taken for a copy.
+    pub async fn look_for_twins(&self, patience: Duration) {
+        let look = async |(node, suspect): (NodeId, Introduction)| {
+            let Some(cluster) = suspect.cluster() else { return };
+            let answer = self.ask(&Contact::Peer(suspect.member.peer), None, patience).await;
+            if answer.is_ok_and(|it| it.from.is_twin_of(suspect.process, cluster, node)) {
+                lock(&self.state).copies.insert(node, suspect.process);
+            }
+        };
+        loop {
+            self.has_suspects.notified().await;
+            let suspects = std::mem::take(&mut lock(&self.state).suspects);
+            futures_util::stream::iter(suspects).for_each_concurrent(ASKED_AT_ONCE, &look).await;
+        }
+    }
+
     /// The answer, who asked, and any change that it wants. `None` if the asker lacks the secret.
     pub fn answer(&self, bytes: &[u8]) -> Option<(Vec<u8>, Introduction, Option<Change>)> {
         let (tag, question) = bytes.split_at_checked(TAG_BYTES)?;
@@ -172,6 +213,7 @@ impl Reception {
             state.visitor = Some(asker.member.peer.clone());
             self.has_news.notify_one();
         }
+        let number = if let Role::Member { node, .. } = asker.role { Some(node) } else { None };
         let change = match plea {
             Some(Plea::Found(backup)) => {
                 state.asked_to_found = Some(backup);
@@ -179,10 +221,17 @@ impl Reception {
                 None
             }
             Some(Plea::Change(change)) if is_ours => Some(change),
+            Some(Plea::LookForTwin) if is_ours => {
+                state.suspects.extend(number.map(|node| (node, asker.clone())));
+                self.has_suspects.notify_one();
+                None
+            }
             _ => None,
         };
+        let has_seen_twin = number.is_some_and(|node| state.copies.get(&node) == Some(&asker.process));
         let found = if is_ours { state.found.clone().into_iter().collect() } else { Vec::new() };
-        let answer = encode(&Answer { from, map: lacks_map.then(|| state.encoded_map.clone()), found });
+        let answer =
+            encode(&Answer { from, map: lacks_map.then(|| state.encoded_map.clone()), found, has_seen_twin });
         drop(state);
         let signature = hmac::sign(&self.key, &[b"answer", tag, &answer].concat());
         Some(([signature.as_ref(), &answer].concat(), asker, change))

@@ -12,7 +12,7 @@ use trellis_mesh::{Health, NodeId};
 
 use super::arrival::{ASK_PATIENCE, configured_contacts, find_twin, rival_cluster, with_neighbours};
 use super::message::Message;
-use super::reception::Contact;
+use super::reception::{Contact, Plea};
 use super::{current, gossip};
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -20,6 +20,8 @@ use crate::worker::uptime;
 
 /// Addresses change when nodes start, so the rounds begin fast.
 const BETWEEN_ROUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
+
+const MOST_WITNESSES: usize = 4;
 
 pub async fn run(node: &Node) {
     let reception = &node.membership.reception;
@@ -29,8 +31,7 @@ pub async fn run(node: &Node) {
         let correction = map.correction(node.id, reception.config().me());
         let readdress = correction.filter(|change| matches!(change, Change::Readdress { .. }));
         if find_twin(reception, &map, node.id).await {
-            tracing::warn!("another process runs as this node; starting again, to step aside");
-            crate::serve::start_again();
+            step_aside();
         }
         // Only now, or a copy would take the address from the node that is serving.
         if let Some(readdress) = &readdress {
@@ -44,6 +45,45 @@ pub async fn run(node: &Node) {
         let age = if readdress.is_some() { Duration::ZERO } else { uptime() / 10 };
         sleep(age.clamp(BETWEEN_ROUNDS.0, BETWEEN_ROUNDS.1)).await;
     }
+}
+
+/// A machine's own name often resolves to itself, whatever the DNS tells the others. One that has been replaced under
+/// that name would then never find its twin, and the two would push each other off every link for good. So whenever
+/// a link is lost, a neighbour is asked to look.
+pub async fn ask_for_a_second_look(node: &Node) {
+    let reception = &node.membership.reception;
+    loop {
+        node.membership.has_lost_a_link.notified().await;
+        // The first asks, and the second hears.
+        for _ in 0..2 {
+            let map = current(node);
+            if map.member(node.id).is_some_and(|it| it.peer == reception.config().me().peer)
+                && is_twin_seen_by_a_neighbour(node, &map).await
+            {
+                step_aside();
+            }
+            sleep(2 * ASK_PATIENCE).await;
+        }
+    }
+}
+
+/// Both twins ask the same neighbour, since two that disagree about the name would send both aside.
+async fn is_twin_seen_by_a_neighbour(node: &Node, map: &ClusterMap) -> bool {
+    let neighbours = map.neighbours(node.id).into_iter().filter_map(|other| map.members.get(&other));
+    for neighbour in neighbours.take(MOST_WITNESSES) {
+        let contact = Contact::Peer(neighbour.peer.clone());
+        if let Ok(answer) =
+            node.membership.reception.ask(&contact, Some(Plea::LookForTwin), ASK_PATIENCE).await
+        {
+            return answer.has_seen_twin;
+        }
+    }
+    false
+}
+
+fn step_aside() -> ! {
+    tracing::warn!("another process runs as this node; starting again, to step aside");
+    crate::serve::start_again_as_a_copy()
 }
 
 fn is_lost(node: &Node, other: NodeId) -> bool {

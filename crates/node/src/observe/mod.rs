@@ -56,7 +56,9 @@ pub struct ReachLog {
 }
 
 impl ReachLog {
-    pub fn note(&mut self, map: &ClusterMap, me: NodeId, peers: &Peers) {
+    /// Says whether a neighbour has gone out of reach.
+    pub fn note(&mut self, map: &ClusterMap, me: NodeId, peers: &Peers) -> bool {
+        let mut has_lost_one = false;
         self.was_in_reach.retain(|node, _| map.members.contains_key(node));
         for (&node, member) in map.members.iter().filter(|(node, _)| **node != me) {
             let is_in_reach = peers.link(node).health != Health::Down;
@@ -70,8 +72,10 @@ impl ReachLog {
                 (None, true) => {}
                 _ => continue,
             }
+            has_lost_one |= !is_in_reach;
             self.was_in_reach.insert(node, is_in_reach);
         }
+        has_lost_one
     }
 }
 
