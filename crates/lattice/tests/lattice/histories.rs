@@ -365,11 +365,12 @@ impl World {
         self.counts.folds += usize::from(has_folded);
     }
 
-    /// Retires the ended lives whose edits all have, and are agreed.
+    /// Retires the ended lives whose edits all have agreed on.
     fn retire(&mut self, to: &str) {
         let mut dots = self.log.last().unwrap().it.seen().clone();
+        let has_agreed = |it: &Replica, dot| it.object.seen(Point::Agreed).has(dot) || it.retired.has(dot);
         let is_due =
-            |dot: Dot| self.states.iter().all(|it| it.it.origin != dot.origin && it.it.ever_seen().has(dot));
+            |dot: Dot| self.states.iter().all(|it| it.it.origin != dot.origin && has_agreed(&it.it, dot));
         dots.retain(|dot| dot.is_edit() && is_due(dot));
         self.counts.retirements += usize::from(!dots.is_empty());
         self.enter_with(&[], to, |state| state.it.retire(&dots));
@@ -418,6 +419,10 @@ const STORIES: &[(&str, &[i64])] = &[
         &[2, 5],
     ),
     ("library -1 a only_seen; again 0 c; again 0 a empty; again 0 b", &[0]),
+    // The token names a retirement that the replica has yet to take.
+    ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
+    ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),
+    ("ann +5 a; settle a; restart a; retire a; read bob a; bob -2 b only_seen", &[3]),
 ];
 
 #[test]

@@ -7,8 +7,8 @@
 //! entries of its own.
 //!
 //! *Retiring* takes the origins of ended lives out of an object's version vector. It waits until every replica has
-//! their edits, so that tokens can do without them. The leader learns that from one fetch of the object from all the
-//! others. It is safe even if such a life goes on.
+//! agreed on their edits, so that tokens can do without them. The leader learns that from a fetch of the object from
+//! all the others. It is safe even if such a life goes on.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -72,8 +72,12 @@ impl Untidy {
 
 /// The leader's fetch of an object from all the others, before a retirement.
 pub struct Retiring {
+    began: Duration,
+    /// Earlier questions do not count.
     since: Duration,
-    /// What all that have answered had seen.
+    /// The leader's, when it began.
+    turn: u64,
+    /// What was agreed at that turn, and all that have answered had seen.
     stable: Seen,
     answered: Seats,
 }
@@ -232,16 +236,22 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn start_retiring(&mut self) {
         self.note_untidiness();
+        let (now, stable) = (self.cx.now(), self.slot.object.seen(Point::Agreed).clone());
         let retiring =
-            Retiring { since: self.cx.now(), stable: self.slot.seen().clone(), answered: Seats::NONE };
+            Retiring { began: now, since: now, turn: self.slot.head.turn, stable, answered: Seats::NONE };
         if let Some(desk) = self.desk() {
             desk.before_retiring.get_or_insert(retiring);
         }
     }
 
-    pub fn note_for_retiring(&mut self, seat: Seat, asked: Duration, seen: &Seen) {
+    pub fn note_for_retiring(&mut self, seat: Seat, asked: Duration, turn: u64, seen: &Seen) {
+        let now = self.cx.now();
         let retiring = self.slot.busy().desk.as_mut().and_then(|desk| desk.before_retiring.as_mut());
-        if let Some(retiring) = retiring.filter(|retiring| asked >= retiring.since) {
+        let Some(retiring) = retiring.filter(|retiring| asked >= retiring.since) else { return };
+        if turn < retiring.turn {
+            // It could not tell which of its edits a token leaves out. It is asked again.
+            retiring.since = now;
+        } else {
             retiring.stable = retiring.stable.meet(seen);
             retiring.answered = retiring.answered.with(seat);
         }
@@ -249,9 +259,10 @@ impl<O: Object> Visit<'_, O> {
 
     /// What can be retired, with the dot of that retirement, once all have answered and a turn is `free`.
     pub fn advance_retiring(&mut self, retiring: &mut Option<Retiring>, free: bool) -> Option<Seen> {
-        retiring.take_if(|retiring| self.cx.since(retiring.since) > GIVE_UP_AFTER);
+        retiring.take_if(|retiring| self.cx.since(retiring.began) > GIVE_UP_AFTER);
         let others = self.replica.tenancy.others();
-        self.hear_from(others, retiring.as_ref()?.since);
+        let Retiring { answered, since, .. } = *retiring.as_ref()?;
+        self.hear_from(others.minus(answered), since);
         let stable = retiring.take_if(|retiring| free && retiring.answered.covers(others))?.stable;
         let mut settled = self.slot.seen().clone();
         settled.retain(|dot| stable.has(dot) && self.slot.object.seen(Point::Agreed).has(dot));

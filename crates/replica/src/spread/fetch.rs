@@ -53,6 +53,7 @@ pub struct Fetched {
     /// With a whole object, this and the baselines also cover what the object has retired.
     pub seen: Seen,
     pub baselines: SmallVec<[BaselineId; 1]>,
+    pub turn: u64,
     pub index: u64,
     pub horizon: u64,
     /// The sender has lost the object, so it may have had more than this.
@@ -199,6 +200,7 @@ impl<O: Object> Visit<'_, O> {
             server: self.replica.origin,
             seen,
             baselines,
+            turn: slot.head.turn,
             index: slot.head.index,
             horizon: self.cx.expiry.horizon(),
             is_partial: self.replica.is_unusable(&slot.key),
@@ -271,7 +273,7 @@ impl<O: Object> Visit<'_, O> {
                 fetching.answered[seat.index()] = Some(echo.sent);
                 fetching.whole_lives[seat.index()] = (!salvaging).then_some(server);
             }
-            self.note_for_retiring(seat, echo.sent, &fetched.seen);
+            self.note_for_retiring(seat, echo.sent, fetched.turn, &fetched.seen);
         }
         if changed {
             self.replica.log_baselines(self.cx, &fetched.baselines);
