@@ -148,6 +148,8 @@ pub struct ObjectStore {
     cache: Cache,
     /// Each shard as last committed. A reader keeps what it took, even once the file is removed.
     shards: RwLock<BTreeMap<u32, Arc<Shard>>>,
+    /// Of all of them. Many writes ask, and a sum would visit every shard.
+    disk_bytes: AtomicU64,
     turns_to_write: Mutex<HashMap<u32, Arc<Mutex<()>>>>,
     expired_before: AtomicU64,
     waits_for_room: AtomicBool,
@@ -190,6 +192,7 @@ impl ObjectStore {
             sizes,
             catalog,
             cache,
+            disk_bytes: AtomicU64::new(shards.values().map(|shard| shard.bytes()).sum()),
             shards: RwLock::new(shards),
             turns_to_write: Mutex::default(),
             expired_before: AtomicU64::new(0),
@@ -242,7 +245,7 @@ impl ObjectStore {
 
     pub fn stats(&self) -> StoreStats {
         StoreStats {
-            disk_bytes: self.shards().values().map(|shard| shard.bytes()).sum(),
+            disk_bytes: self.disk_bytes.load(Relaxed),
             memory_bytes: self.cache.bytes(),
             appended_bytes: self.appended_bytes.load(Relaxed),
             rewritten_bytes: self.rewritten_bytes.load(Relaxed),
@@ -399,7 +402,12 @@ impl ObjectStore {
         let written = new.written.expect("only what has been written is committed");
         self.catalog.commit(Pointer { file: new.file.id, written })?;
         let new = Arc::new(new);
-        self.shards.write().unwrap_or_else(PoisonError::into_inner).insert(new.file.id.shard, new.clone());
+        let replaced = self
+            .shards
+            .write()
+            .unwrap_or_else(PoisonError::into_inner)
+            .insert(new.file.id.shard, new.clone());
+        self.disk_bytes.fetch_add(new.bytes().wrapping_sub(replaced.map_or(0, |it| it.bytes())), Relaxed);
         for run in old.all_runs() {
             if old.file.id != new.file.id || new.all_runs().all(|kept| kept.index != run.index) {
                 self.cache.forget(old.file.id, run);
