@@ -401,7 +401,9 @@ impl<O: Object> Visit<'_, O> {
                 _ if is_usable => self.run(task),
                 // A new leader cannot open its term without this, and must not skip it while a copy may turn up.
                 Task::Recover(term, _) if is_lost => self.recover(term, Vec::new()),
-                Task::Request(caller, _) if is_in_vain => self.refuse(&caller, Refusal::Damaged),
+                Task::Request(caller, _) if is_in_vain || self.cx.now() >= caller.deadline() => {
+                    self.refuse(&caller, Refusal::Damaged)
+                }
                 Task::Offer(_) | Task::Report(..) | Task::Confirmed(..) if is_in_vain => {}
                 _ => self.provisional().waiting.push((since, task)),
             }

@@ -322,3 +322,20 @@ fn empty_disks_do_not_pass_for_filled_when_the_only_copy_goes_away() {
     ",
     );
 }
+
+#[test]
+fn a_request_for_a_lost_list_is_answered_in_time_however_far_the_peers_are() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1  -> ok
+        wait 2000
+        lag 1500 south
+        wait 12000
+        ruin south
+        drop order south
+        bob@south read       -> behind
+    ",
+    );
+}
