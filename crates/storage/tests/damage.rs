@@ -234,6 +234,20 @@ fn a_repaired_row_does_not_build_on_a_piece_that_is_left_only_in_the_cache() {
 }
 
 #[test]
+fn a_row_that_is_written_after_unnoticed_rot_is_not_lost_with_its_older_version() {
+    for offset in (0..4096).step_by(128) {
+        let mut it = Fixture::new(0, Sizes::TINY);
+        it.write(0, 0..10);
+        assert!(it.lost_keys().is_empty());
+        let (name, length) = it.files().into_iter().find(|(name, _)| name.starts_with("shard")).unwrap();
+        it.overwrite(&name, offset % length, &[0; 192][..192.min((length - offset % length) as usize)]);
+        it.write(0, 0..10);
+        it.reopen();
+        assert!(it.lost_keys().is_empty(), "rot at {offset}");
+    }
+}
+
+#[test]
 fn a_lost_catalog_costs_nothing() {
     let mut it = Fixture::new(0, Sizes::USUAL);
     it.write_at_random(20);

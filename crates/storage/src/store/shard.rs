@@ -5,6 +5,7 @@
 //! for each table.
 //! Nothing here commits; that is the catalog's part.
 
+use std::cell::OnceCell;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -24,6 +25,8 @@ use super::{Sizes, StoreError};
 use crate::disk::SharedDisk;
 
 const TABLES: [Table; 3] = [Table::Objects, Table::Outcomes, Table::Bases];
+/// Room for the indexes that one write reads to find its rows' older versions.
+const FRESH_CACHE_BYTES: usize = 2 << 20;
 
 /// How much a file may grow before it is rewritten, in percent: this trades disk for CPU. Each file draws
 /// its own figure, so that shards do not all reach their largest, or get rewritten, at the same time.
@@ -315,6 +318,7 @@ impl Shard {
     pub(super) fn with_rows(&self, cache: &Cache, rows: &[Row]) -> Result<Self, StoreError> {
         let mut out = Appender::new(&self.file, self.end, None);
         let mut manifest = self.manifest.clone();
+        let fresh = OnceCell::new();
         for rows in rows.chunk_by(|a, b| a.table == b.table) {
             let runs = &mut manifest.runs[rows[0].table as usize];
             if let Some((first, merged)) = self.merge_young(&mut out, cache, rows[0].table)? {
@@ -323,7 +327,7 @@ impl Shard {
             }
             let mut run = RunWriter::new(&mut out);
             for row in rows {
-                match self.patch_for(cache, row)? {
+                match self.patch_for(&fresh, row)? {
                     Some((patch, growth)) => {
                         manifest.first_bytes = manifest.first_bytes.saturating_add_signed(growth);
                         run.push((&row.key, Value::Patch(&patch)))?;
@@ -359,15 +363,17 @@ impl Shard {
     }
 
     /// A patch that is worth writing instead of the row, and how much of it is no garbage because the row has grown.
-    fn patch_for(&self, cache: &Cache, row: &Row) -> Result<Option<(Vec<u8>, i64)>, StoreError> {
+    ///
+    /// A patch is lost with the row beneath it, and the store's cache may still lead to a row that the disk has lost.
+    /// So the way there is read again, through a cache that is `fresh` for each write.
+    fn patch_for(&self, fresh: &OnceCell<Cache>, row: &Row) -> Result<Option<(Vec<u8>, i64)>, StoreError> {
         let is_large =
             |value: &&[u8]| row.table == Table::Objects && value.len() >= self.file.sizes.patched_from_bytes;
         let Some(new) = row.value.as_deref().filter(is_large) else { return Ok(None) };
-        // The cache may still lead to a row that the disk has lost, and this write may be its repair.
         if self.file.is_flawed() {
             return Ok(None);
         }
-        let old = match self.get(cache, row.table, &row.key) {
+        let old = match self.get(fresh.get_or_init(|| Cache::new(FRESH_CACHE_BYTES)), row.table, &row.key) {
             Err(StoreError::Damaged(_)) => None,
             other => other?,
         };
