@@ -314,10 +314,12 @@ impl<O: Object> Host<O> {
     }
 
     pub fn finished(&mut self, done: Done) {
-        if let JobResult::Repair(result) = &done.result
-            && let RepairResult::Scrubbed(scrubbed) = &**result
-        {
-            self.scrubber.note_read(&self.cx, scrubbed.bytes);
+        if let JobResult::Repair(result) = &done.result {
+            match &**result {
+                RepairResult::Scrubbed(scrubbed) => self.scrubber.note_read(&self.cx, scrubbed.bytes),
+                RepairResult::Summarized(_) => self.scrubber.note_work_done(&self.cx),
+                _ => {}
+            }
         }
         self.with(done.shard, |shard, cx| {
             shard.note_holes(cx, done.holes);

@@ -1,6 +1,7 @@
 //! Reading the whole store over and over, so that rot is found while the other copies are still whole.
 //!
-//! A host scrubs one shard at a time, and then rests in proportion to what it read.
+//! A host scrubs one shard at a time, and then rests in proportion to what it read, or to the time that this and
+//! the comparison after it took, if that is longer. On a slow disk they would otherwise leave little for requests.
 
 use std::time::Duration;
 
@@ -9,10 +10,20 @@ use crate::ShardId;
 use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
 
+/// A node's hosts together keep its disk busy for at most one part in so many of the time.
+const DISK_SHARE: u32 = 10;
+/// A disk that has stalled once must not go unchecked for hours.
+const LONGEST_REST: Duration = Duration::from_secs(600);
+
+fn rest_after(took: Duration, hosts: usize) -> Duration {
+    took.saturating_mul(DISK_SHARE * hosts as u32 - 1).min(LONGEST_REST)
+}
+
 #[derive(Default)]
 pub struct Scrubber {
     last: Option<ShardId>,
     is_reading: bool,
+    began: Duration,
     /// None until the first look at the clock.
     next: Option<Duration>,
 }
@@ -27,7 +38,7 @@ impl Scrubber {
         cx.counters.scrub_passes += u64::from(next.is_none() && self.last.is_some());
         self.last = next.or_else(|| shards.next());
         if let Some(shard) = self.last {
-            self.is_reading = true;
+            (self.is_reading, self.began) = (true, cx.now());
             cx.outbox.run(Job { shard, work: Work::Repair(Box::new(RepairWork::Scrub)) });
         }
     }
@@ -37,5 +48,20 @@ impl Scrubber {
         let seconds = bytes as f64 * cx.settings.hosts as f64 / limits.scrub_bytes_per_second as f64;
         self.is_reading = false;
         self.next = Some(cx.now() + limits.scrub_pause.max(Duration::from_secs_f64(seconds)));
+        self.note_work_done(cx);
     }
+
+    /// The disk has been at work on the last shard until now.
+    pub fn note_work_done(&mut self, cx: &Context) {
+        self.next = self.next.max(Some(cx.now() + rest_after(cx.since(self.began), cx.settings.hosts)));
+    }
+}
+
+#[test]
+fn all_hosts_together_take_a_tenth_of_a_slow_disk() {
+    let took = Duration::from_secs(2);
+    for hosts in [1, 8] {
+        assert_eq!(took + rest_after(took, hosts), 10 * took * hosts as u32);
+    }
+    assert_eq!(rest_after(Duration::from_secs(3600), 1), LONGEST_REST);
 }
