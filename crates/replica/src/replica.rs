@@ -22,6 +22,7 @@ use crate::order::recall::Office;
 use crate::order::stability::Stability;
 use crate::order::tidy::Untidy;
 use crate::repair::Damage;
+use crate::repair::losses::Losses;
 use crate::spread::baseline::Baselines;
 use crate::spread::catch_up::CatchUp;
 use crate::spread::history::StoredAhead;
@@ -68,6 +69,7 @@ pub struct Replica {
 
     pub checkpoints: Checkpoints,
     pub damage: Damage,
+    pub losses: Losses,
 }
 
 pub fn node_of(origin: Origin) -> NodeId {
@@ -107,6 +109,7 @@ impl Replica {
             crowded: BTreeSet::new(),
             checkpoints: Checkpoints::new(cx),
             damage: Damage::default(),
+            losses: Losses::default(),
         }
     }
 

@@ -88,6 +88,11 @@ impl<O: Object> Visit<'_, O> {
         self.slot.seen().has(dot) || self.unspoken().any(|dots| dots.has(dot))
     }
 
+    /// The last of an origin's dots for which [`Self::has_merged`] holds.
+    pub fn merged_through(&self, origin: Origin) -> u64 {
+        self.unspoken().map(|dots| dots.get(origin)).fold(self.slot.seen().get(origin), u64::max)
+    }
+
     fn unspoken(&self) -> impl Iterator<Item = &Seen> {
         self.slot.unspoken.iter().flat_map(|unspoken| {
             unspoken.baselines.iter().filter_map(|id| self.replica.baselines.get(*id)).chain([&unspoken.dots])
@@ -104,6 +109,15 @@ impl<O: Object> Visit<'_, O> {
             || self.slot.has_retired()
                 && dot.number <= self.replica.merged_everywhere(dot.origin)
                 && !self.replica.damage.is_provisional(&self.slot.key)
+    }
+
+    /// For a dot in a token. One that is known to be lost must not pass for retired.
+    pub fn can_show(&self, dot: Dot) -> bool {
+        self.slot.seen().has(dot) || self.has(dot) && !self.replica.losses.includes(&self.slot.key, dot)
+    }
+
+    pub fn covers_session(&self, session: &Frontier) -> bool {
+        self.slot.head.turn >= session.turn && session.seen.iter().all(|dot| self.can_show(dot))
     }
 
     /// The shard's `have`, unless the object has lost some of that.
@@ -152,7 +166,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// Replaces a session's retired dots by the turn and the retirement that stand for them.
     pub fn shorten(&self, session: &mut Frontier) {
-        let is_retired = |dot: Dot| !self.slot.seen().has(dot) && self.has(dot);
+        let is_retired = |dot: Dot| !self.slot.seen().has(dot) && self.can_show(dot);
         if self.slot.has_retired() && session.seen.iter().any(is_retired) {
             session.seen.retain(|dot| !is_retired(dot));
             session.seen.add(Dot { origin: Origin::RETIRED, number: self.slot.seen().retirements() });

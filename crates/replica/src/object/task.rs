@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use trellis_lattice::Dot;
 use trellis_mesh::NodeId;
 
 use crate::host::context::REQUEST_LIFE;
@@ -60,7 +61,7 @@ pub enum Task {
     Repair,
     /// Its name lies in a hole.
     Examine,
-    Testify(NodeId, Option<Case>, Coverage),
+    Testify(NodeId, Option<Case>, Coverage, Vec<Dot>),
     Testimony(NodeId, Option<Case>, Box<Testimony>),
 
     Replay(Replay),

@@ -59,7 +59,7 @@ impl<O: Object> Visit<'_, O> {
 
             Task::Repair => self.advance_repair(),
             Task::Examine => self.examine(),
-            Task::Testify(to, case, coverage) => self.testify(to, case, coverage),
+            Task::Testify(to, case, coverage, short) => self.testify(to, case, coverage, short),
             Task::Testimony(from, case, testimony) => self.on_testimony(from, case, testimony),
 
             Task::Replay(replay) => self.replay(replay),

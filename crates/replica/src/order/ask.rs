@@ -199,7 +199,7 @@ impl<O: Object> Visit<'_, O> {
                 _ => Duration::ZERO,
             });
         }
-        if ask.barrier.is_none() && !self.covers(&ask.caller.session) {
+        if ask.barrier.is_none() && !self.covers_session(&ask.caller.session) {
             return self
                 .seek_session(&ask.caller, Refusal::SessionUnreachable)
                 .map_or(Some(Next::Wait), refuse);

@@ -199,7 +199,7 @@ impl Replica {
         if !self.is_worth_comparing() || !cx.can_load() {
             return;
         }
-        let testify = |key| (key, Task::Testify(to, None, Coverage::Behind));
+        let testify = |key| (key, Task::Testify(to, None, Coverage::Behind, Vec::new()));
         self.tasks.extend(differences.objects.into_iter().map(testify));
         if !differences.outcomes.is_empty() {
             self.send_repair(cx, to, Lane::Bulk, RepairMessage::OutcomesDiffer(differences.outcomes));

@@ -18,6 +18,7 @@
 //! If neither happens, no copy is left, and only an operator ends the wait ([`Replica::accept_loss`]).
 
 pub mod compare;
+pub mod losses;
 pub mod names;
 pub mod object;
 pub mod outcomes;
@@ -29,10 +30,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Malformed, Object, Seen};
+use trellis_lattice::{Dot, Key, Malformed, Object, Seen};
 use trellis_mesh::{Lane, NodeId};
 
 use self::compare::{Comparison, Differences, Page};
+use self::losses::Loss;
 use self::names::{NameSearch, Names, NamesWanted};
 use self::object::{Provisional, Testimony};
 use self::outcomes::{OutcomeSearch, Positions, Supplied};
@@ -86,6 +88,7 @@ pub enum RepairMessage {
     Outcomes(Case, Supplied),
     Compare(Page),
     OutcomesDiffer(Vec<Positions>),
+    Losses(Vec<Loss>),
 }
 
 /// What a repair asks of the store.
@@ -322,7 +325,7 @@ impl Replica {
         }
     }
 
-    fn send_repair(&self, cx: &mut Context, to: NodeId, lane: Lane, message: RepairMessage) {
+    pub fn send_repair(&self, cx: &mut Context, to: NodeId, lane: Lane, message: RepairMessage) {
         self.send(cx, to, lane, &Message::Repair(Box::new(message)));
     }
 
@@ -417,14 +420,15 @@ impl<O: Object> Shard<O> {
     }
 
     pub fn on_repair(&mut self, cx: &mut Context, from: NodeId, message: RepairMessage) {
-        // Until the log is replayed, objects lack some of what the replica's progress says that they have.
-        if self.replica.checkpoints.replaying > 0 || !cx.can_load() {
-            return;
-        }
         match message {
+            RepairMessage::Losses(losses) => self.replica.losses.learn(losses),
+            // Until the log is replayed, objects lack some of what the replica's progress says that they have.
+            _ if self.replica.checkpoints.replaying > 0 || !cx.can_load() => {}
             RepairMessage::Inspect(case, key, mark) => {
-                let coverage = Coverage::of(&self.replica.mark(), &mark);
-                self.run(cx, &key, Task::Testify(from, Some(case), coverage));
+                let own = self.replica.mark();
+                let lacked = mark.have.iter().filter(|dot| !own.have.has(*dot));
+                let short = lacked.map(|dot| Dot { number: own.have.get(dot.origin), ..dot }).collect();
+                self.run(cx, &key, Task::Testify(from, Some(case), Coverage::of(&own, &mark), short));
             }
             RepairMessage::Testimony(case, key, testimony) => {
                 self.run(cx, &key, Task::Testimony(from, case, Box::new(testimony)));

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Object, Point, Seen};
+use trellis_lattice::{Dot, Key, Object, Point, Seen};
 use trellis_mesh::{Health, Lane, NodeId};
 
+use super::losses::Loss;
 use super::{Case, Coverage, RepairMessage, Retry};
 use crate::disk::job::object_key;
 use crate::disk::record::Record;
@@ -40,6 +41,8 @@ pub struct Testimony {
     pub(super) index: u64,
     /// [`Coverage::Behind`] if its own copy may lack turns.
     coverage: Coverage,
+    /// How far it has come with each origin of which it lacks some of the asker's mark. None if its own copy is lost.
+    short: Option<Vec<Dot>>,
 }
 
 #[derive(Default)]
@@ -210,7 +213,7 @@ impl<O: Object> Visit<'_, O> {
         self.slot.changed = true;
     }
 
-    pub fn testify(&mut self, to: NodeId, case: Option<Case>, coverage: Coverage) {
+    pub fn testify(&mut self, to: NodeId, case: Option<Case>, coverage: Coverage, short: Vec<Dot>) {
         let coverage = match self.replica.damage.objects.get(&self.slot.key) {
             None if self.lacks_a_turn() => Coverage::Behind,
             None => coverage,
@@ -218,7 +221,8 @@ impl<O: Object> Visit<'_, O> {
             Some(_) => Coverage::Behind,
         };
         let digest = Digest::of(&self.slot.head, &self.slot.object);
-        let testimony = Testimony { digest, index: self.slot.head.index, coverage };
+        let short = (!self.replica.damage.is_provisional(&self.slot.key)).then_some(short);
+        let testimony = Testimony { digest, index: self.slot.head.index, coverage, short };
         let lane = if case.is_some() { Lane::Order } else { Lane::Bulk };
         self.replica.send_repair(
             self.cx,
@@ -337,7 +341,25 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// Lists the edits that the shard has counted, and that no copy of the object can have any more.
+    fn note_losses(&mut self) {
+        let Some((_, mark)) = &self.replica.damage.case else { return };
+        let testimonies = &self.replica.damage.objects[&self.slot.key].testimonies;
+        let shortfalls = testimonies.iter().flatten().filter_map(|it| it.short.as_ref());
+        let lost = |last: Dot| {
+            let reached = |short: &Vec<Dot>| {
+                short.iter().find(|it| it.origin == last.origin).map_or(last.number, |it| it.number)
+            };
+            let after = shortfalls.clone().map(reached).fold(self.merged_through(last.origin), u64::max);
+            let now = self.cx.clock.wall_micros / 1000;
+            (after < last.number).then(|| Loss::new(now, &self.slot.key, after, last))
+        };
+        let losses: Vec<_> = mark.have.iter().filter_map(lost).collect();
+        self.replica.losses.learn(losses);
+    }
+
     fn finish_repair(&mut self) {
+        self.note_losses();
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;
         let is_own = |encoded: &&Bytes| {

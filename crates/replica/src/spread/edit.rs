@@ -80,7 +80,7 @@ impl<O: Object> Visit<'_, O> {
         }
         // This replica has seen the unsalvaged edits too, though its object does not show them yet.
         // They stay out of the token, which their loss would spoil.
-        let lacking = caller.session.seen.iter().filter(|dot| !self.has(*dot));
+        let lacking = caller.session.seen.iter().filter(|dot| !self.can_show(*dot));
         let ahead: Seen = lacking.chain(self.unsalvaged().map(|(_, dot)| dot)).collect();
         let submission = Submission {
             edit: &edit.bytes,

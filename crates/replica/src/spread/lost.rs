@@ -41,7 +41,7 @@ impl<O: Object> Visit<'_, O> {
     /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
     pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
         let missing: Vec<_> =
-            caller.session.seen.iter().filter(|dot| dot.is_edit() && !self.has(*dot)).collect();
+            caller.session.seen.iter().filter(|dot| dot.is_edit() && !self.can_show(*dot)).collect();
         let in_reach = self.replica.peers_in_reach(self.cx);
         let heard = match missing.iter().any(|dot| !self.cx.reaches(node_of(dot.origin))) {
             true => self.survey(in_reach, caller.arrived, &caller.session),

@@ -11,6 +11,7 @@ use crate::Seats;
 use crate::host::context::Context;
 use crate::life::lives::Digest;
 use crate::message::Message;
+use crate::repair::RepairMessage;
 use crate::replica::Replica;
 
 const EVERY: Duration = Duration::from_secs(1);
@@ -37,6 +38,8 @@ pub struct Progress {
     pub accounted_for: bool,
     /// How many edits it knows every replica to have passed.
     pub passed_edits: u64,
+    /// The digest of the [`losses`](crate::repair::losses) that it knows.
+    pub losses: u64,
     pub wants_reply: bool,
 }
 
@@ -97,6 +100,7 @@ impl Replica {
             damaged: self.damage.withholds_progress(self.id),
             accounted_for: self.is_accounted_for(),
             passed_edits: self.stability.passed_edits(),
+            losses: self.losses.digest(),
             wants_reply: false,
         }
     }
@@ -111,6 +115,7 @@ impl Replica {
                 !mine.seated || counts && (theirs.copied, theirs.lives) == (mine.copied, mine.lives)
             };
             theirs.have == mine.have
+                && theirs.losses == mine.losses
                 && !theirs.damaged
                 && self.tenancy.seat_of(node).is_none_or(|seat| {
                     theirs.rejoined && !theirs.refilling && theirs.accounted_for && in_step(seat)
@@ -145,6 +150,9 @@ impl Replica {
         let mine = self.progress();
         for node in self.correspondents(cx) {
             let wants_reply = !self.agrees_with(node, &mine);
+            if mine.losses != 0 && self.sources.get(node).is_none_or(|it| it.progress.losses != mine.losses) {
+                self.send_repair(cx, node, Lane::Live, RepairMessage::Losses(self.losses.to_vec()));
+            }
             let source = self.sources.known.iter_mut().find(|source| source.node == node);
             if source.is_some_and(|source| std::mem::take(&mut source.owed_reply)) || wants_reply {
                 let mut progress = Progress { wants_reply, ..mine.clone() };

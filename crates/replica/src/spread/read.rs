@@ -67,7 +67,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn try_view(&mut self, caller: &Caller) -> Option<Answer> {
-        if !self.covers(&caller.session) {
+        if !self.covers_session(&caller.session) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
         let unverified = !self.bring_up_to_date(caller)?;

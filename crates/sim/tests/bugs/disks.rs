@@ -339,3 +339,35 @@ fn a_request_for_a_lost_list_is_answered_in_time_however_far_the_peers_are() {
     ",
     );
 }
+
+#[test]
+fn an_edit_that_rot_took_before_it_had_spread_does_not_pass_for_retired() {
+    tell(
+        "
+        with tiny limits
+        with no cache
+        with checkpoints every 150
+        ann@south add milk 1  -> ok
+        wait 2000
+        cut south
+        bob@south add eggs 1  -> ok
+        wait 3000
+        ruin south
+        bob@south read        -> behind
+        heal
+        wait 5000
+        crash south
+        mend south
+        settle
+        cat@west add tea 1    -> ok
+        rest
+        bob@east read         -> session_lost
+        bob@west claim milk   -> session_lost
+        ann@east claim milk   -> won 1
+        crash west east south north central
+        heal
+        settle
+        bob@north read        -> session_lost
+    ",
+    );
+}
