@@ -56,11 +56,15 @@ The simulator found each of these in the first version.
 - *A row that has been written again is safe.* It was written as a patch, on a run that only the cache could still find. The
   hole was then closed over an older row. A flawed file now takes no patches.
 
+- *A file that shows no flaw can take patches.* Rot that nobody had noticed took an edit that came after it. The way to a
+  row's older version is now read from the file for each write. Only rows of 16 KiB or more pay for that.
+- *A lost edit needs no record.* The shard's `have` still counts it, so it passed for retired. The replica that ends a repair without it now
+  lists it by object, and tells its peers. A list by shard would be smaller, but its origins could then never be retired.
+
 ## Still open
 
 An edit can be acknowledged after the rot, on a list that is still whole in memory. If the node crashes before it has noticed, that
-edit is lost with those that it built on, unless they had spread. And once a lost edit's origin is retired, its session is served
-without `session_lost`. The simulator shows both, rarely.
+edit is lost with those that it built on, unless they had spread. The simulator shows that, rarely.
 
 ## Room for a merge
 
