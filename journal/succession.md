@@ -29,6 +29,11 @@ as soon as it stopped keeping the two apart (1 of 500 seeds with many moves, in 
 Its word is the whole truth only for the heir's first life. A second one, on an old disk, would get promises from
 before the first had voted. Neither end can know that by itself, so the map records which run of the heir said it was ready.
 
+At first an heir took the old tenant's log only in place of an empty one. One seed in 100,000 showed the hole: a node got its seat
+back before it had erased its old log, kept that, and counted as having inherited. With a new disk elsewhere, all the logs that
+the seats then had were short, the bar fell to them, and decided claims were decided again. Now the better log replaces the worse,
+and while it cannot, the heir has not inherited and no bar falls.
+
 ## A power cut, one node down, one new disk
 
 The three restarted nodes each needed three answers, and the new disk's counted only once it had the log, which took

@@ -12,6 +12,7 @@
 
 use std::time::Duration;
 
+use raft::Storage;
 use serde::{Deserialize, Serialize};
 use trellis_mesh::{Lane, NodeId};
 
@@ -95,13 +96,16 @@ impl Replica {
 
     fn inherit(&mut self, cx: &mut Context, me: Seat, Promises { whole_of, bar, log, mut holds }: Promises) {
         holds.retain(|offer| offer.can_be_held(self.tenancy.seats()));
-        let is_blank = self.group.log().end() == LogEnd::default();
-        self.standing.has_inherited = !is_blank || self.copied() >= log.start.index;
-        if !self.standing.has_inherited {
-            self.group.await_snapshot(log.start.index);
-        } else if is_blank {
-            self.install_log(cx, me, &log);
+        self.drive_raft(cx);
+        if self.may_install(&log) {
+            match self.copied() >= log.start.index {
+                true => self.install_log(cx, me, &log),
+                false => self.group.await_snapshot(log.start.index),
+            }
         }
+        // The heir may have a log of its own, from a leader or an earlier tenancy. While that is the worse one, the
+        // seats' logs are not all that there are, and no bar may be lowered to them.
+        self.standing.has_inherited = self.group.log().end() >= log.end();
         let tenant = self.tenancy.tenant(me);
         let is_first_life = self.lives.of(me).count == 1;
         if is_first_life
@@ -115,21 +119,34 @@ impl Replica {
         }
     }
 
-    /// In place of an empty log. The objects here must include all that comes before it.
+    /// Whether this log is better than the heir's own, and replaces no entry that is committed here or that a
+    /// leader still counts on.
+    fn may_install(&self, log: &RaftLog) -> bool {
+        let own = self.group.log();
+        let agrees_at = |index| index <= log.start.index || log.term(index).ok() == own.term(index).ok();
+        let may_be_acknowledged = self.is_rejoined() && own.end().index > log.hard.commit;
+        log.end() > own.end()
+            && agrees_at(own.hard.commit)
+            && (!may_be_acknowledged || agrees_at(own.end().index))
+    }
+
+    /// The objects here must include all that comes before it.
     fn install_log(&mut self, cx: &mut Context, me: Seat, log: &RaftLog) {
-        self.drive_raft(cx);
         let own = self.group.log().hard;
+        let commit = log.hard.commit.max(own.commit);
         // The old tenant may have voted in its last term, so this life counts as having done so.
         let hard = match log.hard.term > own.term {
-            true => Hard { vote: raft_id(me), ..log.hard },
-            false => Hard { commit: log.hard.commit, ..own },
+            true => Hard { term: log.hard.term, vote: raft_id(me), commit },
+            false => Hard { commit, ..own },
         };
-        let first = log.start.index + 1;
+        if log.start.index > own.commit {
+            self.write(cx, &Record::Snapshot { start: log.start, era: log.era });
+            self.skip_to(log.start, log.era);
+        }
+        let first = log.start.index.max(own.commit) + 1;
         let entries: Vec<_> = (first..).map_while(|index| log.get(index).cloned()).collect();
-        self.write(cx, &Record::Snapshot { start: log.start, era: log.era });
         self.write(cx, &Record::Entries { first, entries: entries.clone() });
         self.write(cx, &Record::Hard(hard));
-        self.skip_to(log.start, log.era);
         self.group.log_mut().append(first, entries).expect("they follow its start");
         self.group.log_mut().hard = hard;
         self.dispatch_committed();

@@ -253,3 +253,38 @@ fn a_tenant_that_hears_of_its_heir_before_the_map_does_still_passes_its_vote_on(
     ",
     );
 }
+
+/// `keep-a-stale-log`: the node that comes back leads on the log of its first tenancy, and bob wins too.
+#[test]
+fn a_node_that_gets_its_seat_back_takes_the_better_log_of_the_tenant_between() {
+    tell(
+        "
+        with 3 regions
+        with two nodes a region
+        ann@north add milk 1       -> ok
+        ann@north claim eggs       -> absent
+        wait 500
+        drop Raft Confirmed Offer Fetched Listed Report to central
+        drop Progress to west-1                    # so it never hears that it may erase the shard
+        move west
+        await west-2 settled
+        ann@north claim milk session
+        ann -> won 1
+        wait 1000
+        hold Promises
+        drop Raft to west-1
+        move west
+        wait 500
+        pass Progress
+        await Promises from west-2 to west-1
+        crash north
+        wipe north
+        pass Promises
+        mend north
+        wait 3000
+        pass Any
+        wait 5000
+        bob@central claim milk     -> lost to ann
+    ",
+    );
+}
