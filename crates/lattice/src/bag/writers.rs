@@ -61,14 +61,19 @@ impl Writers {
         let mut sighted = Vec::new();
         for rows in sightings.chunk_by(|a, b| a.writer == b.writer) {
             let unknown = Writer { writer: rows[0].writer, through: 0, day: None, has_gap: false };
-            let before = self.get(unknown.writer).copied().unwrap_or(unknown);
+            let mut before = self.get(unknown.writer).copied().unwrap_or(unknown);
+            // A number beside an id may leap over lower ones. One of those could be an edit's only name, and would
+            // then be taken for a repeat. So no leap counts once the writer has named an edit by its number.
+            if before.day.is_none() && rows.iter().any(|row| row.by_number) {
+                before = Writer { day: Some(days.1), ..unknown };
+            }
             let (gives_up, mut after) =
                 (before.has_gap && is_expired(&before), Writer { has_gap: false, ..before });
             for row in rows.iter().filter(|row| row.is_old && row.number > before.through) {
-                if !row.by_number || gives_up || row.number <= after.through.saturating_add(1) {
+                if before.day.is_none() || gives_up || row.number <= after.through.saturating_add(1) {
                     after.through = row.number;
                 } else {
-                    after.has_gap = true;
+                    after.has_gap |= row.by_number;
                 }
                 if row.by_number && (after.through > before.through || !before.has_gap) {
                     after.day = Some(days.1);

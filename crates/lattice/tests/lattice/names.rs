@@ -76,6 +76,25 @@ fn what_follows_a_gap_is_kept_until_the_gap_is_filled_or_thirty_days_old() {
 }
 
 #[test]
+fn a_number_beside_an_id_does_not_stand_for_a_lower_one_that_is_yet_to_come() {
+    let beside_an_id = |number: u64| Manner {
+        name: EditName::new(Some(&number.to_le_bytes()), Some(Numbered::new("phone", number))),
+        ..Manner::default()
+    };
+    for early in [[by_number(1), beside_an_id(3)], [beside_an_id(3), by_number(1)]] {
+        let mut list = Replica::new(list::KIND, 1);
+        assert_eq!(add(&mut list, "milk", 1, &early[0]), None);
+        let older = list.whole_cut();
+        assert_eq!(add(&mut list, "milk", 1, &early[1]), None);
+        list.collect(|_| older.clone());
+        collect_on_day(&mut list, 0);
+        assert_eq!(add(&mut list, "milk", 10, &by_number(2)), None);
+        assert_eq!(add(&mut list, "milk", 1, &by_number(1)), Some(Rejected::Repeated));
+        assert_eq!(list.items()["milk"], 12);
+    }
+}
+
+#[test]
 fn a_token_is_too_old_only_if_it_lacks_more_than_32_edits() {
     let (mut list, mut tokens) = (Replica::new(list::KIND, 1), Vec::new());
     for _ in 0..100 {
