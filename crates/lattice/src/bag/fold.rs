@@ -5,7 +5,7 @@
 //! every replica has taken the first and all that it accepted before is agreed. Even then it waits for as long as any
 //! edit that was concurrent with the sealed ones could tell the sum from its parts.
 
-use super::forget::Pass;
+use super::forget::{Earliest, Pass};
 use super::row::{Detail, Kind, Row};
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use super::tally::Tally;
@@ -49,6 +49,7 @@ impl Pass<'_> {
         let mut inside: Vec<_> =
             tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
         for tries in 0..MAX_TRIES {
+            disentangle(scene, &mut inside);
             if count_rows(&inside) < 2 {
                 break;
             }
@@ -96,13 +97,23 @@ impl Pass<'_> {
         let outside: Vec<_> = tally.standing().iter().filter(|edit| !is_inside[edit.row]).collect();
         // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared below.
         let is_at_rest = rows.iter().all(|row| self.is_settled(row));
-        if could_tell(scene, &fold, inside, &outside)
+        if parts_sets(scene, inside, &outside)
             || !is_at_rest && could_forgive_otherwise(scene, &fold, &sum, &outside)
         {
             return None;
         }
 
-        let mut folded: Vec<Row> = rest().cloned().chain([fold]).collect();
+        let mut folded = rows.to_vec();
+        for edit in outside.iter().filter(|edit| saw_a_part(scene, &fold, inside, edit)) {
+            // It must still end with the sum. Having seen the sum's dots, it would seem to have seen any removal among them.
+            if rest().any(|row| fold.saw.has(row.dot)) || !ends_with(scene, inside, edit) {
+                return None;
+            }
+            folded[edit.row].saw.join(&fold.saw);
+        }
+        let mut is_inside = is_inside.iter();
+        folded.retain(|_| is_inside.next() == Some(&false));
+        folded.push(fold);
         folded.sort_unstable_by_key(Row::place);
         // Removals that each left some of the edits, by their writers' numbers, would take the sum.
         let after = Tally::of(Scene { rows: &folded, cx }, 0..folded.len());
@@ -110,16 +121,53 @@ impl Pass<'_> {
     }
 }
 
-/// Whether a set or a blind decrease outside the fold may come to count differently for it.
-fn could_tell(scene: Scene, fold: &Row, inside: &[&Standing], outside: &[&Standing]) -> bool {
-    let row = |edit: &Standing| &scene.rows[edit.row];
-    // Of concurrent sets only the largest counts, and the sum is no set.
-    let has_set = |edits: &[&Standing]| edits.iter().any(|edit| row(edit).kind == Kind::Set);
-    let concurrent = || outside.iter().filter(|edit| !scene.cx.knows(row(edit), fold));
-    // A blind decrease shrinks by just those increases that it saw.
-    let saw_a_part =
-        |edit: &&Standing| row(edit).blind().is_some() && inside.iter().any(|it| scene.knows(row(edit), it));
-    has_set(inside) && has_set(outside) || concurrent().any(saw_a_part)
+/// Leaves out the edits that came after one which is not `inside`. Depths do not show them all, since a session can be
+/// ahead of its replica, and a writer's edits can overtake each other.
+fn disentangle(scene: Scene, inside: &mut Vec<&Standing>) {
+    let mut is_inside = vec![false; scene.rows.len()];
+    inside.iter().flat_map(|edit| edit.copies()).for_each(|at| is_inside[at] = true);
+    let mut rest = Earliest::default();
+    for (row, _) in scene.rows.iter().zip(is_inside).filter(|(row, is_inside)| row.counts() && !is_inside) {
+        rest.include(row);
+    }
+    // Newest first, since leaving one out mostly takes with it some that are a little older.
+    inside.reverse();
+    for _ in 0..MAX_TRIES {
+        let before = inside.len();
+        inside.retain(|edit| {
+            let follows = |row: &Row| {
+                row.kind != Kind::Fold && (rest.may_be_known_to(scene.cx, row) || rest.precedes(row.dot))
+            };
+            let is_entangled = scene.copies(edit).any(follows);
+            scene.copies(edit).filter(|_| is_entangled).for_each(|row| _ = rest.include(row));
+            !is_entangled
+        });
+        if inside.len() == before {
+            break;
+        }
+    }
+    inside.reverse();
+}
+
+/// Whether it is a blind decrease that saw only some of the summed edits. It shrinks by just those when they are removed.
+fn saw_a_part(scene: Scene, fold: &Row, inside: &[&Standing], edit: &Standing) -> bool {
+    let row = &scene.rows[edit.row];
+    row.blind().is_some() && !scene.cx.knows(row, fold) && inside.iter().any(|it| scene.knows(row, it))
+}
+
+/// Whether a blind decrease saw increases `inside` for all of its amount. Then it may as well have seen the whole sum.
+fn ends_with(scene: Scene, inside: &[&Standing], decrease: &Standing) -> bool {
+    let (row, mut seen) = (&scene.rows[decrease.row], 0_i64);
+    inside.iter().filter(|edit| scene.knows(row, edit)).any(|edit| {
+        seen = seen.saturating_add(scene.rows[edit.row].increases());
+        seen.saturating_add(row.amount) >= 0
+    })
+}
+
+/// Of concurrent sets only the largest counts, and the sum is no set.
+fn parts_sets(scene: Scene, inside: &[&Standing], outside: &[&Standing]) -> bool {
+    let has_set = |edits: &[&Standing]| edits.iter().any(|edit| scene.rows[edit.row].kind == Kind::Set);
+    has_set(inside) && has_set(outside)
 }
 
 /// Whether a concurrent increase could forgive some of the summed decreases, or fail to forgive those that the sum does.

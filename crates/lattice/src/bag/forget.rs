@@ -162,14 +162,14 @@ fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
 
 /// The lowest dots and numbers of some rows.
 #[derive(Default)]
-struct Earliest {
+pub(super) struct Earliest {
     dots: Vec<Dot>,
     numbers: foldhash::HashMap<u64, u64>,
 }
 
 impl Earliest {
     /// Says whether anything got lower.
-    fn include(&mut self, row: &Row) -> bool {
+    pub fn include(&mut self, row: &Row) -> bool {
         let mut is_lower = false;
         if !self.dots.iter().any(|dot| dot.origin == row.dot.origin && dot.number <= row.dot.number) {
             self.dots.retain(|dot| dot.origin != row.dot.origin);
@@ -184,7 +184,12 @@ impl Earliest {
         is_lower
     }
 
-    fn may_be_known_to(&self, cx: Context, row: &Row) -> bool {
+    /// Whether one of them comes before this dot at its origin.
+    pub fn precedes(&self, dot: Dot) -> bool {
+        self.dots.iter().any(|low| low.origin == dot.origin && low.number < dot.number)
+    }
+
+    pub fn may_be_known_to(&self, cx: Context, row: &Row) -> bool {
         let follows =
             |it: crate::Numbered| self.numbers.get(&it.writer).is_some_and(|lowest| *lowest < it.number);
         self.dots.iter().any(|dot| cx.reach(&row.saw, dot.origin) >= dot.number)

@@ -418,6 +418,12 @@ const STORIES: &[(&str, &[i64])] = &[
         "phone +5 a; phone +2 a; bob +0 b; bob +0 b; again 1 b; sync b ac; checkout b; sync b c; sync a c; phone -1 a; sync a c",
         &[2, 5],
     ),
+    // A blind decrease saw a part of a sum, and a removal takes the sum alone.
+    (
+        "ann +5 a; bob +2 b; sync a b; read phone b; phone remove outbox; sync b a; ann -1 c; sync a bc; minute; \
+         bob +3 a; heal; report abc; collect abc 0; report abc; collect abc 0; again 2 b",
+        &[3],
+    ),
     ("library -1 a only_seen; again 0 c; again 0 a empty; again 0 b", &[0]),
     // The token names a retirement that the replica has yet to take.
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
