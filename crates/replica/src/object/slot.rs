@@ -67,8 +67,7 @@ pub struct Slot<O> {
     /// Covers the dots that it has retired and the shard's `have` lacks. Few objects have any.
     pub unspoken: Option<Box<Unspoken>>,
     pub history: History,
-    /// An earlier `indexed_turn` and `index`. Replicas never catch up with those of an object that is always busy.
-    trailing: (u64, u64),
+    trail: Trail,
     pub busy: Option<Box<Busy>>,
     /// It shows an edit of this node's that is only safe once this batch is.
     pub written_in: BatchId,
@@ -172,7 +171,7 @@ impl<O: Object> Slot<O> {
             heard_after: head.turn,
             head,
             object,
-            trailing: (0, 0),
+            trail: Trail::default(),
             busy: None,
             written_in: BatchId::default(),
             verified: None,
@@ -201,12 +200,7 @@ impl<O: Object> Slot<O> {
 
     /// A turn that a replica has taken if it has applied the log up to `index`.
     pub fn turn_passed_at(&mut self, index: u64) -> u64 {
-        let latest = (self.head.indexed_turn, self.head.index);
-        match () {
-            _ if latest.1 <= index => latest.0,
-            _ if self.trailing.1 <= index => std::mem::replace(&mut self.trailing, latest).0,
-            _ => 0,
-        }
+        self.trail.passed_at(index, (self.head.indexed_turn, self.head.index))
     }
 
     pub fn busy(&mut self) -> &mut Busy {
@@ -224,5 +218,40 @@ impl<O: Object> Slot<O> {
         let bytes = size_of::<Self>() + MAP_ENTRY + heap + unspoken;
         cx.cached_bytes = cx.cached_bytes + bytes - self.counted_bytes as usize;
         self.counted_bytes = bytes as u32;
+    }
+}
+
+/// Replicas never catch up with the latest entry of an object that is always busy, so this follows an earlier one.
+#[derive(Default)]
+struct Trail {
+    /// A turn and its index.
+    awaited: (u64, u64),
+    passed_turn: u64,
+}
+
+impl Trail {
+    /// The answer must not fall back when it is asked again: first whether an entry is worth making, then for that entry.
+    fn passed_at(&mut self, index: u64, latest: (u64, u64)) -> u64 {
+        if latest.1 <= index {
+            self.passed_turn = latest.0;
+        } else if self.awaited.1 <= index {
+            self.passed_turn = self.passed_turn.max(std::mem::replace(&mut self.awaited, latest).0);
+        }
+        self.passed_turn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_object_keeps_the_turn_that_all_have_passed_however_often_it_is_asked() {
+        let mut trail = Trail::default();
+        assert_eq!(trail.passed_at(5, (1, 10)), 0);
+        assert_eq!(trail.passed_at(9, (2, 20)), 0);
+        assert_eq!([trail.passed_at(15, (3, 30)), trail.passed_at(15, (3, 30))], [1, 1]);
+        assert_eq!(trail.passed_at(30, (3, 30)), 3);
+        assert_eq!(trail.passed_at(30, (4, 40)), 3);
     }
 }
