@@ -63,6 +63,12 @@ proportional to its rows.
   near zero never folded. Once all its edits are old, comparing the quantity is enough.
 - **A whole vector in each row.** An item that was added to in each of 260 lives took 70 to 90 KB. A retirement now stands for its
   origins, and a long vector is written as its difference from the last.
+- **An item whose changes never pause was never summed.** Five sessions changed one item 200 times a second on real processes, and
+  all 39,000 rows were still there after 195 s. The turn that all had passed was used up by asking whether an entry was worth making, so
+  the entry itself had none. Behind that lay two more causes, for sessions that roam or whose edits overtake each other: a seal
+  cut at one depth is not closed under what its edits saw, and some blind decrease has always seen a part of it. Now such edits are left
+  out, and a blind decrease that saw enough to end with the sum is taken to have seen all of it. The item then stays at about 13,000 rows.
+- **A number beside an id leapt over lower ones.** If the writer also named edits by number alone, a late one of those was taken for a repeat.
 
 ## How we know that it is right
 
@@ -75,4 +81,5 @@ interleaved, and demands that any two states with the same edits show the same. 
 - An item at or below zero is kept until it is removed or bought. It counts towards the list's bytes, and no read or claim carries it.
 - A fetch across a collection sends the whole object, with the last minute or two of removed rows.
 - A collection counts a tall item several times over, on its shard's thread, about every eight seconds while the item is changed.
+- Edits behind a gap in a writer's numbers do not count towards the list's bytes, and nothing that came after one is summed until the gap is filled.
 - The fold of an item keeps one dot for each life that changed it.
