@@ -4,7 +4,7 @@ use rand::prelude::*;
 use trellis_lattice::list::{self, Edit};
 use trellis_lattice::{Cut, EditName, Numbered, Object, Seen};
 
-use crate::replica::{Manner, Replica, Sent, Token};
+use crate::replica::{Manner, Replica, Sent};
 
 const REPLICAS: usize = 5;
 /// In rounds, in each of which every session makes one change.
@@ -25,11 +25,10 @@ struct Load {
 /// The most bytes that the list took after a collection, in the second half.
 fn run(load: Load) -> usize {
     let mut random = StdRng::seed_from_u64(1);
-    let mut first = Replica::new(list::KIND, 1);
-    first.edit(&Edit::Add { item: "milk", quantity: 1000 }.encode());
-    let mut never_collected = first.clone();
+    let (mut first, mut quantity) = (Replica::new(list::KIND, 1), 1000);
+    first.edit(&Edit::Add { item: "milk", quantity }.encode());
     let mut replicas: Vec<_> = (1..=REPLICAS as u64).map(|origin| first.copy(origin)).collect();
-    let (mut tokens, mut most) = (vec![Token::default(); REPLICAS], 0);
+    let (mut tokens, mut most) = (vec![first.token(); REPLICAS], 0);
     let (mut sent, mut marks) = (Vec::<Sent>::new(), Vec::<(Seen, u64)>::new());
     for round in 0..ROUNDS {
         for (session, token) in tokens.iter_mut().enumerate() {
@@ -44,7 +43,7 @@ fn run(load: Load) -> usize {
             let by = *[-1, 1].choose(&mut random).unwrap();
             sent.push(replica.try_edit(&Edit::Change { item: "milk", by }.encode(), &manner).unwrap());
             token.join(&replica.token());
-            never_collected.receive(&sent[sent.len() - 1]);
+            quantity += by;
         }
         for change in &sent[REPLICAS * round.saturating_sub(LAG)..REPLICAS * (round + 1).saturating_sub(LAG)]
         {
@@ -65,7 +64,7 @@ fn run(load: Load) -> usize {
         }
     }
     let all = replicas.iter().fold(replicas[0].clone(), |all, replica| all.join(replica));
-    assert_eq!(all.items(), never_collected.items());
+    assert_eq!(all.items()["milk"], quantity);
     most
 }
 
