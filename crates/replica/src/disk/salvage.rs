@@ -177,7 +177,7 @@ impl<O: Object> Visit<'_, O> {
             let others = self.replica.tenancy.others();
             let is_in_time = self.cx.since(since) < self.cx.settings.limits.salvage_timeout;
             let awaits_replaced = match self.replica.tenancy.seat {
-                Some(_) => !self.replica.undrained().is_empty(),
+                Some(_) => self.replica.may_yet_be_handed_edits(self.cx),
                 // A replaced node hands over only after this. It must not wait for itself, or for ever for another.
                 None => {
                     is_in_time && self.replica.tenancy.predecessors().any(|it| it != self.cx.settings.node)

@@ -211,6 +211,13 @@ impl Replica {
         self.tenancy.seats().iter().filter(is_undrained).collect::<Seats>().or(self.tenancy.ahead_of_map)
     }
 
+    /// Whether some earlier tenant could still bring edits that are lacking here. The map names a destroyed one
+    /// until its heir has settled, so an heir that waited for it would wait for ever.
+    pub fn may_yet_be_handed_edits(&self, cx: &Context) -> bool {
+        !self.tenancy.ahead_of_map.is_empty()
+            || self.tenancy.predecessors().any(|node| !cx.destroyed.contains(&node) && !self.is_drained(node))
+    }
+
     fn is_drained(&self, node: NodeId) -> bool {
         self.sources.get(node).is_some_and(|Source { progress, .. }| {
             let have = self.streams.have();

@@ -96,6 +96,12 @@ impl Fetching {
     pub fn is_about_to_ask(&self) -> bool {
         !self.wanted.is_empty()
     }
+
+    /// The lives that have answered, for their whole disks, a question that was sent at `since` or later.
+    pub fn whole_lives_since(&self, since: Duration) -> impl Iterator<Item = Origin> + use<> {
+        let answers = self.whole_lives.into_iter().zip(self.answered);
+        answers.filter_map(move |(life, sent)| life.filter(|_| sent >= Some(since)))
+    }
 }
 
 impl<O: Object> Visit<'_, O> {

@@ -52,7 +52,9 @@ impl<O: Object> Visit<'_, O> {
         }
         for Dot { origin, .. } in missing {
             // The seats must have answered after it was disowned, or its node may have handed over in between.
-            if self.has_lost_its_disk(origin) || self.replica.disowned.was_by(origin, caller.arrived) {
+            if self.has_lost_its_disk(origin, caller.arrived)
+                || self.replica.disowned.was_by(origin, caller.arrived)
+            {
                 return Some(Refusal::SessionLost);
             }
             if self.replica.tenancy.seat_of(node_of(origin)).is_none() {
@@ -64,11 +66,12 @@ impl<O: Object> Visit<'_, O> {
         Some(out_of_reach)
     }
 
-    /// Going by the operator, and by the lives in which the seats have just answered.
-    fn has_lost_its_disk(&mut self, origin: Origin) -> bool {
+    /// Going by the operator, and by the lives in which the seats have answered since the request arrived.
+    /// An older answer may be from a life before `origin`, which says nothing of what became of that.
+    fn has_lost_its_disk(&mut self, origin: Origin, arrived: Duration) -> bool {
         let (node, replica) = (node_of(origin), &*self.replica);
         let own_life = (!self.awaits_salvage()).then_some(replica.origin);
-        let mut lives = self.slot.busy().fetching.whole_lives.into_iter().chain([own_life]).flatten();
+        let mut lives = self.slot.busy().fetching.whole_lives_since(arrived).chain(own_life);
         self.cx.destroyed.contains(&node) || lives.any(|life| node_of(life) == node && life != origin)
     }
 }

@@ -288,3 +288,51 @@ fn a_node_that_gets_its_seat_back_takes_the_better_log_of_the_tenant_between() {
     ",
     );
 }
+
+#[test]
+fn what_a_node_said_before_its_restart_does_not_make_a_later_session_lost() {
+    tell(
+        "
+        with two nodes a region
+        with 4 sessions                          # which keep the list busy, and west's notes on it alive
+        hold Change from east to west
+        bob@east add eggs 1  -> ok
+        bob@west read
+        await Fetched from east to west
+        pass Change
+        wait 100
+        drop Fetched to west
+        crash east
+        mend east
+        cut east
+        wait 1000
+        ann@east add milk 2  -> ok
+        replace east
+        wait 8000
+        ann@west read        -> behind
+    ",
+    );
+}
+
+#[test]
+fn a_new_tenant_with_a_damaged_log_does_not_wait_for_a_destroyed_predecessor() {
+    let edits = "ann@west-2 add milk 1 -> ok\n".repeat(200);
+    tell(&format!(
+        "
+        with two nodes a region
+        bob@east add eggs 1 -> ok
+        wait 3000
+        drop Listed to west-2                    # so that its move cannot end yet
+        crash west-1
+        replace west-1
+        destroy west-1
+        wait 3000
+        drop Any from west-2
+        {edits}
+        crash west-2
+        flip west-2
+        heal
+        settle
+    "
+    ));
+}
