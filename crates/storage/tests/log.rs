@@ -109,6 +109,8 @@ impl Life {
 struct Borrowed<'a>(&'a mut SimulatedDisk);
 
 impl Disk for Borrowed<'_> {
+    const SECTOR: u64 = SimulatedDisk::SECTOR;
+
     fn list(&mut self) -> std::io::Result<Vec<(String, u64)>> {
         self.0.list()
     }
@@ -375,4 +377,14 @@ fn the_writer_reports_a_failed_sync_and_no_success() {
     let writer = LogWriter::start(log, move |event| drop(sender.send(event))).unwrap();
     writer.append(0, 2, &batch(2));
     assert!(matches!(events.iter().collect::<Vec<_>>()[..], [LogEvent::Failed(_)]));
+}
+
+#[test]
+fn a_bad_sector_beyond_the_end_of_the_log_costs_nothing() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+    commit(&mut log, 0, [1]);
+    let mut disk = log.into_disk();
+    let (segment, _) = disk.list().unwrap().into_iter().find(|(name, _)| name.ends_with(".log")).unwrap();
+    disk.spoil_sectors(&segment, 448..512);
+    assert_eq!(recover(disk, 1).1, [(Reading::Replay, 1)]);
 }

@@ -21,6 +21,9 @@ pub struct Space {
 /// After a loss of power, each sector written since its file's last [`sync`](Disk::sync) may be old, new or
 /// garbled where it changed, and each change of names since [`sync_names`](Disk::sync_names) may be undone.
 pub trait Disk {
+    /// The least that can become unreadable, and that a write makes readable again.
+    const SECTOR: u64 = 512;
+
     /// The name and length of every file.
     fn list(&mut self) -> io::Result<Vec<(String, u64)>>;
 
@@ -91,18 +94,18 @@ pub(crate) fn is_unreadable(error: &io::Error) -> bool {
 }
 
 /// Like [`Disk::read`], but a sector that cannot be read comes as zeros, which no checksum will pass.
-pub(crate) fn read_or_zeros(
-    disk: &mut impl Disk,
+pub(crate) fn read_or_zeros<D: Disk>(
+    disk: &mut D,
     name: &str,
     offset: u64,
     buffer: &mut [u8],
 ) -> io::Result<()> {
-    const SECTOR: u64 = 512;
     match disk.read(name, offset, buffer) {
         Err(error) if is_unreadable(&error) => {
-            let boundary = (offset + buffer.len() as u64 / 2).next_multiple_of(SECTOR);
+            let boundary = (offset + buffer.len() as u64 / 2).next_multiple_of(D::SECTOR);
             let inside = |at: &u64| offset < *at && *at < offset + buffer.len() as u64;
-            let Some(boundary) = [boundary, boundary.saturating_sub(SECTOR)].into_iter().find(inside) else {
+            let Some(boundary) = [boundary, boundary.saturating_sub(D::SECTOR)].into_iter().find(inside)
+            else {
                 buffer.fill(0);
                 return Ok(());
             };

@@ -196,6 +196,8 @@ fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 }
 
 impl Disk for SimulatedDisk {
+    const SECTOR: u64 = SECTOR as u64;
+
     fn list(&mut self) -> io::Result<Vec<(String, u64)>> {
         let length = |file| self.contents[file].current.len() as u64;
         Ok(self.names.iter().map(|(name, file)| (name.clone(), length(file))).collect())
