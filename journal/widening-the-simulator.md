@@ -55,6 +55,13 @@ Rot, the operator's slips and the new kinds of edit were not run against the old
 | Damage to an unused slot of the catalog made a loss of a first write that a crash had cut short. Reading that code showed a worse case: a gap among the slots hid later writes. | 7 in 4,000 lone nodes with `rot` | the store's tests |
 | A catch-up put outcomes in the store and not in the log. An older store under that log then passed for current, and lacked them. | 1 in 4,000 | a story in `bugs/disks.rs` |
 
+## Faults of the world itself
+
+- A frame's time on a narrow link was fixed when it was sent, so one of 115 KB blocked a healed lane for four minutes.
+  That was 4 seeds in 100,000. Now the queue is gone at most 10 s after the link is wide again.
+- The log gave up 512 bytes around a simulated bad sector of 64, and so lost an edit that had been written beside it
+  since (1 in 100,000). It now asks the disk how large a sector is.
+
 ## Wrong guesses
 
 - **"Two dozen cold lists will find the change that stays on one replica."** 4,000 seeds did not. Nor did 4,000 more with a fault that opens one

@@ -28,6 +28,15 @@ impl<E> Agenda<E> {
         self.at(self.now + wait, event);
     }
 
+    /// Brings the chosen events forward to `latest`, if they are due after it. They keep their order.
+    pub fn hasten(&mut self, latest: Duration, is_chosen: impl Fn(&E) -> bool) {
+        let (mut late, rest): (Vec<_>, Vec<_>) =
+            self.entries.drain().partition(|entry| entry.due.0 > latest && is_chosen(&entry.event));
+        self.entries = rest.into();
+        late.sort_by_key(|entry| entry.due);
+        late.into_iter().for_each(|entry| self.at(latest, *entry.event));
+    }
+
     /// Moves time on to the next event, or to `end` if that comes first.
     pub fn next_until(&mut self, end: Duration) -> Option<E> {
         if self.entries.peek().is_none_or(|entry| entry.due.0 > end) {

@@ -260,7 +260,6 @@ impl World {
             }
             Forgetting::OldStore => {
                 let Some(copy) = machine.copy.take() else { return };
-                // The copied store lacks what was then only in the log, and that log may have been freed since.
                 machine.store_disk = SharedSimulatedDisk::new(copy.store);
             }
             Forgetting::RollBack => {
@@ -278,7 +277,7 @@ impl World {
                 self.note_disk_returned(node, away_since, lost_since);
             }
         }
-        if matches!(how, Forgetting::FlipBit | Forgetting::BadSector | Forgetting::DropStore) {
+        if !matches!(how, Forgetting::Wipe | Forgetting::RollBack | Forgetting::RollForward) {
             let (since_us, at_us) = (self.spread_until.as_micros() as u64, now.as_micros() as u64);
             self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
         } else {

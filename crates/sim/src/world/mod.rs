@@ -264,8 +264,10 @@ impl World {
     pub fn end(&mut self, id: TroubleId) -> Checked {
         let Some(trouble) = self.troubles.remove(id) else { return Ok(()) };
         self.trace.event(self.now(), || format!("END {trouble:?}"));
-        if let Trouble::Network(links, Hazard::Cut) = trouble {
-            self.note_partition(links, id.began);
+        match trouble {
+            Trouble::Network(links, Hazard::Cut) => self.note_partition(links, id.began),
+            Trouble::Network(links, Hazard::Narrow(..)) => self.widen(links),
+            _ => {}
         }
         self.feel(trouble)
     }

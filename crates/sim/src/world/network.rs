@@ -94,6 +94,20 @@ impl World {
         }
     }
 
+    /// A large frame that began to crawl over a link does not go on crawling for minutes once it is wide again.
+    pub(super) fn widen(&mut self, links: Links) {
+        let (latest, troubles) = (self.now() + LONGEST_QUEUE, &self.troubles);
+        let is_wide = |from, to| {
+            links.has(from, to) && !troubles.hazards(from, to).any(|it| matches!(it, Hazard::Narrow(..)))
+        };
+        self.agenda.hasten(latest, |it| matches!(it, Event::Arrival { from, to, .. } if is_wide(*from, *to)));
+        for (at, lanes) in self.last_arrivals.iter_mut().enumerate() {
+            if is_wide(NodeId((at / MAX_NODES) as u16), NodeId((at % MAX_NODES) as u16)) {
+                *lanes = lanes.map(|last| last.min(latest));
+            }
+        }
+    }
+
     /// New packets on these links no longer queue behind those that a lag still holds.
     pub fn reconnect(&mut self, links: Links) {
         for (at, last) in self.last_arrivals.iter_mut().enumerate() {
