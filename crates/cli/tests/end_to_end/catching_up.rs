@@ -44,12 +44,12 @@ const PRODUCTION: Size = Size {
     lists: 39_000,
     items: 12,
     outcomes: 70_000,
-    seek_micros: 250,
-    disk_kib_per_s: 20_000,
+    seek_micros: 500,
+    disk_kib_per_s: 4000,
     link_mbit: 8.0,
     patience: Duration::from_secs(900),
 };
-const SMALL: Size = Size { lists: 1000, outcomes: 1000, patience: Duration::from_secs(180), ..PRODUCTION };
+const SMALL: Size = Size { lists: 2000, outcomes: 4000, patience: Duration::from_secs(180), ..PRODUCTION };
 
 #[test]
 fn a_shard_is_copied_whole_through_slow_disks_narrow_links_crashes_and_moves() {
@@ -60,6 +60,12 @@ fn a_shard_is_copied_whole_through_slow_disks_narrow_links_crashes_and_moves() {
 #[ignore = "takes minutes"]
 fn a_shard_of_production_size_is_too() {
     survive_everything(PRODUCTION);
+}
+
+#[test]
+#[ignore = "fails: each list costs about 150 bytes beside its own, so the refill moves more than twice their bytes"]
+fn a_shard_of_short_lists_is_too() {
+    survive_everything(Size { items: 2, ..SMALL });
 }
 
 fn survive_everything(size: Size) {
@@ -93,7 +99,9 @@ fn survive_everything(size: Size) {
         let idle = before.iter().map(|(node, before)| received_by(node) - before).fold(f64::MAX, f64::min);
         let received = received_by(EAST) - idle;
         eprintln!("   received {received} bytes for {needed}");
-        assert!(received <= 2.0 * needed, "{}", status(&cluster, EAST)["counters"]);
+        let counters = &status(&cluster, EAST)["counters"];
+        assert!(received <= 2.0 * needed, "{counters}");
+        assert_eq!(counters["catch_ups_abandoned"], 0, "a slow source is no reason to leave it");
     });
 
     // Shoppers go on at the one founder that nothing happens to.
@@ -130,7 +138,7 @@ fn survive_everything(size: Size) {
             ledger.record(send(&cluster, SOUTH, rush(20)));
             cluster.kill(SOUTH).unwrap();
             // More than one page of outcomes, whatever the size.
-            ledger.record(send(&cluster, WEST, rush((size.outcomes / 2).max(15_000))));
+            ledger.record(send(&cluster, WEST, rush((size.outcomes / 2).max(18_000))));
             let position = |node| {
                 get(&cluster.url(node, &format!("/v1/lists/{HOT_LIST}"))).json["list"]["position"].clone()
             };
