@@ -1,5 +1,6 @@
 //! `trellis status`: what every node says of itself, side by side.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -65,7 +66,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     } else {
         write_table(&mut out, &nodes)?;
         awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
-        let mut advice = nodes.iter().filter_map(cannot_rejoin).chain(all_have_forgotten(&nodes));
+        let mut advice = nodes.iter().filter_map(cannot_rejoin).chain(most_have_forgotten(&nodes));
         advice.try_for_each(|advice| writeln!(out, "{advice}"))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
@@ -132,11 +133,14 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
     (style, cells)
 }
 
-/// One node makes up for its log from the others. All cannot.
-fn all_have_forgotten(asked: &[Asked]) -> Option<String> {
+/// A minority makes up for its logs from the others. A majority may not be able to.
+fn most_have_forgotten(asked: &[Asked]) -> Option<String> {
     let is_stuck = |it: &Asked| it.status.as_ref().is_ok_and(|it| it.forgetful > 0 && it.rejoining > 0);
-    asked.iter().all(is_stuck).then(|| {
-        "Every node has lost some of its log. If claims do not resume, restore a backup, \
+    let regions = |counts: &dyn Fn(&Asked) -> bool| {
+        asked.iter().filter(|it| counts(it)).map(|it| &it.member.region).collect::<BTreeSet<_>>().len()
+    };
+    (2 * regions(&is_stuck) > regions(&|_| true)).then(|| {
+        "Nodes in most regions have lost their logs, or some of them. If claims do not resume, restore a backup, \
          or see `trellis accept-loss --help`."
             .into()
     })

@@ -321,7 +321,7 @@ impl<O: Object> Shard<O> {
             objects_to_copy: replica.catch_up.objects_left(),
             catch_up_stalled_for: replica.catch_up_stalled_for(cx),
             damage: replica.damage.status(),
-            has_forgotten: replica.standing.disk.forgot.is_some(),
+            has_forgotten: replica.standing.disk.forgot.is_some() || replica.awaits_acceptance(cx),
             tidying: replica.tidying(),
             untidy: replica.untidy.keys().len(),
             remembered_bytes,

@@ -28,7 +28,7 @@
 //! | `reconnect` | ends the troubles of the network, and no others |
 //! | `copy NODE`, `wipe\|flip\|unstore\|oldstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
-//! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch NODE` | the map's other changes; the operator's word for a disk |
+//! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch\|accept-loss NODE` | the map's other changes; the operator's word for a disk, or for a loss |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
 //! | `backup` | takes one, which must have all that was acknowledged |
@@ -363,6 +363,7 @@ impl Teller {
             "unstore" => world.forget(node, Forgetting::DropStore),
             "rollback" => world.forget(node, Forgetting::RollBack),
             "rollforward" => world.forget(node, Forgetting::RollForward),
+            "accept-loss" => world.plan(node, ms(0), Step::Input(Input::AcceptLoss)),
             "vouch" => world.plan(node, ms(0), Step::Input(Input::Vouch)),
             "move" | "replace" => {
                 let seat = world.shape.region_of(node);

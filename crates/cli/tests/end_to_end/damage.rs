@@ -283,6 +283,30 @@ fn stores_whose_logs_are_all_gone_make_no_second_winner_until_the_loss_is_accept
     assert_eq!(list.claim(WEST, "tea", "bob")["outcome"]["verdict"], "won");
 }
 
+#[test]
+fn a_majority_of_empty_disks_makes_no_second_winner_until_the_loss_is_accepted() {
+    let cluster = one_shard();
+    let list = list(&cluster, 0);
+    list.add(WEST, "milk", 1);
+    list.settles_on(json!({"milk": 1}));
+    let (emptied, absent) = EVERY_REGION.split_at(3);
+    absent.iter().for_each(|node| cluster.kill(node).unwrap());
+    assert_eq!(list.claim(emptied[0], "milk", "ann")["outcome"]["verdict"], "won");
+    for node in emptied {
+        cluster.kill(node).unwrap();
+        fs::remove_dir_all(&cluster.node(node).unwrap().data).unwrap();
+    }
+    EVERY_REGION.into_iter().rev().for_each(|node| cluster.start(node).unwrap());
+    for node in EVERY_REGION {
+        wait_for(&cluster, node, "has noticed", |it| it["forgetful"] == 1);
+        let claim = list.post(node, "claim", json!({"item": "milk", "shopper": "bob"}));
+        assert!(!claim.is_ok(), "{claim:?}");
+    }
+    run(&cluster, absent[0], "status").prints(0, "trellis accept-loss");
+    run(&cluster, absent[0], "accept-loss --yes").prints(0, "Accepted");
+    assert_eq!(list.claim(absent[0], "milk", "bob")["outcome"]["verdict"], "won");
+}
+
 /// Changes so many bytes from wherever the text is in the log. A checkpoint may have let go of it already.
 fn spoil_log(cluster: &Cluster, node: &str, text: &str, length: usize) {
     for entry in fs::read_dir(cluster.node(node).unwrap().data.join("log")).unwrap() {

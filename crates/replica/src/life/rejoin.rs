@@ -43,6 +43,7 @@ pub struct Rejoined {
     promised: LogEnd,
     /// Its disk has never been a full member.
     is_blank: bool,
+    is_as_restored: bool,
     /// See [`DiskState::lacks_its_log`].
     lacks_its_log: bool,
     /// The Unix millisecond, if it has reason to believe its clocks.
@@ -81,6 +82,8 @@ pub struct Standing {
     pub(super) announced: bool,
     /// It has taken over all that its seat's last tenant had to give.
     pub(super) has_inherited: bool,
+    /// An operator has agreed to go on without what a majority's empty disks once had.
+    is_loss_accepted: bool,
     next_ask: Duration,
     answers: Vec<(Seat, Rejoined)>,
     /// Until its own log has come this far, it may have acknowledged entries that it lacks.
@@ -217,6 +220,7 @@ impl Replica {
             log: if is_inheriting { self.promised_log() } else { self.own_log() }.max(forgotten),
             promised: self.promised_log().max(forgotten),
             is_blank: !self.standing.disk.founded,
+            is_as_restored: self.is_as_restored(),
             lacks_its_log: self.standing.disk.lacks_its_log(),
             founder: self.is_founder(cx),
             present: cx.expiry.present(),
@@ -292,7 +296,7 @@ impl Replica {
         let mut uninformed = uninformed.chain((!self.standing.disk.founded).then_some(me));
         let is_complete = answers.len() == self.tenancy.others().len()
             && !uninformed.any(|seat| self.may_yet_inherit(cx, seat));
-        (is_complete && self.has_history_to_continue(cx))
+        (is_complete && self.has_history_to_continue(cx) && !self.awaits_acceptance(cx))
             .then(|| answers.iter().map(|(_, it)| it.log).max().unwrap_or_default())
     }
 
@@ -332,6 +336,31 @@ impl Replica {
             || answers().any(|it| it.founded || it.log.index > 0 && !it.lacks_its_log)
             || founders >= self.majority()
             || self.damage.is_accepted()
+    }
+
+    /// A majority may have decided things that the rest never heard of. If all of its disks are now empty, going on
+    /// from the rest could give items a second winner, so only an operator may say so.
+    pub fn awaits_acceptance(&self, cx: &Context) -> bool {
+        let Standing { answers, disk, is_loss_accepted, .. } = &self.standing;
+        let knows_nothing = |it: &Rejoined| !it.founded && (it.log.index == 0 || it.lacks_its_log);
+        let has_log = self.group.log().end().index > 0 && !disk.lacks_its_log();
+        let is_empty = !(disk.founded || self.is_rejoined() || self.is_founder(cx) || has_log);
+        let empty = answers.iter().filter(|(_, it)| knows_nothing(it)).count() + usize::from(is_empty);
+        // A restore may fill a single region, and leave the others to copy from it.
+        let is_restore = (is_empty || self.is_as_restored())
+            && answers.iter().all(|(_, it)| knows_nothing(it) || it.is_as_restored);
+        let is_accepted = *is_loss_accepted || self.damage.is_accepted();
+        !self.is_rejoined()
+            && answers.len() == self.tenancy.others().len()
+            && empty >= self.majority()
+            && !is_restore
+            && !is_accepted
+    }
+
+    /// Its log is as a restore leaves it: no election has been held since.
+    fn is_as_restored(&self) -> bool {
+        let log = self.group.log();
+        log.start.index > 0 && log.start == log.end() && log.era == 0 && self.group.term() <= 1
     }
 
     /// The offers that an earlier life may have held, by the same answers as the bar. None if it takes one more.
@@ -381,6 +410,7 @@ impl Replica {
     /// On an operator's word that the committed entries which this disk has lost are on no other either.
     /// It rejoins as a new life, since the answers that it has may speak of those entries.
     pub fn give_up_lost_entries(&mut self, cx: &mut Context) {
+        let awaited = self.awaits_acceptance(cx);
         let is_stuck = self.standing.bar.is_some() || self.standing.disk.lacks_its_log();
         if is_stuck && self.group.leader().is_none() {
             let DiskState { founded, forgot, .. } = self.standing.disk;
@@ -388,6 +418,7 @@ impl Replica {
             self.set_disk_state(cx, DiskState { forgot, ..self.standing.disk });
             self.begin_life(cx, self.tenancy.seat);
         }
+        self.standing.is_loss_accepted |= awaited;
     }
 
     fn settle(&mut self, cx: &mut Context) {

@@ -312,6 +312,9 @@ fn empty_disks_do_not_pass_for_filled_when_the_only_copy_goes_away() {
         wipe east
         drop bulk west
         mend central north south east
+        wait 2000
+        expect north not rejoined
+        accept-loss central north south east
         await north rejoined
         crash west
         wait 5000
