@@ -385,6 +385,7 @@ fn a_bad_sector_beyond_the_end_of_the_log_costs_nothing() {
     commit(&mut log, 0, [1]);
     let mut disk = log.into_disk();
     let (segment, _) = disk.list().unwrap().into_iter().find(|(name, _)| name.ends_with(".log")).unwrap();
+    disk.write(&segment, 448, &[0; 64]).unwrap();
     disk.spoil_sectors(&segment, 448..512);
     assert_eq!(recover(disk, 1).1, [(Reading::Replay, 1)]);
 }
