@@ -170,7 +170,13 @@ impl<O: Object> Visit<'_, O> {
                 Judgement::Recorded(Recorded::Yes(outcome)) => {
                     return Some(Next::Answer(self.repeat(ask, outcome)));
                 }
-                Judgement::Recorded(Recorded::NotKnownYet) => return Some(Next::Wait),
+                Judgement::Recorded(Recorded::NotKnownYet) => {
+                    // The store may have lost the outcome, and a minority may wait for its repair in vain.
+                    let reached = self.replica.seats_at_least(self.cx, Health::Ailing).len();
+                    let is_minority = reached < self.replica.majority() && !self.cx.is_greeting();
+                    let is_late = is_minority && self.cx.since(ask.caller.arrived) >= REJOIN_PATIENCE;
+                    return if is_late { refuse(Refusal::NoMajority) } else { Some(Next::Wait) };
+                }
                 Judgement::Recorded(Recorded::No) => {}
                 Judgement::TooOld if ask.may_take_effect() => return Some(Next::Answer(Answer::Unknown)),
                 // It is judged again when it can be offered. The clocks may be wrong only until then.

@@ -374,3 +374,19 @@ fn an_edit_that_rot_took_before_it_had_spread_does_not_pass_for_retired() {
     ",
     );
 }
+
+#[test]
+fn a_minority_that_has_lost_outcomes_still_refuses_in_time() {
+    tell(
+        "
+        with checkpoints every 150
+        ann@west add milk 1           -> ok
+        ann@west claim milk aged -60  -> won 1
+        wait 2000
+        cut west central
+        wait 3000
+        ruin west central
+        refusing west
+    ",
+    );
+}
