@@ -350,3 +350,31 @@ fn rot_in_all_five_logs_makes_no_second_winner() {
     assert_eq!(run(&cluster, WEST, "accept-loss --yes").code, Some(0));
     assert_eq!(list(&cluster, 0).claim(EAST, &item(0), "bob")["outcome"]["verdict"], "lost");
 }
+
+#[test]
+fn five_damaged_logs_show_no_list_from_before_the_damage() {
+    const CLAIMED: usize = 32;
+    // A shard that some node has just stored stays whole, so there are many.
+    let cluster = Cluster::of(Cluster::config().with("shards", 16));
+    let (first, marker) = (list(&cluster, CLAIMED), "x".repeat(250));
+    first.add(WEST, &marker, 1);
+    first.settles_on(json!({&marker: 1}));
+    concurrently(0..CLAIMED, |number| {
+        let list = list(&cluster, number);
+        list.add(WEST, "milk", 1);
+        list.claim(WEST, "milk", "ann");
+        // A claim is at first only held, and no log then knows it for decided.
+        (0..5).for_each(|_| _ = list.claim(WEST, "milk", "bob"));
+    });
+    cluster.kill_all();
+    EVERY_REGION.into_iter().for_each(|node| spoil_log(&cluster, node, &marker, marker.len()));
+    EVERY_REGION.into_iter().for_each(|node| cluster.start(node).unwrap());
+    EVERY_REGION.into_iter().for_each(|node| cluster.wait_until_takes_edits(node).unwrap());
+    for number in 0..CLAIMED {
+        eventually("the list is refused or whole", || {
+            when(list(&cluster, number).get(EAST, ""), |it| {
+                it.text.contains("behind") || it.text.contains("ann")
+            })
+        });
+    }
+}

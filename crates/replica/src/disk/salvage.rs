@@ -59,6 +59,19 @@ impl Replica {
         self.standing.disk.founded = false;
     }
 
+    pub fn forgot_through(&self) -> u64 {
+        self.standing.disk.forgot.map_or(0, |end| end.index)
+    }
+
+    /// Whether several damaged logs had entries that no replica in reach has now. Every copy of an object may then be
+    /// old, so that no peer can check another's. With one such log, the entries are in some other.
+    pub fn have_all_forgotten(&self, cx: &Context) -> bool {
+        let peers = self.sources.known.iter().filter(|it| it.progress.seated && cx.reaches(it.node));
+        let best = peers.clone().map(|it| it.progress.copied).fold(self.copied(), u64::max);
+        let forgotten = peers.map(|it| it.progress.forgot_through).chain([self.forgot_through()]);
+        forgotten.filter(|index| *index > best).count() > 1
+    }
+
     /// Takes what it can from a record that cannot be replayed.
     ///
     /// Rejoining allows for one forgetful disk. With several, the others may not know of an operation that was decided,

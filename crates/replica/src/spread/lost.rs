@@ -50,6 +50,9 @@ impl<O: Object> Visit<'_, O> {
         if !self.when_all_are_heard(caller, in_reach, heard)?.covers(self.replica.tenancy.others()) {
             return Some(out_of_reach);
         }
+        if self.replica.have_all_forgotten(self.cx) {
+            return Some(out_of_reach);
+        }
         for Dot { origin, .. } in missing {
             // The seats must have answered after it was disowned, or its node may have handed over in between.
             if self.has_lost_its_disk(origin, caller.arrived)

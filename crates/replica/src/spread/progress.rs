@@ -38,6 +38,8 @@ pub struct Progress {
     pub accounted_for: bool,
     /// How many edits it knows every replica to have passed.
     pub passed_edits: u64,
+    /// Its log was damaged, and had the entries up to here as committed.
+    pub forgot_through: u64,
     /// The digest of the [`losses`](crate::repair::losses) that it knows.
     pub losses: u64,
     pub wants_reply: bool,
@@ -100,6 +102,7 @@ impl Replica {
             damaged: self.damage.withholds_progress(self.id),
             accounted_for: self.is_accounted_for(),
             passed_edits: self.stability.passed_edits(),
+            forgot_through: self.forgot_through(),
             losses: self.losses.digest(),
             wants_reply: false,
         }

@@ -67,6 +67,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn try_view(&mut self, caller: &Caller) -> Option<Answer> {
+        if self.replica.have_all_forgotten(self.cx) {
+            return Some(Answer::Refused(Refusal::Behind));
+        }
         if !self.covers_session(&caller.session) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
