@@ -224,3 +224,27 @@ fn the_changes_of_a_busy_list_do_not_crowd_out_the_catch_up_that_brings_it() {
     "
     ));
 }
+
+#[test]
+fn claims_that_wait_for_a_snapshot_do_not_wait_for_one_slow_source() {
+    let rush = lines(80, |_| "cat@west claim milk session -> lost to ann".into());
+    for (slow, quick) in [("west", "central"), ("central", "west")] {
+        tell(&format!(
+            "
+            with tiny limits
+            with no cache
+            with checkpoints every 200
+            cut east
+            ann@west add milk 1  -> ok
+            ann@west claim milk session -> won 1
+            {rush}
+            {LONG_CUT}
+            scans 20000 {slow}
+            reconnect
+            cut north south
+            wait 6000
+            cat@{quick} claim milk session -> lost to ann
+        "
+        ));
+    }
+}

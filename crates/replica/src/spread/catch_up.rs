@@ -16,6 +16,7 @@ use trellis_mesh::{Health, Lane, NodeId};
 
 use super::listing::{Mark, Query, Reply};
 use super::pull::{Bookmark, Broken, Need, Pull};
+use crate::Seat;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
@@ -26,7 +27,7 @@ use crate::shard::Shard;
 
 /// What a peer has may still be on its way here.
 const GRACE: Duration = Duration::from_millis(300);
-/// For a source that ails, and brings nothing.
+/// For a source that brings nothing, and either ails or keeps the shard from ordering.
 const AILING_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a well one that answers no poll. Its lane is more likely slow than dead, and the others' may be as slow.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -158,7 +159,8 @@ impl Replica {
         let stalled = cx.since(asked.max(*began).max(*moved));
         let is_late = stalled.min(pull.silence(cx.now())) > scaled(SILENCE_TIMEOUT)
             || stalled > scaled(PROGRESS_TIMEOUT);
-        let ails = cx.health(source) != Health::Well && stalled > scaled(AILING_TIMEOUT);
+        let ails = stalled > scaled(AILING_TIMEOUT)
+            && (cx.health(source) != Health::Well || self.holds_up_the_majority(cx));
         let would_do = |other: &NodeId| *other != source && (is_late || cx.health(*other) == Health::Well);
         (is_late || ails) && self.useful_sources(cx).iter().any(would_do)
     }
@@ -235,6 +237,18 @@ impl Replica {
     /// Whether the shard needs this replica's vote. It then waits for no turn, and for no slow source.
     fn is_snapshot_urgent(&self, cx: &Context) -> bool {
         self.group.awaited_snapshot().is_some() && self.voters(cx, Health::Well).len() <= self.majority()
+    }
+
+    /// Whether too few peers have the snapshot that is awaited here for Raft to commit anything. One source with
+    /// a slow store would then stop all claims, however well it looks.
+    fn holds_up_the_majority(&self, cx: &Context) -> bool {
+        self.group.awaited_snapshot().is_some_and(|index| {
+            let has_it = |seat: &Seat| {
+                self.sources.get(self.tenancy.node(*seat)).is_some_and(|it| it.progress.copied >= index)
+            };
+            let peers = self.voters(cx, Health::Well).and(self.tenancy.others());
+            peers.iter().filter(has_it).count() < self.majority()
+        })
     }
 
     /// Claims may be waiting for a snapshot, so it is not taken from an ailing peer if a well one has it.
