@@ -54,6 +54,7 @@ Rot, the operator's slips and the new kinds of edit were not run against the old
 | A minority that had lost a list took 1.5 s to refuse | 2 in 45,000 | a story in `bugs/disks.rs` |
 | Damage to an unused slot of the catalog made a loss of a first write that a crash had cut short. Reading that code showed a worse case: a gap among the slots hid later writes. | 7 in 4,000 lone nodes with `rot` | the store's tests |
 | A catch-up put outcomes in the store and not in the log. An older store under that log then passed for current, and lacked them. | 1 in 4,000 | a story in `bugs/disks.rs` |
+| Two `set`s each waited for a lost edit. Each collection freed one and made the other wait again, an entry a second for ever. | 1 in 100,000 | the lattice's tests |
 
 ## Faults of the world itself
 

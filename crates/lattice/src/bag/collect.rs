@@ -169,7 +169,16 @@ impl Bag {
             |dot: Dot| Dot { number: dot.number.min(self.retired.reach(&stable.seen, dot.origin)), ..dot };
         let seen: Seen =
             self.seen.merged.iter().map(old).filter(|dot| dot.is_edit() && !before.seen.has(*dot)).collect();
-        let ended: Seen = before.awaited.iter().filter(|dot| is_ended(*dot)).collect();
+        let mut ended: Seen = before.awaited.iter().filter(|dot| is_ended(*dot)).collect();
+        if !ended.is_empty() {
+            // A row that stays awaits again what only an earlier cut named. Two such would take turns for ever.
+            self.shelf.visit(&self.seen.merged, None, |_, pile| {
+                let rows = pile.rows();
+                let saw = rows.iter().filter(|row| row.is_removal()).flat_map(|row| row.saw.iter());
+                saw.filter(|dot| !self.seen.agreed.has(*dot) && is_ended(*dot))
+                    .for_each(|dot| _ = ended.add(dot));
+            });
+        }
         let is_due = |turn| before.turn < turn && turn <= stable.turn;
         let can_fold =
             before.owes_fold || before.seals.values().any(|seal| !seal.is_stuck && seal.turn <= stable.turn);

@@ -161,3 +161,23 @@ fn an_addition_to_a_counter_counts_once_though_a_reset_took_its_first_copy() {
     assert_eq!(counter::View::decode(&first.view(Point::Merged)).unwrap().value, -100);
     assert!(first.bytes().len() < 33 * 12);
 }
+
+#[test]
+fn two_sets_that_wait_for_different_lost_edits_do_not_keep_collecting_for_ever() {
+    let mut list = Replica::new(list::KIND, 1);
+    for (origin, item) in [(2, "milk"), (3, "eggs")] {
+        let mut stranded = Replica::new(list::KIND, origin);
+        stranded.edit(&Edit::Add { item, quantity: 1 }.encode());
+        let manner = Manner { token: Token { turn: 0, ..stranded.token() }, ..Manner::under(origin) };
+        list.try_edit(&Edit::Set { item, quantity: 5 }.encode(), &manner).unwrap();
+    }
+    list.collect(Replica::whole_cut);
+
+    let mut collect = |last_ended: u64| {
+        let cut = list.object.cut(&list.whole_cut(), |dot: Dot| dot.origin.0 <= last_ended)?;
+        list.settle();
+        list.object.collect(list.turn, &cut);
+        Some(())
+    };
+    assert_eq!([collect(2), collect(3), collect(3)], [Some(()), Some(()), None]);
+}
