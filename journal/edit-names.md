@@ -43,11 +43,12 @@ The bytes are exact, and the times are rough.
 | One of 50,000 changes to one item, made by five replicas 15 rounds apart, around zero | 3.8 µs at each replica |
 | Decoding that item | 95 ms |
 
-**The whole server costs 15 to 16% more CPU than at `3d5162d`, where 5% was allowed.** Three runs of each side by side on 32 quiet
-cores, `trellis bench scenarios/peak.toml --scale 0.03 --set 'lists.count = 4000000' --warm-up 68 --duration 15`: 64.9, 68.9 and
-66.0 µs an operation before, and 75.6, 79.9 and 76.0 at `7bd0bb6`. That commit has other changes too, and its benchmark another
-workload. In five seconds of profile the lattice's own share of the samples, benchmark included, went from 6-8% to 12-13%. Most of
-it is in prefetching, which now takes in the removed rows even for a read, and then in the collecting pass.
+**The whole server costs 23% more CPU than at `3d5162d`, where 5% was allowed.** Three runs of each in turn on 32 cores that ran
+nothing else, `trellis bench scenarios/peak.toml --scale 0.03 --set 'lists.count = 4000000' --warm-up 68 --duration 15`: 62.0, 63.0
+and 62.5 µs an operation before, and 80.9, 71.5 and 76.9 at `73f8cd7` less a few commits of that hour. An edit's p99 in the last
+seconds went from about 5 ms to 6-8. The newer commit has other changes too, such as the scrub and digests, and its benchmark another
+workload. An earlier comparison gave 15%, at `7bd0bb6`. A profile on a busy machine shows no single cause: prefetching a list's
+tables is 1.5% of all samples, and was 1.2%.
 
 A twin, or a decrease that arrives after its writer's later increase, makes a tall item count itself anew, in time
 proportional to its rows.
@@ -69,6 +70,9 @@ proportional to its rows.
   cut at one depth is not closed under what its edits saw, and some blind decrease has always seen a part of it. Now such edits are left
   out, and a blind decrease that saw enough to end with the sum is taken to have seen all of it. The item then stays at about 13,000 rows.
 - **A number beside an id leapt over lower ones.** If the writer also named edits by number alone, a late one of those was taken for a repeat.
+- **A token from after a retirement, at a replica from before it.** The token no longer named the retired origin, so an `only_seen`
+  set of 3 over 5 showed 8 there until the retirement came. It took 300,000 histories to find. Such a token now covers all that
+  the replica has agreed on, and an origin is retired only once every replica has agreed on its edits.
 
 ## How we know that it is right
 
@@ -83,3 +87,4 @@ interleaved, and demands that any two states with the same edits show the same. 
 - A collection counts a tall item several times over, on its shard's thread, about every eight seconds while the item is changed.
 - Edits behind a gap in a writer's numbers do not count towards the list's bytes, and nothing that came after one is summed until the gap is filled.
 - The fold of an item keeps one dot for each life that changed it.
+- A list with a long past can stay just over twice the size of a fresh one: two small runs of `tombstones` gave 1.90 and 2.15, where 2 is allowed.
