@@ -347,8 +347,10 @@ impl Replica {
         let is_empty = !(disk.founded || self.is_rejoined() || self.is_founder(cx) || has_log);
         let empty = answers.iter().filter(|(_, it)| knows_nothing(it)).count() + usize::from(is_empty);
         // A restore may fill a single region, and leave the others to copy from it.
-        let is_restore = (is_empty || self.is_as_restored())
-            && answers.iter().all(|(_, it)| knows_nothing(it) || it.is_as_restored);
+        // One of those may have rejoined already, and can get no log until enough have for an election.
+        let has_source = self.is_as_restored() || answers.iter().any(|(_, it)| it.is_as_restored);
+        let fits = |it: &Rejoined| knows_nothing(it) || it.is_as_restored || has_source && it.log.index == 0;
+        let is_restore = (is_empty || self.is_as_restored()) && answers.iter().all(|(_, it)| fits(it));
         let is_accepted = *is_loss_accepted || self.damage.is_accepted();
         !self.is_rejoined()
             && answers.len() == self.tenancy.others().len()
