@@ -34,7 +34,8 @@ class Demo:
         for _ in range(5):
             self._folder = tempfile.TemporaryDirectory(prefix="trellis-conformance-")
             self._manifest = Path(self._folder.name) / "cluster.json"
-            port = str(random.randrange(10_000, 12_000, 20))
+            # The Fetch standard forbids port 10080.
+            port = str(random.randrange(10_100, 12_000, 20))
             command = self._command("--port", port, "--set", "shards=32")
             self._process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
             eventually("the demo starts", lambda: self._manifest.exists() or self._process.poll() is not None)

@@ -19,7 +19,8 @@ export async function startDemo() {
   for (let attempt = 0; attempt < 5; attempt += 1) {
     const dir = mkdtempSync(join(tmpdir(), "trellis-console-"));
     const manifest = join(dir, "cluster.json");
-    const port = String(10_000 + 20 * Math.floor(100 * Math.random()));
+    // The Fetch standard forbids port 10080.
+    const port = String(10_100 + 20 * Math.floor(95 * Math.random()));
     const flags = ["--dir", dir, "--port", port, "--set", "shards=64"];
     const demo = spawn(BINARY, ["demo", ...flags], { stdio: ["ignore", "ignore", "inherit"] });
     const ended = once(demo, "close").then(() => rmSync(dir, { recursive: true }));
