@@ -29,6 +29,8 @@ use crate::{BatchId, PREFETCHED, ShardId, wire};
 
 /// However short of memory or disk, a shard is not written more often than this.
 const LEAST_INTERVAL: Duration = Duration::from_millis(500);
+/// How many times sooner a shard is stored while it needs the log of an earlier run.
+const HASTE_AFTER_START: u32 = 8;
 
 /// A shard's state apart from its objects. The log's records of this generation and later come on top.
 #[derive(Serialize, Deserialize)]
@@ -155,6 +157,15 @@ impl Checkpoints {
         !self.salvage.is_done()
     }
 
+    /// The log of earlier runs is freed only once every shard has been stored in one run. A node that keeps crashing
+    /// would never get that far at the usual pace.
+    fn due(&self) -> Duration {
+        match self.first_batch {
+            Some(BatchId(0)) => self.last + self.next.saturating_sub(self.last) / HASTE_AFTER_START,
+            _ => self.next,
+        }
+    }
+
     /// The first batch that this shard could not recover without. Batch 0 stands for earlier runs.
     pub fn needs_log_from(&self) -> Option<BatchId> {
         let writing = self.writing.as_ref().and_then(|writing| writing.first_batch);
@@ -189,7 +200,7 @@ impl Replica {
 
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
-        if cx.now() >= self.replica.checkpoints.next || cx.disk_full {
+        if cx.now() >= self.replica.checkpoints.due() || cx.disk_full {
             self.checkpoint(cx);
         }
     }
