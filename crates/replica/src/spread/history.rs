@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Object};
+use trellis_lattice::{Key, Object, Origin};
 use trellis_mesh::{Lane, NodeId};
 
 use super::fetch::{Body, Fetch, Fetched};
@@ -88,6 +88,8 @@ pub struct HistoryJobs {
     reads: Vec<(NodeId, Box<Fetch>)>,
     /// A run through this position is being written.
     write: Option<u64>,
+    /// The replica's origin when that began. It draws another on finding damage, which may have hit the earlier runs.
+    begun_by: Option<Origin>,
 }
 
 impl HistoryJobs {
@@ -170,6 +172,7 @@ impl<O: Object> Visit<'_, O> {
         self.cx.counters.history_pages += 1;
         self.replica.write(self.cx, &Record::History(self.slot.key.clone(), run.clone()));
         self.slot.busy().history_jobs.write = Some(run.through);
+        self.slot.busy().history_jobs.begun_by = Some(self.replica.origin);
         // The adopted object will say that the store has everything before its last run. So the outcomes that are
         // only in memory must go there too, or a peer that is served from the store would never get them.
         let own = self.slot.history.recent.iter().filter(|kept| kept.outcome.position > stored).cloned();
@@ -182,7 +185,8 @@ impl<O: Object> Visit<'_, O> {
     /// Goes on only for a catch-up or a request that still waits. Whoever wants the object next begins from here.
     pub fn on_staged(&mut self, from: NodeId, through: u64) {
         self.slot.busy().history_jobs.write = None;
-        if through > self.slot.head.position {
+        let follows_on = self.slot.busy().history_jobs.begun_by == Some(self.replica.origin);
+        if follows_on && through > self.slot.head.position {
             self.replica.stored_ahead.0.insert(self.slot.key.clone(), (through, self.cx.now()));
         }
         if self.is_being_pulled() {

@@ -390,3 +390,28 @@ fn a_minority_that_has_lost_outcomes_still_refuses_in_time() {
     ",
     );
 }
+
+#[test]
+fn a_page_of_outcomes_that_is_stored_after_rot_does_not_stand_for_the_pages_before_it() {
+    let claims =
+        "ann@west claim milk session -> won 1\nann@west release milk session -> released\n".repeat(100);
+    tell(&format!(
+        "
+        with tiny limits
+        with 2 lists
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1    -> ok
+        bob@west:1 add tea 1   -> ok
+        wait 2000
+        cut south
+        {claims}
+        crawl 500 south
+        reconnect
+        wait 1500
+        ruin south
+        bob@south:1 read
+        wait 3000
+    "
+    ));
+}
