@@ -12,8 +12,8 @@ use crate::host::context::Context;
 
 /// A node's hosts together keep its disk busy for at most one part in so many of the time.
 const DISK_SHARE: u32 = 10;
-/// A disk that has stalled once must not go unchecked for hours.
-const LONGEST_REST: Duration = Duration::from_secs(600);
+/// A disk that was slow for a moment must not go unchecked for minutes. The pace by bytes may still ask for more.
+const LONGEST_REST: Duration = Duration::from_secs(15);
 
 fn rest_after(took: Duration, hosts: usize) -> Duration {
     took.saturating_mul(DISK_SHARE * hosts as u32 - 1).min(LONGEST_REST)
@@ -59,7 +59,7 @@ impl Scrubber {
 
 #[test]
 fn all_hosts_together_take_a_tenth_of_a_slow_disk() {
-    let took = Duration::from_secs(2);
+    let took = Duration::from_millis(150);
     for hosts in [1, 8] {
         assert_eq!(took + rest_after(took, hosts), 10 * took * hosts as u32);
     }
