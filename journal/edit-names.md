@@ -92,4 +92,3 @@ interleaved, and demands that any two states with the same edits show the same. 
 - A numbered add that is repeated after a minute, at a cut-off node on an old disk, is voided when the two copies meet. A decrease or
   removal made there on top of it is lost with it. That breaks a promise, and is open.
 - The fold of an item keeps one dot for each life that changed it.
-- A list with a long past can stay just over twice the size of a fresh one: two small runs of `tombstones` gave 1.90 and 2.15, where 2 is allowed.
