@@ -88,7 +88,8 @@ interleaved, and demands that any two states with the same edits show the same. 
 - Edits behind a gap in a writer's numbers do not count towards the list's bytes, and nothing that came after one is summed until the gap is filled.
 - An item that several regions changed at once keeps the last 32 edits of each, since a token may lack just those of one. With four
   regions a list is then 5,260 bytes against a fresh one's 1,676, and the target of twice is missed. A row takes 29 bytes, 9 of them its writer
-  and number. Writing its vector as differences would save about 7, which is not enough.
+  and number. Writing its vector as differences would save about 7. Only with the writer gone too, as the contract allows once the id has
+  expired, would the target be in reach; but repeated removes now rely on those numbers.
 - A numbered add that is repeated after a minute, at a cut-off node on an old disk, is voided when the two copies meet. A decrease or
   removal made there on top of it is lost with it. That breaks a promise, and is open.
 - The fold of an item keeps one dot for each life that changed it.

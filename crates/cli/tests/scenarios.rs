@@ -84,7 +84,8 @@ fn a_long_past_adds_nothing_to_a_claim_and_only_its_last_edits_to_the_disk() {
         expect(&report, figure, ..4096.0);
     }
     expect(&report, "removed_stored_vs_fresh", ..2.0);
-    expect(&report, "changed_bytes_per_kept_edit", ..40.0);
+    // Not the target, which the next test holds. It only keeps the miss from growing.
+    expect(&report, "changed_bytes_per_kept_edit", ..32.0);
 }
 
 #[test]

@@ -298,6 +298,7 @@ fn a_majority_of_empty_disks_makes_no_second_winner_until_the_loss_is_accepted()
     }
     EVERY_REGION.into_iter().rev().for_each(|node| cluster.start(node).unwrap());
     for node in EVERY_REGION {
+        cluster.wait_until_takes_edits(node).unwrap();
         wait_for(&cluster, node, "has noticed", |it| it["forgetful"] == 1);
         let claim = list.post(node, "claim", json!({"item": "milk", "shopper": "bob"}));
         assert!(!claim.is_ok(), "{claim:?}");
