@@ -68,6 +68,7 @@ Each of these was first seen on five real processes of 16 shards, with 32 claime
 |---|---|---|
 | One region is restored, and fails before the others are filled; or every disk is emptied but for its small files | All 32 lists read empty. In the second case a backup exited with 0 | Replicas that are all refilling speak for the shard only if they have its log, or are founding it |
 | `log/` is deleted on every node | 31 of 32 items were won again | A store with not one record after it counts as an empty disk, and is no history to continue until the loss is accepted |
+| Two regions are away, and the other three disks are emptied | All 32 items were won again, silently | A shard whose seats are mostly empty waits until the loss is accepted. It also waits if the two were in fact up to date, which nobody can tell. A restore of one region looks the same, and is told by its log, in which no election has been held |
 | The folders move to new machines, and the old machines boot empty | They took their numbers back, and all five real disks stepped aside | An empty disk takes a number only on the word of a member that is where the map says, and not while that node answers elsewhere |
 | A folder is moved aside while its node runs, and a backup is restored in its place | The node wrote on into the new folder, and the old one lost its latest claims | A folder is checked to be the same before each use of its name. The lock is on the folder itself |
 | The old machine's name resolves to itself | It never found its twin, and both served | A node that loses a link asks a neighbour to look at its address |
