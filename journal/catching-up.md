@@ -105,3 +105,5 @@ The last two are `cargo test --release -p trellis --test end_to_end catching_up 
 - A giant Raft entry holds up its shard's other claims until a majority has it.
 - The leader keeps eight times the usual entries for a seat that is catching up. A list that takes more than those while it is copied once is copied again.
 - A catch-up that is cut short by a restart lists from the beginning, though it fetches only what it lacks.
+- A Raft append that travels in pages is overtaken by shorter ones, which the follower then rejects. Appends are therefore put together only up to
+  half a message, so that this takes a single giant entry. With many of those a shard can still fall behind; a follower that kept early appends would not.

@@ -89,3 +89,9 @@ p99 of 2.4–22 ms as the shared disk allowed. Recovery read 1.5–1.9 GB/s from
   800 µs a sync. Now a segment grows until a spare is ready.
 - *Salvaging everything after damage, later runs included.* The simulator showed that a node then forgets its
   promises again at each restart. Only the stretch up to the next start is salvaged now.
+
+## A node that keeps crashing
+
+The log of earlier runs is freed only once every shard has been stored within one run. With lives of 12 s that never happened, and the
+log was at 33 MB after 15 of them. A shard that still needs an earlier run's log is now stored eight times sooner, and the same run
+ends at 3 MB (one run each, five processes on one machine). The writes that this adds just after a start were not timed.
