@@ -70,12 +70,10 @@ impl Teller {
         if self.world.interceptor.is_idle() { Ok(()) } else { self.rule(&["Any"], Fate::Pass) }
     }
 
-    /// It stands a second time if it ran into an election that was under way.
+    /// It stands once. A story in which others might stand too must drop their `Raft.RequestPreVote`.
     fn elect(&mut self, name: &str) -> Checked {
-        let mut stand = || self.campaign(name).and_then(|()| self.await_state(name, "leads", true, ms(1000)));
-        stand().or_else(
-            |failure| if failure.what == "the story went otherwise" { stand() } else { Err(failure) },
-        )
+        self.campaign(name)?;
+        self.await_state(name, "leads", true, ms(1000))
     }
 
     fn campaign(&mut self, name: &str) -> Checked {
