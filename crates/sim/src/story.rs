@@ -9,12 +9,13 @@
 //!
 //! | Line | Meaning |
 //! |---|---|
-//! | `NAME@NODE add\|change\|set ITEM N`, `remove ITEM` | an edit by that session, which keeps its token |
+//! | `NAME@NODE add\|change\|set ITEM N`, `remove ITEM [seen]` | an edit by that session, which keeps its token; `seen` is `only_seen` |
 //! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
+//! | `-> ANSWER \| ANSWER` | either is right |
 //! | `hold\|drop\|pass\|deliver\|await MESSAGES`, `expect …` | steers a race by its messages: see [`steering`] |
 //! | `cut NODE…`, `cut NODE… from NODE…`, `mute NODE…` | from everyone else; from those; only what they send |
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
@@ -36,7 +37,7 @@
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
 //! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
-//! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS` | opens a story |
+//! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
 //! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too (or `none`).
@@ -95,6 +96,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
             [lists, "lists"] => shape.lists = number(lists)?,
             [regions, "regions"] => shape.regions = number(regions)?,
             ["checkpoints", "every", millis] => shape.checkpoint_every = ms(number(millis)?),
+            ["outcomes", "for", millis] => shape.outcome_life = ms(number(millis)?),
             _ => return Err(nonsense(line)),
         }
     }
@@ -160,7 +162,8 @@ impl Teller {
         if let Some(token) = token {
             self.sessions.entry(name.into()).or_default().0 = token;
         }
-        demand!(said == expected, "the story went otherwise", "{line}\nbut it was: {said}");
+        let is_expected = expected.split(" | ").any(|one| one == said);
+        demand!(is_expected, "the story went otherwise", "{line}\nbut it was: {said}");
         Ok(())
     }
 
@@ -204,7 +207,10 @@ impl Teller {
                 quantity: number(amount)?,
                 ..Default::default()
             }),
-            ["remove", _] => Call::Remove(api::RemoveRequest { list, id, token, item, ..Default::default() }),
+            ["remove", _] | ["remove", _, "seen"] => {
+                let only_seen = words.len() > 2;
+                Call::Remove(api::RemoveRequest { list, id, token, item, only_seen, ..Default::default() })
+            }
             ["claim", _] => Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief }),
             ["release", _] => {
                 Call::Release(api::ReleaseRequest { list, id, token, item, shopper, sync, brief })

@@ -49,6 +49,12 @@ impl Head {
         id.unix_millis() < self.expired_before.max(self.forgotten_before)
     }
 
+    /// The same for a leader with this `horizon`. An offer may have been on its way for any time, so the first copy of
+    /// its request may have run and its outcome be gone. One that was in time at its asker a moment ago must still pass.
+    pub fn may_have_forgotten(&self, id: RequestId, horizon: u64) -> bool {
+        id.unix_millis() + EXPIRY_SLACK_MILLIS / 2 < horizon || self.is_too_old(id)
+    }
+
     /// Moves on to a peer's later head, given the horizons there and here.
     pub fn adopt(&mut self, theirs: &Self, their_horizon: u64, own_horizon: u64) {
         // However wrong the peer's horizon, it cannot have dropped what it never had.
@@ -254,4 +260,19 @@ mod tests {
         assert_eq!(trail.passed_at(30, (3, 30)), 3);
         assert_eq!(trail.passed_at(30, (4, 40)), 3);
     }
+}
+
+#[test]
+fn a_leader_judges_no_id_whose_outcome_it_or_the_source_of_its_copy_may_have_dropped() {
+    const HORIZON: u64 = 1_000_000;
+    let id = |millis: u64| RequestId((u128::from(millis) << 80).to_be_bytes());
+    let own = Head::default();
+    assert!(own.may_have_forgotten(id(HORIZON - 30_001), HORIZON));
+    assert!(!own.may_have_forgotten(id(HORIZON - 30_000), HORIZON));
+
+    // An empty disk begins with no horizon.
+    let mut copied = Head::default();
+    copied.adopt(&Head { newest_id: HORIZON << 16, ..Head::default() }, HORIZON, 0);
+    assert!(copied.may_have_forgotten(id(HORIZON - EXPIRY_SLACK_MILLIS - 1), 0));
+    assert!(!copied.may_have_forgotten(id(HORIZON - EXPIRY_SLACK_MILLIS), 0));
 }

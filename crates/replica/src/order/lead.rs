@@ -13,9 +13,9 @@ use trellis_mesh::Health;
 use super::entry::{Entry, Operation};
 use super::group::Urgency;
 use super::offer::{Attempt, Offer, Report};
-use super::tidy::Retiring;
+use super::retiring::Retiring;
 use crate::message::Message;
-use crate::object::history::{EXPIRY_SLACK_MILLIS, Recorded};
+use crate::object::history::Recorded;
 use crate::object::visit::Visit;
 use crate::{RequestId, Seat, Seats};
 
@@ -246,10 +246,7 @@ impl<O: Object> Visit<'_, O> {
                         self.send_verdict(&operation, Some(outcome), false);
                         return false;
                     }
-                    Recorded::No
-                        if id.unix_millis() + EXPIRY_SLACK_MILLIS / 2 < self.cx.expiry.horizon()
-                            || self.slot.head.is_too_old(id) =>
-                    {
+                    Recorded::No if self.slot.head.may_have_forgotten(id, self.cx.expiry.horizon()) => {
                         return false;
                     }
                     Recorded::No => {}

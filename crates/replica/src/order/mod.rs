@@ -23,6 +23,7 @@ pub mod offer;
 pub mod panel;
 pub mod raft_log;
 pub mod recall;
+pub mod retiring;
 #[cfg(test)]
 pub mod samples;
 pub mod stability;

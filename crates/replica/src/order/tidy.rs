@@ -6,9 +6,8 @@
 //! passed](super::stability). It rides on whatever entry is made anyway. Only an object with much garbage gets
 //! entries of its own.
 //!
-//! *Retiring* takes the origins of ended lives out of an object's version vector. It waits until every replica has
-//! agreed on their edits, so that tokens can do without them. The leader learns that from a fetch of the object from
-//! all the others. It is safe even if such a life goes on.
+//! *Retiring* takes the origins of ended lives out of an object's version vector. It waits until [every replica has
+//! agreed on their edits](super::retiring), so that tokens can do without them. It is safe even if such a life goes on.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -17,6 +16,7 @@ use std::time::Duration;
 use trellis_lattice::{Cut, Dot, Garbage, Key, Object, Origin, Point, Seen};
 use trellis_mesh::Health;
 
+use super::retiring::Retiring;
 use super::stability::{Mark, Survey};
 use crate::host::context::Context;
 use crate::object::task::Task;
@@ -30,7 +30,6 @@ const RETIREMENTS_A_TICK: usize = 16;
 const COLLECTIONS_A_TICK: usize = 64;
 /// Sweeps begin at most this many times in the life of an edit's id.
 const SWEEPS_PER_LIFE: u32 = 32;
-const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// The newest edits of an item that are never folded, so that a recent token can tell them apart.
 const UNFOLDED_EDITS: u32 = 32;
 const MILLIS_A_DAY: u64 = 24 * 60 * 60 * 1000;
@@ -68,18 +67,6 @@ impl Untidy {
         self.sweep = keys.get(COLLECTIONS_A_TICK - 1).cloned().map(Bound::Excluded);
         keys
     }
-}
-
-/// The leader's fetch of an object from all the others, before a retirement.
-pub struct Retiring {
-    began: Duration,
-    /// Earlier questions do not count.
-    since: Duration,
-    /// The leader's, when it began.
-    turn: u64,
-    /// What was agreed at that turn, and all that have answered had seen.
-    stable: Seen,
-    answered: Seats,
 }
 
 impl Replica {
@@ -236,34 +223,28 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn start_retiring(&mut self) {
         self.note_untidiness();
-        let (now, stable) = (self.cx.now(), self.slot.object.seen(Point::Agreed).clone());
-        let retiring =
-            Retiring { began: now, since: now, turn: self.slot.head.turn, stable, answered: Seats::NONE };
+        let agreed = self.slot.object.seen(Point::Agreed).clone();
+        let retiring = Retiring::new(self.cx.now(), self.slot.head.turn, agreed);
         if let Some(desk) = self.desk() {
             desk.before_retiring.get_or_insert(retiring);
         }
     }
 
     pub fn note_for_retiring(&mut self, seat: Seat, asked: Duration, turn: u64, seen: &Seen) {
-        let now = self.cx.now();
-        let retiring = self.slot.busy().desk.as_mut().and_then(|desk| desk.before_retiring.as_mut());
-        let Some(retiring) = retiring.filter(|retiring| asked >= retiring.since) else { return };
-        if turn < retiring.turn {
-            // It could not tell which of its edits a token leaves out. It is asked again.
-            retiring.since = now;
-        } else {
-            retiring.stable = retiring.stable.meet(seen);
-            retiring.answered = retiring.answered.with(seat);
+        if let Some(retiring) = self.slot.busy().desk.as_mut().and_then(|desk| desk.before_retiring.as_mut())
+        {
+            retiring.note_answer(self.cx.now(), seat, asked, turn, seen);
         }
     }
 
     /// What can be retired, with the dot of that retirement, once all have answered and a turn is `free`.
     pub fn advance_retiring(&mut self, retiring: &mut Option<Retiring>, free: bool) -> Option<Seen> {
-        retiring.take_if(|retiring| self.cx.since(retiring.began) > GIVE_UP_AFTER);
+        retiring.take_if(|retiring| retiring.is_overdue(self.cx.now()));
         let others = self.replica.tenancy.others();
-        let Retiring { answered, since, .. } = *retiring.as_ref()?;
-        self.hear_from(others.minus(answered), since);
-        let stable = retiring.take_if(|retiring| free && retiring.answered.covers(others))?.stable;
+        let (awaited, since) = retiring.as_ref()?.awaited(others);
+        self.hear_from(awaited, since);
+        let stable = retiring.as_ref()?.agreed_by_all(others).filter(|_| free)?.clone();
+        *retiring = None;
         let mut settled = self.slot.seen().clone();
         settled.retain(|dot| stable.has(dot) && self.slot.object.seen(Point::Agreed).has(dot));
         let Some(mut dots) = self.crowd_among(&settled) else {

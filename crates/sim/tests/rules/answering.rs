@@ -131,3 +131,54 @@ fn a_claim_whose_id_grows_too_old_after_it_was_offered_is_not_called_expired() {
     ",
     );
 }
+
+/// `count-answers-from-before-a-move`: bob is told `absent` under `sync: all`.
+#[test]
+fn sync_all_asks_the_seats_again_once_an_old_tenant_has_been_let_go() {
+    tell(
+        "
+        with two nodes a region
+        cut west-1
+        ann@west-1 add milk 2  -> ok             # only west-1 has it
+        crash west-1
+        reconnect
+        lose west-1
+        await west-2 settled
+        hold Change Fetched from west-1
+        drop Change Listed to east
+        drop Fetched from west-1 to east
+        mend west-1
+        wait 5000
+        bob@east claim milk all
+        await Fetched from west-2 central north south to east
+        pass Change Fetched from west-1 to west-2 central north south
+        destroy west-1                           # which ends east's wait for it
+        bob -> won 2 | not_all_heard             # by whether east hears of the map or of the crash first
+    ",
+    );
+}
+
+/// `rerun-a-forgotten-id`: ann's claim takes effect twice.
+#[test]
+fn an_offer_that_comes_after_its_outcome_may_have_been_dropped_is_not_proposed() {
+    tell(
+        "
+        with checkpoints every 1000
+        with outcomes for 20000
+        ann@east add milk 1  -> ok
+        wait 500
+        drop Offer from east
+        hold Offer from east to west
+        ann@east claim milk session  -> unknown
+        ann@north again              -> won 1
+        ann@north release milk       -> released
+        wait 90000
+        cat@west add eggs 1  -> ok               # the next checkpoint drops both outcomes
+        wait 5000
+        deliver last Offer from east to west
+        wait 1000
+        drop Offer from east
+        bob@west claim milk  -> won 1
+    ",
+    );
+}

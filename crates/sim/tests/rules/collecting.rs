@@ -44,3 +44,52 @@ fn an_edit_is_not_forgotten_while_a_second_copy_of_it_is_on_its_way() {
     ",
     );
 }
+
+/// `retire-what-not-all-have`: east acknowledges the removal, and goes on showing the eggs.
+#[test]
+fn an_origin_is_not_retired_until_every_replica_has_agreed_on_its_edits() {
+    tell(
+        "
+        with tiny limits                         # so that even one ended incarnation is retired
+        ann@north add eggs 6  -> ok
+        wait 500
+        drop Offer Confirmed Fetched Listed to east
+        hold Raft to east                        # east has the edit, and never hears that it is agreed
+        ann@north claim tea session  -> absent
+        crash north
+        mend north
+        await north settled
+        wait 5000
+        ann@north read  -> eggs 6                # after a retirement, her token would no longer name her edit
+        ann@east remove eggs seen  -> ok
+        bob@east read  -> empty
+    ",
+    );
+}
+
+/// `follow-an-untaken-retirement`: bob is told that his own milk is absent.
+#[test]
+fn a_leader_proposes_nothing_behind_a_retirement_that_it_has_yet_to_take() {
+    tell(
+        "
+        with tiny limits
+        ann@north add eggs 6  -> ok
+        ann@north claim tea   -> absent
+        wait 1000
+        crash north
+        mend north
+        hold Fetched to west
+        await north settled
+        ann@west claim tea session  -> absent    # the leader notices that the list names an ended incarnation
+        await Fetched from central north south east to west
+        hold Raft.AppendResponse
+        pass Fetched
+        await Raft.AppendResponse from central   # to the retirement
+        bob@west add milk 1   -> ok
+        bob@west claim milk session
+        wait 100
+        pass Raft
+        bob -> won 1
+    ",
+    );
+}
