@@ -4,9 +4,11 @@
 
 mod access;
 mod error;
+mod overload;
 
 pub use access::Access;
 pub use error::ERROR_TRAILER;
+pub use overload::Overload;
 
 #[allow(clippy::large_enum_variant)]
 mod generated {

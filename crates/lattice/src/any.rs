@@ -60,6 +60,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.seen(point), Self::Unknown(nothing) => nothing)
     }
 
+    fn view_bytes(&self) -> usize {
+        dispatch!(self, object => object.view_bytes(), Self::Unknown(_) => 0)
+    }
+
     fn view(&self, point: Point, out: &mut Vec<u8>) {
         dispatch!(self, object => object.view(point, out), Self::Unknown(_) => ())
     }

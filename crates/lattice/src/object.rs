@@ -29,6 +29,11 @@ pub trait Object: Sized + Send + 'static {
     fn seen(&self, point: Point) -> &Seen;
     fn view(&self, point: Point, out: &mut Vec<u8>);
 
+    /// About how long a view would be, without the work of writing one. Zero if it is always short.
+    fn view_bytes(&self) -> usize {
+        0
+    }
+
     /// Whether what the edit does depends on what this replica has seen.
     fn takes_away(&self, _edit: &[u8]) -> bool {
         false

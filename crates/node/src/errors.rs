@@ -1,6 +1,6 @@
 //! What clients are told when a request fails. Every message says what to do next.
 
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, Overload};
 use trellis_replica::{Refusal, RequestId};
 use uuid::Uuid;
 
@@ -73,10 +73,11 @@ pub fn refused(refusal: Refusal) -> Error {
                  remove or release some, or check it out";
             (ErrorCode::TooLarge, message)
         }
-        Refusal::Overloaded => return overloaded("this list has too many requests under way"),
-        Refusal::TimedOut => {
-            return overloaded("a disk, a peer or a change of leader kept this waiting too long");
-        }
+        Refusal::Overloaded => return Overload::ListWaiters.into(),
+        Refusal::CacheFull => return Overload::CacheFull.into(),
+        Refusal::StoreBehind => return Overload::StoreBehind.into(),
+        Refusal::LogBehind => return Overload::LogBehind.into(),
+        Refusal::TimedOut => return Overload::TimedOut.into(),
         Refusal::NoMajority => (
             ErrorCode::NoMajority,
             "a majority of the regions is out of reach, so nothing can be ordered here, though edits still work; \

@@ -41,7 +41,8 @@ pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
 pub use placement::{Seat, Seats, ShardId, Succession, Tenant};
 pub use repair::DamageStatus;
 pub use request::{
-    Action, Answer, EditBytes, Frontier, Outcome, Refusal, Request, RequestId, SyncLevel, Ticket, View,
+    Action, Answer, EditBytes, Frontier, Outcome, Presence, Refusal, Request, RequestId, SyncLevel, Ticket,
+    View,
 };
 
 pub use wire::{describe_batch, describe_frame, is_message_name, message_name, split};

@@ -49,6 +49,17 @@ pub struct Request {
     pub action: Action,
 }
 
+/// What a request would find of its object, by which the caller can tell what it will cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Cached {
+        view_bytes: usize,
+    },
+    Loading,
+    /// A request would make the host read the store.
+    Cold,
+}
+
 /// An edit as its object's type encodes it. Most fit inline.
 pub type EditBytes = SmallVec<[u8; 40]>;
 
@@ -150,7 +161,14 @@ pub enum Refusal {
     IdReused,
     IdExpired,
     TooLarge,
+    /// Too many requests wait on this object.
     Overloaded,
+    /// There is no memory for another object until changed ones are checkpointed.
+    CacheFull,
+    /// Too many tasks wait for their objects to be read.
+    StoreBehind,
+    /// Too much waits to be synced.
+    LogBehind,
     /// A majority is in reach, or none is needed, but a disk, a peer or an election took too long.
     TimedOut,
     NoMajority,

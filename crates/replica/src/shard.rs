@@ -69,7 +69,9 @@ impl<O: Object> Shard<O> {
         if self.replica.tenancy.seat.is_none() {
             cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
         } else if !cx.can_load() && self.cache.get(&key).is_none() {
-            cx.outbox.answer(ticket, Answer::Refused(Refusal::Overloaded));
+            let is_behind = cx.parked_tasks >= cx.settings.limits.parked_tasks;
+            let refusal = if is_behind { Refusal::StoreBehind } else { Refusal::CacheFull };
+            cx.outbox.answer(ticket, Answer::Refused(refusal));
         } else {
             self.run(cx, &key, Task::request(ticket, session, action, cx.now()));
         }

@@ -135,6 +135,10 @@ impl Bag {
         self.shelf.view(self.context(), if self.fresh == 0 { Point::Merged } else { point }, out);
     }
 
+    pub fn view_bytes(&self) -> usize {
+        self.shelf.view_bytes()
+    }
+
     pub fn unagreed_edits(&self) -> usize {
         self.fresh as usize
     }

@@ -71,6 +71,11 @@ impl Shelf {
         self.ledger.weight
     }
 
+    /// Neither is less than the view: the rows also hold edits, and the weight also counts items at zero.
+    pub fn view_bytes(&self) -> usize {
+        self.shown.bytes().min(self.ledger.weight)
+    }
+
     pub fn hidden_bytes(&self) -> usize {
         self.hidden.bytes()
     }

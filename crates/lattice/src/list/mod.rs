@@ -122,6 +122,10 @@ impl Object for List {
         self.items.seen(point)
     }
 
+    fn view_bytes(&self) -> usize {
+        self.items.view_bytes() + self.claims.bytes()
+    }
+
     fn view(&self, point: Point, out: &mut Vec<u8>) {
         out.put_ascii_number(self.round);
         self.items.view(point, out);

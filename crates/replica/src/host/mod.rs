@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use trellis_lattice::{Key, Malformed, Object};
+use trellis_lattice::{Key, Malformed, Object, Point};
 use trellis_mesh::{Clock, Lane, NodeId, Peers};
 
 use self::context::Context;
@@ -33,8 +33,8 @@ use crate::spread::listing::{Query, Reply};
 use crate::spread::pull::Need;
 use crate::store::{Hole, Store, Table};
 use crate::{
-    Action, Answer, BatchId, Done, ObjectStatus, Output, Refusal, Request, Settings, ShardId, Status, Tenant,
-    wire,
+    Action, Answer, BatchId, Done, Frontier, ObjectStatus, Output, Presence, Refusal, Request, Settings,
+    ShardId, Status, Tenant, wire,
 };
 
 const TICK: Duration = Duration::from_millis(25);
@@ -238,6 +238,17 @@ impl<O: Object> Host<O> {
         if self.stir(request.shard, Stirred::Objects, |shard, cx| shard.request(cx, request)).is_none() {
             self.cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
         }
+    }
+
+    pub fn presence(&self, shard: ShardId, key: &Key) -> Presence {
+        self.shard(shard).map_or(Presence::Cold, |shard| shard.cache.presence(key))
+    }
+
+    /// Whether the object is in memory, and shows just what the session has seen.
+    pub fn is_at(&self, shard: ShardId, key: &Key, session: &Frontier) -> bool {
+        let frontier =
+            self.shard(shard).and_then(|shard| Some(shard.cache.get(key)?.frontier(Point::Merged)));
+        frontier.is_some_and(|frontier| frontier.covers(session) && session.covers(&frontier))
     }
 
     /// Takes the messages of a frame that are for this host's shards.

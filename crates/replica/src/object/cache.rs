@@ -11,7 +11,7 @@ use super::slots::Slots;
 use super::task::Task;
 use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
-use crate::{Answer, Map, Refusal, ShardId};
+use crate::{Answer, Map, Presence, Refusal, ShardId};
 
 const EVICTION_LOOKS: usize = 64;
 
@@ -57,6 +57,14 @@ impl<O: Object> Cache<O> {
 
     pub fn get(&self, key: &Key) -> Option<&Slot<O>> {
         self.slots.get(key)
+    }
+
+    pub fn presence(&self, key: &Key) -> Presence {
+        match self.slots.get(key) {
+            Some(slot) => Presence::Cached { view_bytes: slot.object.view_bytes() },
+            None if self.parked.contains_key(key) => Presence::Loading,
+            None => Presence::Cold,
+        }
     }
 
     pub fn len(&self) -> usize {

@@ -119,7 +119,7 @@ impl<O: Object> Visit<'_, O> {
         if self.cx.disk_full {
             Err(Refusal::DiskFull)
         } else if self.cx.is_backlogged() {
-            Err(Refusal::Overloaded)
+            Err(Refusal::LogBehind)
         } else {
             Ok(())
         }

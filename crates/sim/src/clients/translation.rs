@@ -117,7 +117,11 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::TokenTooOld => ErrorCode::TokenTooOld,
         Refusal::IdExpired => ErrorCode::IdExpired,
         Refusal::TooLarge => ErrorCode::TooLarge,
-        Refusal::Overloaded | Refusal::TimedOut => ErrorCode::Overloaded,
+        Refusal::Overloaded
+        | Refusal::CacheFull
+        | Refusal::StoreBehind
+        | Refusal::LogBehind
+        | Refusal::TimedOut => ErrorCode::Overloaded,
         Refusal::NoMajority => ErrorCode::NoMajority,
         Refusal::NotAllHeard => ErrorCode::NotAllHeard,
         Refusal::SessionUnreachable => ErrorCode::SessionUnreachable,

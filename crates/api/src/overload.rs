@@ -1,0 +1,70 @@
+//! Why a request was refused with `overloaded`. Each reason has a message of its own, and a name in the metrics.
+
+use crate::{Error, ErrorCode};
+
+macro_rules! reasons {
+    ($($reason:ident $name:literal $cause:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Overload {
+            $(#[doc = $cause] $reason,)*
+        }
+
+        impl Overload {
+            pub const ALL: &[Self] = &[$(Self::$reason,)*];
+
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$reason => $name,)*
+                }
+            }
+
+            pub fn message(self) -> &'static str {
+                match self {
+                    $(Self::$reason => concat!($cause, "; wait a moment and try again"),)*
+                }
+            }
+        }
+    };
+}
+
+// The first is short, since an overloaded node sends more of it than answers.
+reasons! {
+    QueueLate "queue_late" "this node is too busy",
+    QueueFull "queue_full" "this node has too many requests under way",
+    ListShare "list_share" "this list gets more requests than its share of a busy node",
+    ListWaiters "list_waiters" "this list has too many requests under way",
+    HouseholdShare "household_share" "this household sends more requests than its share of a busy node",
+    HouseholdWork "household_work" "this household has used up its allowance of work on this node",
+    HouseholdLoads "household_loads" "this household asks for too many new or cold lists at once",
+    HouseholdMemory "household_memory" "this household's open calls, watches and unread answers fill its share of memory",
+    HouseholdConnections "household_connections" "this household has its share of this node's connections",
+    ConnectionMemory "connection_memory" "this connection's open calls, watches and unread answers fill its share of memory",
+    NodeMemory "node_memory" "clients' open calls, watches and unread answers fill this node's memory for them",
+    NodeConnections "node_connections" "this node has too many connections",
+    CacheFull "cache_full" "this node has no memory for another list until changed ones are written out",
+    StoreBehind "store_behind" "this node's disk is not keeping up with reads",
+    LogBehind "log_behind" "this node's disk is not keeping up with writes",
+    TimedOut "timed_out" "a disk, a peer or a change of leader kept this waiting too long",
+    WorkerStuck "worker_stuck" "one of this node's workers does not answer",
+}
+
+impl From<Overload> for Error {
+    fn from(reason: Overload) -> Self {
+        Self::new(ErrorCode::Overloaded, reason.message())
+    }
+}
+
+impl Error {
+    /// The reason that its message gives. Operators' commands word their own, and have none.
+    pub fn overload(&self) -> Option<Overload> {
+        let reasons = if self.code() == ErrorCode::Overloaded { Overload::ALL } else { &[] };
+        reasons.iter().copied().find(|reason| reason.message() == self.message)
+    }
+}
+
+#[test]
+fn no_two_reasons_share_a_message() {
+    for &reason in Overload::ALL {
+        assert_eq!(Error::from(reason).overload(), Some(reason));
+    }
+}
