@@ -75,10 +75,10 @@ pub enum Message<'a> {
     Rejoin(Vec<Life>),
     Rejoined(Box<Rejoined>),
     Lives(Vec<Life>),
-    /// From a seat's new tenant to its old one.
-    AskPromises(Vec<Life>),
-    /// None from a node that holds nothing of the shard.
-    Promises(Option<Box<Promises>>),
+    /// From a seat's new tenant to its old one, with the `since` of the new tenancy.
+    AskPromises(u64, Vec<Life>),
+    /// With the `since` from the question. None from a node that holds nothing of the shard.
+    Promises(u64, Option<Box<Promises>>),
 
     /// Asks a node that has no seat whether edits of this life of its own may yet come.
     Inquiry(Origin),

@@ -112,8 +112,8 @@ impl<O: Object> Shard<O> {
             _ if !cx.can_write() => {}
             (Message::Rejoin(lives), _) => replica.on_rejoin(cx, from, &lives),
             (Message::Rejoined(answer), _) => replica.on_rejoined(cx, from, *answer),
-            (Message::AskPromises(lives), _) => replica.on_ask_promises(cx, from, &lives),
-            (Message::Promises(promises), _) => replica.on_promises(cx, from, promises),
+            (Message::AskPromises(since, lives), _) => replica.on_ask_promises(cx, from, since, &lives),
+            (Message::Promises(since, promises), _) => replica.on_promises(cx, from, since, promises),
             (Message::Lives(lives), _) => replica.on_lives(cx, from, &lives),
 
             (Message::Raft(lives, message), _) => replica.on_raft(cx, from, lives, message),

@@ -300,8 +300,8 @@ impl<O: Object> Host<O> {
                         &Message::Listed(pull, Reply::Declined),
                     );
                 }
-                Message::AskPromises(_) if self.holds_nothing_of(id) => {
-                    self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Promises(None));
+                Message::AskPromises(since, _) if self.holds_nothing_of(id) => {
+                    self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Promises(since, None));
                 }
                 Message::Inquiry(origin) if self.holds_nothing_of(id) => {
                     self.cx.outbox.send([from].into_iter(), Lane::Order, id, &Message::Disowned(origin));

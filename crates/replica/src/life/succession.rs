@@ -68,25 +68,32 @@ impl Replica {
 
     pub(super) fn ask_for_promises(&self, cx: &mut Context, me: Seat) {
         if let Some(node) = self.testator(cx, me).filter(|_| !self.standing.has_inherited) {
-            self.send(cx, node, Lane::Order, &Message::AskPromises(self.lives.all().to_vec()));
+            let question = Message::AskPromises(self.tenancy.since(me), self.lives.all().to_vec());
+            self.send(cx, node, Lane::Order, &question);
         }
     }
 
-    pub fn on_ask_promises(&mut self, cx: &mut Context, from: NodeId, lives: &[Life]) {
+    pub fn on_ask_promises(&mut self, cx: &mut Context, from: NodeId, since: u64, lives: &[Life]) {
         self.learn_lives(cx, lives);
         if self.tenancy.seat.is_none() {
             let promises =
                 self.tenancy.left_promises.clone().unwrap_or_else(|| Box::new(self.promises(None)));
-            self.send(cx, from, Lane::Order, &Message::Promises(Some(promises)));
+            self.send(cx, from, Lane::Order, &Message::Promises(since, Some(promises)));
         }
     }
 
-    pub fn on_promises(&mut self, cx: &mut Context, from: NodeId, promises: Option<Box<Promises>>) {
+    /// A seat may pass between the same two nodes again. A late answer from the earlier move lacks all that was promised
+    /// since, and would end the wait for the true one. So an answer counts only in the tenancy that asked for it.
+    pub fn on_promises(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        since: u64,
+        promises: Option<Box<Promises>>,
+    ) {
         let is_wanted = self.standing.announced && self.wants_answers() && !self.standing.has_inherited;
-        let Some(me) = self.tenancy.seat.filter(|me| is_wanted && self.testator(cx, *me) == Some(from))
-        else {
-            return;
-        };
+        let was_asked = |me: &Seat| self.tenancy.since(*me) == since && self.testator(cx, *me) == Some(from);
+        let Some(me) = self.tenancy.seat.filter(|me| is_wanted && was_asked(me)) else { return };
         match promises.filter(|it| it.log.is_sound() && it.log.hard.term < MAX_COUNT) {
             Some(promises) => self.inherit(cx, me, *promises),
             None => self.standing.has_inherited = true,

@@ -181,3 +181,43 @@ fn an_old_disk_is_not_trusted_for_reads_until_it_has_the_edits_as_well_as_the_lo
     ",
     );
 }
+
+/// `take-promises-of-an-earlier-move`: the new tenant adopts nothing, so ann and bob both win.
+#[test]
+fn promises_from_an_earlier_move_between_the_same_nodes_do_not_end_the_wait() {
+    tell(
+        "
+        with two nodes a region
+        ann@east add milk 1  -> ok
+        hold Promises to north-2
+        move north
+        await Promises to north-2
+        wait 1000                                # it asks several times, and gets only the last answer
+        deliver last Promises
+        settle
+        move north
+        settle
+        wait 1500
+        copy south
+        drop Raft from west
+        drop Confirmed Stale Raft.RequestPreVote
+        drop Fetched to central south
+        ann@east claim milk session  -> won 1
+        drop Rejoined
+        move north
+        await AskPromises from north-2
+        deliver first Promises                   # from before the claim
+        crash south
+        rollback south                           # south forgets its hold, and tells the new tenant that it has none
+        mend south
+        pass Rejoined from central south east to north-2
+        wait 1500
+        pass Promises Rejoined
+        await south rejoined
+        crash west east
+        wait 1000
+        elect central
+        bob@central claim milk session  -> lost to ann
+    ",
+    );
+}
