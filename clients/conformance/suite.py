@@ -266,7 +266,7 @@ class Conformance:
         ann = showing(node.credential("write", "--prefix", "list-"))
         ann.add("milk", 1)
         self.assertEqual(ann.claim("milk", "ann")["outcome"]["verdict"], "won")
-        reader = showing(node.credential("read"))
+        reader = showing(node.credential("read", "--all-lists"))
         self.assertEqual(reader.next()["list"]["claims"], {"milk": "ann"})
         with self.refused("forbidden"):
             reader.add("tea", 1)
@@ -461,7 +461,7 @@ class Conformance:
     def test_a_session_is_told_once_that_its_past_is_lost_and_then_goes_on(self):
         node = SecuredNode()
         self.addCleanup(node.stop)
-        first = self.open_at([node.member], ca_file=node.ca_file, credential=node.credential("write"))
+        first = self.open_at([node.member], ca_file=node.ca_file, credential=node.credential("write", "--all-lists"))
         tokens = [first.add("tea", 1) and first.token() for _ in range(40)]
         orders = [call("add", "milk", 1), call("remove", "tea"), call("claim", "milk", "ann"), call("read"), call("next")]
         sessions = [(first.driver.open(self.name), order) for order in orders]

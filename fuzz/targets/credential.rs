@@ -5,18 +5,18 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use ring::hmac;
-use trellis_security::{Secret, Signer};
+use trellis_security::{Rights, Secret, Signer};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let secret = Secret::new(vec![1; 16]);
     let signer = Signer::new(&secret);
-    assert_eq!(signer.open(&String::from_utf8_lossy(input)), None);
+    assert!(signer.open(&String::from_utf8_lossy(input), 0).is_err());
     let signed =
         Vec::from_iter(input.splitn(2, |byte| *byte == b'\n').map(|part| BASE64.encode(part))).join(".");
-    let key = hmac::Key::new(hmac::HMAC_SHA256, secret.credential_key().as_bytes());
-    if let Some(grant) =
-        signer.open(&format!("{signed}.{}", BASE64.encode(hmac::sign(&key, signed.as_bytes()))))
+    let key = hmac::Key::new(hmac::HMAC_SHA256, secret.signing_key().as_bytes());
+    if let Ok(grant) =
+        signer.open(&format!("{signed}.{}", BASE64.encode(hmac::sign(&key, signed.as_bytes()))), 0)
     {
-        grant.has_expired(u64::MAX);
+        assert!(grant.has_expired(u64::MAX) && !grant.covers("") && !grant.includes(Rights::Monitor));
     }
 });

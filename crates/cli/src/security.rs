@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use trellis_security::{Authority, Grant, Rights, Secret, Signer};
+use anyhow::Result;
+use trellis_security::{Authority, Grant, Rights, Scope, Secret, Signer};
 
 #[derive(clap::Args)]
 pub struct CertArgs {
@@ -34,14 +34,17 @@ enum CertCommand {
 pub struct CredentialArgs {
     #[arg(required_unless_present = "signing_key")]
     rights: Option<Rights>,
-    /// Only for lists whose names start with this
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
-    /// Such as 15min or 30d. It cannot be withdrawn sooner
+    /// For lists whose names start with this. `read` and `write` need it, or --all-lists
+    #[arg(long)]
+    prefix: Option<String>,
+    /// For every list, as an application server needs
+    #[arg(long, conflicts_with = "prefix")]
+    all_lists: bool,
+    /// Such as 15min or 30d, and at most 400d. It cannot be withdrawn sooner
     #[arg(long, default_value = "1d", value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Duration,
-    /// Print the HS256 key instead, with which a service of your own can mint credentials of any kind
-    #[arg(long, conflicts_with_all = ["rights", "prefix", "valid_for"])]
+    /// Print the HS256 key instead, with which a service of your own can mint `read` and `write` for a prefix
+    #[arg(long, conflicts_with_all = ["rights", "prefix", "all_lists", "valid_for"])]
     signing_key: bool,
     /// The cluster's secret
     #[arg(long, env = "TRELLIS_SECRET_FILE", default_value = "certs/secret", value_name = "FILE")]
@@ -76,13 +79,10 @@ pub fn cert(CertArgs { command, dir }: CertArgs) -> Result<()> {
 pub fn credential(args: CredentialArgs) -> Result<()> {
     let secret = Secret::read(&args.secret_file)?;
     let Some(rights) = args.rights else {
-        println!("{}", secret.credential_key());
+        println!("{}", secret.signing_key());
         return Ok(());
     };
-    ensure!(
-        args.prefix.is_empty() || matches!(rights, Rights::Read | Rights::Write),
-        "only read and write rights can be limited by --prefix"
-    );
-    println!("{}", Signer::new(&secret).mint(&Grant::new(rights, &args.prefix, args.valid_for)));
+    let scope = args.prefix.map(Scope::Prefix).or(args.all_lists.then_some(Scope::All));
+    println!("{}", Signer::new(&secret).mint(&Grant::new(rights, scope, args.valid_for)?));
     Ok(())
 }

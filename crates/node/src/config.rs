@@ -87,6 +87,9 @@ pub struct ServeArgs {
     /// Listen beyond loopback without TLS, so that whoever reaches the node can read and change every list
     #[arg(long)]
     pub insecure: bool,
+    /// Without TLS, other DNS names by which clients reach this node, such as a load balancer's
+    #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
+    pub allowed_hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -106,6 +109,7 @@ pub struct Config {
     pub demo_control: Option<String>,
     pub tls: Option<TlsFiles>,
     pub insecure: bool,
+    pub allowed_hosts: Vec<String>,
     pub listen: Listen,
     /// The founders. Once loaded, a node that joins or runs alone has only itself here.
     pub members: Vec<Member>,
@@ -146,6 +150,7 @@ impl Default for Config {
             demo_control: None,
             tls: None,
             insecure: false,
+            allowed_hosts: Vec::new(),
             listen: Listen::default(),
             members: Vec::new(),
             others: Vec::new(),
@@ -186,6 +191,11 @@ impl Config {
                 _ => file.tls,
             },
             insecure: args.insecure || file.insecure,
+            allowed_hosts: if args.allowed_hosts.is_empty() {
+                file.allowed_hosts
+            } else {
+                args.allowed_hosts
+            },
             listen: Listen {
                 http: args.listen_http.or(file.listen.http),
                 grpc: args.listen_grpc.or(file.listen.grpc),
@@ -214,7 +224,7 @@ impl Config {
         let (Some(tls), Some(secret)) = (&self.tls, &self.secret_file) else { return Ok(Access::default()) };
         let authority = std::fs::read(&tls.authority)
             .with_context(|| format!("cannot read {} for TLS", tls.authority.display()))?;
-        let grant = Grant::new(Rights::Admin, "", Duration::from_secs(24 * 60 * 60));
+        let grant = Grant::new(Rights::Admin, None, Duration::from_secs(24 * 60 * 60))?;
         Ok(Access::secured(authority, &Signer::new(&Secret::read(secret)?).mint(&grant)))
     }
 

@@ -46,12 +46,12 @@ fn audience(path: &str) -> Audience {
 }
 
 /// Words an error in the server's protocol.
-type Refusal = fn(Error) -> Response;
+pub type Refusal = fn(Error) -> Response;
 
-/// Puts the guard before every route, if the node is secured.
+/// Puts the guard before every route. A node that is not secured only keeps web pages out.
 pub fn protect(router: Router, node: Arc<Node>, refusal: Refusal) -> Router {
     if node.signer.is_none() {
-        return router;
+        return crate::site::Site::of_node(node).keep_pages_out(router, refusal);
     }
     router.layer(from_fn_with_state((node, refusal), guard))
 }
@@ -77,9 +77,8 @@ pub fn admit(signer: &Signer, now_unix_millis: u64, request: &mut Request) -> Re
     let bearer =
         header.and_then(|text| text.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
     let (_, credential) = bearer.ok_or_else(missing)?;
-    let grant = signer.open(credential.trim()).ok_or_else(|| {
-        unauthenticated("the credential is damaged, or not signed for this cluster; get a new one")
-    })?;
+    let grant =
+        signer.open(credential.trim(), now_unix_millis).map_err(|it| unauthenticated(&it.to_string()))?;
     if audience != Audience::Operations && grant.has_expired(now_unix_millis) {
         return Err(expired());
     }
@@ -122,7 +121,7 @@ pub fn judge(grant: Option<&Grant>, call: &Call, now_unix_millis: u64) -> Result
     } else if !grant.includes(needed) {
         Err(lacking(needed))
     } else if !grant.covers(call.key.name()) {
-        let message = format!("the credential is only for names that start with {:?}", grant.prefix);
+        let message = format!("the credential is only for names that start with {:?}", grant.prefix());
         Err(Error::new(ErrorCode::Forbidden, message + "; use one of those, or another credential"))
     } else {
         Ok(())

@@ -28,6 +28,7 @@ mod outlet;
 mod render;
 mod secret;
 mod serve;
+mod site;
 mod tls;
 mod token;
 mod watch;

@@ -23,6 +23,7 @@ use trellis_storage::DataFolder;
 use crate::errors::invalid;
 use crate::http::Failure;
 use crate::membership::{self, Arrival, Reception};
+use crate::site::Site;
 use crate::tls::Tls;
 use crate::{grpc, guard};
 
@@ -107,6 +108,7 @@ fn http_routes(lobby: &Lobby) -> Router {
         .route("/v1/admin/init", post(init))
         .fallback(async |State(lobby): State<Lobby>| Failure::from(lobby.refusal()))
         .with_state(lobby.clone());
+    let router = lobby.protect(router, |error| Failure::from(error).into_response());
     crate::http::labelled(router, Arc::new(unix_millis))
 }
 
@@ -122,13 +124,21 @@ fn grpc_routes(lobby: &Lobby) -> Router {
             Err(error) => refuse(error),
         }
     };
-    Router::new()
+    let router = Router::new()
         .route("/trellis.v1.Cluster/Init", post(init))
         .fallback(move |State(lobby): State<Lobby>| async move { refuse(lobby.refusal()) })
-        .with_state(lobby.clone())
+        .with_state(lobby.clone());
+    lobby.protect(router, refuse)
 }
 
 impl Lobby {
+    fn protect(&self, router: Router, refusal: guard::Refusal) -> Router {
+        if self.signer.is_some() {
+            return router;
+        }
+        Site::of_config(self.reception.config()).keep_pages_out(router, refusal)
+    }
+
     fn refusal(&self) -> Error {
         // An obstacle may name nodes and addresses, and this is said to anyone.
         let obstacle = self.obstacle.borrow().clone().filter(|_| self.signer.is_none());

@@ -1,16 +1,23 @@
 //! A credential is a [`Grant`] in a JSON Web Token, signed with HS256.
 //!
-//! Nodes keep no list of users: whoever holds the signing key, such as the service that logs shoppers in, mints
-//! credentials with any JWT library. The price is that one cannot be withdrawn before it expires.
+//! Nodes keep no list of users: the service that logs shoppers in mints their credentials with any JWT library. That
+//! service faces the internet, and a credential cannot be withdrawn before it expires. So its *signing key* is good only
+//! for `read` and `write` under a prefix. Everything wider takes a second key, which never leaves the secret's holders.
+//!
+//! A claim that is missing, empty, misspelt or absurd makes a credential invalid. It never makes one wider.
 
 use std::time::{Duration, SystemTime};
 
+use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 
 use crate::Secret;
 
-const MOST_BYTES: usize = 4096;
+const MAX_BYTES: usize = 4096;
+const DAY_SECONDS: u64 = 24 * 60 * 60;
+/// A year, and room for a node whose clock is behind.
+const MAX_LIFE_DAYS: u64 = 400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -25,26 +32,84 @@ pub enum Rights {
     Admin,
 }
 
-/// An unknown claim is refused, so that a misspelt limit cannot grant more than was meant.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// The names on which a grant's rights hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// Those that start with this. A grant's is never empty.
+    Prefix(String),
+    All,
+}
+
+/// Why a credential cannot be made, or is not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadCredential {
+    #[error("the credential is damaged, or not signed for this cluster; get a new one")]
+    NotGenuine,
+    #[error(
+        "the credential's claims cannot be read ({0}); it takes `rights`, `prefix`, and `exp` in whole seconds"
+    )]
+    Unreadable(String),
+    #[error("`read` and `write` need a `prefix` that is not empty, or else `trellis credential --all-lists`")]
+    NoScope,
+    #[error("only `read` and `write` can be limited to lists, by either a prefix or --all-lists")]
+    NeedlessScope,
+    #[error(
+        "the signing key mints only `read` and `write` with a `prefix`; get any other credential from `trellis credential`"
+    )]
+    BeyondSigningKey,
+    #[error(
+        "a credential may last at most {MAX_LIFE_DAYS} days from now; `exp` is in seconds since 1970, not milliseconds"
+    )]
+    LastsTooLong,
+}
+
+/// What a credential allows. Only one that obeys the rules of this module can be made.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
-    pub rights: Rights,
-    /// Only names that start with this.
-    #[serde(default, skip_serializing_if = "String::is_empty")]
-    pub prefix: String,
-    #[serde(rename = "exp")]
-    pub expires_unix_seconds: u64,
+    rights: Rights,
+    scope: Scope,
+    expires_unix_seconds: u64,
+}
+
+/// An unknown claim is refused, so that a misspelt limit cannot grant more than was meant.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Claims {
+    rights: Rights,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    prefix: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    all_lists: bool,
+    exp: u64,
     /// JWT libraries add this unasked.
     #[serde(rename = "iat", default, skip_serializing)]
-    issued_unix_seconds: u64,
+    _issued: u64,
 }
 
 impl Grant {
-    pub fn new(rights: Rights, prefix: &str, valid_for: Duration) -> Self {
+    /// `read` and `write` need a scope, and the other rights take none.
+    pub fn new(rights: Rights, scope: Option<Scope>, valid_for: Duration) -> Result<Self, BadCredential> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let expires_unix_seconds = now.saturating_add(valid_for).as_secs();
-        Self { rights, prefix: prefix.into(), expires_unix_seconds, issued_unix_seconds: 0 }
+        Self::checked(rights, scope, now.saturating_add(valid_for).as_secs(), now.as_secs())
+    }
+
+    fn checked(rights: Rights, scope: Option<Scope>, expires: u64, now: u64) -> Result<Self, BadCredential> {
+        let scope = match (rights, scope) {
+            (Rights::Admin | Rights::Monitor, None) => Scope::All,
+            // An admin can take a backup, so a prefix would promise a limit that does not hold.
+            (Rights::Admin | Rights::Monitor, Some(_)) => return Err(BadCredential::NeedlessScope),
+            (_, Some(Scope::All)) => Scope::All,
+            (_, Some(Scope::Prefix(prefix))) if !prefix.is_empty() => Scope::Prefix(prefix),
+            _ => return Err(BadCredential::NoScope),
+        };
+        if expires.saturating_sub(now) > MAX_LIFE_DAYS * DAY_SECONDS {
+            return Err(BadCredential::LastsTooLong);
+        }
+        Ok(Self { rights, scope, expires_unix_seconds: expires })
+    }
+
+    pub fn rights(&self) -> Rights {
+        self.rights
     }
 
     pub fn has_expired(&self, now_unix_millis: u64) -> bool {
@@ -57,96 +122,190 @@ impl Grant {
             || self.rights == needed
     }
 
+    /// Empty if it is for every name.
+    pub fn prefix(&self) -> &str {
+        if let Scope::Prefix(prefix) = &self.scope { prefix } else { "" }
+    }
+
     pub fn covers(&self, name: &str) -> bool {
-        name.starts_with(&self.prefix)
+        name.starts_with(self.prefix())
+    }
+}
+
+struct Key {
+    signing: EncodingKey,
+    checking: DecodingKey,
+}
+
+impl Key {
+    fn new(text: &str) -> Self {
+        let bytes = text.as_bytes();
+        Self { signing: EncodingKey::from_secret(bytes), checking: DecodingKey::from_secret(bytes) }
     }
 }
 
 pub struct Signer {
-    signing: EncodingKey,
-    checking: DecodingKey,
+    /// [`Secret::signing_key`].
+    for_prefixes: Key,
+    for_anything: Key,
     validation: Validation,
 }
 
 impl Signer {
     pub fn new(secret: &Secret) -> Self {
-        let key = secret.credential_key();
         let mut validation = Validation::new(Algorithm::HS256);
         validation.validate_exp = false;
         Self {
-            signing: EncodingKey::from_secret(key.as_bytes()),
-            checking: DecodingKey::from_secret(key.as_bytes()),
+            for_prefixes: Key::new(&secret.signing_key()),
+            for_anything: Key::new(&secret.operator_key()),
             validation,
         }
     }
 
     pub fn mint(&self, grant: &Grant) -> String {
-        jsonwebtoken::encode(&Header::default(), grant, &self.signing).expect("the key is one for HS256")
+        let (key, prefix) = match &grant.scope {
+            Scope::Prefix(prefix) => (&self.for_prefixes, Some(prefix.clone())),
+            Scope::All => (&self.for_anything, None),
+        };
+        let all_lists = prefix.is_none() && matches!(grant.rights, Rights::Read | Rights::Write);
+        let claims =
+            Claims { rights: grant.rights, prefix, all_lists, exp: grant.expires_unix_seconds, _issued: 0 };
+        jsonwebtoken::encode(&Header::default(), &claims, &key.signing).expect("the key is one for HS256")
     }
 
     /// What a genuine credential grants. Expiry is the caller's to check, as a stream outlasts this moment.
-    pub fn open(&self, credential: &str) -> Option<Grant> {
-        if credential.len() > MOST_BYTES {
-            return None;
+    pub fn open(&self, credential: &str, now_unix_millis: u64) -> Result<Grant, BadCredential> {
+        if credential.len() > MAX_BYTES {
+            return Err(BadCredential::NotGenuine);
         }
-        let grant: Grant = jsonwebtoken::decode(credential, &self.checking, &self.validation).ok()?.claims;
-        // An admin can take a backup, so a prefix would promise a limit that does not hold.
-        (grant.rights != Rights::Admin || grant.prefix.is_empty()).then_some(grant)
+        let (claims, may_be_wide) = match self.verify(credential, &self.for_prefixes) {
+            Err(BadCredential::NotGenuine) => (self.verify(credential, &self.for_anything)?, true),
+            claims => (claims?, false),
+        };
+        let scope = match (claims.prefix, claims.all_lists) {
+            (Some(_), true) => return Err(BadCredential::NeedlessScope),
+            (prefix, all_lists) => prefix.map(Scope::Prefix).or(all_lists.then_some(Scope::All)),
+        };
+        let grant = Grant::checked(claims.rights, scope, claims.exp, now_unix_millis / 1000)?;
+        if grant.scope == Scope::All && !may_be_wide {
+            return Err(BadCredential::BeyondSigningKey);
+        }
+        Ok(grant)
+    }
+
+    fn verify(&self, credential: &str, key: &Key) -> Result<Claims, BadCredential> {
+        let decoded = jsonwebtoken::decode(credential, &key.checking, &self.validation);
+        decoded.map(|it| it.claims).map_err(|error| match error.kind() {
+            // The header is read before the signature is checked, and the claims after.
+            ErrorKind::Json(reason) if jsonwebtoken::decode_header(credential).is_ok() => {
+                BadCredential::Unreadable(reason.to_string())
+            }
+            _ => BadCredential::NotGenuine,
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::{Value, json};
+
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3600);
+    const NOW: u64 = 1_800_000_000;
 
     fn signer(byte: u8) -> Signer {
         Signer::new(&Secret::new(vec![byte; 16]))
     }
 
+    fn prefixed(rights: Rights, prefix: &str, valid_for: Duration) -> Grant {
+        Grant::new(rights, Some(Scope::Prefix(prefix.into())), valid_for).unwrap()
+    }
+
+    fn wide(rights: Rights) -> Grant {
+        let scope = matches!(rights, Rights::Read | Rights::Write).then_some(Scope::All);
+        Grant::new(rights, scope, HOUR).unwrap()
+    }
+
+    fn open_now(signer: &Signer, credential: &str) -> Result<Grant, BadCredential> {
+        signer.open(credential, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64)
+    }
+
+    fn open_signed_by(key: fn(&Secret) -> String, claims: &Value) -> Result<Grant, BadCredential> {
+        let secret = Secret::new(vec![1; 16]);
+        let credential = jsonwebtoken::encode(&Header::default(), claims, &Key::new(&key(&secret)).signing);
+        Signer::new(&secret).open(&credential.unwrap(), NOW * 1000)
+    }
+
     #[test]
     fn a_credential_opens_only_unchanged_and_under_its_own_secret() {
-        let grant = Grant::new(Rights::Write, "smiths/", HOUR);
-        let credential = signer(1).mint(&grant);
-        assert_eq!(signer(1).open(&credential), Some(grant));
-        assert_eq!(signer(2).open(&credential), None);
-        for at in 0..credential.len() {
-            let other = if &credential[at..=at] == "A" { "B" } else { "A" };
-            let changed = format!("{}{other}{}", &credential[..at], &credential[at + 1..]);
-            assert_eq!(signer(1).open(&changed), None);
+        for grant in [prefixed(Rights::Write, "smiths/", HOUR), wide(Rights::Read), wide(Rights::Admin)] {
+            let credential = signer(1).mint(&grant);
+            assert_eq!(open_now(&signer(1), &credential), Ok(grant));
+            assert_eq!(open_now(&signer(2), &credential), Err(BadCredential::NotGenuine));
+            for at in 0..credential.len() {
+                let other = if &credential[at..=at] == "A" { "B" } else { "A" };
+                let changed = format!("{}{other}{}", &credential[..at], &credential[at + 1..]);
+                assert_eq!(open_now(&signer(1), &changed), Err(BadCredential::NotGenuine));
+            }
         }
     }
 
     #[test]
     fn an_unsigned_credential_does_not_open() {
-        let credential = signer(1).mint(&Grant::new(Rights::Admin, "", HOUR));
+        let credential = signer(1).mint(&wide(Rights::Admin));
         let claims = credential.split('.').nth(1).unwrap();
         // {"alg":"none"}
-        assert_eq!(signer(1).open(&format!("eyJhbGciOiJub25lIn0.{claims}.")), None);
+        let unsigned = format!("eyJhbGciOiJub25lIn0.{claims}.");
+        assert_eq!(open_now(&signer(1), &unsigned), Err(BadCredential::NotGenuine));
     }
 
     #[test]
-    fn a_limit_that_would_not_hold_is_refused() {
-        #[derive(Serialize)]
-        struct Misspelt {
-            rights: Rights,
-            prefixes: &'static str,
-            exp: u64,
+    fn the_signing_key_mints_only_read_and_write_under_a_prefix() {
+        for rights in ["read", "write"] {
+            let claims = json!({"rights": rights, "prefix": "smiths.", "exp": NOW + 60, "iat": NOW});
+            let grant = open_signed_by(Secret::signing_key, &claims).unwrap();
+            assert!(grant.covers("smiths.weekly") && !grant.covers("joneses.weekly"));
         }
-        let signer = signer(1);
-        let misspelt = Misspelt { rights: Rights::Write, prefixes: "smiths/", exp: u64::MAX };
-        let credential = jsonwebtoken::encode(&Header::default(), &misspelt, &signer.signing).unwrap();
-        assert_eq!(signer.open(&credential), None);
-        assert_eq!(signer.open(&signer.mint(&Grant::new(Rights::Admin, "smiths/", HOUR))), None);
+        for claims in [
+            json!({"rights": "admin", "exp": NOW + 60}),
+            json!({"rights": "monitor", "exp": NOW + 60}),
+            json!({"rights": "read", "all_lists": true, "exp": NOW + 60}),
+            json!({"rights": "write", "all_lists": true, "exp": NOW + 60}),
+        ] {
+            assert_eq!(open_signed_by(Secret::signing_key, &claims), Err(BadCredential::BeyondSigningKey));
+            assert!(open_signed_by(Secret::operator_key, &claims).is_ok(), "{claims}");
+        }
+    }
+
+    #[test]
+    fn a_mistake_grants_nothing_under_either_key() {
+        let exp = NOW + 60;
+        for (claims, reason) in [
+            (json!({"rights": "write", "exp": exp}), "need a `prefix`"),
+            (json!({"rights": "read", "prefix": "", "exp": exp}), "need a `prefix`"),
+            (json!({"rights": "write", "prefix": null, "exp": exp}), "need a `prefix`"),
+            (json!({"rights": "write", "all_lists": false, "exp": exp}), "need a `prefix`"),
+            (json!({"rights": "write", "prefixes": "a.", "exp": exp}), "unknown field `prefixes`"),
+            (json!({"rights": "write", "prefix": "a.", "all_lists": true, "exp": exp}), "either"),
+            (json!({"rights": "admin", "prefix": "a.", "exp": exp}), "only `read` and `write`"),
+            (json!({"rights": "write", "prefix": "a."}), "missing field `exp`"),
+            (json!({"rights": "write", "prefix": "a.", "exp": -1}), "whole seconds"),
+            (json!({"rights": "write", "prefix": "a.", "exp": exp * 1000}), "not milliseconds"),
+            (json!({"rights": "write", "prefix": "a.", "exp": NOW + DAY_SECONDS * 1000}), "400 days"),
+            (json!({"rights": "write", "prefix": "a.", "exp": u64::MAX}), "400 days"),
+        ] {
+            for key in [Secret::signing_key, Secret::operator_key] {
+                let refusal = open_signed_by(key, &claims).unwrap_err().to_string();
+                assert!(refusal.contains(reason), "{claims}: {refusal}");
+            }
+        }
     }
 
     #[test]
     fn rights_include_only_lesser_ones() {
         use Rights::*;
-        let included = |rights| {
-            [Read, Write, Monitor, Admin].map(|needed| Grant::new(rights, "", HOUR).includes(needed))
-        };
+        let included = |rights| [Read, Write, Monitor, Admin].map(|needed| wide(rights).includes(needed));
         assert_eq!(included(Read), [true, false, false, false]);
         assert_eq!(included(Write), [true, true, false, false]);
         assert_eq!(included(Monitor), [false, false, true, false]);

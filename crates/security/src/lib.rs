@@ -4,10 +4,12 @@
 //! each other and clients know nodes. Its [`Secret`] is shared by the nodes, and signs the credentials by which
 //! nodes know clients. `docs/security.md` says what each protects.
 //!
-//! Nothing here is on the path of a request but [`Signer::open`], once for each HTTP request or gRPC call.
+//! Nothing here is on the path of a request but [`Signer::open`], or [`refuse_pages`] at a node without credentials,
+//! once for each HTTP request or gRPC call.
 
 mod access;
 mod authority;
+mod browser;
 mod credential;
 mod http;
 mod private_file;
@@ -15,7 +17,8 @@ mod secret;
 
 pub use access::AccessArgs;
 pub use authority::{Authority, NodeFiles};
-pub use credential::{Grant, Rights, Signer};
+pub use browser::{FromAPage, OwnSite, name_in, refuse_pages};
+pub use credential::{BadCredential, Grant, Rights, Scope, Signer};
 pub use http::{Http, Refused};
 pub use secret::Secret;
 pub use trellis_api::Access;

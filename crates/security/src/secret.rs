@@ -45,10 +45,19 @@ impl Secret {
             .expect("SHA-256 has 32 bytes")
     }
 
-    /// The key that signs credentials, as the text that JWT libraries take. The cluster's name has no part in
-    /// it, so credentials outlive a restore.
-    pub fn credential_key(&self) -> String {
-        self.tag("trellis credentials").as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+    /// The key for credentials that have a prefix, as the text that JWT libraries take. It may be given to another
+    /// service. The cluster's name has no part in it, so credentials outlive a restore.
+    pub fn signing_key(&self) -> String {
+        self.hex_tag("trellis credentials")
+    }
+
+    /// The key for all other credentials. Nothing prints it.
+    pub(crate) fn operator_key(&self) -> String {
+        self.hex_tag("trellis operator credentials")
+    }
+
+    fn hex_tag(&self, label: &str) -> String {
+        self.tag(label).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
     fn tag(&self, label: &str) -> hmac::Tag {

@@ -59,6 +59,18 @@ fn the_tour_works_and_the_demo_resumes_with_its_data() {
     run("demo cut mars").fails_in_one_line(1, "mars");
     run("demo kill mars-1").fails_in_one_line(1, "mars-1");
 
+    let manifest = std::fs::read(folder.join("trellis-demo/cluster.json")).unwrap();
+    let control = &serde_json::from_slice::<Value>(&manifest).unwrap()["control"];
+    let (orders, console) =
+        (format!("http://{}/orders", control.as_str().unwrap()), format!("http://localhost:{port}"));
+    for (header, status) in
+        [(("host", "evil.example"), 403), (("origin", "null"), 403), (("origin", &*console), 200)]
+    {
+        let answer =
+            post_with(&orders, &[header, ("content-type", "application/json")], r#"{"order": "heal"}"#);
+        assert_eq!(answer.status(), status, "{header:?}");
+    }
+
     run("show smiths").prints(0, "milk");
     run("demo cut east").prints(0, "east");
     std::thread::sleep(Duration::from_secs(3));

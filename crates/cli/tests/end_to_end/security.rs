@@ -107,13 +107,68 @@ fn a_credential_allows_what_it_says_and_no_more() {
 }
 
 #[test]
+fn the_signing_key_mints_only_for_a_prefix_and_no_mistake_widens_a_credential() {
+    let cluster = Cluster::launch(config());
+    let key = jsonwebtoken::EncodingKey::from_secret(mint(&cluster, "--signing-key").trim().as_bytes());
+    let read_under = |claims| {
+        let credential = jsonwebtoken::encode(&jsonwebtoken::Header::default(), &claims, &key).unwrap();
+        Caller::new(&cluster, WEST, &showing(&cluster, &credential)).get("/v1/lists/smiths.weekly")
+    };
+    let exp = jsonwebtoken::get_current_timestamp() + 3600;
+    eventually("it is read", || {
+        when(read_under(json!({"rights": "read", "prefix": "smiths.", "exp": exp})), Reply::is_ok)
+    });
+    for claims in [
+        json!({"rights": "admin", "exp": exp}),
+        json!({"rights": "read", "all_lists": true, "exp": exp}),
+        json!({"rights": "read", "exp": exp}),
+        json!({"rights": "read", "prefix": "", "exp": exp}),
+        json!({"rights": "read", "prefix": "smiths.", "exp": exp * 1000}),
+    ] {
+        read_under(claims).expect_error("unauthenticated");
+    }
+    for (what, reason) in
+        [("write", "--all-lists"), ("read --prefix=", "not empty"), ("admin --valid-for 5y", "400 days")]
+    {
+        trellis(cluster.dir(), &format!("credential {what} --secret-file secret"))
+            .fails_in_one_line(1, reason);
+    }
+}
+
+#[test]
+fn no_web_page_can_use_a_node_that_asks_for_no_credentials() {
+    let cluster = Cluster::prepare(Cluster::config().with("allowed_hosts", vec!["balancer.example"]));
+    let west = cluster.node(WEST).unwrap();
+    let (rebound, foreign) = ([("host", "evil.example:7001")], [("origin", "https://evil.example")]);
+    cluster.start(WEST).unwrap();
+    cluster.wait_until_live(WEST).unwrap();
+    reply(post_with(&cluster.url(WEST, "/v1/admin/init"), &foreign, "")).expect_error("forbidden");
+    cluster.kill(WEST).unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().unwrap();
+
+    let (list, milk) = (cluster.list(), r#"{"item": "milk"}"#);
+    let add = format!("http://{}/v1/lists/{}/add", west.http, list.name);
+    for headers in [rebound, foreign, [("content-type", "text/plain")]] {
+        reply(post_with(&add, &headers, milk)).expect_error("forbidden");
+        reply(post_with(&cluster.url(WEST, "/v1/admin/vouch"), &headers, "")).expect_error("forbidden");
+    }
+    let (console, curl) = (cluster.url(EAST, ""), "application/x-www-form-urlencoded");
+    for header in [("origin", &*console), ("content-type", curl), ("host", "balancer.example")] {
+        reply(post_with(&add, &[header], milk)).expect_ok();
+    }
+    list.reaches(WEST, &json!({"milk": 3}));
+}
+
+#[test]
 fn a_stranger_gets_nothing_and_leaves_no_secret_in_the_logs() {
     let cluster =
         Cluster::launch(ClusterConfig { env: vec![("TRELLIS_LOG".into(), "debug".into())], ..config() });
     let west = cluster.node(WEST).unwrap();
     // Handshakes that never end must hold up nobody.
     let _stalled: Vec<_> = [west.http, west.grpc].map(|port| TcpStream::connect(port).unwrap()).into();
-    let forged = Signer::new(&Secret::new(vec![7; 32])).mint(&Grant::new(Rights::Admin, "", PATIENCE));
+    let forged =
+        Signer::new(&Secret::new(vec![7; 32])).mint(&Grant::new(Rights::Admin, None, PATIENCE).unwrap());
     let expired = mint(&cluster, "admin --valid-for 0s");
     for credential in ["", "made-up", &forged, &expired] {
         let stranger = Caller::new(&cluster, WEST, &showing(&cluster, credential));
@@ -150,7 +205,7 @@ fn a_stranger_gets_nothing_and_leaves_no_secret_in_the_logs() {
 #[test]
 fn a_pipeline_and_a_watch_lose_their_rights_when_the_credential_expires() {
     let cluster = Cluster::launch(config());
-    let brief = showing(&cluster, &mint(&cluster, "write --valid-for 10s"));
+    let brief = showing(&cluster, &mint(&cluster, "write --all-lists --valid-for 10s"));
     block_on(async {
         let list = connect(&cluster, brief).await.unwrap().session("smiths");
         let mut watch = list.watch();

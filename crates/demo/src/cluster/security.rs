@@ -24,7 +24,7 @@ pub fn prepare(dir: &Path, nodes: &[Node], is_secured: bool) -> Result<Access> {
     for node in nodes {
         authority.issue(&node.name, &[node.peer.ip().to_string()], VALID_FOR)?;
     }
-    let credential = Signer::new(&secret).mint(&Grant::new(Rights::Admin, "", VALID_FOR));
+    let credential = Signer::new(&secret).mint(&Grant::new(Rights::Admin, None, VALID_FOR)?);
     Ok(Access::secured(fs::read(certs.join(Authority::CERTIFICATE))?, &credential))
 }
 
@@ -33,7 +33,7 @@ pub fn admin_environment(dir: &Path) -> Result<[(&'static str, PathBuf); 2]> {
     let (certs, signer) = (dir.join(FOLDER), Signer::new(&Secret::read(&dir.join("secret"))?));
     let credential = certs.join("admin.credential");
     if !credential.exists() {
-        fs::write(&credential, signer.mint(&Grant::new(Rights::Admin, "", VALID_FOR)))?;
+        fs::write(&credential, signer.mint(&Grant::new(Rights::Admin, None, VALID_FOR)?))?;
     }
     Ok([("TRELLIS_CA", certs.join(Authority::CERTIFICATE)), ("TRELLIS_CREDENTIAL_FILE", credential)])
 }

@@ -10,12 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing};
 use serde::{Deserialize, Serialize};
 use tower_http::cors::CorsLayer;
-use trellis_security::{Access, Http};
+use trellis_security::{Access, Http, OwnSite, refuse_pages};
 
 use super::foreground::Demo;
 use crate::{LocalCluster, Manifest};
@@ -65,13 +67,37 @@ pub fn send(dir: &Path, order: &Order) -> Result<String> {
 }
 
 pub fn router(demo: Arc<Demo>) -> Router {
-    // The console has buttons for some orders. No other page may give any.
     let ports = demo.cluster.nodes().iter().map(|node| node.http.port());
-    let origins =
-        ports.flat_map(|port| ["127.0.0.1", "localhost"].map(|host| format!("http://{host}:{port}")));
-    let origins: Vec<HeaderValue> = origins.filter_map(|origin| origin.parse().ok()).collect();
-    let consoles = CorsLayer::new().allow_origin(origins).allow_headers([header::CONTENT_TYPE]);
-    Router::new().route("/orders", routing::post(take)).layer(consoles).with_state(demo)
+    let addresses = ports.flat_map(|port| ["127.0.0.1", "localhost"].map(|host| format!("{host}:{port}")));
+    let consoles = Consoles(addresses.collect());
+    let origins = consoles.0.iter().filter_map(|address| format!("http://{address}").parse().ok());
+    let origins: Vec<HeaderValue> = origins.collect();
+    Router::new()
+        .route("/orders", routing::post(take))
+        .layer(from_fn_with_state(consoles, keep_pages_out))
+        .layer(CorsLayer::new().allow_origin(origins).allow_headers([header::CONTENT_TYPE]))
+        .with_state(demo)
+}
+
+/// Their addresses. The console has buttons for some orders, and no other page may give any.
+#[derive(Clone)]
+struct Consoles(Arc<[String]>);
+
+impl OwnSite for Consoles {
+    fn has_name(&self, _: &str) -> bool {
+        false
+    }
+
+    fn has_console_at(&self, address: &str) -> bool {
+        self.0.iter().any(|console| console == address)
+    }
+}
+
+async fn keep_pages_out(State(consoles): State<Consoles>, request: Request, next: Next) -> Response {
+    match refuse_pages(&request, &consoles) {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => (StatusCode::FORBIDDEN, refusal.to_string()).into_response(),
+    }
 }
 
 async fn take(State(demo): State<Arc<Demo>>, Json(order): Json<Order>) -> (StatusCode, String) {

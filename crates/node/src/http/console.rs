@@ -77,7 +77,7 @@ pub fn for_members_pages(node: Arc<Node>) -> CorsLayer {
     let is_member = move |origin: &HeaderValue, _: &_| {
         let scheme = if node.tls.is_some() { "https://" } else { "http://" };
         let address = origin.to_str().ok().and_then(|origin| origin.strip_prefix(scheme));
-        address.is_some_and(|address| node.map.borrow().members.values().any(|it| is_same(address, &it.http)))
+        address.is_some_and(|address| crate::site::is_a_members_page(&node.map.borrow(), address))
     };
     CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(is_member))
@@ -85,9 +85,4 @@ pub fn for_members_pages(node: Arc<Node>) -> CorsLayer {
         .allow_headers([header::AUTHORIZATION, HeaderName::from_static(REQUEST_HEADER)])
         .expose_headers([REQUEST_HEADER, TIME_HEADER].map(HeaderName::from_static))
         .max_age(std::time::Duration::from_secs(600))
-}
-
-fn is_same(typed: &str, member: &str) -> bool {
-    let local_port = typed.strip_prefix("localhost:");
-    typed == member || (local_port.is_some() && local_port == member.strip_prefix("127.0.0.1:"))
 }

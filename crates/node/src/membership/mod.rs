@@ -91,6 +91,10 @@ impl Membership {
         (membership, mailbox)
     }
 
+    pub fn config(&self) -> &crate::Config {
+        self.reception.config()
+    }
+
     /// Why this node answers no client, if so. It does not even pass requests on: those who ask a copy of a node, such
     /// as one that was made for a rehearsal, may not mean the cluster that the copy has found.
     pub fn why_closed(&self) -> Option<&'static str> {

@@ -113,6 +113,13 @@ pub fn post(url: &str, body: impl AsRef<[u8]>) -> Reply {
     reply(client().post(url).content_type("application/json").send(body.as_ref()).unwrap())
 }
 
+/// With these headers, and no content type but theirs.
+#[track_caller]
+pub fn post_with(url: &str, headers: &[(&str, &str)], body: &str) -> Response<ureq::Body> {
+    let request = headers.iter().fold(client().post(url), |it, (name, value)| it.header(*name, *value));
+    request.send(body.as_bytes()).unwrap()
+}
+
 pub fn reply(mut response: Response<ureq::Body>) -> Reply {
     let text = response.body_mut().read_to_string().unwrap();
     Reply { status: response.status().as_u16(), json: serde_json::from_str(&text).unwrap_or_default(), text }

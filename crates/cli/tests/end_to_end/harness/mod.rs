@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 pub use cluster::Cluster;
 pub use command::{BINARY, Ended, Run, trellis};
-pub use http::{Reply, get, post, reply};
+pub use http::{Reply, get, post, post_with, reply};
 pub use list::List;
 pub use pool::Seat;
 
