@@ -6,7 +6,7 @@
 //! replica's progress claims for every object, and the object lacks it. Or both have other contents at one point.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -24,20 +24,37 @@ use crate::object::slot::decode_row;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
-use crate::spread::listing::Mark;
+
 use crate::store::{Hole, Store, Table};
 use crate::{Digest, ShardId};
 
-/// Between two pages of a shard in which nothing happens.
-const IDLE_PAUSE: Duration = Duration::from_secs(60);
+/// Each change of a shard pays for so many summaries. Otherwise one claim on a quiet shard would cost a page.
+const SUMMARIES_PER_CHANGE: u64 = 4;
+/// Where little changes, a page follows the last after this for each object on it, within these bounds.
+const IDLE_PAUSE_PER_OBJECT: Duration = Duration::from_secs(5);
+const IDLE_PAUSE: RangeInclusive<Duration> = Duration::from_secs(60)..=Duration::from_secs(600);
 
 /// Where the comparison of one shard has got to.
 #[derive(Default)]
 pub struct Comparison {
     next_key: Vec<u8>,
     passes: usize,
-    /// How far the replica had come when it sent the last page, and the time.
-    last: Option<(Mark, Duration)>,
+    /// The next page is due once the replica has counted so many changes, or else at this time.
+    due: (u64, Duration),
+}
+
+impl Comparison {
+    fn is_due(&self, changes: u64, now: Duration) -> bool {
+        changes >= self.due.0 || now >= self.due.1
+    }
+
+    fn note_sent(&mut self, page: &Page, changes: u64, now: Duration) {
+        let objects = page.summaries.len() as u32;
+        let pause = (IDLE_PAUSE_PER_OBJECT * objects).clamp(*IDLE_PAUSE.start(), *IDLE_PAUSE.end());
+        self.due = (changes.saturating_add(1 + u64::from(objects) / SUMMARIES_PER_CHANGE), now + pause);
+        self.passes += usize::from(page.next.is_none());
+        self.next_key = page.next.clone().unwrap_or_default();
+    }
 }
 
 /// The stored objects from one key up to the next.
@@ -159,9 +176,14 @@ impl Replica {
         self.is_settled() && !self.is_catching_up() && !self.damage.exists()
     }
 
+    /// All the edits and entries that the shard has ever had.
+    fn changes(&self) -> u64 {
+        let mark = self.own_mark();
+        mark.edits().saturating_add(mark.index)
+    }
+
     pub(super) fn begin_comparison(&mut self, cx: &mut Context) {
-        let is_due = |(mark, at): &(Mark, Duration)| *mark != self.mark() || cx.since(*at) >= IDLE_PAUSE;
-        if self.damage.comparison.last.as_ref().is_none_or(is_due)
+        if self.damage.comparison.is_due(self.changes(), cx.now())
             && self.is_worth_comparing()
             && !self.peers_in_reach(cx).is_empty()
         {
@@ -177,13 +199,11 @@ impl Replica {
         let well = self.seats_at_least(cx, Health::Well).and(self.tenancy.others());
         let peers: Vec<_> =
             well.iter().map(|seat| self.tenancy.node(seat)).filter(|it| !cx.is_jammed(*it)).collect();
-        let (is_worthwhile, mark, comparison) =
-            (self.is_worth_comparing(), self.mark(), &mut self.damage.comparison);
-        if is_worthwhile && !peers.is_empty() {
-            let to = peers[(comparison.passes + self.id.0 as usize) % peers.len()];
-            comparison.last = Some((mark, cx.now()));
-            comparison.passes += usize::from(page.next.is_none());
-            comparison.next_key = page.next.clone().unwrap_or_default();
+        if self.is_worth_comparing() && !peers.is_empty() {
+            // By node too, or all the replicas of a shard would pick the same peer at once.
+            let turn = self.damage.comparison.passes + self.id.0 as usize + usize::from(cx.settings.node.0);
+            let (to, changes) = (peers[turn % peers.len()], self.changes());
+            self.damage.comparison.note_sent(&page, changes, cx.now());
             cx.counters.objects_compared += page.summaries.len() as u64;
             self.send_repair(cx, to, Lane::Bulk, RepairMessage::Compare(page));
         }
@@ -227,4 +247,16 @@ impl<O: Object> Visit<'_, O> {
             self.doubt(true);
         }
     }
+}
+
+#[test]
+fn a_page_is_paid_for_by_changes_or_by_time() {
+    let summaries = (0..100).map(|name| Summary { name, state: 0, position: 0, outcomes: 0 }).collect();
+    let (page, at) =
+        (Page { from: Vec::new(), next: None, oldest_id_millis: 0, summaries }, Duration::from_secs);
+    let mut comparison = Comparison::default();
+    assert!(comparison.is_due(0, at(0)));
+    comparison.note_sent(&page, 1000, at(10));
+    assert!(!comparison.is_due(1025, at(509)));
+    assert!(comparison.is_due(1026, at(11)) && comparison.is_due(1000, at(510)));
 }
