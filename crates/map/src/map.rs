@@ -34,8 +34,6 @@ pub struct ClusterMap {
     pub(crate) next_id: u16,
     /// For each region and shard, the node that ought to have the seat.
     pub(crate) wanted: Vec<Vec<NodeId>>,
-    /// The seats that have changed hands, and whose new tenants have yet to make up for what they missed.
-    pub(crate) settling: BTreeMap<ShardId, Seat>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,7 +69,6 @@ impl ClusterMap {
             former: Vec::new(),
             superseded: Vec::new(),
             wanted,
-            settling: BTreeMap::new(),
         }
     }
 
@@ -101,7 +98,6 @@ impl ClusterMap {
             && self.seats().all(|seat| !self.active(seat).is_empty())
             && self.wanted.len() == seats
             && self.wanted.iter().all(|region| region.len() == shards)
-            && self.settling.iter().all(|(shard, seat)| (shard.0 as usize) < shards && seat.index() < seats)
             && self.members.values().all(|member| self.regions.contains(&member.region))
     }
 

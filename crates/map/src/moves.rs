@@ -2,7 +2,8 @@
 //!
 //! 1. The wanted node is named *successor*. It copies the shard, while the tenant serves it.
 //! 2. It is ready, so it becomes the tenant, and the old one its *predecessor*.
-//! 3. It has *settled*: it has made up for what it missed. Until then no other seat of the shard changes hands.
+//! 3. It has *settled*: it has made up for what it missed. Until then no other seat of the shard changes hands,
+//!    unless its tenant's disk is destroyed. That vote is gone already, and the first heir may need the second's answer.
 //! 4. The predecessor has handed over its edits, and is let go. It erases its copy.
 //!
 //! A predecessor that is absent may have acknowledged edits that nobody else has. So the move ends without it, but
@@ -84,14 +85,16 @@ impl ClusterMap {
     }
 
     fn is_settling(&self, shard: ShardId, seat: Seat) -> bool {
-        self.settling.get(&shard) == Some(&seat)
+        self.tenants(shard)[seat.index()].succession.is_some()
     }
 
     fn change_hands(&mut self, shard: ShardId, seat: Seat, heard: &BTreeMap<NodeId, Progress>) -> bool {
+        let must_wait =
+            !self.is_settling(shard, seat) && self.seats().any(|other| self.is_settling(shard, other));
         let tenant = &mut self.shards[shard.0 as usize][seat.index()];
         let readiness = |node: NodeId| Some((node, *heard.get(&node)?.ready.get(&(shard, tenant.since))?));
         let Some((successor, heir)) = tenant.successor.and_then(readiness) else { return false };
-        if *self.settling.entry(shard).or_insert(seat) != seat {
+        if must_wait && !self.destroyed.contains(&tenant.node) {
             return false;
         }
         let succession = Succession { after: tenant.since, heir };
@@ -108,7 +111,7 @@ impl ClusterMap {
             if heard.get(&tenant.node).is_none_or(|it| !it.settled.contains(&news)) {
                 return false;
             }
-            self.settling.remove(&shard);
+
             tenant.succession = None;
         }
         let is_done = |node: &mut NodeId| {

@@ -74,3 +74,21 @@ fn only_the_seats_of_a_lost_node_move_beyond_the_allowance() {
     let begun = |seat: usize| next.shards.iter().filter(|tenants| tenants[seat].successor.is_some()).count();
     assert_eq!((begun(0), begun(1), allowance), (3, 32, 0));
 }
+
+#[test]
+fn a_destroyed_seat_is_filled_while_another_heir_waits_for_its_answer() {
+    let mut cluster = Cluster::found(&REGIONS[..3].repeat(2), 1);
+    let tenants = |cluster: &Cluster| [1, 2].map(|seat| cluster.map.shards[0][seat].node);
+    let [central, north] = tenants(&cluster);
+    cluster.apply(Change::Lose(north)).unwrap();
+    while tenants(&cluster)[1] == north {
+        assert!(cluster.step(|_| true));
+    }
+    let heir = tenants(&cluster)[1];
+    for destroyed in [false, true] {
+        cluster.apply(Change::Dismiss { node: central, destroyed }).unwrap();
+        while cluster.step(|node| node != heir) {}
+        assert_eq!(tenants(&cluster)[0] != central, destroyed);
+    }
+    cluster.come_to_rest();
+}

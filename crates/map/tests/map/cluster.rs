@@ -70,7 +70,9 @@ impl Cluster {
                 assert_ne!(after.successor, Some(after.node));
                 if before.node != after.node {
                     assert_eq!((before.successor, after.since), (Some(after.node), next.epoch), "copy first");
-                    assert_eq!(*self.unsettled.entry(shard).or_insert(seat), seat, "one seat at a time");
+                    let is_alone = *self.unsettled.entry(shard).or_insert(seat) == seat;
+                    let had_no_vote = before.succession.is_some() || next.destroyed.contains(&before.node);
+                    assert!(is_alone || had_no_vote, "one vote at a time");
                     self.moved += 1;
                 }
                 for left in before.predecessors.iter().filter(|node| !after.predecessors.contains(node)) {

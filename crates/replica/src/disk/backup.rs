@@ -199,7 +199,7 @@ impl Founding {
                     strays: Vec::new(),
                     lives: Lives::new(self.regions).all().to_vec(),
                     // So every seat must answer before the first election, which only a restored one can win.
-                    disk: DiskState { founded: false, filled: true, forgot: None },
+                    disk: DiskState { filled: true, ..DiskState::default() },
                     present: 0,
                     tag: 0,
                     raft,

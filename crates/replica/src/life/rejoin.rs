@@ -63,9 +63,17 @@ pub struct DiskState {
     pub filled: bool,
     /// It is known to have lost records, and has not yet made up for them. They had this entry as committed.
     pub forgot: Option<LogEnd>,
+    /// The `since` of the tenancy in which it was founded. It outlasts that tenancy only if the node was down when
+    /// it ended, for then the disk still has all that the seat promised.
+    pub founded_in: Option<u64>,
 }
 
 impl DiskState {
+    /// The tenancy whose promises are all on this disk, unless it is an old copy.
+    pub fn intact_tenancy(self) -> Option<u64> {
+        self.founded_in.filter(|_| self.forgot.is_none())
+    }
+
     /// Its store is of some earlier moment, and nothing tells how much was decided after that.
     pub fn lacks_its_log(self) -> bool {
         !self.founded && self.forgot == Some(LogEnd::default())
@@ -82,6 +90,8 @@ pub struct Standing {
     pub(super) announced: bool,
     /// It has taken over all that its seat's last tenant had to give.
     pub(super) has_inherited: bool,
+    /// The term and the bar of a last tenant that had not rejoined, but whose disk an operator may vouch for.
+    pub(super) unconfirmed_promises: Option<(u64, LogEnd)>,
     /// An operator has agreed to go on without what a majority's empty disks once had.
     is_loss_accepted: bool,
     next_ask: Duration,
@@ -400,12 +410,17 @@ impl Replica {
 
     /// An operator's word that the disk has forgotten nothing stands in for the peers' answers. It says
     /// nothing of a seat in which this disk has never been a full member, such as one that it has just been given.
+    /// An heir takes it as a word for the last tenant's disk too, if that was a full member.
     pub fn vouch(&mut self, cx: &mut Context) {
         if self.standing.announced && self.standing.disk.founded && self.standing.disk.forgot.is_none() {
             self.standing.bar = None;
             if !self.is_rejoined() {
                 self.rejoin(cx, 0);
             }
+        } else if let Some((term, bar)) = self.standing.unconfirmed_promises
+            && !self.is_rejoined()
+        {
+            self.take_up_promises(cx, term, bar, Vec::new());
         }
     }
 
@@ -431,7 +446,7 @@ impl Replica {
         let met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
         let alone = in_reach.is_empty() && !self.tenancy.others().is_empty();
         *verified |= !alone && targets.iter().all(|(seat, target)| met(target) || !in_reach.has(*seat));
-        let (DiskState { founded, filled, forgot }, has_log) =
+        let (DiskState { founded, filled, forgot, founded_in }, has_log) =
             (self.standing.disk, self.standing.bar.is_none());
         let has_objects = self.standing.verified && self.follows_streams() && self.has_a_whole_copy(cx);
         self.set_disk_state(
@@ -440,6 +455,12 @@ impl Replica {
                 founded: founded || has_log,
                 filled: filled || has_objects,
                 forgot: forgot.filter(|_| !has_log),
+                founded_in: self
+                    .tenancy
+                    .seat
+                    .filter(|_| has_log)
+                    .map(|me| self.tenancy.since(me))
+                    .or(founded_in),
             },
         );
     }

@@ -8,7 +8,7 @@
 //! They are the whole truth only if the old tenant had rejoined, and no other life of the seat has counted since.
 //! The map sees to the latter: its [`Succession`](crate::Succession) names the tenancy that ended, and the one run
 //! of the heir that was there before the move. Otherwise they are worth what an old disk is: the heir starts from
-//! them, and rejoins as after a restart.
+//! them, and rejoins as after a restart: from its peers' answers, or on an operator's word.
 
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ const PROMISES_TIMEOUT: Duration = Duration::from_secs(6);
 pub struct Promises {
     /// The `since` of the tenancy that made them, if it had rejoined.
     whole_of: Option<u64>,
+    /// The same, if they are whole unless its disk is an old copy.
+    intact_of: Option<u64>,
     /// The seat must vote for no log that ends before this.
     bar: LogEnd,
     /// Without the entries that the old tenant's objects include. It may be the only log that can win.
@@ -44,7 +46,8 @@ pub struct Promises {
 impl Replica {
     pub(super) fn promises(&self, whole_of: Option<u64>) -> Promises {
         let log = self.group.log().after(self.group.applied());
-        Promises { whole_of, bar: self.promised_log(), log, holds: self.holds.to_vec() }
+        let intact_of = self.standing.disk.intact_tenancy();
+        Promises { whole_of, intact_of, bar: self.promised_log(), log, holds: self.holds.to_vec() }
     }
 
     /// The node that a seat is passing from, unless its disk is gone.
@@ -101,7 +104,8 @@ impl Replica {
         self.weigh_answers(cx);
     }
 
-    fn inherit(&mut self, cx: &mut Context, me: Seat, Promises { whole_of, bar, log, mut holds }: Promises) {
+    fn inherit(&mut self, cx: &mut Context, me: Seat, promises: Promises) {
+        let Promises { whole_of, intact_of, bar, log, mut holds } = promises;
         holds.retain(|offer| offer.can_be_held(self.tenancy.seats()));
         self.drive_raft(cx);
         if self.may_install(&log) {
@@ -113,16 +117,16 @@ impl Replica {
         // The heir may have a log of its own, from a leader or an earlier tenancy. While that is the worse one, the
         // seats' logs are not all that there are, and no bar may be lowered to them.
         self.standing.has_inherited = self.group.log().end() >= log.end();
-        let tenant = self.tenancy.tenant(me);
         let is_first_life = self.lives.of(me).count == 1;
-        if is_first_life
-            && tenant.succession.is_some_and(|it| whole_of == Some(it.after) && it.heir == cx.run())
-        {
+        let succession = self.tenancy.tenant(me).succession.filter(|it| is_first_life && it.heir == cx.run());
+        let follows = |tenancy| succession.is_some_and(|it| tenancy == Some(it.after));
+        if follows(whole_of) {
             cx.counters.votes_inherited += u64::from(!self.is_rejoined());
             self.take_up_promises(cx, log.hard.term, bar, holds);
         } else if !self.is_rejoined() {
             holds.retain(|offer| self.holds.at(&offer.key, offer.term, offer.turn()).is_none());
             self.adopt_holds(cx, holds);
+            self.standing.unconfirmed_promises = follows(intact_of).then_some((log.hard.term, bar));
         }
     }
 

@@ -165,10 +165,14 @@ impl Replica {
         }
         // What the disk did in an earlier tenancy says nothing of this one, also if that ended while the node was down.
         match seat {
-            None => self.set_disk_state(cx, DiskState::default()),
+            None => {
+                // A node that leaves its seat while running hands its holds on from memory, and drops them from the log.
+                let founded_in = self.standing.disk.intact_tenancy().filter(|_| !is_new);
+                self.set_disk_state(cx, DiskState { founded_in, ..DiskState::default() });
+            }
             Some(seat) if is_new && self.lives.of(seat).since != since => {
                 let filled = self.sources.has_copy && self.follows_streams();
-                self.set_disk_state(cx, DiskState { founded: false, filled, forgot: None });
+                self.set_disk_state(cx, DiskState { filled, ..DiskState::default() });
             }
             Some(_) => {}
         }
@@ -235,6 +239,7 @@ impl Replica {
     }
 
     /// A new tenant counts only once enough others have answered it. Without them, a move would cost a vote.
+    /// A destroyed disk has no vote to lose: its successor is then no worse than the same node back on an empty one.
     pub fn is_ready_to_succeed(&self, cx: &Context) -> bool {
         let could_answer = |tenant: &&Tenant| {
             tenant.successor != Some(cx.settings.node)
@@ -243,7 +248,11 @@ impl Replica {
         };
         let seats = self.tenancy.tenants.len();
         let enough = (seats + 1).saturating_sub(self.majority()).min(seats.saturating_sub(1));
-        self.sources.has_copy && self.tenancy.tenants.iter().filter(could_answer).count() >= enough
+        let is_vacant =
+            |it: &Tenant| it.successor == Some(cx.settings.node) && cx.destroyed.contains(&it.node);
+        let tenants = || self.tenancy.tenants.iter();
+        self.sources.has_copy
+            && (tenants().any(is_vacant) || tenants().filter(could_answer).count() >= enough)
     }
 
     pub fn has_handed_over(&self) -> bool {

@@ -336,3 +336,33 @@ fn a_new_tenant_with_a_damaged_log_does_not_wait_for_a_destroyed_predecessor() {
     "
     ));
 }
+
+#[test]
+fn an_operator_can_vouch_for_what_an_heir_got_from_a_restarted_tenant() {
+    tell(
+        "
+        with two nodes a region
+        with 3 regions
+        bob@west add eggs 1  -> ok
+        bob@west claim eggs  -> won 1
+        wait 1000
+        crash north-1
+        drop Rejoined to north-2
+        wait 3000
+        move north
+        wait 8000
+        crash central-1
+        wait 3000
+        ann@west claim eggs  -> no_majority
+        vouch north-2
+        wait 1000
+        ann@west claim eggs  -> no_majority      # north-1 may have decided things with central alone
+        mend north-1
+        wait 3000
+        ann@west claim eggs  -> no_majority      # and may be back on an old disk
+        vouch north-2
+        wait 3000
+        ann@west claim eggs  -> lost to bob, unheard central
+    ",
+    );
+}
