@@ -18,7 +18,7 @@ use crate::host::context::Context;
 use crate::order::recall::Office;
 use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
-use crate::spread::progress::Source;
+use crate::spread::progress::Progress;
 use crate::{Seat, Seats, Tenant, wire};
 
 /// A predecessor that is in reach and says nothing has probably lost its copy.
@@ -209,8 +209,15 @@ impl Replica {
 
     /// The seats whose earlier tenants may have acknowledged edits that are lacking here.
     pub fn undrained(&self) -> Seats {
+        // One that is still salvaging its log has acknowledged more than its progress names.
+        let names_all = |node| self.sources.get(node).is_some_and(|source| source.progress.accounted_for);
         let is_undrained = |seat: &Seat| {
-            self.tenancy.tenants[seat.index()].predecessors.iter().any(|node| !self.is_drained(*node))
+            !self
+                .tenancy
+                .tenant(*seat)
+                .predecessors
+                .iter()
+                .all(|node| self.is_drained(*node) && names_all(*node))
         };
         self.tenancy.seats().iter().filter(is_undrained).collect::<Seats>().or(self.tenancy.ahead_of_map)
     }
@@ -223,10 +230,18 @@ impl Replica {
     }
 
     fn is_drained(&self, node: NodeId) -> bool {
-        self.sources.get(node).is_some_and(|Source { progress, .. }| {
+        self.last_word_of(node).is_some_and(|progress| {
             let have = self.streams.have();
-            !progress.seated && progress.have.iter().all(|dot| node_of(dot.origin) != node || have.has(dot))
+            progress.have.iter().all(|dot| node_of(dot.origin) != node || have.has(dot))
         })
+    }
+
+    /// A predecessor's progress from after it lost its seat. That it has no seat is not enough: it said so before its
+    /// tenancy too, and a replica that was cut off has heard nothing since. So it must know of the present tenant.
+    fn last_word_of(&self, node: NodeId) -> Option<&Progress> {
+        let progress = &self.sources.get(node)?.progress;
+        let seat = self.tenancy.tenants.iter().position(|tenant| tenant.predecessors.contains(&node))?;
+        (*progress.tenancies.get(seat)? >= self.tenancy.tenants[seat].since).then_some(progress)
     }
 
     /// Whether the others may still take the last tenant's word for this region. An edit that was
@@ -234,7 +249,7 @@ impl Replica {
     pub fn is_unannounced_heir(&self) -> bool {
         let is_new = self.tenancy.seat.is_some_and(|seat| self.tenancy.tenant(seat).succession.is_some());
         let predecessor = self.tenancy.own_predecessors().last().copied().filter(|_| is_new);
-        let has_left = |node| self.sources.get(node).is_some_and(|source| !source.progress.seated);
+        let has_left = |node| self.last_word_of(node).is_some();
         !self.standing.disk.founded && !self.is_rejoined() && predecessor.is_some_and(|node| !has_left(node))
     }
 

@@ -29,6 +29,8 @@ pub struct Progress {
     pub resends_from: Option<Dot>,
     pub lives: Digest,
     pub seated: bool,
+    /// From a node without a seat: the `since` of each seat's tenant, as far as it knows.
+    pub tenancies: Vec<u64>,
     pub rejoined: bool,
     /// It began with an empty disk, and has yet to get every object.
     pub refilling: bool,
@@ -97,6 +99,10 @@ impl Replica {
             resends_from: self.sent.oldest(self.origin),
             lives: self.lives.digest(),
             seated: self.tenancy.seat.is_some(),
+            tenancies: match self.tenancy.seat {
+                Some(_) => Vec::new(),
+                None => self.tenancy.seats().iter().map(|seat| self.tenancy.since(seat)).collect(),
+            },
             rejoined: self.is_rejoined(),
             refilling: self.is_refilling(),
             damaged: self.damage.withholds_progress(self.id),

@@ -8,5 +8,6 @@
 mod answering;
 mod collecting;
 mod holding;
+mod leaving;
 mod recovery;
 mod rejoining;
