@@ -47,7 +47,9 @@ groups:
             fast, raise `memory_mib`. If trellis_unsynced_bytes is high, its disk is too slow.
 
       - alert: TrellisDiskRots
-        expr: increase(trellis_damaged_files_total[1h]) > 0 or trellis_shards{state="forgetful"} > 0
+        expr: >-
+          increase(trellis_damaged_files_total[1h]) > 0 or trellis_log_damage_total > 0
+          or trellis_shards{state="forgetful"} > 0
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} has returned wrong bytes, or none."

@@ -16,5 +16,7 @@ mod store;
 
 pub use disk::{Disk, FileDisk, OpenFile, SharedDisk, SharedSimulatedDisk, SimulatedDisk, Space};
 pub use folder::{DataFolder, FolderError, Identity};
-pub use log::{Log, LogError, LogEvent, LogOptions, LogStats, LogWriter, Reading, Recovery};
+pub use log::{
+    Log, LogError, LogEvent, LogOptions, LogStats, LogWriter, Reading, Recovery, Scrubbed, Stripes,
+};
 pub use store::{ObjectStore, Sizes, StoreError, StoreOptions, StoreStats, patch};

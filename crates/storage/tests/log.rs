@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use trellis_storage::{
-    Disk, FileDisk, Log, LogError, LogEvent, LogOptions, LogWriter, Reading, SimulatedDisk,
+    Disk, FileDisk, Log, LogError, LogEvent, LogOptions, LogWriter, Reading, Scrubbed, SimulatedDisk, Stripes,
 };
 
 type Readings = Vec<(Reading, u64)>;
@@ -23,9 +23,14 @@ fn batch(number: u64) -> Vec<u8> {
     bytes
 }
 
-fn try_recover<D: Disk>(disk: D, hosts: usize) -> Result<(Log<D>, Readings), LogError> {
+fn options(hosts: usize, has_parity: bool) -> LogOptions {
+    let tiny = LogOptions::tiny(hosts);
+    LogOptions { stripes: Stripes { has_parity, ..tiny.stripes }, ..tiny }
+}
+
+fn try_recover<D: Disk>(disk: D, options: LogOptions) -> Result<(Log<D>, Readings), LogError> {
     let mut readings = Vec::new();
-    let (log, recovery) = Log::recover(disk, LogOptions::tiny(hosts), &mut |reading, bytes| {
+    let (log, recovery) = Log::recover(disk, options, &mut |reading, bytes| {
         let number = bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
         assert!(bytes.is_empty() || bytes == batch(number), "batch {number} came back changed");
         readings.push((reading, number));
@@ -35,7 +40,11 @@ fn try_recover<D: Disk>(disk: D, hosts: usize) -> Result<(Log<D>, Readings), Log
 }
 
 fn recover<D: Disk>(disk: D, hosts: usize) -> (Log<D>, Readings) {
-    try_recover(disk, hosts).unwrap()
+    try_recover(disk, options(hosts, false)).unwrap()
+}
+
+fn recover_with_parity<D: Disk>(disk: D) -> (Log<D>, Readings) {
+    try_recover(disk, options(1, true)).unwrap()
 }
 
 fn commit<D: Disk>(log: &mut Log<D>, host: usize, numbers: impl IntoIterator<Item = u64>) {
@@ -96,6 +105,10 @@ impl Life {
                     log.disk_mut().set_capacity(used + [0, 300, 1 << 30][random.random_range(0..3)]);
                     Ok(())
                 }
+                10 if log.disk_mut().space().unwrap().free > 1 << 20 => log.scrub().map(|found| {
+                    // A full disk does without a segment's last trailer.
+                    assert!(found != Scrubbed::Mended, "the scrub changed a sound page");
+                }),
                 _ => log.upkeep().map(drop),
             };
             if let Err(error) = result {
@@ -141,18 +154,18 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(1000))]
 
     #[test]
-    fn crashes_lose_nothing_that_was_synced_and_never_look_like_damage(seed: u64) {
+    fn crashes_lose_nothing_that_was_synced_and_never_look_like_damage(seed: u64, has_parity: bool) {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut disk = SimulatedDisk::new(seed);
         let mut life = Life { owed: Vec::new(), next_number: 1 };
         for _ in 0..12 {
             while random.random_ratio(1, 3) {
                 disk.fail_after(random.random_range(0..12));
-                let _ = try_recover(Borrowed(&mut disk), 1);
+                let _ = try_recover(Borrowed(&mut disk), options(1, has_parity));
                 if random.random() { disk.lose_power() } else { disk.mend() }
             }
             let hosts = random.random_range(1..4);
-            let (mut log, readings) = recover(disk, hosts);
+            let (mut log, readings) = try_recover(disk, options(hosts, has_parity)).unwrap();
             prop_assert!(readings.iter().all(|(reading, _)| *reading == Reading::Replay));
             prop_assert!(readings.is_sorted_by(|a, b| a.1 < b.1));
             for (_, number) in &life.owed {
@@ -388,4 +401,86 @@ fn a_bad_sector_beyond_the_end_of_the_log_costs_nothing() {
     disk.write(&segment, 448, &[0; 64]).unwrap();
     disk.spoil_sectors(&segment, 448..512);
     assert_eq!(recover(disk, 1).1, [(Reading::Replay, 1)]);
+}
+
+const PAGE: u64 = 64;
+
+/// Every page of the log's files, by name and offset.
+fn pages(disk: &mut SimulatedDisk) -> Vec<(String, u64)> {
+    let of_file =
+        |(name, length): (String, u64)| (0..length.div_ceil(PAGE)).map(move |at| (name.clone(), at * PAGE));
+    disk.list().unwrap().into_iter().flat_map(of_file).collect()
+}
+
+/// The first segment has a single frame, since it is begun before a spare is ready.
+fn a_full_stripe(disk: &mut SimulatedDisk) -> Vec<(String, u64)> {
+    let is_later_segment = |name: &str| name.ends_with(".log") && name != "0000000000000000.log";
+    pages(disk).into_iter().filter(|(name, _)| is_later_segment(name)).take(6).collect()
+}
+
+fn spoil(disk: &mut SimulatedDisk, (name, offset): &(String, u64), pages: u64) {
+    let bytes = *offset..offset + pages * PAGE;
+    if offset / PAGE % 2 == 0 { disk.spoil_sectors(name, bytes) } else { disk.garble(name, bytes, |_, _| 0) }
+}
+
+#[test]
+fn any_one_bad_page_costs_nothing_after_a_crash_or_after_a_pause_and_a_loss_of_power() {
+    for (last, loses_power) in [(1, false), (2, true), (30, true), (41, false), (47, false)] {
+        let (mut log, _) = recover_with_parity(SimulatedDisk::new(last));
+        commit(&mut log, 0, 1..=last / 2);
+        let (mut log, _) = recover_with_parity(log.into_disk());
+        commit(&mut log, 0, last / 2 + 1..=last);
+        if loses_power {
+            log.seal().unwrap();
+            log.disk_mut().lose_power();
+        }
+        for page in pages(log.disk_mut()) {
+            let mut disk = log.disk_mut().clone();
+            spoil(&mut disk, &page, 1);
+            assert_eq!(recover_with_parity(disk).1, replayed(1..=last), "{page:?}");
+        }
+    }
+}
+
+#[test]
+fn a_mended_page_is_written_back_so_that_the_next_costs_nothing_either() {
+    let (mut log, _) = recover_with_parity(SimulatedDisk::new(1));
+    commit(&mut log, 0, 1..=20);
+    let mut disk = log.into_disk();
+    for page in &a_full_stripe(&mut disk) {
+        spoil(&mut disk, page, 1);
+        let (log, readings) = recover_with_parity(disk);
+        assert_eq!(readings, replayed(1..=20));
+        disk = log.into_disk();
+        disk.lose_power();
+    }
+}
+
+#[test]
+fn a_last_frame_that_is_wiped_out_just_after_its_sync_does_not_pass_for_a_torn_write() {
+    let (mut log, _) = recover_with_parity(SimulatedDisk::new(1));
+    commit(&mut log, 0, [3]);
+    let mut disk = log.into_disk();
+    let first = pages(&mut disk).into_iter().find(|(name, _)| name.ends_with(".log")).unwrap();
+    spoil(&mut disk, &first, 6);
+    assert_eq!(recover_with_parity(disk).1, [DAMAGE]);
+}
+
+#[test]
+fn the_scrub_mends_any_page_and_reports_a_hole_once() {
+    let (mut log, _) = recover_with_parity(SimulatedDisk::new(1));
+    commit(&mut log, 0, 1..=20);
+    let scrub = |log: &mut Log<SimulatedDisk>| {
+        let found = (0..60).map(|_| log.scrub().unwrap());
+        found.filter(|it| *it != Scrubbed::Nothing).collect::<Vec<_>>()
+    };
+    assert_eq!(scrub(&mut log), []);
+    let pages = a_full_stripe(log.disk_mut());
+    for page in &pages {
+        spoil(log.disk_mut(), page, 1);
+        assert_eq!(scrub(&mut log), [Scrubbed::Mended]);
+    }
+    assert_eq!(recover_with_parity(log.disk_mut().clone()).1, replayed(1..=20));
+    spoil(log.disk_mut(), &pages[0], 2);
+    assert_eq!(scrub(&mut log), [Scrubbed::Hole]);
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use trellis_replica::BatchId;
 use trellis_replica::store::Store;
-use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, StoreOptions};
+use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, Scrubbed, StoreOptions};
 
 use self::jobs::JobThreads;
 use crate::worker::{Event, Host, Inboxes};
@@ -31,6 +31,7 @@ struct LogNews {
     is_full: AtomicBool,
     /// Zero if no sync has ended since this was last taken.
     slowest_sync_nanos: AtomicU64,
+    times_damaged: AtomicU64,
 }
 
 impl Disk {
@@ -42,9 +43,10 @@ impl Disk {
         inboxes: Arc<Inboxes>,
     ) -> Result<Self> {
         let store = Arc::new(folder.open_store(StoreOptions { memory_bytes: store_memory_bytes })?);
-        let log = recovery::recover(&folder, &store, hosts)?;
+        let (log, found) = recovery::recover(&folder, &store, hosts)?;
         let jobs = JobThreads::start(&store, &inboxes)?;
         let news = Arc::new(LogNews::default());
+        news.times_damaged.store(found.mended_pages + u64::from(found.damaged), Relaxed);
         let (writer_news, workers) = (news.clone(), inboxes.clone());
         let log = LogWriter::start(log, move |event| writer_news.take_in(event, &inboxes))?;
         store.defer_rewrites();
@@ -72,6 +74,11 @@ impl Disk {
         self.news.is_full.load(Relaxed)
     }
 
+    /// How often the start and the scrub have found wrong bytes in the log, whether parity mended them or not.
+    pub fn times_log_was_damaged(&self) -> u64 {
+        self.news.times_damaged.load(Relaxed)
+    }
+
     /// The slowest of the syncs that have ended since the last call.
     pub fn take_slowest_sync(&self) -> Option<Duration> {
         Some(Duration::from_nanos(self.news.slowest_sync_nanos.swap(0, Relaxed)))
@@ -94,6 +101,15 @@ impl LogNews {
                 }
                 self.is_full.store(is_full, Relaxed);
                 inboxes.tell_all(|| Event::Look);
+            }
+            LogEvent::Rot(found) => {
+                self.times_damaged.fetch_add(1, Relaxed);
+                if found == Scrubbed::Hole {
+                    tracing::error!("the log is damaged; storing all that it held from memory");
+                    inboxes.tell_all(|| Event::Visit(Box::new(Host::outrun_log_damage)));
+                } else {
+                    tracing::warn!("mended a page of the log");
+                }
             }
             LogEvent::Failed(error) => stop(&error),
         }

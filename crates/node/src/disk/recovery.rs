@@ -8,7 +8,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use trellis_lattice::Malformed;
-use trellis_storage::{DataFolder, FileDisk, Log, LogOptions, ObjectStore, Reading};
+use trellis_storage::{DataFolder, FileDisk, Log, LogOptions, ObjectStore, Reading, Recovery};
 
 use crate::worker::Host;
 
@@ -18,7 +18,11 @@ const QUEUED_PARCELS: usize = 4;
 
 type Parcel = Arc<Vec<(Reading, Vec<u8>)>>;
 
-pub fn recover(folder: &DataFolder, store: &ObjectStore, hosts: &mut [Host]) -> Result<Log<FileDisk>> {
+pub fn recover(
+    folder: &DataFolder,
+    store: &ObjectStore,
+    hosts: &mut [Host],
+) -> Result<(Log<FileDisk>, Recovery)> {
     let options = LogOptions::new(hosts.len());
     thread::scope(|scope| {
         let (mut senders, mut takers) = (Vec::new(), Vec::new());
@@ -56,7 +60,7 @@ pub fn recover(folder: &DataFolder, store: &ObjectStore, hosts: &mut [Host]) -> 
             );
         }
         tracing::debug!(batches = found.batches, bytes = found.bytes, "read the log");
-        Ok(log)
+        Ok((log, found))
     })
 }
 

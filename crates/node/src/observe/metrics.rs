@@ -175,6 +175,8 @@ impl Snapshot {
         let help =
             "Files of the object store that were found damaged and written anew, with a loss or without.";
         self.counter("trellis_damaged_files", help, store.damaged_files as f64);
+        let help = "Times that wrong bytes were found in the log, whether parity mended them or not.";
+        self.counter("trellis_log_damage", help, node.disk.times_log_was_damaged() as f64);
         let help = "Objects that this disk is known to have lost, and has not got back.";
         self.gauge("trellis_damaged_objects", help, status.damaged_objects as f64);
         let help = "Merges of the object store that were given up, since they would have filled the disk.";

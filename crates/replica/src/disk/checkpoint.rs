@@ -205,6 +205,15 @@ impl<O: Object> Shard<O> {
         }
     }
 
+    /// The record shows a later start that the checkpoint is newer than the damage.
+    pub fn checkpoint_past_damage(&mut self, cx: &mut Context) {
+        if self.replica.is_open() {
+            self.replica.write(cx, &Record::Present(cx.expiry.present()));
+            self.replica.checkpoints.next = cx.now();
+            self.checkpoint(cx);
+        }
+    }
+
     /// Makes room in memory. Objects that changed must be written first.
     pub fn shrink(&mut self, cx: &mut Context) {
         if self.replica.is_open() && self.cache.evict(cx, self.replica.checkpoints.stored) {

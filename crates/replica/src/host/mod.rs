@@ -218,6 +218,13 @@ impl<O: Object> Host<O> {
         }
     }
 
+    /// The log has a hole, but memory still has all that it held. Once every shard is stored, no start needs it.
+    pub fn outrun_log_damage(&mut self) {
+        for at in 0..self.shards.len() {
+            self.with_index(at, Shard::checkpoint_past_damage);
+        }
+    }
+
     /// An operator gives up what is damaged here and has no copy left anywhere.
     pub fn accept_loss(&mut self) {
         for at in 0..self.shards.len() {

@@ -12,7 +12,7 @@ use super::{Disk, OpenFile, Space};
 use crate::reclaim;
 use crate::small_file::ensure_unmoved;
 
-/// The log works on three files at a time: its head, a segment and a spare.
+/// The log works on five files at a time: its head and tail, a segment, a spare and one that it scrubs.
 const MOST_OPEN_FILES: usize = 8;
 
 pub struct FileDisk {
@@ -68,6 +68,10 @@ impl Disk for FileDisk {
 
     fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file(name, false)?.read_exact_at(buffer, offset)
+    }
+
+    fn uncache(&mut self, name: &str, bytes: std::ops::Range<u64>) {
+        let _ = self.file(name, false).map(|file| uncache(file, bytes));
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -148,6 +152,15 @@ impl super::SharedDisk for FileDisk {
     }
 }
 
+#[cfg(target_os = "linux")]
+fn uncache(file: &File, bytes: std::ops::Range<u64>) {
+    let length = std::num::NonZero::new(bytes.end - bytes.start);
+    let _ = rustix::fs::fadvise(file, bytes.start, length, rustix::fs::Advice::DontNeed);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn uncache(_: &File, _: std::ops::Range<u64>) {}
+
 struct RealFile(File);
 
 /// If the file has been removed, this is its last reader letting go.
@@ -178,10 +191,8 @@ impl OpenFile for RealFile {
         self.0.set_len(length)
     }
 
-    #[cfg(target_os = "linux")]
     fn uncache(&self, bytes: std::ops::Range<u64>) {
-        let length = std::num::NonZero::new(bytes.end - bytes.start);
-        let _ = rustix::fs::fadvise(&self.0, bytes.start, length, rustix::fs::Advice::DontNeed);
+        uncache(&self.0, bytes);
     }
 
     fn sync(&self) -> io::Result<()> {

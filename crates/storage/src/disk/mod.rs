@@ -30,6 +30,9 @@ pub trait Disk {
     /// Fills `buffer` from a range that lies inside the file.
     fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Asks that the next read of these bytes come from the disk, and not from a copy in memory.
+    fn uncache(&mut self, _name: &str, _bytes: std::ops::Range<u64>) {}
+
     /// Creates or extends the file as needed.
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
@@ -100,6 +103,9 @@ pub(crate) fn read_or_zeros<D: Disk>(
     offset: u64,
     buffer: &mut [u8],
 ) -> io::Result<()> {
+    if buffer.is_empty() {
+        return Ok(());
+    }
     match disk.read(name, offset, buffer) {
         Err(error) if is_unreadable(&error) => {
             let boundary = (offset + buffer.len() as u64 / 2).next_multiple_of(D::SECTOR);

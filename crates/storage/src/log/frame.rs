@@ -1,17 +1,12 @@
 //! A frame is all the batches of one sync, under one checksum.
 //!
 //! ```text
-//! position u64 | checksum u64 | length u64 | (batch length u32, batch)* | zeros up to a multiple of 8 | parity
+//! position u64 | checksum u64 | length u64 | (batch length u32, batch)* | zeros up to a multiple of 8
 //! ```
 //!
 //! A frame names its own position in the log, so what a recycled segment held before is never mistaken for
 //! one, and recovery can find the next frame after a damaged stretch at the speed of memory. The checksum
 //! is salted, so a client cannot plant a frame inside a batch.
-//!
-//! A lost frame makes its disk forget all that follows, and the protocol allows for only one such disk at a time. So
-//! the frame is cut into equal parts and their sum is appended, with which any one part can be rebuilt.
-
-use std::borrow::Cow;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,29 +14,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(super) const ALIGNMENT: usize = 8;
 const HEADER_BYTES: usize = 24;
 const CHECKED_FROM: usize = 16;
-
-/// What must be the same for the whole life of a log.
-#[derive(Clone, Copy)]
-pub(super) struct Format {
-    pub(super) salt: u64,
-    /// Zero for no parity.
-    pub(super) parts: usize,
-}
-
-impl Format {
-    fn parity_bytes(self, padded: usize) -> usize {
-        if self.parts == 0 { 0 } else { padded.div_ceil(self.parts).next_multiple_of(ALIGNMENT) }
-    }
-
-    fn frame_bytes(self, length: usize) -> usize {
-        let padded = length.next_multiple_of(ALIGNMENT);
-        padded + self.parity_bytes(padded)
-    }
-}
-
-fn xor_into(sum: &mut [u8], bytes: &[u8]) {
-    sum.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte);
-}
 
 fn word(bytes: &[u8], at: usize) -> Option<u64> {
     Some(u64::from_le_bytes(*bytes.get(at..)?.first_chunk()?))
@@ -90,29 +62,18 @@ impl Group {
         self.batches.clear();
     }
 
-    pub(super) fn frame_bytes(&self, format: Format) -> u64 {
-        format.frame_bytes(self.bytes.len()) as u64
+    pub(super) fn frame_bytes(&self) -> u64 {
+        self.bytes.len().next_multiple_of(ALIGNMENT) as u64
     }
 
     /// Lends `write` the finished frame. The group can grow further afterwards, should the write fail.
-    pub(super) fn with_frame<T>(
-        &mut self,
-        position: u64,
-        format: Format,
-        write: impl FnOnce(&[u8]) -> T,
-    ) -> T {
+    pub(super) fn with_frame<T>(&mut self, position: u64, salt: u64, write: impl FnOnce(&[u8]) -> T) -> T {
         let length = self.bytes.len();
         self.bytes[CHECKED_FROM..HEADER_BYTES].copy_from_slice(&(length as u64).to_le_bytes());
         self.bytes.resize(length.next_multiple_of(ALIGNMENT), 0);
-        let checksum = xxh3_64_with_seed(&self.bytes[CHECKED_FROM..], position ^ format.salt);
+        let checksum = xxh3_64_with_seed(&self.bytes[CHECKED_FROM..], position ^ salt);
         self.bytes[..8].copy_from_slice(&position.to_le_bytes());
         self.bytes[8..CHECKED_FROM].copy_from_slice(&checksum.to_le_bytes());
-        let padded = self.bytes.len();
-        self.bytes.resize(format.frame_bytes(length), 0);
-        let (data, parity) = self.bytes.split_at_mut(padded);
-        if !parity.is_empty() {
-            data.chunks(parity.len()).for_each(|part| xor_into(parity, part));
-        }
         let written = write(&self.bytes);
         self.bytes.truncate(length);
         written
@@ -123,64 +84,32 @@ impl Group {
 pub(super) struct Frame<'a> {
     pub(super) position: u64,
     pub(super) end: u64,
-    body: Cow<'a, [u8]>,
+    body: &'a [u8],
 }
 
 impl<'a> Frame<'a> {
-    /// The first frame in `bytes` that is intact or can be mended. They start at `position` in the log, where a frame is due.
-    pub(super) fn find(bytes: &'a [u8], position: u64, format: Format) -> Option<Self> {
+    /// The first intact frame in `bytes`, which start at `position` in the log.
+    pub(super) fn find(bytes: &'a [u8], position: u64, salt: u64) -> Option<Self> {
         let (words, _) = bytes.as_chunks::<ALIGNMENT>();
         words.iter().enumerate().find_map(|(index, word)| {
             let (bytes, position) = (&bytes[index * ALIGNMENT..], position + (index * ALIGNMENT) as u64);
             let is_named = u64::from_le_bytes(*word) == position;
-            let intact = is_named.then(|| Self::parse(bytes, position, format)).flatten();
-            intact.or_else(|| (is_named || index == 0).then(|| Self::mend(bytes, position, format))?)
+            is_named.then(|| Self::parse(bytes, position, salt))?
         })
     }
 
-    fn parse(bytes: &'a [u8], position: u64, format: Format) -> Option<Self> {
+    fn parse(bytes: &'a [u8], position: u64, salt: u64) -> Option<Self> {
         let length = usize::try_from(word(bytes, CHECKED_FROM)?).ok()?;
-        let body = Cow::Borrowed(bytes.get(HEADER_BYTES..length)?);
+        let body = bytes.get(HEADER_BYTES..length)?;
         let checked = bytes.get(CHECKED_FROM..length.next_multiple_of(ALIGNMENT))?;
-        let intact = xxh3_64_with_seed(checked, position ^ format.salt) == word(bytes, 8)?;
-        let frame = Self { position, end: position + format.frame_bytes(length) as u64, body };
+        let intact = xxh3_64_with_seed(checked, position ^ salt) == word(bytes, 8)?;
+        let frame = Self { position, end: position + length.next_multiple_of(ALIGNMENT) as u64, body };
         let is_whole = || frame.batches().map(|batch| 4 + batch.len()).sum::<usize>() == frame.body.len();
         (intact && is_whole()).then_some(frame)
     }
 
-    /// Tries each part as the one that is wrong. The parts follow from the length, so a bit of that is tried first.
-    fn mend(bytes: &[u8], position: u64, format: Format) -> Option<Frame<'static>> {
-        let stated = word(bytes, CHECKED_FROM).filter(|_| format.parts > 0)?;
-        let owned = |bytes: &[u8]| {
-            let Frame { position, end, body } = Frame::parse(bytes, position, format)?;
-            Some(Frame { position, end, body: Cow::Owned(body.into_owned()) })
-        };
-        let copy = |length: u64| {
-            let length =
-                usize::try_from(length).ok().filter(|it| (HEADER_BYTES..=bytes.len()).contains(it))?;
-            let (data, parity) =
-                bytes.get(..format.frame_bytes(length))?.split_at(length.next_multiple_of(ALIGNMENT));
-            Some((data.to_vec(), parity.to_vec()))
-        };
-        let by_length = (0..u64::BITS).filter(|_| word(bytes, 0) == Some(position)).find_map(|bit| {
-            let (mut data, _) = copy(stated ^ 1 << bit)?;
-            xor_into(&mut data[CHECKED_FROM..], &(1u64 << bit).to_le_bytes());
-            owned(&data)
-        });
-        by_length.or_else(|| {
-            let (mut data, mut sum) = copy(stated)?;
-            data.chunks(sum.len()).for_each(|part| xor_into(&mut sum, part));
-            (0..data.len()).step_by(sum.len()).find_map(|start| {
-                xor_into(&mut data[start..], &sum);
-                let mended = (word(&data, 0) == Some(position)).then(|| owned(&data)).flatten();
-                xor_into(&mut data[start..], &sum);
-                mended
-            })
-        })
-    }
-
     pub(super) fn batches(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.body[..];
+        let mut rest = self.body;
         std::iter::from_fn(move || {
             let (length, after) = rest.split_first_chunk()?;
             let batch;
@@ -197,42 +126,23 @@ mod tests {
 
     use super::*;
 
-    fn salted(salt: u64) -> Format {
-        Format { salt, parts: 16 }
-    }
-
-    #[test]
-    fn any_one_flipped_bit_is_mended() {
-        for length in [0, 5, 100, 700] {
-            let (mut group, batch) = (Group::default(), vec![9; length]);
-            group.push(0, 1, &batch);
-            let whole = group.with_frame(64, salted(7), <[u8]>::to_vec);
-            for bit in 0..whole.len() * 8 {
-                let mut bytes = whole.clone();
-                bytes[bit / 8] ^= 1 << (bit % 8);
-                let frame = Frame::find(&bytes, 64, salted(7)).unwrap_or_else(|| panic!("bit {bit} is lost"));
-                assert!(frame.batches().eq([&batch[..]]) && frame.end == 64 + whole.len() as u64);
-            }
-        }
-    }
-
     proptest! {
         #[test]
         fn a_hostile_body_under_a_good_checksum_is_read_whole_or_refused(body in vec(0..3u8, 0..40)) {
             let mut group = Group::default();
             group.bytes.extend_from_slice(&body);
-            let bytes = group.with_frame(64, salted(7), <[u8]>::to_vec);
-            if let Some(frame) = Frame::find(&bytes, 64, salted(7)) {
+            let bytes = group.with_frame(64, 7, <[u8]>::to_vec);
+            if let Some(frame) = Frame::find(&bytes, 64, 7) {
                 let mut again = Group::default();
                 frame.batches().for_each(|batch| again.push(0, 0, batch));
-                prop_assert_eq!(again.with_frame(64, salted(7), <[u8]>::to_vec), bytes);
+                prop_assert_eq!(again.with_frame(64, 7, <[u8]>::to_vec), bytes);
             }
         }
 
         #[test]
         fn hostile_headers_are_refused(words in vec(prop_oneof![0..64u64, any::<u64>(), Just(u64::MAX)], 0..12)) {
             let bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
-            prop_assert!(Frame::find(&bytes, 0, salted(0)).is_none());
+            prop_assert!(Frame::find(&bytes, 0, 0).is_none());
         }
     }
 
@@ -240,9 +150,9 @@ mod tests {
     fn a_frame_counts_only_at_its_position_and_under_its_salt() {
         let mut group = Group::default();
         group.push(0, 1, b"milk");
-        let bytes = group.with_frame(64, salted(7), <[u8]>::to_vec);
-        assert!(Frame::find(&bytes, 64, salted(7)).is_some());
-        assert!(Frame::find(&bytes, 128, salted(7)).is_none());
-        assert!(Frame::find(&bytes, 64, salted(8)).is_none());
+        let bytes = group.with_frame(64, 7, <[u8]>::to_vec);
+        assert!(Frame::find(&bytes, 64, 7).is_some());
+        assert!(Frame::find(&bytes, 128, 7).is_none());
+        assert!(Frame::find(&bytes, 64, 8).is_none());
     }
 }

@@ -10,19 +10,25 @@
 mod frame;
 mod head;
 mod recovery;
+mod scrub;
 mod segments;
+mod stripe;
 mod writer;
 
 use std::collections::VecDeque;
 use std::io;
 
 pub use recovery::{Reading, Recovery};
+pub use scrub::Scrubbed;
+pub use stripe::Stripes;
 pub use writer::{LogEvent, LogStats, LogWriter};
 
 use crate::disk::{Disk, is_out_of_room};
-use frame::{Format, Group};
+use frame::Group;
 use head::Head;
+use scrub::Scrub;
 use segments::Segments;
+use stripe::{OpenStripe, TAIL};
 
 /// Positions read from disk are refused beyond this, so that sums of them cannot overflow.
 const LAST_POSITION: u64 = 1 << 62;
@@ -53,8 +59,7 @@ pub struct LogOptions {
     pub reserve_bytes: u64,
     /// Seeds the checksums; the same for the whole life of a log. A data folder supplies its own.
     pub salt: u64,
-    /// A frame has parity for one part in so many, or none if this is zero. It too never changes for a log.
-    pub parity_parts: usize,
+    pub stripes: Stripes,
 }
 
 impl LogOptions {
@@ -65,7 +70,7 @@ impl LogOptions {
             most_segment_bytes: 32 << 20,
             reserve_bytes: 1 << 30,
             salt: 0,
-            parity_parts: 16,
+            stripes: Stripes { page_bytes: 4096, pages: 30, has_parity: true },
         }
     }
 
@@ -77,12 +82,8 @@ impl LogOptions {
             most_segment_bytes: 4096,
             reserve_bytes: 8192,
             salt: 0,
-            parity_parts: 0,
+            stripes: Stripes { page_bytes: 64, pages: 6, has_parity: false },
         }
-    }
-
-    fn format(&self) -> Format {
-        Format { salt: self.salt, parts: self.parity_parts }
     }
 }
 
@@ -105,6 +106,10 @@ pub struct Log<D> {
     head: Head,
     head_is_behind: bool,
     queued: Group,
+    /// It ends where the last segment does.
+    open: OpenStripe,
+    is_tail_synced: bool,
+    scrub: Scrub,
     /// The newest batch of each host in the frame that is written but not synced.
     unsynced: Vec<(usize, u64)>,
     written_end: u64,
@@ -120,6 +125,7 @@ impl<D: Disk> Log<D> {
         options: LogOptions,
         segments: Segments,
         head: Head,
+        open: OpenStripe,
         resumable: bool,
     ) -> Result<Self, LogError> {
         let mut log = Self {
@@ -130,6 +136,9 @@ impl<D: Disk> Log<D> {
             head,
             head_is_behind: false,
             queued: Group::default(),
+            open,
+            is_tail_synced: true,
+            scrub: Scrub::starting_at(head.reached),
             unsynced: Vec::new(),
             written_end: head.reached,
             synced_end: head.reached,
@@ -137,6 +146,7 @@ impl<D: Disk> Log<D> {
             in_reserve: false,
             write_found_no_room: false,
         };
+        log.write_tail()?;
         log.measure_room()?;
         Ok(log)
     }
@@ -173,7 +183,7 @@ impl<D: Disk> Log<D> {
             self.unsynced.retain(|(other, _)| *other != host);
             self.unsynced.push((host, id));
         }
-        self.written_end += self.queued.frame_bytes(self.options.format());
+        self.written_end += self.queued.frame_bytes();
         self.queued.clear();
         Ok(true)
     }
@@ -183,6 +193,7 @@ impl<D: Disk> Log<D> {
         if let Some(segment) = self.segments.written.back().filter(|_| !self.unsynced.is_empty()) {
             self.disk.sync(&segment.name)?;
             self.synced_end = self.written_end;
+            self.write_tail()?;
         }
         Ok(std::mem::take(&mut self.unsynced))
     }
@@ -215,9 +226,12 @@ impl<D: Disk> Log<D> {
         Ok(trimmed || grown.is_some())
     }
 
-    /// Notes how far the log has got, so that damage to the last frame cannot pass for a torn write.
-    /// For a quiet moment; under load the next frame proves the same.
+    /// Notes how far the log has got, so that damage to the last frame cannot pass for a torn write, and makes
+    /// its parity durable. For a quiet moment; under load the next frames do the same.
     pub fn seal(&mut self) -> Result<(), LogError> {
+        if !std::mem::replace(&mut self.is_tail_synced, true) {
+            self.disk.sync(TAIL)?;
+        }
         let head = self.current_head();
         if head != self.head {
             head.jot(&mut self.disk)?;
@@ -251,29 +265,55 @@ impl<D: Disk> Log<D> {
 
     /// Returns whether there was room.
     fn write_frame(&mut self) -> Result<bool, LogError> {
-        let (position, bytes) = (self.written_end, self.queued.frame_bytes(self.options.format()));
+        let (position, bytes) = (self.written_end, self.queued.frame_bytes());
+        let LogOptions { stripes, salt, .. } = self.options;
         if self.needs_new_segment(bytes) {
+            self.close_stripe()?;
             if unless_out_of_room(self.segments.begin(&mut self.disk, position))?.is_none() {
                 return Ok(false);
             }
             self.disk.sync_names()?;
             (self.resumable, self.head_is_behind) = (true, true);
+            self.open = OpenStripe::new(stripes, position);
         }
         let segment = self.segments.written.back_mut().expect("a segment has begun");
-        let offset = position - segment.start;
-        let write = |frame: &[u8]| self.disk.write(&segment.name, offset, frame);
-        let written =
-            unless_out_of_room(self.queued.with_frame(position, self.options.format(), write))?.is_some();
+        let (offset, mut open) = (stripes.offset_of(position - segment.start), self.open.clone());
+        let bytes = self.queued.with_frame(position, salt, |frame| open.extend(frame, salt));
+        let written = unless_out_of_room(self.disk.write(&segment.name, offset, &bytes))?.is_some();
         if written {
-            segment.length = segment.length.max(offset + bytes);
+            segment.length = segment.length.max(offset + bytes.len() as u64);
+            self.open = open;
         }
         Ok(written)
+    }
+
+    /// Gives a segment's last stripe its trailer, since the tail is about to go to another. A full disk does without.
+    fn close_stripe(&mut self) -> Result<(), LogError> {
+        let (Some(trailer), Some(segment)) = (self.open.trailer(), self.segments.written.back_mut()) else {
+            return Ok(());
+        };
+        let LogOptions { stripes, salt, .. } = self.options;
+        let offset = stripes.offset_of(trailer.position() - segment.start) + stripes.data_bytes();
+        let bytes = trailer.encode(salt);
+        if unless_out_of_room(self.disk.write(&segment.name, offset, &bytes))?.is_some() {
+            segment.length = segment.length.max(offset + bytes.len() as u64);
+            self.disk.sync(&segment.name)?;
+        }
+        Ok(())
+    }
+
+    fn write_tail(&mut self) -> Result<(), LogError> {
+        if let Some(trailer) = self.open.trailer() {
+            let written = unless_out_of_room(self.disk.write(TAIL, 0, &trailer.encode(self.options.salt)))?;
+            self.is_tail_synced &= written.is_none();
+        }
+        Ok(())
     }
 
     fn needs_new_segment(&self, frame_bytes: u64) -> bool {
         let Some(last) = self.segments.written.back().filter(|_| self.resumable) else { return true };
         let used = self.written_end - last.start;
-        if used == 0 || used + frame_bytes <= last.length {
+        if used == 0 || used + frame_bytes <= self.options.stripes.capacity(last.length) {
             return false;
         }
         // Growing this file is no slower than growing the next, so wait for a spare that is worth the change.

@@ -1,18 +1,20 @@
 //! Reading the log back, and telling a torn tail from damage.
 //!
 //! Only one frame is ever unsynced. So an unreadable stretch is a torn tail exactly when nothing was written
-//! after it: no intact frame, no later segment, and no note in the head that the log got further. Anything
-//! else is damage. The stretch from there to the log's end goes into the head, and stays there until the
+//! after it: no intact frame, no later segment, and no note in the head or the tail that the log got further.
+//! Anything else, unless parity mends it, is damage. The stretch from there to the log's end goes into the head, and stays there until the
 //! hosts have released all that was recovered, so every restart until then reads the log the same way.
 //! What is written after that stretch is replayed as usual: a node forgets once for each damage, not at every
 //! start.
 
+use std::io;
 use std::ops::Range;
 
-use super::frame::{ALIGNMENT, Format, Frame};
+use super::frame::{ALIGNMENT, Frame};
 use super::head::{self, Head, Stretch};
-use super::segments::Segments;
-use super::{Log, LogError, LogOptions, unless_out_of_room};
+use super::segments::{Segment, Segments};
+use super::stripe::{Finding, OpenStripe, Stripes, TAIL, Trailer};
+use super::{LAST_POSITION, Log, LogError, LogOptions, unless_out_of_room};
 use crate::disk::{Disk, read_or_zeros};
 
 /// How a recovered batch may be used.
@@ -20,7 +22,7 @@ use crate::disk::{Disk, read_or_zeros};
 pub enum Reading {
     /// Its writer had been shown, or had written, just the batches that were replayed before it.
     Replay,
-    /// It is intact, but something before it is lost. An empty batch marks the place of the first loss.
+    /// It is intact, but something before it is lost. An empty batch marks the place of each loss.
     Salvage,
 }
 
@@ -31,6 +33,7 @@ pub struct Recovery {
     /// How many of the batches came after damage.
     pub salvaged: u64,
     pub damaged: bool,
+    pub mended_pages: u64,
 }
 
 impl<D: Disk> Log<D> {
@@ -44,15 +47,23 @@ impl<D: Disk> Log<D> {
         let files = disk.list()?;
         let mut segments = Segments::from_files(&files);
         let mut head = load_head(&mut disk, &files, &mut segments)?;
+        let tail = Trailer::load_tail(&mut disk, &files, options.stripes, options.salt)?;
+        head.reached = head.reached.max(tail.as_ref().map_or(0, Trailer::end));
+        let mut files = Files { disk: &mut disk, options, tail, mended_pages: 0 };
         if head.salvage.is_some() {
             // New damage widens the stretch, so it must be found before any batch is shown.
-            head = Reader::new(head, &mut |_, _| {}).read(&mut disk, &segments, options.format())?.head;
+            head = Reader::new(head, &mut |_, _| {}).read(&mut files, &mut segments)?.head;
         }
-        let Reader { mut head, position: end, recovery, unreadable, .. } =
-            Reader::new(head, visit).read(&mut disk, &segments, options.format())?;
+        let Reader { mut head, position: end, mut recovery, unreadable, .. } =
+            Reader::new(head, visit).read(&mut files, &mut segments)?;
         if head.salvage.is_some_and(|stretch| stretch.until.is_none()) {
-            unless_out_of_room(keep_remains(&mut disk, &segments, &unreadable))?;
+            unless_out_of_room(keep_remains(files.disk, &segments, options.stripes, &unreadable))?;
         }
+        let open = match segments.written.back_mut() {
+            Some(last) => files.reopen(last, end)?,
+            None => OpenStripe::new(options.stripes, end),
+        };
+        recovery.mended_pages = files.mended_pages;
 
         // After a mere crash of the process, what was just read may not be on the disk yet.
         let last = segments.written.back();
@@ -67,12 +78,15 @@ impl<D: Disk> Log<D> {
         }
         let resumable = last.is_some_and(|last| {
             head.salvage.is_none_or(|stretch| !stretch.reaches(last.start + 1))
-                && end - last.start <= last.length
+                && end - last.start <= options.stripes.capacity(last.length)
         });
         disk.sync_names()?;
         head.save(&mut disk)?;
+        if options.stripes.has_parity {
+            unless_out_of_room(disk.write(TAIL, 0, &[]))?;
+        }
         disk.sync_names()?;
-        Ok((Self::resume(disk, options, segments, head, resumable)?, recovery))
+        Ok((Self::resume(disk, options, segments, head, open, resumable)?, recovery))
     }
 
     /// Marks all of the log for salvage, because what it continues is lost.
@@ -100,14 +114,20 @@ impl<D: Disk> Log<D> {
 }
 
 /// Copies unreadable stretches to files of their own, since their segments will be used again.
-fn keep_remains(disk: &mut impl Disk, segments: &Segments, unreadable: &[Range<u64>]) -> std::io::Result<()> {
+fn keep_remains(
+    disk: &mut impl Disk,
+    segments: &Segments,
+    stripes: Stripes,
+    unreadable: &[Range<u64>],
+) -> io::Result<()> {
     for stretch in unreadable {
         for segment in &segments.written {
-            let (from, to) =
-                (stretch.start.max(segment.start), stretch.end.min(segment.start + segment.length));
+            let offset = |position: u64| stripes.offset_of(position.saturating_sub(segment.start));
+            let (from, to) = (offset(stretch.start), offset(stretch.end).min(segment.length));
             if from < to {
-                let (name, mut bytes) = (format!("{from:016x}.damaged"), vec![0; (to - from) as usize]);
-                read_or_zeros(disk, &segment.name, from - segment.start, &mut bytes)?;
+                let name = format!("{:016x}.damaged", stretch.start.max(segment.start));
+                let mut bytes = vec![0; (to - from) as usize];
+                read_or_zeros(disk, &segment.name, from, &mut bytes)?;
                 disk.write(&name, 0, &bytes)?;
                 disk.sync(&name)?;
             }
@@ -134,6 +154,86 @@ fn load_head(
     }))
 }
 
+/// The segments' files, as far as parity can mend them.
+struct Files<'a, D> {
+    disk: &'a mut D,
+    options: LogOptions,
+    tail: Option<Trailer>,
+    mended_pages: u64,
+}
+
+impl<D: Disk> Files<'_, D> {
+    /// Reads the stripes that have any of these positions, and leaves their data in `buffer`. Returns where that starts.
+    fn read(
+        &mut self,
+        segment: &mut Segment,
+        wanted: Range<u64>,
+        buffer: &mut Vec<u8>,
+    ) -> Result<u64, LogError> {
+        let LogOptions { stripes, salt, .. } = self.options;
+        let (data_bytes, file_bytes) = (stripes.data_bytes(), stripes.file_bytes());
+        let first = (wanted.start - segment.start) / data_bytes;
+        // A file that was cut short may lack just the page that the tail can mend.
+        let stored = segment.length.div_ceil(file_bytes) + 1;
+        let mut stripe = vec![0; file_bytes as usize];
+        buffer.clear();
+        for number in first..stored.min((wanted.end - segment.start).div_ceil(data_bytes)) {
+            let (offset, position) = (number * file_bytes, segment.start + number * data_bytes);
+            let (present, absent) =
+                stripe.split_at_mut(file_bytes.min(segment.length.saturating_sub(offset)) as usize);
+            read_or_zeros(self.disk, &segment.name, offset, present)?;
+            absent.fill(0);
+            let (data, trailer) = stripe.split_at_mut(data_bytes as usize);
+            let stored = Trailer::decode(trailer, stripes, salt);
+            // The stored one may be of a torn write, and the tail of an earlier moment.
+            for trailer in stored.iter().chain(&self.tail).filter(|it| it.position() == position) {
+                if let Finding::Mended(at) = trailer.mend(data) {
+                    self.write_back(segment, offset + at as u64, &data[at..at + stripes.page_bytes])?;
+                    break;
+                }
+            }
+            buffer.extend_from_slice(data);
+        }
+        Ok(segment.start + first * data_bytes)
+    }
+
+    fn write_back(&mut self, segment: &mut Segment, offset: u64, page: &[u8]) -> Result<(), LogError> {
+        tracing::warn!(file = segment.name, offset, "mended a page of the log");
+        if unless_out_of_room(self.disk.write(&segment.name, offset, page))?.is_some() {
+            segment.length = segment.length.max(offset + page.len() as u64);
+        }
+        self.mended_pages += 1;
+        Ok(self.disk.sync(&segment.name)?)
+    }
+
+    /// The last segment's stripe in which the log goes on from `end`.
+    fn reopen(&mut self, last: &mut Segment, end: u64) -> Result<OpenStripe, LogError> {
+        let LogOptions { stripes, salt, .. } = self.options;
+        if end - last.start > stripes.capacity(last.length) {
+            return Ok(OpenStripe::new(stripes, end));
+        }
+        let mut data = Vec::new();
+        let start = self.read(last, end..end, &mut data)?;
+        let mut open = OpenStripe::new(stripes, start);
+        open.extend(&data[..(end - start) as usize], salt);
+
+        // A torn write may have left trailers. They would "mend" what is written in its place back into it.
+        let mut trailer = vec![0; (stripes.file_bytes() - stripes.data_bytes()) as usize];
+        for position in
+            (start..last.start + stripes.capacity(last.length)).step_by(stripes.data_bytes() as usize)
+        {
+            let offset = stripes.offset_of(position - last.start) + stripes.data_bytes();
+            let length = trailer.len().min(last.length.saturating_sub(offset) as usize);
+            read_or_zeros(self.disk, &last.name, offset.min(last.length), &mut trailer[..length])?;
+            let stale = Trailer::decode(&trailer[..length], stripes, salt);
+            if stale.is_some_and(|it| it.position() == position && it.end() > end) {
+                self.disk.write(&last.name, offset, &vec![0; length])?;
+            }
+        }
+        Ok(open)
+    }
+}
+
 struct Reader<'a> {
     head: Head,
     /// Where the next frame should be.
@@ -148,23 +248,20 @@ impl<'a> Reader<'a> {
         Self { head, position: head.start, recovery: Recovery::default(), unreadable: Vec::new(), visit }
     }
 
-    fn read(mut self, disk: &mut impl Disk, segments: &Segments, format: Format) -> Result<Self, LogError> {
+    fn read(mut self, files: &mut Files<impl Disk>, segments: &mut Segments) -> Result<Self, LogError> {
         let mut buffer = Vec::new();
-        for (index, segment) in segments.written.iter().enumerate() {
+        for index in 0..segments.written.len() {
+            let next_start = segments.written.get(index + 1).map_or(LAST_POSITION, |next| next.start);
+            let segment = &mut segments.written[index];
             self.skip_to(segment.start);
-            let next_start = segments.written.get(index + 1).map_or(u64::MAX, |next| next.start);
-            let from = self.position;
-            let length = next_start.min(segment.start + segment.length).saturating_sub(from) as usize;
-            if length == 0 {
+            if self.position >= next_start {
                 continue;
             }
-            buffer.resize(buffer.len().max(length), 0);
-            read_or_zeros(disk, &segment.name, from - segment.start, &mut buffer[..length])?;
-            while let Some(frame) = Frame::find(
-                &buffer[length.min((self.position - from) as usize)..length],
-                self.position,
-                format,
-            ) {
+            let from = files.read(segment, self.position..next_start, &mut buffer)?;
+            buffer.truncate((next_start - from) as usize);
+            while let Some(rest) = buffer.get((self.position - from) as usize..)
+                && let Some(frame) = Frame::find(rest, self.position, files.options.salt)
+            {
                 self.take(&frame);
             }
         }
@@ -200,17 +297,26 @@ impl<'a> Reader<'a> {
                 self.head.salvage =
                     Stretch::open(known.map_or(self.position, |it| it.from.min(self.position)));
             }
+            // Less than that is only the step that a recovery takes past a damaged stretch.
+            if position - self.position > ALIGNMENT as u64 {
+                self.mark_hole();
+            }
             self.report_damage();
             self.unreadable.push(self.position..position);
             self.position = position;
         }
     }
 
+    /// A stretch that is distrusted has no hole of its own to be marked by.
     fn report_damage(&mut self) {
         if !self.recovery.damaged {
-            tracing::error!(position = self.position, "the log is damaged; salvaging what follows");
-            self.recovery.damaged = true;
-            (self.visit)(Reading::Salvage, &[]);
+            self.mark_hole();
         }
+    }
+
+    fn mark_hole(&mut self) {
+        tracing::error!(position = self.position, "the log is damaged; salvaging what follows");
+        self.recovery.damaged = true;
+        (self.visit)(Reading::Salvage, &[]);
     }
 }

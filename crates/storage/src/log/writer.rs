@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use super::frame::Group;
-use super::{Log, LogError};
+use super::{Log, LogError, Scrubbed};
 use crate::disk::Disk;
 
 /// The least time from the start of one sync to the start of the next.
@@ -19,6 +19,9 @@ const PACE: Duration = Duration::from_micros(1000);
 const PAUSE: Duration = Duration::from_millis(100);
 /// How often an idle log looks at releases and free room.
 const IDLE_CHECK: Duration = Duration::from_secs(1);
+/// A commit may have to wait for one step of the scrub, so there are few.
+const SCRUB_EVERY: Duration = Duration::from_millis(250);
+const STRIPES_IN_A_PAUSE: usize = 8;
 /// A write that fails for lack of room gives its space back, and takes it again a moment later.
 const ROOM_MUST_LAST: Duration = Duration::from_secs(2);
 
@@ -28,6 +31,8 @@ pub enum LogEvent {
     Synced { batches: Vec<(usize, u64)>, took: Duration },
     /// The disk has gone into its reserve, or come out of it.
     Full(bool),
+    /// The scrub has found something.
+    Rot(Scrubbed),
     /// Nothing will be synced again. The node must stop.
     Failed(LogError),
 }
@@ -180,6 +185,7 @@ struct Committer<D, N> {
 impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
     fn run(&mut self) -> Result<(), LogError> {
         let (mut patience, mut last_commit) = (Duration::ZERO, None);
+        let mut scrubbed = Instant::now();
         loop {
             let mut stopping = self.collect(patience);
             if let Some(early) = last_commit.and_then(|began: Instant| PACE.checked_sub(began.elapsed())) {
@@ -193,6 +199,10 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
                 self.log.seal()?;
             }
             let more_upkeep = self.log.upkeep()?;
+            if began >= scrubbed + SCRUB_EVERY {
+                scrubbed = began;
+                self.scrub(if committed { 1 } else { STRIPES_IN_A_PAUSE })?;
+            }
             self.report();
             if stopping {
                 return Ok(());
@@ -226,7 +236,7 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
     }
 
     fn commit(&mut self, began: Instant) -> Result<bool, LogError> {
-        let bytes = self.log.queued.frame_bytes(self.log.options.format());
+        let bytes = self.log.queued.frame_bytes();
         if !self.log.write()? {
             return Ok(false);
         }
@@ -241,6 +251,17 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
         }
         (self.notify)(LogEvent::Synced { batches: synced, took });
         Ok(true)
+    }
+
+    fn scrub(&mut self, most_stripes: usize) -> Result<(), LogError> {
+        let stripes = self.log.live_bytes().div_ceil(self.log.options.stripes.data_bytes());
+        for _ in 0..most_stripes.min(stripes as usize) {
+            match self.log.scrub()? {
+                Scrubbed::Nothing => {}
+                found => (self.notify)(LogEvent::Rot(found)),
+            }
+        }
+        Ok(())
     }
 
     fn report(&mut self) {
