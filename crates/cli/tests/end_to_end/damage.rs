@@ -308,13 +308,23 @@ fn a_majority_of_empty_disks_makes_no_second_winner_until_the_loss_is_accepted()
     assert_eq!(list.claim(absent[0], "milk", "bob")["outcome"]["verdict"], "won");
 }
 
-/// Changes so many bytes from wherever the text is in the log. A checkpoint may have let go of it already.
+/// Changes so many bytes from wherever the text is in the log, and if that is more than one, their parity too.
+/// A checkpoint may have let go of it already.
 fn spoil_log(cluster: &Cluster, node: &str, text: &str, length: usize) {
-    for entry in fs::read_dir(cluster.node(node).unwrap().data.join("log")).unwrap() {
+    const STRIPE: usize = 32 * PAGE;
+    let folder = cluster.node(node).unwrap().data.join("log");
+    if length > 1 {
+        let mut tail = fs::read(folder.join("tail")).unwrap();
+        tail.iter_mut().skip(PAGE / 2).for_each(|byte| *byte ^= 1);
+        fs::write(folder.join("tail"), tail).unwrap();
+    }
+    for entry in fs::read_dir(folder).unwrap() {
         let path = entry.unwrap().path();
         let mut bytes = fs::read(&path).unwrap();
         if let Some(at) = bytes.windows(text.len()).position(|part| part == text.as_bytes()) {
             bytes[at..at + length].iter_mut().for_each(|byte| *byte ^= 1);
+            let trailer = (at + 1).next_multiple_of(STRIPE) - 2 * PAGE;
+            bytes.get_mut(trailer).filter(|_| length > 1).into_iter().for_each(|byte| *byte ^= 1);
             fs::write(path, bytes).unwrap();
         }
     }
