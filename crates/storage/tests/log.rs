@@ -420,7 +420,11 @@ fn a_full_stripe(disk: &mut SimulatedDisk) -> Vec<(String, u64)> {
 
 fn spoil(disk: &mut SimulatedDisk, (name, offset): &(String, u64), pages: u64) {
     let bytes = *offset..offset + pages * PAGE;
-    if offset / PAGE % 2 == 0 { disk.spoil_sectors(name, bytes) } else { disk.garble(name, bytes, |_, _| 0) }
+    if (offset / PAGE).is_multiple_of(2) {
+        disk.spoil_sectors(name, bytes)
+    } else {
+        disk.garble(name, bytes, |_, _| 0)
+    }
 }
 
 #[test]
