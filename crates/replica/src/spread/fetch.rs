@@ -252,6 +252,10 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn on_fetched(&mut self, from: NodeId, fetched: Box<Fetched>, salvaging: bool) {
         let (echo, server) = (fetched.echo, fetched.server);
+        // It waited for its object, and damage was found meanwhile. It may leave out outcomes that are lost now.
+        if echo.asker != self.replica.origin {
+            return;
+        }
         // It could bring back dots that are retired here, and a provisional object would not know them.
         let is_older = fetched.seen.retirements() < self.slot.seen().retirements();
         if is_older
