@@ -62,6 +62,8 @@ counters! {
     objects_asked_again,
     /// Messages that were too long for one frame, and came in pages.
     paged_messages,
+    /// Raft appends that waited for a longer one, which was coming in pages.
+    appends_kept_early,
     /// Objects fetched by catch-ups.
     objects_pulled,
     /// Pages of the store scanned for a peer that was catching up.

@@ -11,16 +11,18 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::prefetch;
 use trellis_mesh::{Lane, NodeId};
 
+use super::early_appends::EarlyAppends;
 use super::entry::Command;
 use super::raft_log::{Hard, LogEnd, Logged, RaftLog, raft_entry};
 use crate::disk::record::Record;
 use crate::host::context::Context;
+use crate::host::paging::Topic;
 use crate::life::lives::Digest;
 use crate::message::Message;
 use crate::object::task::Task;
 use crate::replica::Replica;
 use crate::spread::resend;
-use crate::{Limits, MAX_COUNT, Seat, wire};
+use crate::{Limits, MAX_COUNT, Seat, ShardId, wire};
 
 /// The kinds of message that cross the wire. Proposals and the library's local messages never do.
 const KINDS: [MessageType; 10] = [
@@ -77,6 +79,11 @@ impl RaftMessage {
             }
     }
 
+    /// An append that is sent again has the same one. No other kind is ever long.
+    pub fn topic(&self) -> Topic {
+        Topic::Append { term: self.term, after: self.at.index }
+    }
+
     pub fn name(&self) -> String {
         Self::names().nth(self.kind.into()).unwrap_or_default()
     }
@@ -114,12 +121,12 @@ pub struct Group {
     awaited_snapshot: Option<u64>,
     snapshot_era: u64,
     append_bytes: u64,
+    early: EarlyAppends<(NodeId, Digest, RaftMessage)>,
 }
 
 impl Group {
     pub fn new(seats: usize, limits: &Limits) -> Self {
-        // An append that travels in pages is overtaken by the next, and the follower then rejects both.
-        // So entries are put together only as far as they fit in one message.
+        // Pages cost a round trip more, so entries are put together only as far as they fit in one message.
         let append_bytes = limits.message_bytes as u64 / 2;
         let mut log = RaftLog::default();
         log.seats = seats as u64;
@@ -132,6 +139,7 @@ impl Group {
             awaited: VecDeque::new(),
             awaited_snapshot: None,
             snapshot_era: 0,
+            early: EarlyAppends::default(),
         }
     }
 
@@ -237,6 +245,14 @@ fn start(log: RaftLog, seat: Seat, applied: u64, append_bytes: u64) -> RawNode<R
         .expect("the settings are valid")
 }
 
+/// Whether it is an append that Raft would reject only because an earlier one is still coming in pages.
+fn is_early(cx: &Context, shard: ShardId, node: &RawNode<RaftLog>, from: NodeId, message: &RaftMessage) -> bool {
+    let RaftMessage { kind, term, at, .. } = *message;
+    KINDS.get(usize::from(kind)) == Some(&MessageType::MsgAppend)
+        && cx.downloads.is_taking_append_before(from, shard, term, at.index)
+        && !node.raft.raft_log.match_term(at.index, at.term)
+}
+
 impl Replica {
     pub fn propose(&mut self, cx: &mut Context, command: &Command, urgency: Urgency) {
         assert!(self.group.leading_term().is_some(), "invariant: only a leader proposes");
@@ -267,6 +283,23 @@ impl Replica {
     }
 
     pub fn on_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
+        if !is_early(cx, self.id, &self.group.node, from, &message) {
+            self.step_raft(cx, from, lives, message);
+        } else if !message.entries.is_empty() {
+            // An empty one only prods, and the leader will prod again.
+            cx.counters.appends_kept_early += 1;
+            let place = LogEnd { term: message.term, index: message.at.index };
+            self.group.early.keep(place, (from, lives, message));
+        }
+        loop {
+            let Group { early, node, .. } = &mut self.group;
+            let next = early.take_next(node.raft.term, |(from, _, it)| is_early(cx, self.id, node, *from, it));
+            let Some((from, lives, message)) = next else { return };
+            self.step_raft(cx, from, lives, message);
+        }
+    }
+
+    fn step_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
         let Some(seat) = self.current_seat(cx, from, lives).filter(|_| self.is_rejoined()) else { return };
         let Some(&kind) = KINDS.get(usize::from(message.kind)).filter(|kind| message.is_possible(**kind))
         else {

@@ -111,6 +111,12 @@ impl Downloads {
         self.all.iter().any(|download| download.object() == Some((shard, key)))
     }
 
+    /// Whether this term's leader is sending entries that lie before the one at `index`, or that one.
+    pub fn is_taking_append_before(&self, from: NodeId, shard: ShardId, term: u64, index: u64) -> bool {
+        let is_earlier = |topic: &Topic| matches!(*topic, Topic::Append { term: of, after } if of == term && after < index);
+        self.all.iter().any(|it| (it.from, it.shard) == (from, shard) && is_earlier(&it.topic))
+    }
+
     /// When a page last came of an object of this shard, among those that are still being taken.
     pub fn last_progress(&self, shard: ShardId) -> Option<Duration> {
         let ours = self.all.iter().filter(|it| it.shard == shard && it.object().is_some());
@@ -135,6 +141,10 @@ impl Downloads {
                 let is_sound = page_bytes > 0 && (1..=u32::MAX.into()).contains(&bytes);
                 if !is_sound || self.all.len() >= MAX_DOWNLOADS {
                     return;
+                }
+                if let Topic::Append { term, .. } = topic {
+                    // A deposed leader's entries would keep its successor's waiting.
+                    self.end(|it| it.shard == shard && matches!(it.topic, Topic::Append { term: of, .. } if of < term));
                 }
                 // Claims may wait for anything but an object that is fetched, and there may be many of those.
                 let is_object = matches!(topic, Topic::Object(_));
@@ -183,14 +193,20 @@ impl Downloads {
     pub fn take_whole(&mut self) -> Option<(NodeId, Vec<u8>)> {
         let whole = self.all.remove(self.all.iter().position(Download::is_whole)?);
         // Other peers' copies of the object answer a question that is now out of date.
-        let is_outdated = |it: &mut Download| it.object().is_some() && it.object() == whole.object();
-        let outdated: Vec<_> = self.all.extract_if(.., is_outdated).collect();
-        for Download { from, shard, id, .. } in outdated.iter().chain([&whole]) {
-            self.requests.push((*from, *shard, Paging::End { id: *id }));
-            self.ended.push_front((*from, *id));
-        }
-        self.ended.truncate(ENDED_REMEMBERED);
+        self.end(|it| it.object().is_some() && it.object() == whole.object());
+        self.note_ended(&whole);
         Some((whole.from, whole.bytes))
+    }
+
+    fn end(&mut self, is_needless: impl Fn(&Download) -> bool) {
+        let needless: Vec<_> = self.all.extract_if(.., |it| is_needless(it)).collect();
+        needless.iter().for_each(|it| self.note_ended(it));
+    }
+
+    fn note_ended(&mut self, &Download { from, shard, id, .. }: &Download) {
+        self.requests.push((from, shard, Paging::End { id }));
+        self.ended.push_front((from, id));
+        self.ended.truncate(ENDED_REMEMBERED);
     }
 
     /// What to ask for now.

@@ -27,6 +27,8 @@ use crate::message::Message;
 pub enum Topic {
     /// A long object, its unagreed edits or its outcomes. Whichever peer's copy comes first makes the others needless.
     Object(Key),
+    /// The Raft entries that follow an index. A leader has many on their way, and a later one makes none needless.
+    Append { term: u64, after: u64 },
     /// Anything else, by a hash.
     Other(u64),
 }
