@@ -109,10 +109,9 @@ impl Message<'_> {
             Self::Fetched { fetched, .. } => Some(Topic::Other(xxh3_64(fetched.key.as_bytes()))),
             Self::Verdict(_, verdict) => Some(Topic::Other(xxh3_64(&verdict.id.0))),
             Self::Raft(_, message) => Some(message.topic()),
-            Self::Recalled { .. }
-            | Self::Rejoined(_)
-            | Self::Listed(..)
-            | Self::Progress(..) => Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes()))),
+            Self::Recalled { .. } | Self::Rejoined(_) | Self::Listed(..) | Self::Progress(..) => {
+                Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes())))
+            }
             _ => None,
         }
     }

@@ -248,3 +248,65 @@ fn claims_that_wait_for_a_snapshot_do_not_wait_for_one_slow_source() {
         ));
     }
 }
+
+#[test]
+fn entries_that_each_travel_in_pages_commit_as_fast_as_they_are_made() {
+    let adds = lines(20, |list| lines(10, |n| format!("s{list}@west:{list} add {n:0>250} 1 -> ok")));
+    let claims = lines(20, |list| format!("s{list}@west:{list} release tea session"));
+    let answers = lines(20, |list| format!("s{list} -> not_held"));
+    tell(&format!(
+        "
+        with 20 lists
+        with tiny limits
+        drop Change Progress from west   # So each claim's entry must carry its list's edits.
+        {adds}
+        {claims}
+        {answers}
+    "
+    ));
+}
+
+#[test]
+fn a_long_history_does_not_take_a_round_trip_for_each_page() {
+    let rush = lines(600, |_| "cat@west claim milk session -> lost to ann".into());
+    tell(&format!(
+        "
+        with tiny limits
+        ann@west add milk 1   -> ok
+        ann@west claim milk   -> won 1
+        crash east
+        {rush}
+        wipe east
+        lag 100 east
+        mend east
+        wait 14000
+        expect east settled
+    "
+    ));
+}
+
+/// More changes, or more entries, come during every round than are kept.
+#[test]
+fn a_catch_up_ends_under_a_load_that_never_falls() {
+    let edit =
+        |n: usize| format!("e{n}@{}:{} add tea{} 1 -> ok\nwait 100", ["west", "north"][n % 2], n % 7, n % 3);
+    let claim = |n: usize| format!("e{n}@west:{} release tea session -> not_held", n % 7);
+    for load in [lines(300, edit), lines(300, claim)] {
+        tell(&format!(
+            "
+            with 7 lists
+            with tiny limits
+            with no cache
+            with checkpoints every 200
+            cut east
+            {}
+            {LONG_CUT}
+            scans 3000 west central north south
+            reconnect
+            {load}
+            expect east not behind
+        ",
+            lines(30, claim) + &lines(7, edit)
+        ));
+    }
+}

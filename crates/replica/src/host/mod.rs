@@ -565,8 +565,11 @@ impl<O: Object> Host<O> {
         self.cx.window.begin_turn(pulls);
         for need in [Need::Soon, Need::Someday] {
             for turn in 0..self.pulling.len() {
-                if self.cx.window.has_room() && self.cx.can_write() && self.cx.can_load() {
-                    self.with_index(self.pulling[turn], |shard, cx| shard.replica.pull_more(cx, need));
+                let at = self.pulling[turn];
+                let pull = self.shards[at].as_ref().and_then(|shard| shard.replica.catch_up.pull());
+                let has_room = pull.is_some_and(|pull| self.cx.window.has_room(pull.source()));
+                if has_room && self.cx.can_write() && self.cx.can_load() {
+                    self.with_index(at, |shard, cx| shard.replica.pull_more(cx, need));
                 }
             }
         }

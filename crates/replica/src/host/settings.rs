@@ -63,8 +63,9 @@ pub struct Limits {
     pub scan_bytes: usize,
     /// Objects that a catch-up lists ahead of its fetches.
     pub listed_objects: usize,
-    /// Outcomes sent in one message.
+    /// Outcomes sent in the first run of a history, and in the longest.
     pub history_bytes: usize,
+    pub max_history_bytes: usize,
     /// The least and the most objects that a catch-up has in flight.
     pub bulk_window: (usize, usize),
     /// The least time between the scrubs of two shards, and what all of a node's hosts may read for them.
@@ -108,6 +109,7 @@ impl Default for Limits {
             scan_bytes: 4 << 20,
             listed_objects: 32_768,
             history_bytes: 1 << 20,
+            max_history_bytes: 4 << 20,
             bulk_window: (256, 4096),
             scrub_pause: Duration::from_secs(1),
             scrub_bytes_per_second: 2 << 20,
@@ -153,6 +155,7 @@ impl Limits {
             scan_bytes: 600,
             listed_objects: 4,
             history_bytes: 1500,
+            max_history_bytes: 6000,
             bulk_window: (1, 2),
             compared_objects: 3,
             bytes_between_probes: 100,

@@ -32,6 +32,8 @@ counters! {
     changes_merged,
     /// Changes merged during a catch-up, though earlier ones of their stream were missing.
     changes_merged_ahead,
+    /// Changes behind a gap that went to their objects to make room, when one round of catching up had not closed it.
+    changes_handed_on_early,
     /// Changes that had to wait for something that their author had seen.
     changes_delayed,
     /// Empty edits made to pass on what no stream would carry.

@@ -42,6 +42,7 @@ fn appends_come_out_in_the_order_of_the_log_and_none_passes_one_that_waits() {
     for (term, index) in [(2, 9), (2, 5), (1, 7), (2, 7)] {
         early.keep(LogEnd { term, index }, index);
     }
-    let mut take = |waiting| std::iter::from_fn(|| early.take_next(2, |it| *it == waiting)).collect::<Vec<_>>();
+    let mut take =
+        |waiting| std::iter::from_fn(|| early.take_next(2, |it| *it == waiting)).collect::<Vec<_>>();
     assert_eq!([take(7), take(0)], [[7, 5], [7, 9]]);
 }

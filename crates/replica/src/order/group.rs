@@ -13,6 +13,7 @@ use trellis_mesh::{Lane, NodeId};
 
 use super::early_appends::EarlyAppends;
 use super::entry::Command;
+use super::log_allowance::LogAllowance;
 use super::raft_log::{Hard, LogEnd, Logged, RaftLog, raft_entry};
 use crate::disk::record::Record;
 use crate::host::context::Context;
@@ -39,7 +40,7 @@ const KINDS: [MessageType; 10] = [
 ];
 
 const MOST_DEFERRED: usize = 16;
-/// So many times the usual entries are kept for a seat that is about to need them.
+/// At least so many times the usual entries are kept for a seat that is about to need them.
 const KEPT_FOR_CATCH_UP: u64 = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,6 +123,7 @@ pub struct Group {
     snapshot_era: u64,
     append_bytes: u64,
     early: EarlyAppends<(NodeId, Digest, RaftMessage)>,
+    allowances: [LogAllowance; Seat::MOST],
 }
 
 impl Group {
@@ -140,6 +142,7 @@ impl Group {
             awaited_snapshot: None,
             snapshot_era: 0,
             early: EarlyAppends::default(),
+            allowances: Default::default(),
         }
     }
 
@@ -246,7 +249,13 @@ fn start(log: RaftLog, seat: Seat, applied: u64, append_bytes: u64) -> RawNode<R
 }
 
 /// Whether it is an append that Raft would reject only because an earlier one is still coming in pages.
-fn is_early(cx: &Context, shard: ShardId, node: &RawNode<RaftLog>, from: NodeId, message: &RaftMessage) -> bool {
+fn is_early(
+    cx: &Context,
+    shard: ShardId,
+    node: &RawNode<RaftLog>,
+    from: NodeId,
+    message: &RaftMessage,
+) -> bool {
     let RaftMessage { kind, term, at, .. } = *message;
     KINDS.get(usize::from(kind)) == Some(&MessageType::MsgAppend)
         && cx.downloads.is_taking_append_before(from, shard, term, at.index)
@@ -293,7 +302,8 @@ impl Replica {
         }
         loop {
             let Group { early, node, .. } = &mut self.group;
-            let next = early.take_next(node.raft.term, |(from, _, it)| is_early(cx, self.id, node, *from, it));
+            let next =
+                early.take_next(node.raft.term, |(from, _, it)| is_early(cx, self.id, node, *from, it));
             let Some((from, lives, message)) = next else { return };
             self.step_raft(cx, from, lives, message);
         }
@@ -487,7 +497,7 @@ impl Replica {
     /// Drops the entries that every seat has. One that lags far, or is away, will catch up instead.
     pub fn trim_raft_log(&mut self, cx: &Context) {
         let (applied, most) = (self.group.applied(), cx.settings.limits.raft_entries as u64);
-        let needed_by = |seat| {
+        let needed_by = |seat: Seat| {
             let node = self.tenancy.node(seat);
             let source = self.sources.get(node);
             let kept = match source {
@@ -497,11 +507,10 @@ impl Replica {
                 _ => most / 8,
             };
             let needed = source.map_or(0, |source| source.progress.copied).max(applied.saturating_sub(kept));
-            // If a long, busy list takes more entries while it is copied than are kept, it is copied for ever.
             let copying_to =
                 source.filter(|_| cx.reaches(node)).and_then(|source| source.progress.copying_to);
-            copying_to
-                .filter(|index| applied.saturating_sub(*index) <= KEPT_FOR_CATCH_UP * most)
+            self.group.allowances[seat.index()]
+                .keep_after(copying_to, applied, KEPT_FOR_CATCH_UP * most)
                 .map_or(needed, |index| index.min(needed))
         };
         let through = self.tenancy.others().iter().map(needed_by).fold(applied, u64::min);

@@ -19,6 +19,7 @@ pub mod entry;
 pub mod group;
 pub mod holds;
 pub mod lead;
+pub mod log_allowance;
 pub mod lookup;
 pub mod offer;
 pub mod panel;

@@ -36,6 +36,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A queue makes for more patience, but beyond this another peer is worth a try.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 const MAX_DOUBLINGS: u32 = 10;
+/// By then the peers' progress has shown whether a round has left a gap.
+const NEXT_ROUND_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -53,6 +55,8 @@ pub struct CatchUp {
     /// The last source that was left, and how many have been since a catch-up last ended.
     left: Option<(NodeId, u32)>,
     began: Duration,
+    /// Once a round has ended: when the replica was last seen to be behind.
+    behind_at: Option<Duration>,
     /// When the last page or object came, or nothing was needed.
     moved: Duration,
 }
@@ -60,6 +64,11 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn pull(&self) -> Option<&Pull> {
         self.active.as_ref()
+    }
+
+    /// Whether a round has ended, and the replica is not yet known to be level.
+    pub fn has_had_a_round(&self) -> bool {
+        self.behind_at.is_some()
     }
 
     /// Objects that are listed and not yet copied.
@@ -108,6 +117,9 @@ impl Replica {
         let pages_came = cx.downloads.last_progress(self.id).filter(|_| self.catch_up.active.is_some());
         if !self.is_catching_up() {
             self.catch_up.left = None;
+            self.catch_up.behind_at.take_if(|at| cx.since(*at) > NEXT_ROUND_WITHIN);
+        } else if let Some(at) = &mut self.catch_up.behind_at {
+            *at = cx.now();
         }
         if !self.is_catching_up() || pages_came > Some(self.catch_up.moved) {
             self.catch_up.moved = pages_came.unwrap_or(cx.now());
@@ -289,18 +301,18 @@ impl Replica {
     /// Starts on as many objects and pages as the window allows.
     pub fn pull_more(&mut self, cx: &mut Context, need: Need) {
         let Some(pull) = &mut self.catch_up.active else { return };
-        while cx.window.has_room()
+        while cx.window.has_room(pull.source())
             && let Some(key) = pull.start(need)
         {
-            cx.window.take();
+            cx.window.take(pull.source());
             self.tasks.push_back((key, Task::Pull(pull.id())));
         }
         let wants_page = !pull.is_listed() && !pull.awaits_page();
         if wants_page
             && pull.queued() < cx.settings.limits.listed_objects
-            && cx.window.admits_page(pull.queued())
+            && cx.window.admits_page(pull.source(), pull.queued())
         {
-            cx.window.take_page();
+            cx.window.take_page(pull.source());
             self.ask_for_page(cx);
         }
     }
@@ -328,6 +340,7 @@ impl Replica {
             }
             return;
         }
+        self.catch_up.behind_at = Some(cx.now());
         self.write(cx, &Record::CaughtUp(reached.clone()));
         self.caught_up(&reached);
         // If an earlier source was behind this one, the keys that came from there need another round.

@@ -41,6 +41,8 @@ pub struct Fetch {
     pub frontier: Frontier,
     /// The asker has the outcomes up to here.
     pub position: u64,
+    /// How many runs of them it has stored ahead of the object. The more, the longer the next may be.
+    pub runs_stored: u8,
     /// For the answer, or for its announcement if it comes in pages.
     pub lane: Lane,
 }
@@ -155,6 +157,7 @@ impl<O: Object> Visit<'_, O> {
             echo: Echo { asker: self.replica.origin, sent: self.cx.now(), bulk },
             frontier: self.slot.frontier(Point::Merged),
             position: self.slot.head.position.max(self.replica.stored_ahead.through(&self.slot.key)),
+            runs_stored: self.replica.stored_ahead.runs(&self.slot.key),
             lane,
         })
     }
@@ -171,7 +174,7 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         let body = if is_ahead {
-            let Some(run) = self.outcomes_after(fetch.position, stored) else {
+            let Some(run) = self.outcomes_for(&fetch, stored) else {
                 return self.read_history(to, fetch);
             };
             if run.through < self.slot.head.position {

@@ -3,6 +3,10 @@
 //! A replica that lacks an outcome would run a retried operation again. So an object is adopted only with every
 //! outcome up to its position, and outcomes travel in [`Run`]s that say which positions they cover. If they are too
 //! many for one message, the asker stores each run ahead of the object, and then asks for what follows.
+//!
+//! Runs of one size would move a history at that size in each round trip, however wide the link. So each run is twice
+//! as long as the last, up to a limit, and its [pages](crate::host::paging) are in flight together. A run that is cut
+//! off then wastes no more than has been stored already.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +20,7 @@ use crate::disk::job::{Job, Work};
 use crate::disk::record::Record;
 use crate::object::history::Kept;
 use crate::object::visit::Visit;
-use crate::wire;
+use crate::{Limits, wire};
 
 /// By then the object has come some other way, or nobody wants it.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
@@ -32,21 +36,37 @@ pub struct Run {
 /// How far outcomes have been stored ahead of their objects, and when. It is kept by the shard, so that a long
 /// history goes on where it stopped, whichever peer serves it and though its object leaves memory in between.
 #[derive(Default)]
-pub struct StoredAhead(BTreeMap<Key, (u64, Duration)>);
+pub struct StoredAhead(BTreeMap<Key, Ahead>);
+
+#[derive(Default)]
+struct Ahead {
+    through: u64,
+    runs: u8,
+    at: Duration,
+}
 
 impl StoredAhead {
     pub fn through(&self, key: &Key) -> u64 {
-        self.0.get(key).map_or(0, |(through, _)| *through)
+        self.0.get(key).map_or(0, |it| it.through)
+    }
+
+    pub fn runs(&self, key: &Key) -> u8 {
+        self.0.get(key).map_or(0, |it| it.runs)
+    }
+
+    fn add_run(&mut self, key: &Key, through: u64, at: Duration) {
+        let ahead = self.0.entry(key.clone()).or_default();
+        *ahead = Ahead { through, runs: ahead.runs.saturating_add(1), at };
     }
 
     pub fn forget_through(&mut self, key: &Key, position: u64) {
-        if self.0.get(key).is_some_and(|(through, _)| *through <= position) {
+        if self.0.get(key).is_some_and(|it| it.through <= position) {
             self.0.remove(key);
         }
     }
 
     pub fn forget_old(&mut self, now: Duration) {
-        self.0.retain(|_, (_, at)| now < *at + FORGET_AFTER);
+        self.0.retain(|_, it| now < it.at + FORGET_AFTER);
     }
 }
 
@@ -107,9 +127,14 @@ impl HistoryJobs {
 }
 
 impl<O: Object> Visit<'_, O> {
-    /// As many of the outcomes after `position` as fit in a message. None if the store must be read first.
-    pub fn outcomes_after(&self, position: u64, stored: Option<Run>) -> Option<Run> {
-        let (history, most) = (&self.slot.history, self.cx.settings.limits.history_bytes);
+    fn run_bytes(&self, fetch: &Fetch) -> usize {
+        let Limits { history_bytes, max_history_bytes, .. } = self.cx.settings.limits;
+        history_bytes.saturating_mul(1 << fetch.runs_stored.min(16)).min(max_history_bytes)
+    }
+
+    /// As many of the outcomes that the asker lacks as fit in a run. None if the store must be read first.
+    pub fn outcomes_for(&self, fetch: &Fetch, stored: Option<Run>) -> Option<Run> {
+        let (history, position, most) = (&self.slot.history, fetch.position, self.run_bytes(fetch));
         let stored = stored.filter(|run| (run.after..run.through).contains(&position));
         let mut run = stored.unwrap_or(Run { after: position, through: position, outcomes: Vec::new() });
         run.after = position;
@@ -132,6 +157,7 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn read_history(&mut self, to: NodeId, fetch: Box<Fetch>) {
         let (key, after, through) = (self.slot.key.clone(), fetch.position, self.slot.history.stored_through);
+        let most_bytes = self.run_bytes(&fetch);
         let reads = &mut self.slot.busy().history_jobs.reads;
         if let Some((_, earlier)) = reads.iter_mut().find(|(peer, _)| *peer == to) {
             // A catch-up must still get an answer that it knows for its own.
@@ -141,8 +167,7 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         reads.push((to, fetch));
-        let work =
-            Work::History { key, to, after, through, most_bytes: self.cx.settings.limits.history_bytes };
+        let work = Work::History { key, to, after, through, most_bytes };
         self.cx.outbox.run(Job { shard: self.replica.id, work });
     }
 
@@ -187,7 +212,7 @@ impl<O: Object> Visit<'_, O> {
         self.slot.busy().history_jobs.write = None;
         let follows_on = self.slot.busy().history_jobs.begun_by == Some(self.replica.origin);
         if follows_on && through > self.slot.head.position {
-            self.replica.stored_ahead.0.insert(self.slot.key.clone(), (through, self.cx.now()));
+            self.replica.stored_ahead.add_run(&self.slot.key, through, self.cx.now());
         }
         if self.is_being_pulled() {
             self.pull_further();

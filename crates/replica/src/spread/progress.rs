@@ -169,7 +169,7 @@ impl Replica {
                 self.send(cx, node, Lane::Live, &Message::Progress(progress, baseline));
             }
         }
-        self.streams.forget_old(cx.now(), self.catch_up.pull().is_some());
+        self.streams.forget_old(cx.now(), self.catch_up.pull().is_some() || self.catch_up.has_had_a_round());
         self.stored_ahead.forget_old(cx.now());
         if self.checkpoints.replaying == 0 {
             self.baselines.release_covered(|dot| mine.have.has(dot));

@@ -4,7 +4,7 @@
 //! filled. A change is merged only on top of all that its author had seen of the object, so every
 //! state is closed under "happened before".
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_lattice::{Dot, Key, Object, Origin, Seen};
 
+use super::early::{Early, Next, all_of};
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::object::task::Task;
@@ -65,16 +66,11 @@ pub struct Delayed {
 pub struct Streams {
     /// For each origin, the last change that came with none missing before it.
     received: Seen,
-    /// Received, but still waiting for their objects.
+    /// Handed to their objects, but not merged yet. They hold `have` back, also those that are beyond a gap.
     unmerged: BTreeSet<Dot>,
-    /// Came after a gap. Without bytes, it is merged already.
-    early: BTreeMap<Dot, (Duration, Option<Bytes>)>,
+    early: Early,
     /// Until when each stream counts as flowing.
     flowing: SmallVec<[(Origin, Duration); 4]>,
-}
-
-fn all_of(origin: Origin) -> std::ops::RangeInclusive<Dot> {
-    Dot { origin, number: 0 }..=Dot { origin, number: u64::MAX }
 }
 
 impl Streams {
@@ -109,17 +105,17 @@ impl Streams {
 
     pub fn replayed(&mut self, dot: Dot) {
         if !self.received.has(dot) {
-            self.early.insert(dot, (Duration::ZERO, None));
+            self.early.note_handed_on(Duration::ZERO, dot);
             while self.take_next(dot.origin).is_some() {}
         }
     }
 
-    /// Takes the change that follows what was received, if it came early.
-    fn take_next(&mut self, origin: Origin) -> Option<(Dot, Option<Bytes>)> {
+    /// Takes what follows the received changes, if it came early.
+    fn take_next(&mut self, origin: Origin) -> Option<(Dot, Next)> {
         let dot = self.next_of(origin);
-        let (_, encoded) = self.early.remove(&dot)?;
-        self.received.add(dot);
-        Some((dot, encoded))
+        let next = self.early.take(dot)?;
+        self.received.add(if let Next::HandedOnThrough(last) = next { last } else { dot });
+        Some((dot, next))
     }
 
     pub fn next_of(&self, origin: Origin) -> Dot {
@@ -131,11 +127,11 @@ impl Streams {
     }
 
     pub fn early_changes(&self) -> usize {
-        self.early.len()
+        self.early.kept()
     }
 
     pub fn last_early(&self, origin: Origin) -> u64 {
-        self.early.range(all_of(origin)).next_back().map_or(0, |(dot, _)| dot.number)
+        self.early.last_of(origin)
     }
 
     /// Counts the stream as flowing until then.
@@ -149,6 +145,7 @@ impl Streams {
     /// Treats a received change as missed after all.
     fn abandon(&mut self, dot: Dot) {
         if self.unmerged.remove(&dot) {
+            self.early.take_back(dot);
             let before = |last: Dot| Dot { number: last.number.min(dot.number.saturating_sub(1)), ..last };
             self.received = self
                 .received
@@ -158,10 +155,10 @@ impl Streams {
         }
     }
 
-    pub fn forget_old(&mut self, now: Duration, pulling: bool) {
+    pub fn forget_old(&mut self, now: Duration, keeps_early: bool) {
         self.flowing.retain(|(_, at)| now < *at);
-        if !pulling {
-            self.early.retain(|_, (at, _)| now < *at + KEEP_EARLY);
+        if !keeps_early {
+            self.early.forget_older_than(KEEP_EARLY, now);
         }
     }
 }
@@ -171,18 +168,39 @@ impl Replica {
     pub fn resume_streams(&mut self, have: &Seen) {
         self.streams.received.join(have);
         self.streams.unmerged.retain(|dot| !have.has(*dot));
-        self.streams.early.retain(|dot, _| !have.has(*dot));
+        self.streams.early.forget_covered(have);
         for dot in have.iter() {
             self.take_early(dot.origin);
         }
     }
 
     fn take_early(&mut self, origin: Origin) {
-        while let Some((dot, encoded)) = self.streams.take_next(origin) {
-            if let Some(encoded) = encoded {
-                self.streams.unmerged.insert(dot);
-                self.tasks.push_back((Change::from_bytes(&encoded).key, Task::Change(encoded)));
+        while let Some((dot, next)) = self.streams.take_next(origin) {
+            if let Next::Kept(encoded) = next {
+                self.hand_on(dot, encoded);
             }
+        }
+    }
+
+    fn hand_on(&mut self, dot: Dot, encoded: Bytes) {
+        self.streams.unmerged.insert(dot);
+        self.tasks.push_back((Change::from_bytes(&encoded).key, Task::Change(encoded)));
+    }
+
+    /// A change that is dropped costs another round of catching up. That is cheap after a first round, in which few
+    /// objects could merge a change anyway. In later ones the oldest is handed to its object, to make room.
+    fn keep_early(&mut self, cx: &mut Context, change: &Change) {
+        let early = &mut self.streams.early;
+        let has_room = early.kept() < EARLY_FOR_ANY_SHARD || cx.has_room_for_early_change();
+        if has_room && early.kept() < cx.settings.limits.early_changes {
+            cx.early_changes += 1;
+            early.keep(cx.now(), change.dot, change.to_bytes());
+        } else if self.catch_up.has_had_a_round() && cx.can_load() {
+            early.keep(cx.now(), change.dot, change.to_bytes());
+            let (dot, encoded) = early.take_oldest().expect("one was just kept");
+            early.note_handed_on(cx.now(), dot);
+            cx.counters.changes_handed_on_early += 1;
+            self.hand_on(dot, encoded);
         }
     }
 }
@@ -213,16 +231,18 @@ impl<O: Object> Shard<O> {
 
     /// A catch-up may take minutes to close the gap, and each claim made here meanwhile would trip over this edit.
     fn on_early_change(&mut self, cx: &mut Context, change: &Change) {
+        if self.replica.streams.early.has(change.dot) {
+            return;
+        }
         let mut is_merged = false;
         if self.replica.is_catching_up() {
             let is_in_use = self.is_in_use(cx, &change.key);
             self.visit(cx, &change.key, |visit| is_merged = visit.merge_ahead(change, is_in_use));
         }
-        let early = &mut self.replica.streams.early;
-        let has_room = early.len() < EARLY_FOR_ANY_SHARD || cx.has_room_for_early_change();
-        if has_room && early.len() < cx.settings.limits.early_changes {
-            cx.early_changes += 1;
-            early.insert(change.dot, (cx.now(), (!is_merged).then(|| change.to_bytes())));
+        if is_merged {
+            self.replica.streams.early.note_handed_on(cx.now(), change.dot);
+        } else {
+            self.replica.keep_early(cx, change);
         }
     }
 }
@@ -316,7 +336,10 @@ impl<O: Object> Visit<'_, O> {
             });
         }
         let excess = delayed.len().saturating_sub(self.cx.settings.limits.waiters);
-        let stale = delayed.partition_point(|change| self.cx.since(change.since) > GIVE_UP_AFTER);
+        // The copy that is on its way may be older than these, however long it takes.
+        let is_stale =
+            |change: &Delayed| self.cx.since(change.since) > GIVE_UP_AFTER && !self.is_being_pulled();
+        let stale = delayed.partition_point(is_stale);
         for change in delayed.drain(..stale.max(excess)) {
             self.replica.streams.abandon(Change::from_bytes(&change.encoded).dot);
         }

@@ -2,8 +2,14 @@
 //!
 //! The window of objects in flight grows while fetches come back promptly, and shrinks when they queue.
 //! Delay is the one signal that shows a full link, a busy disk and a busy thread, at either end.
+//!
+//! A source that has stopped answering would fill the window, and hold up the shards that copy from others, perhaps
+//! with claims waiting for them. So each source has a small share of its own beside it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use trellis_mesh::NodeId;
 
 use super::pull::Pull;
 use crate::host::queues::JAMMED;
@@ -12,6 +18,7 @@ use crate::host::queues::JAMMED;
 const TOLERATED: Duration = Duration::from_millis(20);
 /// A catch-up must end on a busy machine too, so only a jam, or a queue ahead of claims, takes the window below its usual least.
 const NARROWEST: usize = 8;
+const SHARES_FOR_SOURCES: usize = 8;
 const MOST_SHARDS: usize = 256;
 const OBJECTS_FOR_A_LISTING: usize = 8;
 /// A window that opened all at once would make one turn of the loop long.
@@ -29,6 +36,8 @@ pub struct Window {
     queued: usize,
     /// Listings that are asked for and have not come.
     listings: usize,
+    /// The objects in flight and the listings, for each source.
+    by_source: BTreeMap<NodeId, (usize, usize)>,
     taken_in_turn: usize,
     listed_in_tick: usize,
     extras_in_tick: usize,
@@ -43,6 +52,7 @@ impl Window {
             in_flight: 0,
             queued: 0,
             listings: 0,
+            by_source: BTreeMap::new(),
             taken_in_turn: 0,
             listed_in_tick: 0,
             extras_in_tick: 0,
@@ -56,15 +66,21 @@ impl Window {
 
     pub fn begin_turn<'a>(&mut self, pulls: impl Iterator<Item = &'a Pull>) {
         (self.in_flight, self.queued, self.listings, self.taken_in_turn) = (0, 0, 0, 0);
+        self.by_source.clear();
         for pull in pulls {
+            let (objects, listings) = self.by_source.entry(pull.source()).or_default();
+            (*objects, *listings) =
+                (*objects + pull.in_flight(), *listings + usize::from(pull.awaits_page()));
             self.in_flight += pull.in_flight();
             self.queued += pull.queued();
             self.listings += usize::from(pull.awaits_page());
         }
     }
 
-    pub fn has_room(&self) -> bool {
-        self.in_flight < self.size as usize && self.taken_in_turn < MOST_IN_A_TURN
+    pub fn has_room(&self, source: NodeId) -> bool {
+        let (size, own) =
+            (self.size as usize, self.by_source.get(&source).map_or(0, |(objects, _)| *objects));
+        (self.in_flight < size || own * SHARES_FOR_SOURCES < size) && self.taken_in_turn < MOST_IN_A_TURN
     }
 
     /// Whether one more object may be fetched for a change, outside any catch-up. After a restart thousands of
@@ -77,23 +93,36 @@ impl Window {
         self.extras_in_tick += 1;
     }
 
-    pub fn take(&mut self) {
+    pub fn take(&mut self, source: NodeId) {
+        self.by_source.entry(source).or_default().0 += 1;
         self.taken_in_turn += 1;
         self.in_flight += 1;
     }
 
     /// Whether to begin on another shard, with `pulling` under way.
     pub fn admits_another(&self, pulling: usize) -> bool {
-        pulling < MOST_SHARDS && self.admits_page(usize::MAX) && self.listed_in_tick < LISTED_IN_A_TICK
+        pulling < MOST_SHARDS
+            && !self.is_far_ahead()
+            && self.has_room_for_page()
+            && self.listed_in_tick < LISTED_IN_A_TICK
     }
 
     /// Whether a shard with this many objects `queued` may have more listed.
-    pub fn admits_page(&self, queued: usize) -> bool {
-        (queued == 0 || self.queued <= WINDOWS_AHEAD * self.bounds.1)
-            && self.listings * OBJECTS_FOR_A_LISTING < self.size as usize
+    pub fn admits_page(&self, source: NodeId, queued: usize) -> bool {
+        let is_first = self.by_source.get(&source).is_none_or(|(_, listings)| *listings == 0);
+        (queued == 0 || !self.is_far_ahead()) && (self.has_room_for_page() || is_first && queued == 0)
     }
 
-    pub fn take_page(&mut self) {
+    fn is_far_ahead(&self) -> bool {
+        self.queued > WINDOWS_AHEAD * self.bounds.1
+    }
+
+    fn has_room_for_page(&self) -> bool {
+        self.listings * OBJECTS_FOR_A_LISTING < self.size as usize
+    }
+
+    pub fn take_page(&mut self, source: NodeId) {
+        self.by_source.entry(source).or_default().1 += 1;
         self.listings += 1;
     }
 
@@ -125,4 +154,17 @@ impl Window {
         let step = if is_too_wide { -0.33 } else { 0.25 };
         self.size = (self.size + step).clamp(NARROWEST.min(least) as f64, most as f64);
     }
+}
+
+#[test]
+fn a_source_that_fills_the_window_and_never_answers_holds_up_no_other() {
+    let (mut window, [silent, other]) = (Window::new((64, 64)), [1, 2].map(NodeId));
+    let mut fill = |source| {
+        let objects = std::iter::from_fn(|| window.has_room(source).then(|| window.take(source))).count();
+        (
+            objects,
+            std::iter::from_fn(|| window.admits_page(source, 0).then(|| window.take_page(source))).count(),
+        )
+    };
+    assert_eq!([fill(silent), fill(other), fill(other)], [(64, 8), (8, 1), (0, 0)]);
 }

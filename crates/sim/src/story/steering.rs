@@ -21,7 +21,7 @@
 //! | `await MESSAGES` | lets time pass until one of each name, on each link named, is held or has newly come |
 //! | `forge OLD as NEW in MESSAGES` | in those held, replaces a word with another as long: their sender lies |
 //! | `expect no MESSAGES` | none is held |
-//! | `await NODE leads\|rejoined\|settled\|stalled`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
+//! | `await NODE leads\|rejoined\|settled\|stalled\|behind`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
 //! | `campaign NODE`, `elect NODE` | it stands for election now, whoever leads; and time passes until it has won |
 //!
 //! Of two rules for one message the later counts. `heal` passes everything.
@@ -135,6 +135,7 @@ impl Teller {
             "rejoined" => |status| status.rejoined,
             "settled" => |status| status.settled,
             "stalled" => |status| status.stalled,
+            "behind" => |status| status.catching_up,
             _ => return Err(nonsense(state)),
         };
         let node = self.node(name)?;

@@ -144,7 +144,9 @@ impl Downloads {
                 }
                 if let Topic::Append { term, .. } = topic {
                     // A deposed leader's entries would keep its successor's waiting.
-                    self.end(|it| it.shard == shard && matches!(it.topic, Topic::Append { term: of, .. } if of < term));
+                    self.end(|it| {
+                        it.shard == shard && matches!(it.topic, Topic::Append { term: of, .. } if of < term)
+                    });
                 }
                 // Claims may wait for anything but an object that is fetched, and there may be many of those.
                 let is_object = matches!(topic, Topic::Object(_));
