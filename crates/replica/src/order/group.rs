@@ -22,6 +22,7 @@ use crate::life::lives::Digest;
 use crate::message::Message;
 use crate::object::task::Task;
 use crate::replica::Replica;
+use crate::spread::progress::Source;
 use crate::spread::resend;
 use crate::{Limits, MAX_COUNT, Seat, ShardId, wire};
 
@@ -436,6 +437,15 @@ impl Replica {
         self.holds.release_before(self.group.log().era);
     }
 
+    /// The seat must copy the objects anyway, so it is spared the entries whose effect comes with them.
+    fn snapshot_for(&self, seat: Seat, start: LogEnd) -> LogEnd {
+        let Some(Source { progress, .. }) = self.sources.get(self.tenancy.node(seat)) else { return start };
+        // A copy that is done and suffices goes before one that is under way, or the seat might never have either.
+        let copy = if progress.copied >= start.index { Some(progress.copied) } else { progress.copying_to };
+        let index = copy.unwrap_or(0).min(self.group.applied()).max(start.index);
+        self.group.log().term(index).map_or(start, |term| LogEnd { term, index })
+    }
+
     fn send_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
         assert!(self.is_rejoined(), "invariant: a replica has no say in Raft until it has rejoined");
         let (Some(to), Some(kind)) =
@@ -446,7 +456,8 @@ impl Replica {
         let (mut at, mut era) = (LogEnd { term: message.log_term, index: message.index }, 0);
         if message.msg_type == MessageType::MsgSnapshot {
             let metadata = message.get_snapshot().get_metadata();
-            (at, era) = (LogEnd { term: metadata.term, index: metadata.index }, self.group.log().era);
+            let start = LogEnd { term: metadata.term, index: metadata.index };
+            (at, era) = (self.snapshot_for(to, start), self.group.log().era);
             // It is a few bytes. If the follower cannot take it yet, the next probe sends another.
             self.group.node.report_snapshot(message.to, SnapshotStatus::Failure);
         }

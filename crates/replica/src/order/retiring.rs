@@ -18,6 +18,8 @@ pub struct Retiring {
     began: Duration,
     /// Answers to earlier questions do not count.
     since: Duration,
+    /// A seat that is being refilled stays behind for long, and each question carries the object's version vector.
+    next_question: Duration,
     /// The leader's, when it began.
     turn: u64,
     /// What was agreed at that turn, and all that have answered had seen.
@@ -27,11 +29,15 @@ pub struct Retiring {
 
 impl Retiring {
     pub fn new(now: Duration, turn: u64, agreed: Seen) -> Self {
-        Self { began: now, since: now, turn, stable: agreed, answered: Seats::NONE }
+        Self { began: now, since: now, next_question: now, turn, stable: agreed, answered: Seats::NONE }
     }
 
     pub fn is_overdue(&self, now: Duration) -> bool {
         now > self.began + TIMEOUT
+    }
+
+    pub fn may_ask(&self, now: Duration) -> bool {
+        now >= self.next_question
     }
 
     /// Which of these seats must yet answer, and a question of what time or later.
@@ -46,7 +52,7 @@ impl Retiring {
         }
         if turn < self.turn {
             // It may have the edits, but has not agreed on them. It is asked again.
-            self.since = now;
+            (self.since, self.next_question) = (now, now + now.saturating_sub(self.began));
         } else {
             self.stable = self.stable.meet(seen);
             self.answered = self.answered.with(seat);
@@ -91,6 +97,7 @@ mod tests {
         let (mut retiring, others) = (Retiring::new(at(100), TURN, edits(5)), Seats::first(1));
         retiring.note_answer(at(150), Seat(0), at(100), TURN - 1, &edits(5));
         assert_eq!(retiring.awaited(others), (others, at(150)));
+        assert_eq!([199, 200].map(|now| retiring.may_ask(at(now))), [false, true]);
         retiring.note_answer(at(160), Seat(0), at(149), TURN, &edits(5));
         assert_eq!(retiring.agreed_by_all(others), None, "that was an earlier question");
         retiring.note_answer(at(200), Seat(0), at(150), TURN, &edits(5));

@@ -242,7 +242,9 @@ impl<O: Object> Visit<'_, O> {
         retiring.take_if(|retiring| retiring.is_overdue(self.cx.now()));
         let others = self.replica.tenancy.others();
         let (awaited, since) = retiring.as_ref()?.awaited(others);
-        self.hear_from(awaited, since);
+        if retiring.as_ref()?.may_ask(self.cx.now()) {
+            self.hear_from(awaited, since);
+        }
         let stable = retiring.as_ref()?.agreed_by_all(others).filter(|_| free)?.clone();
         *retiring = None;
         let mut settled = self.slot.seen().clone();

@@ -369,6 +369,7 @@ impl<O: Object> Shard<O> {
     pub fn on_listed(&mut self, cx: &mut Context, from: NodeId, id: u64, reply: Reply) {
         let is_ours = |pull: &mut Pull| (pull.id(), pull.source()) == (id, from);
         let Some(mut pull) = self.replica.catch_up.active.take_if(is_ours) else { return };
+        let had_target = pull.target().is_some();
         let taken = self.take_reply(cx, &mut pull, reply);
         let (replica, is_listed) = (&mut self.replica, pull.is_listed());
         replica.catch_up.active = Some(pull);
@@ -376,6 +377,10 @@ impl<O: Object> Shard<O> {
             Ok(false) => {}
             Ok(true) => {
                 cx.counters.pages_listed += 1;
+                if !had_target && replica.group.awaited_snapshot().is_some() {
+                    // The leader chooses its snapshot by that, and keeps the entries that follow.
+                    replica.sources.speak_soon();
+                }
                 replica.catch_up.note_progress(cx);
                 if is_listed {
                     replica.query(cx, Query::End);
