@@ -27,6 +27,8 @@ use crate::{Seat, Seats, ShardId};
 
 /// A longer stretch without rows is not tried against a hole's fingerprints position by position.
 const MAX_TRIED_POSITIONS: u64 = 1 << 22;
+/// Most lists have an outcome or two. A scan for those would read hundreds of other lists' outcomes, in every run.
+const MAX_READ_SINGLY: u64 = 8;
 const MAX_ASKED_AT_ONCE: usize = 1024;
 
 /// Of one object's outcomes.
@@ -89,6 +91,18 @@ pub fn read_stretch<S: Store>(
     holes: &mut Vec<Hole>,
 ) -> Result<Stretch, S::Error> {
     let mut stretch = Stretch { outcomes: Vec::new(), end: positions.end, doubtful: Vec::new(), bytes: 0 };
+    // Any error is left to the scan, which tells a hole from a failed disk.
+    if positions.end.saturating_sub(positions.start) <= MAX_READ_SINGLY
+        && let Ok(values) = positions
+            .clone()
+            .map(|at| store.get(Table::Outcomes, &outcome_key(shard, key, at)))
+            .collect::<Result<Vec<_>, _>>()
+        && let bytes = values.iter().flatten().map(|value| value.len()).sum()
+        && bytes <= max_bytes
+    {
+        let outcomes = values.iter().flatten().map(|value| decode_outcome(value)).collect();
+        return Ok(Stretch { outcomes, bytes, ..stretch });
+    }
     let keys = outcome_key(shard, key, positions.start)..outcome_key(shard, key, positions.end.min(1 << 62));
     let met = store.scan_remains(Table::Outcomes, &keys.start..&keys.end, &mut |_, value| {
         let kept = decode_outcome(value);
