@@ -61,6 +61,10 @@ impl Collected {
         seals: BTreeMap::new(),
     };
 
+    pub fn or_nothing(collected: &Option<Box<Self>>) -> &Self {
+        collected.as_deref().unwrap_or(&NOTHING)
+    }
+
     pub fn last_turn(&self) -> u64 {
         self.last_turn
     }
@@ -130,7 +134,7 @@ impl Collected {
 
 impl Bag {
     pub(super) fn collected(&self) -> &Collected {
-        self.collected.as_deref().unwrap_or(&NOTHING)
+        Collected::or_nothing(&self.collected)
     }
 
     pub fn idle_origins(&self) -> usize {
@@ -261,12 +265,12 @@ impl Sweep<'_> {
     fn item(&mut self, item: &[u8], summary: Summary, pile: Pile) -> Redo {
         let (Pass { cx, cut, writers }, has_seal) = (self.pass, self.old_seals.contains_key(item));
         let is_unchanged = !has_seal && self.is_unchanged(pile);
-        let (mut has_fresh, mut has_void) = (false, false);
+        let (mut has_fresh, mut has_echo) = (false, false);
         pile.for_each_label(|Label { dot, name, .. }| {
             has_fresh |= !cx.agreed.has(dot);
-            has_void |= !cx.agreed.has(dot) && writers.stands_for(name);
+            has_echo |= !cx.agreed.has(dot) && writers.stands_for(name);
         });
-        if is_unchanged && !has_void {
+        if is_unchanged && !has_echo {
             pile.for_each_label(|label| self.note(label.dot));
             return Redo::Keep;
         }
@@ -290,7 +294,7 @@ impl Sweep<'_> {
             keeps_summary = is_sequence && !has_fresh && !has_seal;
             self.fold(item, &mut rows);
         }
-        fresh.retain(|row| !writers.stands_for(row.name));
+        fresh.retain_mut(|row| !writers.stands_for(row.name) || row.become_echo());
         rows.append(&mut fresh);
         rows.iter().for_each(|row| self.note_row(row));
         Redo::Rows(rows, keeps_summary.then_some(summary))

@@ -117,7 +117,8 @@ impl Bag {
         for_each_item(items, span, |item, packed| {
             new.clear();
             if packed.dots().any(|dot| is_new(&before, dot)) {
-                new.extend(packed.rows().filter(|row| is_new(&before, row.dot) && !self.is_void(row)));
+                let rows = packed.rows().filter(|row| is_new(&before, row.dot));
+                new.extend(rows.filter_map(|row| self.admit(row)));
             }
             if !new.is_empty() {
                 self.insert(item, &new);

@@ -4,15 +4,21 @@
 //! entries. The first *seals* some edits, and from then on a replica refuses such an edit. The second sums them, once
 //! every replica has taken the first and all that it accepted before is agreed. Even then it waits for as long as any
 //! edit that was concurrent with the sealed ones could tell the sum from its parts.
+//!
+//! An edit behind a gap in its writer's numbers is never summed, since the missing edit must come before it and may not
+//! take it. All that saw it would have to wait too, for up to 30 days. So once many do, they are summed *around* it.
 
 use super::forget::{Earliest, Pass};
-use super::row::{Detail, Kind, Row};
+use super::row::{Detail, Kind, Row, Span, Summed};
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use super::tally::Tally;
 use crate::{Dot, EditName, Seen};
 
 /// If the sealed edits cannot be summed, fewer may be. Each try costs in proportion to the item's rows.
 const MAX_TRIES: usize = 8;
+/// Up to this many sealed edits wait for a gap to be filled. The missing edit comes after them and before the one that
+/// they saw, so it has no place in their order. Where decreases are forgiven, a sum can then count it otherwise.
+const MAX_WAITING: usize = 128;
 
 impl Pass<'_> {
     /// The edits to seal, if they are enough to be worth it. At least `unfolded` others came after each, so a token
@@ -48,12 +54,15 @@ impl Pass<'_> {
         let is_sealed = |row: &Row| self.is_settled(row) && row.dots().all(|dot| seal.has(dot));
         let mut inside: Vec<_> =
             tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
+        let pinned =
+            if inside.len() > MAX_WAITING { self.pinned(scene, &tally) } else { vec![false; rows.len()] };
+        inside.retain(|edit| !pinned[edit.row]);
         for tries in 0..MAX_TRIES {
-            disentangle(scene, &mut inside);
+            disentangle(scene, &mut inside, &pinned);
             if count_rows(&inside) < 2 {
                 break;
             }
-            if let Some(folded) = self.folded(scene, &tally, &inside) {
+            if let Some(folded) = self.folded(scene, &tally, &inside, &pinned) {
                 *rows = folded;
                 return true;
             }
@@ -63,8 +72,22 @@ impl Pass<'_> {
         false
     }
 
+    /// Which rows must stay as they are until some gap is filled: those behind it, the spent ones that they keep from
+    /// being forgotten, and the sets that one of them competes with.
+    fn pinned(self, scene: Scene, tally: &Tally) -> Vec<bool> {
+        let has_gap = scene.rows.iter().any(|row| self.is_behind_gap(row));
+        let mut pinned: Vec<_> = scene.rows.iter().map(|row| has_gap && self.cut.seen.has(row.dot)).collect();
+        let is_behind_gap = |edit: &Standing| scene.copies(edit).any(|row| self.is_behind_gap(row));
+        let is_set = |edit: &Standing| scene.rows[edit.row].kind == Kind::Set;
+        let has_set = tally.standing().iter().any(|edit| is_set(edit) && is_behind_gap(edit));
+        for edit in tally.standing() {
+            edit.copies().for_each(|at| pinned[at] = is_behind_gap(edit) || has_set && is_set(edit));
+        }
+        pinned
+    }
+
     /// The rows with one in place of those `inside`, unless that could ever change a quantity.
-    fn folded(self, scene: Scene, tally: &Tally, inside: &[&Standing]) -> Option<Vec<Row>> {
+    fn folded(self, scene: Scene, tally: &Tally, inside: &[&Standing], pinned: &[bool]) -> Option<Vec<Row>> {
         let (rows, cx, dots) = (scene.rows, self.cx, dots_of(scene, inside));
         let mut is_inside = vec![false; rows.len()];
         inside.iter().flat_map(|edit| edit.copies()).for_each(|at| is_inside[at] = true);
@@ -74,39 +97,58 @@ impl Pass<'_> {
         // What the summed edits saw is lost, and the sum stands for every dot up to its own.
         let mut known = Knowledge::default();
         summed().for_each(|row| known.include(cx, row));
-        let is_entangled =
-            |row: &Row| row.counts() && (row.kind == Kind::Fold || dots.has(row.dot) || known.may_know(row));
-        if rest().any(is_entangled) || summed().any(|row| self.awaited(row).next().is_some()) {
+        let is_earlier = |row: &Row| dots.has(row.dot) || known.may_know(row);
+        let is_entangled = |(at, row): (usize, &Row)| {
+            !is_inside[at] && row.counts() && (row.kind == Kind::Fold || !pinned[at] && is_earlier(row))
+        };
+        if rows.iter().enumerate().any(is_entangled) || summed().any(|row| self.awaited(row).next().is_some())
+        {
             return None;
         }
+        let others = || tally.standing().iter().filter(|edit| !is_inside[edit.row]);
+        let (around, outside): (Vec<_>, Vec<_>) =
+            others().partition(|edit| pinned[edit.row] && scene.copies(edit).any(is_earlier));
 
-        let sum = Sum::of(scene, inside.iter().copied());
+        // With the edits that it goes around, the fold must add up to what they all did. It takes over as much of a blind
+        // decrease as that could take from the summed edits, so that this much ends with the sum.
+        let mut folded = rows.to_vec();
+        let sum = Sum::of(scene, inside.iter().chain(&around).copied());
+        let mut amount = sum.value() - Sum::of(scene, around.iter().copied()).plain();
+        for edit in &around {
+            if let Detail::Blind(blind) = &mut folded[edit.row].detail {
+                let part = increases_known(scene, inside, edit).min(-edit.worth);
+                blind.summed = blind.summed.saturating_add(part);
+                amount -= i128::from(part);
+            }
+        }
         let increases =
             inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(rows[edit.row].increases()));
-        let newest = summed().max_by_key(|row| row.place())?;
+        let newest = summed().filter(|row| !row.is_echo).max_by_key(|row| row.place())?;
         let fold = Row {
             dot: newest.dot,
             depth: newest.depth,
             kind: Kind::Fold,
-            amount: sum.value().try_into().ok()?,
+            amount: amount.try_into().ok()?,
             name: EditName::default(),
             only_seen: false,
+            is_echo: false,
             saw: dots,
-            detail: Detail::Increases(increases),
+            detail: Detail::Fold(Box::new(Summed { increases, spans: spans_of(summed()) })),
         };
-        let outside: Vec<_> = tally.standing().iter().filter(|edit| !is_inside[edit.row]).collect();
         // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared below.
-        let is_at_rest = rows.iter().all(|row| self.is_settled(row));
+        let is_at_rest = rows.iter().zip(pinned).all(|(row, is_pinned)| *is_pinned || self.is_settled(row));
         if parts_sets(scene, inside, &outside)
             || !is_at_rest && could_forgive_otherwise(scene, &fold, &sum, &outside)
         {
             return None;
         }
 
-        let mut folded = rows.to_vec();
         for edit in outside.iter().filter(|edit| saw_a_part(scene, &fold, inside, edit)) {
             // It must still end with the sum. Having seen the sum's dots, it would seem to have seen any removal among them.
-            if rest().any(|row| fold.saw.has(row.dot)) || !ends_with(scene, inside, edit) {
+            let decrease = &rows[edit.row];
+            if rest().any(|row| fold.saw.has(row.dot) && !decrease.saw.has(row.dot))
+                || increases_known(scene, inside, edit) < decrease.asked()
+            {
                 return None;
             }
             folded[edit.row].saw.join(&fold.saw);
@@ -117,17 +159,17 @@ impl Pass<'_> {
         folded.sort_unstable_by_key(Row::place);
         // Removals that each left some of the edits, by their writers' numbers, would take the sum.
         let after = Tally::of(Scene { rows: &folded, cx }, 0..folded.len());
-        (after.standing().len() == outside.len() + 1 && after.value() == tally.value()).then_some(folded)
+        (after.standing().len() == others().count() + 1 && after.value() == tally.value()).then_some(folded)
     }
 }
 
 /// Leaves out the edits that came after one which is not `inside`. Depths do not show them all, since a session can be
 /// ahead of its replica, and a writer's edits can overtake each other.
-fn disentangle(scene: Scene, inside: &mut Vec<&Standing>) {
-    let mut is_inside = vec![false; scene.rows.len()];
-    inside.iter().flat_map(|edit| edit.copies()).for_each(|at| is_inside[at] = true);
+fn disentangle(scene: Scene, inside: &mut Vec<&Standing>, pinned: &[bool]) {
+    let mut is_exempt = pinned.to_vec();
+    inside.iter().flat_map(|edit| edit.copies()).for_each(|at| is_exempt[at] = true);
     let mut rest = Earliest::default();
-    for (row, _) in scene.rows.iter().zip(is_inside).filter(|(row, is_inside)| row.counts() && !is_inside) {
+    for (row, _) in scene.rows.iter().zip(is_exempt).filter(|(row, is_exempt)| row.counts() && !is_exempt) {
         rest.include(row);
     }
     // Newest first, since leaving one out mostly takes with it some that are a little older.
@@ -155,13 +197,28 @@ fn saw_a_part(scene: Scene, fold: &Row, inside: &[&Standing], edit: &Standing) -
     row.blind().is_some() && !scene.cx.knows(row, fold) && inside.iter().any(|it| scene.knows(row, it))
 }
 
-/// Whether a blind decrease saw increases `inside` for all of its amount. Then it may as well have seen the whole sum.
-fn ends_with(scene: Scene, inside: &[&Standing], decrease: &Standing) -> bool {
-    let (row, mut seen) = (&scene.rows[decrease.row], 0_i64);
-    inside.iter().filter(|edit| scene.knows(row, edit)).any(|edit| {
-        seen = seen.saturating_add(scene.rows[edit.row].increases());
-        seen.saturating_add(row.amount) >= 0
-    })
+/// For how much of a blind decrease it saw increases `inside`. If for all, it may as well have seen the whole sum.
+fn increases_known(scene: Scene, inside: &[&Standing], decrease: &Standing) -> i64 {
+    let row = &scene.rows[decrease.row];
+    scene.increases_known(row, inside.iter().copied(), row.asked())
+}
+
+fn spans_of<'a>(rows: impl Iterator<Item = &'a Row>) -> Vec<Span> {
+    let mut spans = Vec::new();
+    for row in rows {
+        let own = row.name.numbered.filter(|_| row.name.by_number);
+        spans.extend(own.map(|it| Span { writer: it.writer, first: it.number, last: it.number }));
+        spans.extend(row.summed().iter().flat_map(|summed| &summed.spans));
+    }
+    spans.sort_unstable();
+    spans.dedup_by(|next, span| {
+        let is_same_writer = next.writer == span.writer;
+        if is_same_writer {
+            span.last = span.last.max(next.last);
+        }
+        is_same_writer
+    });
+    spans
 }
 
 /// Of concurrent sets only the largest counts, and the sum is no set.

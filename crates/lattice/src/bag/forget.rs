@@ -4,7 +4,7 @@
 //! within the [`Cut`] go, and each stays for as long as another row that stays needs it. Every edit that is not yet
 //! agreed was made after its replica had passed the cut, so none of those needs a row that goes.
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 
 use super::row::{Context, Detail, Kind, Row};
 use super::sum::{Knowledge, Scene};
@@ -25,6 +25,11 @@ impl Pass<'_> {
     /// Whether no copy of the row, and no lower number of its writer, need be expected any more.
     pub fn is_settled(self, row: &Row) -> bool {
         self.cut.seen.has(row.dot) && (!row.name.by_number || self.writers.stands_for(row.name))
+    }
+
+    /// Whether only a gap in its writer's numbers keeps the row from being settled. That may last for 30 days.
+    pub fn is_behind_gap(self, row: &Row) -> bool {
+        self.cut.seen.has(row.dot) && !self.is_settled(row)
     }
 
     /// The dots that the row saw, and that may yet arrive: its session came from a replica that has gone silent.
@@ -55,9 +60,10 @@ impl Pass<'_> {
                     !parts.is_empty()
                         && parts.iter().all(|(dot, _)| standing.iter().any(|other| other.dot == *dot))
                 }
-                Detail::Blind(_) | Detail::Increases(_) => false,
+                Detail::Blind(_) | Detail::Fold(_) => false,
             };
             has_effect
+                && !row.is_echo
                 && earlier.iter().all(follows)
                 && self.awaited(row).next().is_none()
                 && !cx.is_cleared(row, u64::MAX)
@@ -82,12 +88,14 @@ impl Pass<'_> {
         let mut stays = self.needed(scene, &tally, &stands);
 
         let goes = |at: usize| !stays[at];
-        let gone: HashSet<Dot> = (0..rows.len()).filter(|at| goes(*at)).map(|at| rows[at].dot).collect();
-        let gone_fold = (0..rows.len()).find(|at| goes(*at) && rows[*at].kind == Kind::Fold);
-        let gone_fold = gone_fold.map_or_else(Seen::default, |at| rows[at].saw.clone());
-        let is_gone = |dot: Dot| gone.contains(&dot) || gone_fold.has(dot);
+        let any_goes = stays.contains(&false);
+        let fates: HashMap<Dot, bool> = (0..rows.len()).map(|at| (rows[at].dot, stays[at])).collect();
+        let folds = (0..rows.len()).filter(|at| stays[*at] && rows[*at].kind == Kind::Fold);
+        let summed: Seen = folds.flat_map(|at| rows[at].dots()).collect();
+        // A decrease from an old disk may name an increase that an earlier collection forgot.
+        let is_gone = |dot: Dot| !fates.get(&dot).copied().unwrap_or_else(|| summed.has(dot));
         let shrinks = |at: usize| {
-            if stands[at] && !gone.is_empty() { tally.removed_since(scene, &rows[at], goes) } else { 0 }
+            if stands[at] && any_goes { tally.removed_since(scene, &rows[at], goes) } else { 0 }
         };
         let shrinks: Vec<_> = (0..rows.len()).map(shrinks).collect();
         let is_worthless: Vec<_> =
@@ -100,6 +108,11 @@ impl Pass<'_> {
         // Twins need their ids to count once.
         for row in rows.iter_mut().filter(|row| self.is_settled(row) && tally.copies_of(row).len() <= 1) {
             row.name.id = 0;
+        }
+        for row in rows.iter_mut() {
+            if let Detail::Fold(summed) = &mut row.detail {
+                summed.spans.retain(|span| self.writers.through(span.writer) >= span.last);
+            }
         }
         let mut stays = stays.into_iter();
         rows.retain(|_| stays.next() == Some(true));
@@ -124,7 +137,9 @@ impl Pass<'_> {
                 || row.increases() > 0 && unsettled.may_know(row)
         };
         let stays = |at: usize| {
-            stands[at] || copies(at).any(is_held) || rows[at].counts() && !copies(at).any(is_long_spent)
+            stands[at]
+                || copies(at).any(is_held)
+                || copies(at).any(Row::counts) && !copies(at).any(is_long_spent)
         };
         let mut stays: Vec<bool> = (0..rows.len()).map(stays).collect();
 
@@ -136,7 +151,7 @@ impl Pass<'_> {
                 if !stays[at] && copies(at).any(|copy| copy.is_removal() && spent.may_be_known_to(cx, copy)) {
                     stays[at] = true;
                 }
-                has_grown |= stays[at] && !stands[at] && row.counts() && spent.include(row);
+                has_grown |= stays[at] && !stands[at] && (row.counts() || row.is_echo) && spent.include(row);
             }
             if !has_grown {
                 return stays;
@@ -147,6 +162,7 @@ impl Pass<'_> {
 
 /// Takes out of a decrease what it took from increases that are gone, and says whether nothing is left of it.
 fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
+    let asked = row.asked();
     match &mut row.detail {
         Detail::Named { parts, overdraft } => {
             parts.retain(|(dot, _)| !is_gone(*dot));
@@ -154,9 +170,9 @@ fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
         }
         Detail::Blind(blind) => {
             blind.shrunk = blind.shrunk.saturating_add(by);
-            blind.shrunk.saturating_add(row.amount) >= 0
+            blind.shrunk >= asked
         }
-        Detail::None | Detail::Increases(_) => false,
+        Detail::None | Detail::Fold(_) => false,
     }
 }
 
@@ -164,7 +180,7 @@ fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
 #[derive(Default)]
 pub(super) struct Earliest {
     dots: Vec<Dot>,
-    numbers: foldhash::HashMap<u64, u64>,
+    numbers: HashMap<u64, u64>,
 }
 
 impl Earliest {

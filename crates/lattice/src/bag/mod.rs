@@ -7,12 +7,14 @@
 //! - [`row`] is one edit, [`prepare`] makes it, and [`names`] tells whether it is a repeat;
 //! - [`tally`] says which edits stand, and [`sum`] adds those up;
 //! - [`pile`] has the rows of one item, and [`shelf`] keeps the piles in the form that [`packed`] gives them;
+//! - [`dense`] is the shorter form in which a long pile is stored;
 //! - [`delta`] takes differences and joins them;
 //! - [`collect`] drops what no replica needs any more, by [`forget`] and [`fold`];
 //! - [`retired`] keeps the version vectors short.
 
 mod collect;
 mod delta;
+mod dense;
 mod fold;
 mod forget;
 mod names;
@@ -47,6 +49,9 @@ pub const MAX_ITEMS: usize = 50_000;
 pub const MAX_ITEM_BYTES: usize = 16 << 20;
 /// What an item counts for beside its name. The rest of its rows is only kept for other replicas, or for late tokens.
 pub const ITEM_OVERHEAD: usize = 64;
+/// A bag that stores this many edits behind gaps in their writers' numbers takes no more such, except removes.
+/// With the longest names they take about 5 MiB.
+pub const MAX_BEHIND_GAPS: usize = 16_384;
 
 #[inline]
 pub(crate) fn is_name(bytes: &[u8]) -> bool {
@@ -155,23 +160,24 @@ impl Bag {
         }
         self.see(std::iter::once(dot));
         self.retired.see(dot);
-        if let Some(row) = row.filter(|row| !self.is_void(row)) {
+        if let Some(row) = row.and_then(|row| self.admit(row)) {
             self.insert(rest.0, &[row]);
         }
         Ok(())
     }
 
-    /// A replica with an empty disk cannot refuse a copy of an edit whose row is long gone.
+    /// A replica with an old or empty disk cannot refuse a copy of an edit whose row may be long gone.
     #[inline]
-    fn is_void(&self, row: &Row) -> bool {
-        row.name.by_number && self.collected().has_forgotten(row.name)
+    fn admit(&self, mut row: Row) -> Option<Row> {
+        let is_repeat = row.name.by_number && self.collected().has_forgotten(row.name);
+        (!is_repeat || row.become_echo()).then_some(row)
     }
 
     /// Stores rows whose dots `merged` has just seen, as fresh ones.
     #[inline]
     fn insert(&mut self, item: &[u8], rows: &[Row]) {
         if let Some(index) = &mut self.names {
-            rows.iter().for_each(|row| index.note(row.name));
+            rows.iter().for_each(|row| index.note(row.name, Collected::or_nothing(&self.collected)));
         }
         self.fresh = self.fresh.saturating_add(rows.len() as u32);
         self.young = self.young.saturating_add(rows.len() as u32);

@@ -1,9 +1,10 @@
 //! Which names a bag's rows have, whatever their items. Only the replica that takes an edit asks.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 
+use super::collect::Collected;
 use super::packed::Label;
 use super::shelf::Shelf;
 use crate::{EditName, Seen};
@@ -17,53 +18,85 @@ pub(super) struct Found {
     pub highest: u64,
 }
 
+impl Found {
+    pub fn has_gap_below(self, number: u64) -> bool {
+        self.through < number.saturating_sub(1)
+    }
+}
+
 /// The numbers of one writer that have arrived.
 #[derive(Clone, Debug, Default)]
 struct Numbers {
     through: u64,
-    beyond: BTreeSet<u64>,
+    /// Each with whether it is an edit's only name.
+    beyond: BTreeMap<u64, bool>,
+    /// How many of those are.
+    behind_gap: usize,
 }
 
 impl Numbers {
-    /// `is_lapsed` says that the lower numbers no longer matter.
-    fn note(&mut self, number: u64, is_lapsed: bool) {
-        if is_lapsed || number <= self.through.saturating_add(1) {
+    fn through(through: u64) -> Self {
+        Self { through, ..Self::default() }
+    }
+
+    fn note(&mut self, number: u64, naming: Naming) {
+        if naming == Naming::Lapsed || number <= self.through.saturating_add(1) {
             self.through = self.through.max(number);
         } else {
-            self.beyond.insert(number);
+            let by_number = self.beyond.entry(number).or_default();
+            if naming == Naming::ByNumber && !std::mem::replace(by_number, true) {
+                self.behind_gap += 1;
+            }
         }
-        while self.beyond.first().is_some_and(|next| *next <= self.through.saturating_add(1)) {
-            self.through = self.through.max(self.beyond.pop_first().unwrap_or(0));
+        while let Some(next) = self.beyond.first_entry()
+            && *next.key() <= self.through.saturating_add(1)
+        {
+            self.through = self.through.max(*next.key());
+            self.behind_gap -= usize::from(next.remove());
         }
     }
 
     fn found(&self, has_row: bool) -> Found {
-        Found { has_row, through: self.through, highest: self.beyond.last().copied().unwrap_or(self.through) }
+        let highest = self.beyond.keys().next_back().copied().unwrap_or(self.through);
+        Found { has_row, through: self.through, highest }
     }
 }
 
-/// Numbers beside an id last only as long as the id.
-fn is_lapsed(name: EditName) -> bool {
-    name.key().is_none()
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Naming {
+    ByNumber,
+    ById,
+    /// The id is forgotten. Numbers beside an id last only as long, so the lower ones no longer matter.
+    Lapsed,
+}
+
+impl Naming {
+    #[inline]
+    fn of(name: EditName) -> Self {
+        match name.id {
+            _ if name.by_number => Self::ByNumber,
+            0 => Self::Lapsed,
+            _ => Self::ById,
+        }
+    }
 }
 
 /// Looks through a small shelf. `forgotten` is the number up to which the writer's rows may be gone.
 /// The writer's numbers are found only if that is given.
 pub(super) fn search(shelf: &Shelf, origins: &Seen, wanted: EditName, forgotten: Option<u64>) -> Found {
     let writer = wanted.numbered.filter(|_| forgotten.is_some()).map(|it| it.writer);
-    let (mut has_row, mut numbers) =
-        (false, Numbers { through: forgotten.unwrap_or(0), ..Numbers::default() });
-    let mut own = smallvec::SmallVec::<[(u64, bool); 32]>::new();
+    let (mut has_row, mut numbers) = (false, Numbers::through(forgotten.unwrap_or(0)));
+    let mut own = smallvec::SmallVec::<[(u64, Naming); 32]>::new();
     shelf.visit(origins, None, |_, pile| {
         pile.for_each_label(|Label { name, .. }| {
             has_row |= if wanted.by_number { name == wanted } else { name.id == wanted.id && name.id != 0 };
             own.extend(
-                name.numbered.filter(|it| Some(it.writer) == writer).map(|it| (it.number, is_lapsed(name))),
+                name.numbered.filter(|it| Some(it.writer) == writer).map(|it| (it.number, Naming::of(name))),
             );
         });
     });
     own.sort_unstable();
-    own.into_iter().for_each(|(number, is_lapsed)| numbers.note(number, is_lapsed));
+    own.into_iter().for_each(|(number, naming)| numbers.note(number, naming));
     numbers.found(has_row)
 }
 
@@ -72,34 +105,41 @@ pub(super) fn search(shelf: &Shelf, origins: &Seen, wanted: EditName, forgotten:
 pub(super) struct NameIndex {
     keys: HashSet<u64>,
     writers: HashMap<u64, Numbers>,
+    behind_gaps: usize,
 }
 
 impl NameIndex {
-    pub fn of(shelf: &Shelf, origins: &Seen) -> Self {
+    pub fn of(shelf: &Shelf, origins: &Seen, collected: &Collected) -> Self {
         let mut index = Self::default();
-        shelf.visit(origins, None, |_, pile| pile.for_each_label(|label| index.note(label.name)));
+        shelf.visit(origins, None, |_, pile| pile.for_each_label(|label| index.note(label.name, collected)));
         index
+    }
+
+    /// How many edits that a number alone names are waiting for a lower number.
+    pub fn behind_gaps(&self) -> usize {
+        self.behind_gaps
     }
 
     pub fn heap_bytes(&self) -> usize {
         self.keys.capacity() * size_of::<u64>() + self.writers.capacity() * size_of::<(u64, Numbers)>()
     }
 
-    pub fn note(&mut self, name: EditName) {
+    pub fn note(&mut self, name: EditName, collected: &Collected) {
         self.keys.extend(name.key());
         if let Some(it) = name.numbered {
-            self.writers.entry(it.writer).or_default().note(it.number, is_lapsed(name));
+            let forgotten = || Numbers::through(collected.forgotten_through(it.writer));
+            let numbers = self.writers.entry(it.writer).or_insert_with(forgotten);
+            self.behind_gaps -= numbers.behind_gap;
+            numbers.note(it.number, Naming::of(name));
+            self.behind_gaps += numbers.behind_gap;
         }
     }
 
-    pub fn find(&mut self, wanted: EditName, forgotten: u64) -> Found {
+    pub fn find(&self, wanted: EditName, forgotten: u64) -> Found {
         let has_row = wanted.key().is_some_and(|key| self.keys.contains(&key));
-        match wanted.numbered.and_then(|it| self.writers.get_mut(&it.writer)) {
+        match wanted.numbered.and_then(|it| self.writers.get(&it.writer)) {
             None => Found { has_row, through: forgotten, highest: forgotten },
-            Some(numbers) => {
-                numbers.note(forgotten, true);
-                numbers.found(has_row)
-            }
+            Some(numbers) => numbers.found(has_row),
         }
     }
 }

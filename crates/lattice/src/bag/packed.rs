@@ -6,12 +6,15 @@
 
 use smallvec::SmallVec;
 
-use super::row::{Blind, Detail, Kind, Parts, Row};
+use super::row::{Blind, Detail, Kind, Parts, Row, Span, Summed};
 use crate::wire::{Put, Reader};
 use crate::{Dot, EditName, Malformed, Numbered, Origin, Seen};
 
-const KINDS: [Kind; 6] = [Kind::Add, Kind::Change, Kind::Set, Kind::Remove, Kind::Count, Kind::Fold];
+pub(super) const KINDS: [Kind; 6] =
+    [Kind::Add, Kind::Change, Kind::Set, Kind::Remove, Kind::Count, Kind::Fold];
 const KIND: u8 = 7;
+/// In place of the kind, which then follows the name.
+const ECHO: u8 = 6;
 const HAS_ID: u8 = 1 << 3;
 const NUMBERED: u8 = 1 << 4;
 const BY_NUMBER: u8 = 1 << 5;
@@ -53,7 +56,8 @@ impl<'a> Coder<'a> {
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
         let has_saw = !saw.is_empty() || row.only_seen;
         let naming = flag(id != 0, HAS_ID) | flag(numbered.is_some(), NUMBERED) | flag(by_number, BY_NUMBER);
-        out.put_byte(row.kind as u8 | naming | flag(same_writer, SAME_WRITER) | flag(has_saw, HAS_SAW));
+        let kind = if row.is_echo { ECHO } else { row.kind as u8 };
+        out.put_byte(kind | naming | flag(same_writer, SAME_WRITER) | flag(has_saw, HAS_SAW));
         if id != 0 {
             out.put(&id.to_le_bytes());
         }
@@ -63,6 +67,9 @@ impl<'a> Coder<'a> {
             }
             out.put_number(number);
             self.writer = writer;
+        }
+        if row.is_echo {
+            out.put_byte(row.kind as u8);
         }
         out.put_number(row.depth.wrapping_sub(std::mem::replace(&mut self.depth, row.depth)));
         if row.kind != Kind::Remove {
@@ -106,11 +113,12 @@ impl<'a> Coder<'a> {
     fn put_detail(&self, out: &mut impl Put, detail: &Detail) {
         match detail {
             Detail::None => {}
-            Detail::Increases(sum) => out.put_signed(*sum),
+            Detail::Fold(summed) => put_summed(out, summed),
             Detail::Blind(blind) => {
                 out.put_number(0);
                 out.put_number(blind.turn);
                 out.put_signed(blind.shrunk);
+                out.put_signed(blind.summed);
                 out.put_number(blind.had.iter().len() as u64);
                 blind.had.iter().for_each(|dot| self.put_dot(out, dot));
             }
@@ -172,7 +180,9 @@ impl<'a> Coder<'a> {
     #[inline]
     pub fn read_content(&mut self, reader: &mut Reader, dot: Dot) -> Result<Row, Malformed> {
         let (head, name) = self.read_name(reader)?;
-        let kind = *KINDS.get(usize::from(head & KIND)).ok_or(Malformed)?;
+        let is_echo = head & KIND == ECHO;
+        let kind = if is_echo { reader.byte()? } else { head & KIND };
+        let kind = *KINDS.get(usize::from(kind)).ok_or(Malformed)?;
         self.depth = self.depth.wrapping_add(reader.number()?);
         let amount = if kind == Kind::Remove { 0 } else { reader.signed()? };
         let (mut saw, only_seen) =
@@ -181,18 +191,20 @@ impl<'a> Coder<'a> {
             saw.add(Dot { number: dot.number.saturating_sub(1), ..dot });
         }
         let detail = match kind {
-            Kind::Fold => Detail::Increases(reader.signed()?),
+            Kind::Fold if is_echo => return Err(Malformed),
+            Kind::Fold => Detail::Fold(read_summed(reader)?),
             Kind::Change if amount < 0 => self.read_decrease(reader)?,
             Kind::Add | Kind::Set if amount < 1 => return Err(Malformed),
             _ => Detail::None,
         };
-        Ok(Row { dot, depth: self.depth, kind, amount, name, only_seen, saw, detail })
+        Ok(Row { dot, depth: self.depth, kind, amount, name, only_seen, is_echo, saw, detail })
     }
 
     fn read_decrease(&self, reader: &mut Reader) -> Result<Detail, Malformed> {
         let Some(count) = reader.number()?.checked_sub(1) else {
-            let (turn, shrunk, count) = (reader.number()?, reader.signed()?, reader.number()?);
-            return Ok(Detail::Blind(Box::new(Blind { had: self.read_dots(reader, count)?, turn, shrunk })));
+            let (turn, shrunk, summed) = (reader.number()?, reader.signed()?, reader.signed()?);
+            let had = reader.number().and_then(|count| self.read_dots(reader, count))?;
+            return Ok(Detail::Blind(Box::new(Blind { had, turn, shrunk, summed })));
         };
         let (overdraft, mut parts) = (reader.signed()?, Parts::new());
         for _ in 0..count {
@@ -200,6 +212,22 @@ impl<'a> Coder<'a> {
         }
         Ok(Detail::Named { parts, overdraft })
     }
+}
+
+pub(super) fn put_summed(out: &mut impl Put, summed: &Summed) {
+    out.put_signed(summed.increases);
+    out.put_number(summed.spans.len() as u64);
+    for span in &summed.spans {
+        out.put(&span.writer.to_le_bytes());
+        out.put_number(span.first);
+        out.put_number(span.last);
+    }
+}
+
+pub(super) fn read_summed(reader: &mut Reader) -> Result<Box<Summed>, Malformed> {
+    let (increases, count) = (reader.signed()?, reader.number()?);
+    let span = |_| Ok(Span { writer: reader.fixed()?, first: reader.number()?, last: reader.number()? });
+    Ok(Box::new(Summed { increases, spans: (0..count).map(span).collect::<Result<_, _>>()? }))
 }
 
 /// Such a row saw all its origin's earlier ones, which goes without saying.
@@ -264,21 +292,27 @@ impl<'a> Unpacker<'a> {
         self.coder.read_content(&mut content, dot)
     }
 
-    /// Checks bytes from outside, shows `note` each dot, and counts them. Only rows within `agreed` may be folds.
+    /// Checks bytes from outside, shows `note` each dot, and counts them.
     #[inline]
     pub fn check(mut self, agreed: &Seen, mut note: impl FnMut(Dot)) -> Result<usize, Malformed> {
         let mut count = 0;
         while !self.bytes.is_empty() {
-            let Row { dot, kind, .. } = self.read()?;
-            let within = if kind == Kind::Fold { agreed } else { self.coder.origins };
-            if dot.number == 0 || !dot.is_edit() || !within.has(dot) {
-                return Err(Malformed);
-            }
-            note(dot);
+            note(check_dot(&self.read()?, agreed, self.coder.origins)?);
             count += 1;
         }
         if count > 0 { Ok(count) } else { Err(Malformed) }
     }
+}
+
+/// Only rows within `agreed` may be folds.
+#[inline]
+pub(super) fn check_dot(
+    &Row { dot, kind, .. }: &Row,
+    agreed: &Seen,
+    merged: &Seen,
+) -> Result<Dot, Malformed> {
+    let within = if kind == Kind::Fold { agreed } else { merged };
+    if dot.number > 0 && dot.is_edit() && within.has(dot) { Ok(dot) } else { Err(Malformed) }
 }
 
 /// As much of a row as can be read quickly.

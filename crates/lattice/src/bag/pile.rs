@@ -34,6 +34,7 @@ impl Summary {
             stands: self.stands || row.counts(),
         };
         match (row.kind, &row.detail) {
+            _ if row.is_echo => None,
             (Kind::Remove | Kind::Set, _) => Some(Self { quantity: row.amount, stands: row.counts() }),
             (Kind::Add | Kind::Change, Detail::None) => Some(plus(row.amount)),
             (Kind::Change, Detail::Named { parts, overdraft }) => {
@@ -52,7 +53,11 @@ impl Summary {
         let parts = if let Detail::Named { parts, .. } = &new.detail { &parts[..] } else { &[] };
         for row in rows.by_ref() {
             let is_twin = new.twin_key().is_some() && row.twin_key() == new.twin_key();
-            if is_twin || row.depth >= new.depth || !cx.knows(new, &row) || cx.knows(&row, new) {
+            // A fold may have summed rows around some that are still here, and an echo's worth is that of another row.
+            if is_twin || row.is_echo || row.kind == Kind::Fold {
+                return None;
+            }
+            if row.depth >= new.depth || !cx.knows(new, &row) || cx.knows(&row, new) {
                 return None;
             }
             // A part may have ended with a twin of its increase: one that a checkout took, or that the new row's replica

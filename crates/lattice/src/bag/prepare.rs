@@ -1,11 +1,12 @@
 //! From a client's edit to a row, at the one replica that takes it.
 
+use super::collect::Collected;
 use super::names::{self, Found, NameIndex};
 use super::packed::Coder;
 use super::pile::{Extent, Pile, Summary};
 use super::row::{Blind, Context, Detail, Kind, Row};
 use super::tally::Tally;
-use super::{Bag, ITEM_OVERHEAD, MAX_ITEM_BYTES, MAX_ITEMS};
+use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS};
 use crate::wire::Put;
 use crate::{Dot, EditName, Point, Rejected, Seen, Submission};
 
@@ -30,6 +31,7 @@ impl Bag {
             amount,
             name,
             only_seen: false,
+            is_echo: false,
             saw: dots,
             detail: Detail::None,
         };
@@ -40,6 +42,9 @@ impl Bag {
             return Err(Rejected::Repeated);
         }
         self.check_room(item, summary, amount)?;
+        if kind != Kind::Remove && self.overfills_gaps(name, found) {
+            return Err(Rejected::TooLarge);
+        }
 
         row.saw.join(submission.ahead);
         let mut had = Seen::default();
@@ -63,12 +68,12 @@ impl Bag {
         let within_token = if row.only_seen { submission.token.retirements() } else { u64::MAX };
         self.retired.abbreviate(&mut row.saw, retirements.min(within_token));
         if is_decrease {
-            let has_gap = name.numbered.is_some_and(|it| found.through < it.number.saturating_sub(1));
+            let has_gap = name.numbered.is_some_and(|it| found.has_gap_below(it.number));
             let has_past = submission.covers_session && !submission.lacks_object && !has_gap;
             let knows_all = !row.only_seen && name.numbered.is_none_or(|it| found.highest < it.number);
             let named = has_past.then(|| name_increases(cx, pile, &row, knows_all)).flatten();
-            row.detail = named
-                .unwrap_or_else(|| Detail::Blind(Box::new(Blind { had, turn: submission.turn, shrunk: 0 })));
+            let blind = || Blind { had, turn: submission.turn, shrunk: 0, summed: 0 };
+            row.detail = named.unwrap_or_else(|| Detail::Blind(Box::new(blind())));
         }
         Coder::new(self.seen(Point::Merged)).put_content(change, &row);
         change.put(item);
@@ -81,8 +86,15 @@ impl Bag {
             return names::search(&self.shelf, &self.seen.merged, name, wants_numbers.then(forgotten));
         }
         let forgotten = forgotten();
-        let index = self.names.get_or_insert_with(|| Box::new(NameIndex::of(&self.shelf, &self.seen.merged)));
-        index.find(name, forgotten)
+        let collected = Collected::or_nothing(&self.collected);
+        let index = || Box::new(NameIndex::of(&self.shelf, &self.seen.merged, collected));
+        self.names.get_or_insert_with(index).find(name, forgotten)
+    }
+
+    /// No collection may drop a row behind a gap, even if it does nothing. An edit that narrows a gap is always taken.
+    fn overfills_gaps(&self, name: EditName, found: Found) -> bool {
+        let is_behind_gap = name.by_number && name.numbered.is_some_and(|it| found.has_gap_below(it.number));
+        is_behind_gap && self.names.as_ref().is_some_and(|index| index.behind_gaps() >= MAX_BEHIND_GAPS)
     }
 
     fn check_room(&self, item: &[u8], before: Summary, amount: i64) -> Result<(), Rejected> {

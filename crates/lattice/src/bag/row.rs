@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::retired::Retired;
-use crate::{Dot, EditName, Origin, Seen};
+use crate::{Dot, EditName, Numbered, Origin, Seen};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -28,6 +28,10 @@ pub(super) struct Row {
     pub amount: i64,
     pub name: EditName,
     pub only_seen: bool,
+    /// A repeat of a numbered edit that came after its first copy could be forgotten, by way of an old or empty disk.
+    /// Counting it could count the edit twice. Dropping it would lose the decreases and removals that saw only this copy.
+    /// So it does nothing itself, and stands for its first copy if that is still there.
+    pub is_echo: bool,
     /// The item's rows that its replica or its session had seen, or with `only_seen` its token alone.
     /// Of a fold: the rows that it sums.
     pub saw: Seen,
@@ -48,8 +52,29 @@ pub(super) enum Detail {
     /// A decrease whose replica was behind its session or its writer, and so could name nothing.
     /// It shrinks by every increase that it saw and that has been removed since.
     Blind(Box<Blind>),
-    /// Of a fold: the sum of the increases alone, by which a blind decrease shrinks when the fold is removed.
-    Increases(i64),
+    Fold(Box<Summed>),
+}
+
+/// What a fold still knows of the edits that it sums.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Summed {
+    /// The sum of the increases alone, by which a blind decrease shrinks when the fold is removed.
+    pub increases: i64,
+    /// Those that a number alone names, for as long as their writers are remembered. In the order of the writers.
+    pub spans: Vec<Span>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Span {
+    pub writer: u64,
+    pub first: u64,
+    pub last: u64,
+}
+
+impl Summed {
+    pub fn has(&self, edit: Numbered) -> bool {
+        self.spans.iter().any(|it| it.writer == edit.writer && (it.first..=it.last).contains(&edit.number))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +85,8 @@ pub(super) struct Blind {
     pub turn: u64,
     /// By how much it has shrunk for increases that are now forgotten.
     pub shrunk: i64,
+    /// How much of it a fold has taken over, while it waited behind a gap in its writer's numbers.
+    pub summed: i64,
 }
 
 /// A checkout or a reset: it removed these dots of every item.
@@ -87,16 +114,31 @@ impl Row {
     }
 
     pub fn is_removal(&self) -> bool {
-        matches!(self.kind, Kind::Set | Kind::Remove)
+        matches!(self.kind, Kind::Set | Kind::Remove) && !self.is_echo
     }
 
     /// Whether it adds to the quantity or takes from it, until it is removed.
     pub fn counts(&self) -> bool {
-        self.amount != 0 || self.kind == Kind::Fold
+        (self.amount != 0 || self.kind == Kind::Fold) && !self.is_echo
     }
 
     pub fn increases(&self) -> i64 {
-        if let Detail::Increases(sum) = self.detail { sum } else { self.amount.max(0) }
+        self.summed().map_or(self.amount.max(0), |summed| summed.increases)
+    }
+
+    pub fn summed(&self) -> Option<&Summed> {
+        if let Detail::Fold(summed) = &self.detail { Some(summed) } else { None }
+    }
+
+    /// Makes it an echo, and says whether it is worth keeping as one.
+    pub fn become_echo(&mut self) -> bool {
+        self.is_echo = true;
+        self.amount != 0
+    }
+
+    /// How much a decrease takes at most.
+    pub fn asked(&self) -> i64 {
+        self.amount.saturating_neg().saturating_sub(self.blind().map_or(0, |blind| blind.summed)).max(0)
     }
 
     pub fn blind(&self) -> Option<&Blind> {

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use super::packed::{Coder, Packed, put_rows};
+use super::packed::{Coder, Packed, check_dot, put_rows};
 use super::pile::{Pile, Summary, TALL, Tall};
 use super::row::{Context, Row};
 use super::sum::Scene;
 use super::tally::Tally;
-use super::{ITEM_OVERHEAD, is_name};
+use super::{ITEM_OVERHEAD, dense, is_name};
 use crate::table::{Body, Name, Rows, Stamp, Table, Verdict, put_row};
 use crate::wire::{Put, Reader, clamp};
 use crate::{Dot, Malformed, Point, Seen};
@@ -293,7 +293,7 @@ impl Shelf {
         *self = Self::decode(Reader(&bytes), cx, |_| ()).expect("a shelf decodes what it encodes");
     }
 
-    /// The tables as they are in memory, except that tall piles are packed into them.
+    /// The tables as they are in memory, except that tall piles are written into them.
     pub fn encode(&self, origins: &Seen, out: &mut Vec<u8>) {
         if !self.has_tall() {
             out.put_number(self.shown.bytes() as u64);
@@ -308,7 +308,7 @@ impl Shelf {
                 for row in rows {
                     let mut body = row.body.to_vec();
                     if let (_, Pile::Tall(tall)) = self.ledger.open(row.name, row.body, is_shown, origins) {
-                        put_rows(&mut body, origins, tall.beyond(origins, &Seen::default()));
+                        dense::put_rows(&mut body, origins, tall.beyond(origins, &Seen::default()));
                     }
                     put_row(bytes, row.name, &body);
                 }
@@ -442,17 +442,28 @@ impl Ledger {
                 return Err(Malformed);
             }
             self.recount(row.name, Summary::default(), summary);
-            if packed.rows().check(cx.agreed, &mut *note)? > TALL {
-                self.keep_tall(cx, row.name, packed.rows().collect());
-                tall.push((row.name, &row.body[..row.body.len() - packed.bytes.len()]));
+            if !dense::is_dense(packed.bytes) {
+                return if packed.rows().check(cx.agreed, &mut *note)? > TALL {
+                    Err(Malformed)
+                } else {
+                    Ok(())
+                };
             }
+            let rows = dense::read_rows(packed.bytes, cx.merged)?;
+            rows.iter().try_for_each(|row| check_dot(row, cx.agreed, cx.merged).map(&mut *note))?;
+            if rows.len() <= TALL {
+                return Err(Malformed);
+            }
+            let dots: Seen = rows.iter().map(|row| row.dot).collect();
+            tall.push((row.name, &row.body[..row.body.len() - packed.bytes.len()], dots));
+            self.keep_tall(cx, row.name, rows);
             Ok(())
         })?;
         let stamp_of =
             |rows: Rows| rows.flat_map(|row| split(row.body, is_shown, cx.merged).1.dots()).collect();
         let mut table = Table::from_rows(bytes, stamp_of);
-        for (item, summary) in tall {
-            put(&mut table, item, summary, Stamp { news: &Seen::default(), all: cx.merged });
+        for (item, summary, dots) in tall {
+            put(&mut table, item, summary, Stamp { news: &dots, all: cx.merged });
         }
         Ok(table)
     }

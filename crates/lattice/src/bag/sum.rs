@@ -45,6 +45,20 @@ impl<'a> Scene<'a> {
         self.copies(edit).any(|copy| self.cx.knows(row, copy))
     }
 
+    /// The sum of the increases among `edits` that a row knows, up to `most`.
+    pub fn increases_known<'b>(self, row: &Row, edits: impl Iterator<Item = &'b Standing>, most: i64) -> i64 {
+        let mut sum: i64 = 0;
+        for edit in edits {
+            // Of a sum it may know only the echo of one edit.
+            let known = edit.copies().map(|at| &self.rows[at]).find(|copy| self.cx.knows(row, copy));
+            sum = sum.saturating_add(known.map_or(0, |copy| copy.increases().max(0)));
+            if sum >= most {
+                break;
+            }
+        }
+        sum.min(most)
+    }
+
     /// Through their copies, two edits may each have seen the other. Then neither came after.
     pub fn is_after(self, edit: &Standing, other: &Standing) -> bool {
         self.knows(&self.rows[edit.row], other) && !self.knows(&self.rows[other.row], edit)
@@ -126,6 +140,11 @@ impl Sum {
     /// Below zero if decreases outweigh what they decreased.
     pub fn value(&self) -> i128 {
         self.plain + self.offers.last().map_or(0, |offer| offer.best)
+    }
+
+    /// With nothing forgiven.
+    pub fn plain(&self) -> i128 {
+        self.plain
     }
 
     /// The increases that count in the plain sum.
@@ -355,6 +374,7 @@ mod tests {
                 amount,
                 name,
                 only_seen: false,
+                is_echo: false,
                 saw,
                 detail: Detail::None,
             }

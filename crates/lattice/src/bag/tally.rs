@@ -4,7 +4,7 @@
 //! and a removal that saw either takes both. A row that does not stand is *spent*. It stays until an entry forgets it,
 //! because a twin of it, or something that it removes, may still be on its way.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::row::{Context, Detail, Kind, Parts, Row};
@@ -83,6 +83,8 @@ pub(super) struct Tally {
     /// Where in `standing` the increase with each dot is, and the fold.
     increases: HashMap<Dot, usize>,
     fold: Option<usize>,
+    /// The members that the fold has left out, though its dots cover theirs.
+    unsummed: HashSet<Dot>,
     /// For each of `standing`, how much the named decreases take from it.
     taken: Vec<i64>,
     /// The counted increases, oldest first, but for some that nothing is left of.
@@ -96,12 +98,16 @@ pub(super) struct Tally {
 impl Tally {
     pub fn of(scene: Scene, members: impl Iterator<Item = usize>) -> Self {
         let mut members: Vec<_> = members.collect();
-        members.sort_unstable_by_key(|at| scene.rows[*at].place());
+        members.sort_unstable_by_key(|at| (scene.rows[*at].is_echo, scene.rows[*at].place()));
         let mut tally = Self::default();
         members.iter().for_each(|at| tally.enrol(scene, *at));
         for row in members.into_iter().filter(|at| scene.rows[*at].counts()) {
             match tally.twins(scene, row) {
                 [first, ..] if *first != row => {}
+                [] if scene.rows[row].kind == Kind::Fold => {
+                    let twins = tally.echoes_of_sum(scene, &scene.rows[row]);
+                    tally.standing.push(Standing { row, twins, worth: 0 });
+                }
                 twins => tally.standing.push(Standing {
                     row,
                     twins: twins.get(1..).unwrap_or(&[]).to_vec(),
@@ -111,6 +117,17 @@ impl Tally {
         }
         tally.refresh(scene);
         tally
+    }
+
+    /// The echoes whose first copies a fold has summed. To have seen one is not enough to remove the sum.
+    fn echoes_of_sum(&self, scene: Scene, fold: &Row) -> Vec<usize> {
+        let is_summed = |at: &usize| {
+            let row = &scene.rows[*at];
+            row.is_echo
+                && row.name.numbered.zip(fold.summed()).is_some_and(|(name, summed)| summed.has(name))
+                && self.twins(scene, *at).iter().all(|twin| scene.rows[*twin].is_echo)
+        };
+        self.members.iter().copied().filter(is_summed).collect()
     }
 
     pub fn value(&self) -> i128 {
@@ -136,7 +153,7 @@ impl Tally {
         if let Some(key) = row.twin_key() {
             let copies = self.copies.entry(key).or_default();
             copies.push(at);
-            self.has_twins |= copies.len() > 1;
+            self.has_twins |= copies.len() > 1 || row.is_echo;
         }
         if row.is_removal() {
             self.removals.include(scene.cx, row);
@@ -149,7 +166,7 @@ impl Tally {
         let (mut is_stale, mut has_new_twin) = (false, false);
         for at in new {
             self.enrol(scene, at);
-            has_new_twin |= self.twins(scene, at).len() > 1;
+            has_new_twin |= self.twins(scene, at).len() > 1 || scene.rows[at].is_echo;
             let (row, edit) = (&scene.rows[at], Standing { row: at, twins: Vec::new(), worth: 0 });
             is_stale |=
                 has_new_twin || row.is_removal() || row.amount > 0 && self.known_to_bounded.may_know(row);
@@ -189,6 +206,7 @@ impl Tally {
         (self.standing, self.increases, self.fold) = (standing, HashMap::default(), None);
         (self.known_to_blind, self.known_to_bounded) = Default::default();
         self.taken.clear();
+        self.unsummed.clear();
         (0..self.standing.len()).for_each(|at| self.place(scene, at));
         (0..self.standing.len()).for_each(|at| self.weigh(scene, at));
         self.sum = Sum::of(scene, self.standing.iter());
@@ -203,7 +221,8 @@ impl Tally {
             let others = self.members.iter().filter(|at| edit.copies().all(|own| own != **at));
             others.map(|at| &scene.rows[*at]).any(|row| row.is_removal() && scene.cx.knows(row, copy))
         };
-        scene.copies(edit).any(|copy| {
+        let copies = if scene.rows[edit.row].kind == Kind::Fold { 1 } else { usize::MAX };
+        scene.copies(edit).take(copies).any(|copy| {
             let is_doubtful = copy.kind == Kind::Set && !edit.twins.is_empty();
             scene.cx.is_cleared(copy, u64::MAX)
                 || self.removals.know(copy) && (!is_doubtful || is_by_another_edit(copy))
@@ -214,7 +233,11 @@ impl Tally {
         self.taken.push(0);
         for copy in scene.copies(&self.standing[at]) {
             match copy.kind {
-                Kind::Fold => self.fold = Some(at),
+                Kind::Fold => {
+                    self.fold = Some(at);
+                    let dots = self.members.iter().map(|at| scene.rows[*at].dot);
+                    self.unsummed.extend(dots.filter(|dot| *dot != copy.dot && copy.saw.has(*dot)));
+                }
                 Kind::Count => {}
                 _ => self.increases.extend((copy.amount > 0).then_some((copy.dot, at))),
             }
@@ -224,13 +247,13 @@ impl Tally {
     /// The standing increase that has this dot, or has summed it.
     fn increase(&self, scene: Scene, dot: Dot) -> Option<usize> {
         let fold = self.fold.filter(|at| scene.rows[self.standing[*at].row].saw.has(dot));
-        self.increases.get(&dot).copied().or(fold)
+        self.increases.get(&dot).copied().or(fold.filter(|_| !self.unsummed.contains(&dot)))
     }
 
     fn weigh(&mut self, scene: Scene, at: usize) {
         let row = &scene.rows[self.standing[at].row];
         self.standing[at].worth = match &row.detail {
-            Detail::None | Detail::Increases(_) => row.amount,
+            Detail::None | Detail::Fold(_) => row.amount,
             Detail::Named { parts, overdraft } => {
                 let mut worth = overdraft.saturating_neg();
                 for (dot, part) in parts {
@@ -244,26 +267,14 @@ impl Tally {
             Detail::Blind(blind) => {
                 self.known_to_blind.include(scene.cx, row);
                 let shrunk = blind.shrunk.saturating_add(self.removed_since(scene, row, |_| true));
-                let mut rest = row.amount.saturating_neg().saturating_sub(shrunk).max(0);
+                let mut rest = row.asked().saturating_sub(shrunk).max(0);
                 if row.only_seen {
                     self.known_to_bounded.include(scene.cx, row);
-                    rest = self.standing_known_to(scene, row, rest);
+                    rest = scene.increases_known(row, self.standing.iter(), rest);
                 }
                 -rest
             }
         };
-    }
-
-    /// The sum of the standing increases that a row knows, up to `most`.
-    fn standing_known_to(&self, scene: Scene, row: &Row, most: i64) -> i64 {
-        let mut sum: i64 = 0;
-        for edit in self.standing.iter().filter(|edit| scene.knows(row, edit)) {
-            sum = sum.saturating_add(scene.rows[edit.row].increases().max(0));
-            if sum >= most {
-                break;
-            }
-        }
-        sum.min(most)
     }
 
     /// The sum of the increases `among` the members that stood when a blind decrease saw them, and are now spent.

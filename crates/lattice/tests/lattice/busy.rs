@@ -4,7 +4,7 @@ use rand::prelude::*;
 use trellis_lattice::list::{self, Edit};
 use trellis_lattice::{Cut, EditName, Numbered, Object, Seen};
 
-use crate::replica::{Manner, Replica, Sent};
+use crate::replica::{Manner, Replica, Sent, Token};
 
 const REPLICAS: usize = 5;
 /// In rounds, in each of which every session makes one change.
@@ -20,6 +20,13 @@ struct Load {
     /// Each session's edits overtake each other.
     overtakes: bool,
     only_seen: bool,
+    /// A phone makes these as its second, third and so on, one in each of the first rounds. Its first comes at the end.
+    behind_a_gap: &'static [Edit<'static>],
+}
+
+fn by_phone(number: usize, token: Token) -> Manner {
+    let name = EditName::new(None, Some(Numbered::new("phone", number as u64)));
+    Manner { name, token, ..Manner::default() }
 }
 
 /// The most bytes that the list took after a collection, in the second half.
@@ -31,6 +38,14 @@ fn run(load: Load) -> usize {
     let (mut tokens, mut most) = (vec![first.token(); REPLICAS], 0);
     let (mut sent, mut marks) = (Vec::<Sent>::new(), Vec::<(Seen, u64)>::new());
     for round in 0..ROUNDS {
+        if let Some(edit) = load.behind_a_gap.get(round) {
+            // All have the same at that moment, so that a set takes every change.
+            let mut all = replicas.iter().fold(replicas[0].copy(9), |all, replica| all.join(replica));
+            all.try_edit(&edit.encode(), &by_phone(round + 2, Token::default())).unwrap();
+            replicas.iter_mut().for_each(|replica| replica.merge(&all));
+            tokens.iter_mut().for_each(|token| token.join(&all.token()));
+            quantity = all.items()["milk"];
+        }
         for (session, token) in tokens.iter_mut().enumerate() {
             let replica = &mut replicas[if load.roams { random.random_range(0..REPLICAS) } else { session }];
             let number = 1 + (round ^ if load.overtakes { 3 } else { 0 }) as u64;
@@ -63,8 +78,12 @@ fn run(load: Load) -> usize {
             most = most.max(if round > ROUNDS / 2 { replicas[0].bytes().len() } else { 0 });
         }
     }
-    let all = replicas.iter().fold(replicas[0].clone(), |all, replica| all.join(replica));
+    let mut all = replicas.iter().fold(replicas[0].clone(), |all, replica| all.join(replica));
     assert_eq!(all.items()["milk"], quantity);
+    let first = Edit::Add { item: "milk", quantity: 3 }.encode();
+    all.try_edit(&first, &by_phone(1, Token::default())).unwrap();
+    let is_replaced = load.behind_a_gap.iter().any(|edit| matches!(edit, Edit::Set { .. }));
+    assert_eq!(all.items()["milk"], quantity + if is_replaced { 0 } else { 3 });
     most
 }
 
@@ -75,8 +94,47 @@ fn an_item_does_not_grow_though_its_sessions_roam_or_their_edits_overtake_each_o
     for (roams, overtakes, only_seen) in
         [(false, false, false), (true, false, false), (false, true, false), (true, true, true)]
     {
-        let load = Load { roams, overtakes, only_seen };
+        let load = Load { roams, overtakes, only_seen, behind_a_gap: &[] };
         let bytes = run(load);
         assert!(bytes < MOST_BYTES, "{bytes} bytes with {load:?}");
+    }
+}
+
+#[test]
+fn an_item_does_not_grow_behind_a_gap_in_one_writers_numbers() {
+    // As above, and the sealed rows that may wait for the gap.
+    const MOST_BYTES: usize = (2 * REPLICAS * (ID_LIFE + COLLECT_EVERY) + 128) * 32;
+    const UP: Edit = Edit::Change { item: "milk", by: 2 };
+    const DOWN: Edit = Edit::Change { item: "milk", by: -2 };
+    const SET: Edit = Edit::Set { item: "milk", quantity: 500 };
+    for behind_a_gap in [&[UP][..], &[DOWN], &[UP, DOWN, UP, DOWN], &[DOWN, UP, SET, DOWN]] {
+        for is_unruly in [false, true] {
+            let load = Load { roams: is_unruly, overtakes: is_unruly, only_seen: is_unruly, behind_a_gap };
+            let bytes = run(load);
+            assert!(bytes < MOST_BYTES, "{bytes} bytes with {load:?}");
+        }
+    }
+}
+
+/// Decreases are forgiven all the time there, and the one behind the gap among them.
+#[test]
+fn nor_does_one_that_keeps_going_below_zero() {
+    for (by, only_seen) in [(2, false), (-2, false), (-2, true)] {
+        let (mut list, mut random) = (Replica::new(list::KIND, 1), StdRng::seed_from_u64(1));
+        list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+        let manner = Manner { only_seen, ..by_phone(2, list.token()) };
+        list.try_edit(&Edit::Change { item: "milk", by }.encode(), &manner).unwrap();
+        let mut uncollected = list.clone();
+        for _ in 0..8 {
+            for _ in 0..200 {
+                let change =
+                    Edit::Change { item: "milk", by: *[-2, 1].choose(&mut random).unwrap() }.encode();
+                list.edit(&change);
+                uncollected.edit(&change);
+                assert_eq!(list.items(), uncollected.items());
+            }
+            list.collect(Replica::whole_cut);
+            assert!(list.bytes().len() < 40 * 16, "{} bytes after {by}", list.bytes().len());
+        }
     }
 }

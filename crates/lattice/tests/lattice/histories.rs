@@ -4,7 +4,7 @@
 //! with the same edits must give the same quantity.
 //!
 //! A move is an edit, as in `ann +5 a`, `phone =3 outbox` or `bob remove b only_seen`, or else a method of [`World`]
-//! with its arguments. Ann and Bob send ids, the library numbers its ids, and the phone sends numbers alone.
+//! with its arguments. Replica `d` is an old disk that is cut off. Ann and Bob send ids, the library numbers its ids, and the phone sends numbers alone.
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,6 +19,7 @@ use crate::specification::{Kind, Mask, Name, Row, allows};
 const SESSIONS: [&str; 4] = ["ann", "bob", "library", "phone"];
 const LIBRARY: usize = 2;
 const PHONE: usize = 3;
+const OLD_DISK: usize = 3;
 
 /// Something, with the rows of the history that it covers.
 #[derive(Clone, Default)]
@@ -63,6 +64,8 @@ struct Counts {
 
 struct World {
     states: [State; 3],
+    /// As `save` left it, with what it has taken since.
+    old_disk: State,
     /// What each had seen a minute ago.
     aged: [Known<Seen>; 3],
     reports: [(State, Known<Seen>); 3],
@@ -71,8 +74,9 @@ struct World {
     tokens: [Known<Token>; 4],
     requests: Vec<Request>,
     history: Vec<Row>,
-    /// The copies that an empty disk took. Each may be void once the first has been collected.
+    /// The copies that an empty or old disk took. Each may count in place of the first, until that has been collected.
     from_empty_disks: Mask,
+    made_on_old_disks: Mask,
     shown: HashMap<Mask, i64>,
     /// The receipts, and then the quantity in the end.
     results: Vec<i64>,
@@ -98,12 +102,14 @@ impl World {
         let mut world = Self {
             reports: states.clone().map(|state| (state, Known::default())),
             log: vec![states[0].clone()],
+            old_disk: State { it: states[0].it.copy(40), mask: 0 },
             states,
             aged: Default::default(),
             tokens: Default::default(),
             requests: Vec::new(),
             history: Vec::new(),
             from_empty_disks: 0,
+            made_on_old_disks: 0,
             shown: HashMap::new(),
             results: Vec::new(),
             origins: 0,
@@ -141,6 +147,11 @@ impl World {
             ["checkout", at] => self.checkout(place(at)),
             ["sync", from, to] => places(to).for_each(|to| self.hear(to, &self.states[place(from)].clone())),
             ["heal"] => self.heal(),
+            ["save", at] => {
+                self.hear(place(at), &self.old_disk.clone());
+                let State { it, mask } = self.states[place(at)].clone();
+                self.old_disk = State { it: it.copy(self.new_origin().0), mask };
+            }
             ["minute"] => self.aged = self.states.each_ref().map(State::ever_seen),
             ["report", from] => places(from)
                 .for_each(|at| self.reports[at] = (self.states[at].clone(), self.aged[at].clone())),
@@ -199,13 +210,19 @@ impl World {
     }
 
     fn heal(&mut self) {
+        self.hear(0, &self.old_disk.clone());
         for words in [["sync", "b", "a"], ["sync", "c", "a"], ["sync", "a", "bc"]] {
             self.make(&words);
         }
     }
 
+    fn state(&mut self, at: usize) -> &mut State {
+        self.states.get_mut(at).unwrap_or(&mut self.old_disk)
+    }
+
     fn read(&mut self, session: usize, at: usize) {
-        let (token, shown) = (&mut self.tokens[session], self.states[at].token());
+        let shown = self.state(at).token();
+        let token = &mut self.tokens[session];
         token.it.join(&shown.it);
         token.mask |= shown.mask;
     }
@@ -224,20 +241,32 @@ impl World {
         };
         let request = Request { session, name, kind, amount, token: self.tokens[session].clone() };
         self.requests.push(request.clone());
-        if at == "outbox" {
+        if at == "outbox" || place(at) == OLD_DISK && !self.is_exact_on_old_disk(&request) {
             return;
         }
-        let before = self.states[place(at)].clone();
+        let before = self.state(place(at)).clone();
         self.send(&request, place(at), flags);
         let has_own_past = (1..name.1).all(|number| self.copies(Name(name.0, number)) & before.mask != 0);
         if flags.is_empty() && request.token.mask & !before.mask == 0 && has_own_past {
             let base = if kind == Kind::Change { milk(&before.it) } else { 0 };
             assert_eq!(
-                milk(&self.states[place(at)].it),
+                milk(&self.state(place(at)).it),
                 (base + amount).max(0),
                 "an edit did not do as it said"
             );
         }
+    }
+
+    /// An old disk's edit cannot tell the parts of a sum apart. Nor can its decrease know what its session saw, once that
+    /// has been removed and forgotten.
+    fn is_exact_on_old_disk(&self, request: &Request) -> bool {
+        let (Name(writer, number), had) = (request.name, self.old_disk.mask);
+        let has_past = request.token.mask & !had == 0
+            && request.token.it.turn <= self.old_disk.it.turn
+            && self.tokens[request.session].mask & !had == 0
+            && self.tokens[request.session].it.turn <= self.old_disk.it.turn
+            && (1..number).all(|lower| self.copies(Name(writer, lower)) & had != 0);
+        self.counts.folds == 0 && (request.amount >= 0 || has_past)
     }
 
     fn copies(&self, name: Name) -> Mask {
@@ -248,6 +277,9 @@ impl World {
     fn again(&mut self, index: usize, at: usize, flags: &[&str]) {
         let Some(request) = self.requests.get(index % self.requests.len().max(1)).cloned() else { return };
         let (copies, is_empty) = (self.copies(request.name), flags.contains(&"empty"));
+        if at == OLD_DISK && (is_empty || request.session != PHONE || !self.is_exact_on_old_disk(&request)) {
+            return;
+        }
         // Such a node cannot refuse a token that is too old, and its copy must be heard of within the minute.
         if is_empty
             && (copies == 0
@@ -268,7 +300,7 @@ impl World {
         let token = if only_seen { request.token.clone() } else { self.tokens[session].clone() };
         let mut state = match lacks_object {
             true => State { it: Replica::new(list::KIND, self.new_origin().0), mask: 0 },
-            false => self.states[at].clone(),
+            false => self.state(at).clone(),
         };
         let edit = match kind {
             Kind::Change => Edit::Change { item: "milk", by: amount },
@@ -298,12 +330,18 @@ impl World {
                     saw: if only_seen { token.mask } else { had },
                     only_seen,
                 });
-                self.from_empty_disks |= if lacks_object { dot } else { 0 };
+                let is_late_copy = (lacks_object || at == OLD_DISK) && self.copies(name) != dot;
+                self.from_empty_disks |= if is_late_copy { dot } else { 0 };
+                self.made_on_old_disks |= if at == OLD_DISK { dot } else { 0 };
                 state.mask |= dot;
                 if !lacks_object {
-                    self.states[at] = state.clone();
+                    *self.state(at) = state.clone();
                 }
-                self.hear(at, &state);
+                if at == OLD_DISK {
+                    self.check(&state);
+                } else {
+                    self.hear(at, &state);
+                }
             }
             Err(Rejected::Repeated) => assert_ne!(self.copies(name) & state.mask, 0, "an edit was dropped"),
             Err(Rejected::TokenTooOld) if only_seen => return self.counts.too_old += 1,
@@ -349,7 +387,13 @@ impl World {
 
     /// It agrees on all that the reports have, and cuts at what each had a minute before its report.
     fn collect(&mut self, to: &str, unfolded: Option<u32>) {
+        // Nothing is collected while a seat is absent.
         let states = self.reports.clone().map(|(state, _)| state);
+        if self.old_disk.mask & !states.iter().fold(0, |all, state| all | state.mask) & self.made_on_old_disks
+            != 0
+        {
+            return;
+        }
         let seen = self.reports.iter().map(|(_, aged)| aged.it.clone()).reduce(|a, b| a.meet(&b)).unwrap();
         let stable =
             Cut { seen, turn: states.iter().map(|it| it.it.turn).min().unwrap(), unfolded, ..Cut::default() };
@@ -369,8 +413,10 @@ impl World {
     fn retire(&mut self, to: &str) {
         let mut dots = self.log.last().unwrap().it.seen().clone();
         let has_agreed = |it: &Replica, dot| it.object.seen(Point::Agreed).has(dot) || it.retired.has(dot);
-        let is_due =
-            |dot: Dot| self.states.iter().all(|it| it.it.origin != dot.origin && has_agreed(&it.it, dot));
+        let is_due = |dot: Dot| {
+            self.states.iter().all(|it| it.it.origin != dot.origin && has_agreed(&it.it, dot))
+                && dot.origin != self.old_disk.it.origin
+        };
         dots.retain(|dot| dot.is_edit() && is_due(dot));
         self.counts.retirements += usize::from(!dots.is_empty());
         self.enter_with(&[], to, |state| state.it.retire(&dots));
@@ -425,6 +471,12 @@ const STORIES: &[(&str, &[i64])] = &[
         &[3],
     ),
     ("library -1 a only_seen; again 0 c; again 0 a empty; again 0 b", &[0]),
+    // An edit at an old disk has seen only a late copy.
+    ("phone +5 a; heal; tidy; again 0 d; forget phone; read phone d; phone -1 d", &[4]),
+    ("phone +5 a; heal; tidy; again 0 d; bob remove d", &[0]),
+    ("phone +5 a; heal; tidy; again 0 d; bob =2 d; ann +1 a", &[3]),
+    ("phone +5 a; ann remove a; ann +1 a; heal; tidy; again 0 d; bob -1 d", &[1]),
+    ("phone +5 a; heal; tidy; again 0 d; read bob d; ann remove a; ann +1 a; bob -1 b", &[1]),
     // The token names a retirement that the replica has yet to take.
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),
@@ -457,6 +509,11 @@ const OTHER_MOVES: [(&str, u32); 14] = [
     ("retire a|b|abc", 2),
     ("ballast a|b|c", 1),
 ];
+const ON_AN_OLD_DISK: [&str; 3] = [
+    "again 0|1|2|3|4|5 d _|only_seen",
+    "forget ann|phone",
+    "ann|bob|phone -3|-1|+1|remove|=1 d _|_|only_seen",
+];
 const A_FOLD: [&str; 6] =
     ["sync a|b|c abc", "minute", "report abc", "collect abc 0|0|1", "report abc", "collect a|abc 0"];
 
@@ -475,6 +532,13 @@ fn random_history(seed: u64) -> Vec<String> {
             .collect()
     };
     let mut steps = filler(random, 10);
+    if random.random_bool(0.2) {
+        steps.insert(random.random_range(0..=steps.len()), "save a|b|c");
+        steps.extend(["phone +2|+5|=3|-1 a|b|c", "heal", "tidy"]);
+        for _ in 0..random.random_range(2..7) {
+            steps.extend([vec![ON_AN_OLD_DISK[random.random_range(0..3)]], filler(random, 1)].concat());
+        }
+    }
     for _ in 0..random.random_range(1..=2) {
         match random.random_bool(0.4) {
             true => steps.extend(filler(random, 10)),

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation, Outcome};
-use trellis_lattice::{Dot, Garbage, Object, Origin, Point, Rejected, Seen};
+use trellis_lattice::{Dot, EditName, Garbage, Numbered, Object, Origin, Point, Rejected, Seen};
 
 use crate::replica::{Items, Manner, Replica, Token, items_of, written};
 
@@ -169,6 +169,34 @@ fn changes_from_both_sides_of_a_cut_fold_once_they_are_at_rest() {
     healed.collect(Replica::whole_cut);
     assert_eq!(healed.items()[&name(0)], 1);
     assert!(healed.bytes().len() < 1200, "{} bytes are left", healed.bytes().len());
+}
+
+/// Each region's last 32 changes must stay, since a token may lack just those.
+#[test]
+fn an_item_that_four_regions_changed_at_once_keeps_under_twelve_bytes_for_each_last_edit() {
+    let edit = |list: &mut Replica, session: u64, number: u64, edit: Edit| {
+        let numbered = Numbered::new(&session.to_string(), number);
+        let name = EditName::new(Some(&(session << 32 | number).to_le_bytes()), Some(numbered));
+        list.try_edit(&edit.encode(), &Manner { name, ..Manner::default() }).unwrap();
+    };
+    let join = |all: &[Replica]| all.iter().fold(list_of(0), |all, region| all.join(region));
+    let mut regions = [1, 2, 3, 4].map(|origin| Replica::new(list::KIND, origin));
+    for at in 0..20 {
+        edit(&mut regions[at % 4], 100 + at as u64, 1, Edit::Add { item: &name(at), quantity: 5 });
+    }
+    let mut fresh = join(&regions);
+    let mut regions = regions.map(|region| region.join(&fresh));
+    for (number, by) in (1..).zip([1, -1].repeat(50)) {
+        for session in 0..32 {
+            edit(&mut regions[session as usize % 4], session, number, Edit::Change { item: &name(0), by });
+        }
+    }
+    let mut old = join(&regions);
+    old.collect(Replica::whole_cut);
+    fresh.collect(Replica::whole_cut);
+    assert_eq!(old.items(), fresh.items());
+    let kept = old.bytes().len() - fresh.bytes().len();
+    assert!(kept < 4 * 32 * 12, "{kept} bytes");
 }
 
 #[test]

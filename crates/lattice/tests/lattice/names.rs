@@ -76,6 +76,56 @@ fn what_follows_a_gap_is_kept_until_the_gap_is_filled_or_thirty_days_old() {
 }
 
 #[test]
+fn only_so_many_edits_are_stored_behind_gaps_and_filling_one_makes_room() {
+    let mut list = Replica::new(list::KIND, 1);
+    let change = |list: &mut Replica, number: u64| {
+        let item = &format!("{number:-<256}");
+        list.try_edit(&Edit::Change { item, by: 0 }.encode(), &by_number(number)).err()
+    };
+    let last = 2 + list::MAX_BEHIND_GAPS as u64;
+    (3..=last).for_each(|number| assert_eq!(change(&mut list, number), None));
+    assert_eq!(change(&mut list, last + 1), Some(Rejected::TooLarge));
+    collect_on_day(&mut list, 100);
+    list.reload();
+    assert!(list.bytes().len() < 5 << 20);
+    assert_eq!(change(&mut list, last + 1), Some(Rejected::TooLarge));
+    assert_eq!(change(&mut list, last), Some(Rejected::Repeated));
+    assert_eq!(remove(&mut list, "milk", &by_number(last + 2)), None);
+    assert_eq!(add(&mut list, "milk", 1, &Manner::under(7)), None);
+
+    assert_eq!([1, 2, last + 1, last + 9].map(|number| change(&mut list, number)), [None; 4]);
+    collect_on_day(&mut list, 100);
+    assert!(list.bytes().len() < 400);
+}
+
+#[test]
+fn a_decrease_of_a_late_copy_takes_from_the_sum_that_has_the_first() {
+    for is_first_removed in [false, true] {
+        let (mut list, mut old_disk) = (Replica::new(list::KIND, 1), Replica::new(list::KIND, 2));
+        add(&mut list, "milk", 5, &by_number(1));
+        if is_first_removed {
+            list.edit(&Edit::Remove { item: "milk" }.encode());
+        }
+        let add_a_hundred = |list: &mut Replica| {
+            (0..100).for_each(|_| drop(list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode())));
+            list.collect(Replica::whole_cut);
+            assert!(list.bytes().len() < 500);
+        };
+        add_a_hundred(&mut list);
+        add(&mut old_disk, "milk", 5, &by_number(1));
+        old_disk.edit(&Edit::Change { item: "milk", by: -1 }.encode());
+
+        let left = if is_first_removed { 0 } else { 4 };
+        list.merge(&old_disk);
+        assert_eq!(list.items()["milk"], left + 100);
+        list.collect(Replica::whole_cut);
+        list.reload();
+        add_a_hundred(&mut list);
+        assert_eq!(list.items()["milk"], left + 200);
+    }
+}
+
+#[test]
 fn a_number_beside_an_id_does_not_stand_for_a_lower_one_that_is_yet_to_come() {
     let beside_an_id = |number: u64| Manner {
         name: EditName::new(Some(&number.to_le_bytes()), Some(Numbered::new("phone", number))),
