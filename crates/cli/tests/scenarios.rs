@@ -73,25 +73,13 @@ fn a_hot_list_is_decided_rightly_while_its_leaders_fail() {
     expect(&report, "flood_overloaded", 1.0..);
 }
 
-fn with_a_long_past() -> Value {
-    run("tombstones", 10, &["tombstones.churn = 3000", "tombstones.restarts = 20"])
-}
-
 #[test]
-fn a_long_past_adds_nothing_to_a_claim_and_only_its_last_edits_to_the_disk() {
-    let report = with_a_long_past();
+fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
+    let report = run("tombstones", 10, &["tombstones.churn = 3000", "tombstones.restarts = 20"]);
     for figure in ["claim_bytes", "away_claim_bytes"] {
         expect(&report, figure, ..4096.0);
     }
-    expect(&report, "removed_stored_vs_fresh", ..2.0);
-    // Not the target, which the next test holds. It only keeps the miss from growing.
-    expect(&report, "changed_bytes_per_kept_edit", ..32.0);
-}
-
-#[test]
-#[ignore = "fails: the last 32 edits of each of four regions make a list three times as large"]
-fn a_long_past_at_most_doubles_any_list() {
-    expect(&with_a_long_past(), "stored_vs_fresh", ..2.0);
+    expect(&report, "stored_vs_fresh", ..2.0);
 }
 
 #[test]

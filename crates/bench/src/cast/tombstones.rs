@@ -25,9 +25,6 @@ const CLAIMS_PER_SECOND: f64 = 20.0;
 const COLLECTED: f64 = 2.0;
 /// An edit may be sent again for a minute, and its name must be kept that long. Collecting it may take 20 s more.
 const COLLECTION_PATIENCE: Duration = Duration::from_secs(60 + 20);
-/// An old token that lacks no more than an item's last 32 edits must still be honoured. Regions that changed the item
-/// at once each have their own last 32.
-const KEPT_EDITS: f64 = 32.0;
 const OLD_DISK: &str = "before-the-heal";
 /// The list on which the part that measures tells the others that it has finished.
 const MEASURED: &str = "measured";
@@ -269,12 +266,6 @@ impl<'a> Lists<'a> {
                 }
                 let (size, _) = self.size(&list).await?;
                 findings.worst("stored_vs_fresh", size / fresh);
-                if past == Past::Removed {
-                    findings.worst("removed_stored_vs_fresh", size / fresh);
-                } else {
-                    let kept = KEPT_EDITS * self.routes.len() as f64;
-                    findings.worst("changed_bytes_per_kept_edit", (size - fresh) / kept);
-                }
             }
         }
         findings.worst("stored_bytes_fresh", fresh);
