@@ -10,6 +10,9 @@ use trellis_replica::Seat;
 
 use crate::{BadName, ClusterMap, Member, Standing};
 
+/// Enough for a thousand nodes to move four times.
+const VACATED_ADDRESSES_KEPT: usize = 4096;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// A new member. Under the name of one that was removed it only gets a number, and stays out until readmitted.
@@ -21,6 +24,11 @@ pub enum Change {
     Readdress { node: NodeId, at: Member },
     /// A number outside the cluster, with which a second copy of a node can hand over its edits.
     Retire(Member),
+    /// A folder that had moved found an empty disk running as `node` at its old address, and was retired as `by`.
+    /// It gets its name back, and `node` goes the way of any replaced machine.
+    Supplant { node: NodeId, by: NodeId },
+    /// An operator lets an empty disk replace this node even from an address that it has left.
+    ForgetAddresses(NodeId),
     /// Takes back a node that is leaving or was removed.
     Readmit(NodeId),
     /// Removes a node that is there to hand over.
@@ -47,6 +55,11 @@ pub enum Refusal {
     NameTaken { name: String, region: String },
     #[error("the address {address} belongs to {name}; choose another, or remove that node first")]
     AddressTaken { address: String, name: String },
+    #[error(
+        "{name} has moved from this machine to {address}; stop this one. If that one is gone, and this one is to \
+         replace it, run `trellis node add {name}` and start this one again"
+    )]
+    LeftBehind { name: String, address: String },
     #[error("the cluster has used up its node numbers; restore a backup into a new one")]
     OutOfNumbers,
     #[error("the cluster has no such node; `trellis status` lists them")]
@@ -80,6 +93,8 @@ impl ClusterMap {
             Change::Replace { node, ref by } => return self.replace(node, by),
             Change::Readdress { node, ref at } => return self.readdress(node, at),
             Change::Retire(ref member) => return self.retire(member),
+            Change::Supplant { node, by } => return self.supplant(node, by),
+            Change::ForgetAddresses(node) => return self.forget_addresses(node),
             Change::Readmit(node) | Change::Leave(node) | Change::Lose(node) | Change::Return(node) => node,
             Change::Dismiss { node, .. } => node,
         };
@@ -143,7 +158,7 @@ impl ClusterMap {
             return Ok(false);
         }
         self.check_vacant(member, None)?;
-        let was_removed = self.node_once_named(&member.name).is_some();
+        let was_removed = self.has_ever_had_name(&member.name);
         let node = self.new_number()?;
         if was_removed {
             self.former.push((node, member.clone()));
@@ -164,12 +179,53 @@ impl ClusterMap {
         if matches!(self.standing(old), Standing::Leaving | Standing::Dismissed) {
             return Err(Refusal::BeingReplaced(member.name.clone()));
         }
+        // A machine that was left behind is started again and again, and would take over at the node's next restart.
+        if self.vacated.iter().any(|(name, peer)| (name, peer) == (&member.name, &member.peer)) {
+            let (name, address) = (member.name.clone(), self.members[&old].peer.clone());
+            return Err(Refusal::LeftBehind { name, address });
+        }
         let node = self.new_number()?;
+        self.pass_name_on(old, seat, node, member.clone());
+        Ok(true)
+    }
+
+    /// The empty disk may have voted since, so the folder cannot have its old number back. Its seats come by ordinary moves.
+    fn supplant(&mut self, old: NodeId, node: NodeId) -> Result<bool, Refusal> {
+        let seat =
+            self.seat_of(old).filter(|seat| self.seat_of(node) == Some(*seat)).ok_or(Refusal::NoSuchNode)?;
+        let is_retired = self.standing(node) == Standing::Removed && self.is_superseded(node);
+        // An operator may have removed the name meanwhile.
+        if !is_retired || !matches!(self.standing(old), Standing::Active | Standing::Lost) {
+            return Ok(false);
+        }
+        let retired = self.member(node).ok_or(Refusal::NoSuchNode)?;
+        let member = Member { name: self.members[&old].name.clone(), ..retired.clone() };
+        self.check_vacant(&member, Some(old))?;
+        self.former.retain(|(former, _)| *former != node);
+        self.superseded.retain(|superseded| *superseded != node);
+        self.pass_name_on(old, seat, node, member);
+        Ok(true)
+    }
+
+    fn pass_name_on(&mut self, old: NodeId, seat: Seat, node: NodeId, member: Member) {
+        self.note_move(&self.members[&old].clone(), &member.peer);
         self.members.entry(old).and_modify(|it| it.name = it.name_with(&format!("old-{}", old.0)));
-        self.members.insert(node, member.clone());
+        self.members.insert(node, member);
         self.superseded.push(old);
         self.set_standing(old, seat, Standing::Dismissed);
-        Ok(true)
+    }
+
+    fn note_move(&mut self, from: &Member, to: &str) {
+        if from.peer != to {
+            self.vacated.retain(|(name, peer)| *name != from.name || peer != to);
+            self.vacated.push((from.name.clone(), from.peer.clone()));
+            self.vacated.drain(..self.vacated.len().saturating_sub(VACATED_ADDRESSES_KEPT));
+        }
+    }
+
+    fn forget_addresses(&mut self, node: NodeId) -> Result<bool, Refusal> {
+        let own = self.member(node).ok_or(Refusal::NoSuchNode)?.name.clone();
+        Ok(self.vacated.extract_if(.., |(name, _)| *name == own).count() > 0)
     }
 
     /// Two nodes may have swapped addresses, so one that is taken is no obstacle.
@@ -178,7 +234,9 @@ impl ClusterMap {
         let former = self.former.iter_mut().find(|(id, _)| *id == node).map(|(_, member)| member);
         let member = self.members.get_mut(&node).or(former).ok_or(Refusal::NoSuchNode)?;
         let moved = Member { name: member.name.clone(), region: member.region.clone(), ..at.clone() };
-        Ok(std::mem::replace(member, moved.clone()) != moved)
+        let before = std::mem::replace(member, moved.clone());
+        self.note_move(&before, &moved.peer);
+        Ok(before != moved)
     }
 
     fn retire(&mut self, member: &Member) -> Result<bool, Refusal> {

@@ -197,9 +197,7 @@ impl Folder {
         }
         let change = match map.node_named(&me.name) {
             Some(node) => Change::Replace { node, by: me.clone() },
-            None if intent.way == Way::Joiner || map.node_once_named(&me.name).is_some() => {
-                Change::Join(me.clone())
-            }
+            None if intent.way == Way::Joiner || map.has_ever_had_name(&me.name) => Change::Join(me.clone()),
             None => return Err(Unfit::NoMember(me.name.clone())),
         };
         map.draft().apply(&change)?;

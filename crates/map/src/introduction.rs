@@ -2,11 +2,15 @@
 //! concluded from that. An address only says where to ask; the answer says who is there.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
 
 use crate::{BackupId, ClusterId, ClusterMap, DiskId, Member};
+
+/// How long a folder may be on its way. After that, an empty disk in its place is taken to have been meant.
+const LONGEST_MOVE: Duration = Duration::from_secs(24 * 60 * 60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Introduction {
@@ -53,6 +57,16 @@ impl Introduction {
     pub fn is_twin_of(&self, process: u64, cluster: ClusterId, node: NodeId) -> bool {
         self.process != process
             && matches!(self.role, Role::Member { cluster: its, node: number, .. } if (its, number) == (cluster, node))
+    }
+
+    /// Whether this twin is only an old machine that booted empty while the node's folder, now `moved`, was on its way.
+    /// `listed` is the node as that folder's own map has it. A copy never outranks its original, since it has the
+    /// same disk id. Nor does an old disk that merely boots where it always was.
+    pub fn is_outranked_by(&self, since_entry: Option<Duration>, moved: &Self, listed: &Member) -> bool {
+        self.disk != moved.disk
+            && since_entry.is_some_and(|time| time < LONGEST_MOVE)
+            && self.member.peer == listed.peer
+            && moved.member.peer != listed.peer
     }
 }
 

@@ -1,6 +1,6 @@
 //! The map itself. One that has been published never changes; a later epoch replaces it whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
@@ -28,6 +28,10 @@ pub struct ClusterMap {
     pub(crate) standings: BTreeMap<NodeId, Standing>,
     /// The latest to be removed, oldest first.
     pub(crate) former: Vec<(NodeId, Member)>,
+    /// The names of those that were removed before them, since no removed name may come back unasked.
+    pub(crate) long_removed: BTreeSet<String>,
+    /// The latest peer addresses that members' names have left, oldest first.
+    pub(crate) vacated: Vec<(String, String)>,
     /// Nodes whose names have gone to other machines. Their configs still say those names.
     pub(crate) superseded: Vec<NodeId>,
     /// Edits carry their node's number, so none is given out twice.
@@ -67,6 +71,8 @@ impl ClusterMap {
             destroyed: Vec::new(),
             standings: BTreeMap::new(),
             former: Vec::new(),
+            long_removed: BTreeSet::new(),
+            vacated: Vec::new(),
             superseded: Vec::new(),
             wanted,
         }
@@ -147,6 +153,10 @@ impl ClusterMap {
     pub fn node_once_named(&self, name: &str) -> Option<NodeId> {
         let former = || self.former.iter().rfind(|(_, member)| member.name == name).map(|(node, _)| *node);
         self.node_named(name).or_else(former)
+    }
+
+    pub fn has_ever_had_name(&self, name: &str) -> bool {
+        self.node_once_named(name).is_some() || self.long_removed.contains(name)
     }
 
     /// The number that an empty disk takes with no change of the map: that of the node which had its name at its

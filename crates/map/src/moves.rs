@@ -210,7 +210,8 @@ impl ClusterMap {
             self.former.extend(self.members.remove_entry(node));
         }
         let (excess, awaited) = (self.former.len().saturating_sub(FORMER_MEMBERS_KEPT), self.awaited());
-        self.former.extract_if(..excess, |(node, _)| !awaited.contains_key(node)).for_each(drop);
+        let forgotten = self.former.extract_if(..excess, |(node, _)| !awaited.contains_key(node));
+        self.long_removed.extend(forgotten.map(|(_, member)| member.name));
         !departed.is_empty()
     }
 

@@ -331,6 +331,76 @@ fn old_machines_that_boot_empty_do_not_displace_the_folders_that_have_moved() {
     assert_eq!(eventually("it is read", || when(get(&url), Reply::is_ok))["list"]["claims"]["milk"], "ann");
 }
 
+#[test]
+fn a_folder_that_has_moved_takes_its_name_back_from_an_old_machine_that_entered_first() {
+    let cluster = Cluster::of(three_regions());
+    let (west, list) = (cluster.node(WEST).unwrap(), cluster.list().session());
+    list.add(WEST, "milk", 1);
+    list.claim(WEST, "milk", "ann");
+    cluster.cut(&[WEST]);
+    let mut lists = lists_with_milk(&cluster, west);
+    cluster.kill(WEST).unwrap();
+    cluster.network().heal();
+    let moved = cluster.elsewhere(WEST).unwrap();
+    fs::rename(&west.data, &moved.data).unwrap();
+    cluster.restart(WEST);
+    cluster.wait_until_ready().unwrap();
+    lists.extend(lists_with_milk(&cluster, west));
+
+    let start_moved = || cluster.start_stray(moved.clone(), cluster.founders(), &[]).unwrap();
+    let stray = start_moved();
+    eventually("the old machine has handed over", || {
+        when(get(&cluster.url(EAST, "/v1/cluster")), |view| {
+            let is_moved = |it: &Value| it["name"] == WEST && it["peer"] == moved.peer.to_string();
+            let has_name = view["members"].as_array().unwrap().iter().any(is_moved);
+            has_name && view["at_rest"] == true && view["awaited"] == json!([])
+        })
+    });
+    await_probe(&stray, "/readyz/ordered", true);
+    eventually("it is closed", || when(get(&cluster.url(WEST, "/readyz")), |it| it.status == 503));
+    cluster.kill(WEST).unwrap();
+    let claim = json!({"item": "milk", "shopper": "bob", "sync": "all"});
+    assert_eq!(list.decide(EAST, "claim", claim)["outcome"]["holder"], "ann");
+    concurrently(&lists, |list| list.reaches(EAST, &json!({"milk": 1})));
+
+    // Emptied once more, it must not take over while the node restarts, unless an operator asks for that.
+    drop(stray);
+    cluster.wipe_disk(WEST).unwrap();
+    let start_old = || cluster.start_stray(west.clone(), cluster.founders(), &[]).unwrap();
+    expect_refusal(start_old(), "has moved from this machine");
+    let _adding = Run::start(cluster.dir(), &["node", "add", WEST, "--nodes", &cluster.grpc(EAST)]);
+    let mut old = start_old();
+    eventually("it is let in", || {
+        if old.refusal().unwrap().is_some() {
+            old = start_old();
+        }
+        when(old.passes("/readyz"), |it| *it)
+    });
+}
+
+#[test]
+fn folders_that_have_moved_wait_until_a_majority_of_empty_old_machines_is_stopped() {
+    let cluster = Cluster::of(three_regions());
+    let list = cluster.list().session();
+    list.add(WEST, "milk", 1);
+    list.claim(WEST, "milk", "ann");
+    let moved = [WEST, CENTRAL].map(|name| {
+        cluster.kill(name).unwrap();
+        let new = cluster.elsewhere(name).unwrap();
+        fs::rename(&cluster.node(name).unwrap().data, &new.data).unwrap();
+        new
+    });
+    [WEST, CENTRAL].into_iter().for_each(|old| cluster.restart(old));
+    let strays = moved.map(|new| cluster.start_stray(new, cluster.founders(), &[]).unwrap());
+    for stray in &strays {
+        await_probe(stray, "/readyz", false);
+        assert!(add_at(&stray.node, "picnic").text.contains("stop the old machine"));
+    }
+    [WEST, CENTRAL].into_iter().for_each(|old| cluster.kill(old).unwrap());
+    strays.iter().for_each(|stray| await_probe(stray, "/readyz/ordered", true));
+    assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["holder"], "ann");
+}
+
 /// As when two join under one name at once, and the first has yet to hear that it has the number.
 #[test]
 fn a_machine_that_is_still_entering_is_not_replaced_by_a_namesake() {

@@ -1,6 +1,6 @@
 //! What is refused, and why.
 
-use trellis_map::{Change, Refusal, Standing};
+use trellis_map::{Change, Member, Refusal, Standing};
 use trellis_mesh::NodeId;
 
 use crate::cluster::{Cluster, REGIONS, member};
@@ -91,4 +91,60 @@ fn a_destroyed_seat_is_filled_while_another_heir_waits_for_its_answer() {
         assert_eq!(tenants(&cluster)[0] != central, destroyed);
     }
     cluster.come_to_rest();
+}
+
+#[test]
+fn a_removed_name_stays_out_however_many_were_removed_since() {
+    let mut cluster = Cluster::found(&REGIONS, 1);
+    let first = cluster.join("west");
+    for _ in 0..1100 {
+        let node = cluster.join("west");
+        for node in [first, node] {
+            let _ = cluster.apply(Change::Dismiss { node, destroyed: false });
+        }
+        cluster.come_to_rest();
+    }
+    assert_eq!(cluster.map.member(first), None, "the map has let it go");
+    cluster.apply(Change::Join(member(5, "west"))).unwrap();
+    assert_eq!(cluster.map.node_named("n5"), None);
+    cluster.apply(Change::Readmit(cluster.map.node_once_named("n5").unwrap())).unwrap();
+    assert!(cluster.map.node_named("n5").is_some());
+}
+
+fn n0_at(host: &str) -> Member {
+    format!("n0,west,{host}:1,{host}:2,{host}:3").parse().unwrap()
+}
+
+#[test]
+fn an_empty_disk_at_an_address_that_its_name_has_left_needs_an_operator() {
+    for change in [
+        Change::Readdress { node: NodeId(0), at: n0_at("new") },
+        Change::Replace { node: NodeId(0), by: n0_at("new") },
+    ] {
+        let mut cluster = Cluster::found(&REGIONS, 8);
+        cluster.apply(change).unwrap();
+        cluster.come_to_rest();
+        let node = cluster.map.node_named("n0").unwrap();
+        let back = Change::Replace { node, by: member(0, "west") };
+        assert!(matches!(cluster.apply(back.clone()), Err(Refusal::LeftBehind { .. })));
+        assert_eq!(cluster.apply(Change::ForgetAddresses(node)), Ok(true));
+        assert_eq!(cluster.apply(back), Ok(true));
+    }
+}
+
+#[test]
+fn a_retired_folder_takes_its_name_back_once_and_only_if_the_name_was_not_removed() {
+    for is_removed in [false, true] {
+        let mut cluster = Cluster::found(&REGIONS.repeat(2), 8);
+        cluster.apply(Change::Retire(Member { name: "n0.copy".into(), ..n0_at("new") })).unwrap();
+        let (node, by) = (NodeId(0), NodeId(10));
+        if is_removed {
+            cluster.apply(Change::Leave(node)).unwrap();
+        }
+        assert_eq!(cluster.apply(Change::Supplant { node, by }), Ok(!is_removed));
+        assert_eq!(cluster.apply(Change::Supplant { node, by }), Ok(false));
+        cluster.come_to_rest();
+        assert_eq!(cluster.map.members.get(&by), Some(&n0_at("new")).filter(|_| !is_removed));
+        assert_eq!([node, by].map(|it| cluster.map.is_superseded(it)), [!is_removed, is_removed]);
+    }
 }

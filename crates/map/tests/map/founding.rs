@@ -188,3 +188,14 @@ fn one_stray_node_cannot_unseat_a_founder() {
     assert_eq!(prevailing_cluster(Some(ID), &[of(1, 1), of(1, 2)]), Some(ClusterId(1)));
     assert_eq!(prevailing_cluster(Some(ID), &[of(1, 1), of(7, 2)]), Some(ID));
 }
+
+#[test]
+fn only_a_folder_with_a_new_address_outranks_a_twin_and_only_one_that_has_lately_come_empty() {
+    let (listed, hours) = (&founders()[0], |count: u64| Some(std::time::Duration::from_secs(count * 3600)));
+    let (own, empty) = (introduce(&blank(0), &intent(0)), introduce(&blank(99), &intent(0)));
+    let moved = Introduction { member: Member { peer: "new:3".into(), ..listed.clone() }, ..own.clone() };
+    assert!(empty.is_outranked_by(hours(1), &moved, listed));
+    assert!(!empty.is_outranked_by(hours(25), &moved, listed));
+    assert!(!empty.is_outranked_by(hours(1), &own, listed), "an old disk that boots");
+    assert!(!own.is_outranked_by(hours(1), &moved, listed), "a copy");
+}

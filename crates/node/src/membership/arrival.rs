@@ -14,8 +14,8 @@ use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use trellis_map::{
-    BackupId, Change, ClusterId, Entry, Folder, History, Intent, Introduction, Member, Obstacle, Place,
-    Refusal, Role, Unfit, Way, prevailing_cluster,
+    BackupId, Change, ClusterId, DiskId, Entry, Folder, History, Intent, Introduction, Member, Obstacle,
+    Place, Refusal, Role, Unfit, Way, prevailing_cluster,
 };
 use trellis_mesh::NodeId;
 use trellis_storage::DataFolder;
@@ -44,6 +44,9 @@ const AWAITING_MAP: &str = "the cluster's map has yet to name this node, which t
 const AWAITING_ADDRESSES: &str = "the cluster is moving to new addresses, and this node's own folder may be on its way; \
                                   if this machine was left behind, stop it, and if not, see `trellis status`";
 
+const AWAITING_NAME: &str = "this folder has moved, and its old machine runs under its name on an empty one; it is taking \
+                             the name back. If this lasts, stop the old machine, and do not run `trellis accept-loss`";
+
 pub struct Arrival<'a> {
     pub reception: &'a Reception,
     pub data: &'a DataFolder,
@@ -60,12 +63,28 @@ enum Step {
 
 impl Arrival<'_> {
     pub async fn run(&self, folder: Folder) -> Result<Place> {
-        let place = match folder.history {
+        self.reception.set_time_since_entry(disk::time_since_entry(self.data));
+        let (mut place, outranked) = match folder.history {
             History::Member(place) => self.resume(*place).await?,
-            _ => self.acquire_history(&folder).await?,
+            _ => {
+                let place = self.acquire_history(&folder).await?;
+                disk::note_entry(self.data);
+                self.reception.set_time_since_entry(Some(Duration::ZERO));
+                (place, None)
+            }
         };
+        // First, or a crash would leave the name with a number that no folder has.
+        self.take(folder.disk, &place)?;
+        if let Some(node) = outranked {
+            self.supplant(node, &mut place).await;
+            self.take(folder.disk, &place)?;
+        }
+        Ok(place)
+    }
+
+    fn take(&self, disk: DiskId, place: &Place) -> Result<()> {
         let encoded = place.map.encode();
-        let record = Folder::encode_member(folder.disk, place.node, place.is_founding, &encoded);
+        let record = Folder::encode_member(disk, place.node, place.is_founding, &encoded);
         // Writing it also mends a damaged copy. A full disk must not stop a node whose folder already says as much.
         if let Err(error) = disk::save(self.data, &record) {
             let is_same =
@@ -77,7 +96,7 @@ impl Arrival<'_> {
         disk::note_address(self.data, &self.intent.me.peer);
         self.reception.set_map(encoded.into());
         self.reception.set_role(place.map.role_of(place.node));
-        Ok(place)
+        Ok(())
     }
 
     fn unfit(&self, unfit: Unfit) -> anyhow::Error {
@@ -91,21 +110,21 @@ impl Arrival<'_> {
         }
     }
 
-    async fn resume(&self, mut place: Place) -> Result<Place> {
+    /// Also gives the number of a twin whose name this folder is to take back.
+    async fn resume(&self, mut place: Place) -> Result<(Place, Option<NodeId>)> {
         if place.map.regions.len() == 1 {
             // Nobody else has a say in it.
             let mut moved = place.map.draft();
             if moved.apply(&Change::Readdress { node: place.node, at: self.intent.me.clone() }) == Ok(true) {
                 place.map = moved;
             }
-            return Ok(place);
+            return Ok((place, None));
         }
         self.reception.set_map(place.map.encode().into());
         let (own, configured) = (place.map.charter.id, configured_contacts(self.reception.config()));
         let contacts = with_neighbours(&configured, &place.map, place.node);
         let (mut asked, mut answers) = (self.reception.ask_all(&contacts, ASK_PATIENCE), Vec::new());
-        let (mut votes, mut is_twin_found) = (Vec::new(), false);
-        let twin = async { is_twin_found = find_twin(self.reception, &place.map, place.node).await };
+        let (mut votes, listed) = (Vec::new(), place.map.member(place.node).cloned());
         let poll = async {
             while let Some((at, answer)) = asked.next().await {
                 let Ok(answer) = answer else { continue };
@@ -118,21 +137,28 @@ impl Arrival<'_> {
                 }
             }
         };
-        tokio::join!(twin, poll);
+        let (mut twin, ()) = tokio::join!(find_twin(self.reception, &place.map, place.node), poll);
         if let Some(theirs) = rival_cluster(&self.intent, own, &votes) {
             return Err(self.unfit(Unfit::OtherCluster { found: own, theirs }));
         }
         if let Some(map) = latest_map(&answers, own).filter(|map| map.succeeds(&place.map)) {
             if map.member(place.node) != place.map.member(place.node) {
-                is_twin_found = find_twin(self.reception, &map, place.node).await;
+                twin = find_twin(self.reception, &map, place.node).await;
             }
             place.map = map;
         }
-        if is_twin_found || crate::serve::has_started_as_a_copy() || self.has_left_a_twin_behind(&place).await
+        if twin.is_none()
+            && !crate::serve::has_started_as_a_copy()
+            && !self.has_left_a_twin_behind(&place).await
         {
-            return Ok(self.retire(place).await);
+            return Ok((place, None));
         }
-        Ok(place)
+        let (me, node) = (self.reception.introduction(), place.node);
+        let outranks =
+            twin.zip(listed).is_some_and(|(twin, it)| twin.from.is_outranked_by(twin.since_entry, &me, &it));
+        let place = self.retire(place, outranks).await;
+        let outranked = (outranks && place.node != node).then_some(node);
+        Ok((place, outranked))
     }
 
     /// A node may be copied when it has just moved, and then neither it nor the copy is at the map's address. A copy
@@ -141,28 +167,49 @@ impl Arrival<'_> {
         let (here, listed) = (&self.intent.me.peer, map.member(*node).map(|member| &member.peer));
         let is_worth_asking = |last: &String| last != here && listed != Some(last) && listed != Some(here);
         let Some(last) = disk::last_address(self.data).filter(is_worth_asking) else { return false };
-        is_twin_at(self.reception, last, map, *node).await
+        twin_at(self.reception, last, map, *node).await.is_some()
     }
 
     /// This folder may have edits that the other copy lacks. Under a number of its own it hands them over, as any
     /// removed node does.
-    async fn retire(&self, Place { mut map, node, .. }: Place) -> Place {
+    async fn retire(&self, Place { mut map, node, is_founding }: Place, outranks_twin: bool) -> Place {
         let (cluster, me) = (map.charter.id, &self.intent.me);
         let name = me.name_with(&format!("copy-{:06x}", self.reception.process >> 40));
-        tracing::warn!(name, "another process runs as this node; this one will only hand over its edits");
         self.reception.set_role(Role::Aside { cluster });
-        self.wait_because(format!("another process runs as {}; ask that one", me.name));
-        let plea = Plea::Change(Change::Retire(Member { name: name.clone(), ..me.clone() }));
+        if outranks_twin {
+            self.wait_because(AWAITING_NAME.into());
+        } else {
+            tracing::warn!(name, "another process runs as this node; this one will only hand over its edits");
+            self.wait_because(format!("another process runs as {}; ask that one", me.name));
+        }
+        let change = Change::Retire(Member { name: name.clone(), ..me.clone() });
         loop {
-            let contacts = with_neighbours(&configured_contacts(self.reception.config()), &map, node);
-            for contact in &contacts {
-                let answer = self.reception.ask(contact, Some(plea.clone()), ASK_PATIENCE).await.ok();
-                map = answer.and_then(|it| it.map()).filter(|latest| latest.succeeds(&map)).unwrap_or(map);
-                if let Some(node) = map.node_once_named(&name) {
-                    return Place { node, is_founding: false, map };
-                }
-                tokio::time::sleep(BETWEEN_ROUNDS.0).await;
+            self.plead(&change, &mut map, node).await;
+            if let Some(node) = map.node_once_named(&name) {
+                return Place { node, is_founding: false, map };
             }
+            // If most old machines have booted empty, the map has no majority until the real folders are back.
+            if outranks_twin && find_twin(self.reception, &map, node).await.is_none() {
+                return Place { node, is_founding, map };
+            }
+        }
+    }
+
+    async fn supplant(&self, twin: NodeId, Place { node, map, .. }: &mut Place) {
+        let change = Change::Supplant { node: twin, by: *node };
+        while map.draft().apply(&change) == Ok(true) {
+            self.plead(&change, map, twin).await;
+        }
+    }
+
+    /// Asks the configured contacts and the neighbours of `near` for a change, until one has a later map.
+    async fn plead(&self, change: &Change, map: &mut ClusterMap, near: NodeId) {
+        for contact in with_neighbours(&configured_contacts(self.reception.config()), map, near) {
+            let answer = self.reception.ask(&contact, Some(Plea::Change(change.clone())), ASK_PATIENCE).await;
+            if let Some(latest) = answer.ok().and_then(|it| it.map()).filter(|latest| latest.succeeds(map)) {
+                return *map = latest;
+            }
+            tokio::time::sleep(BETWEEN_ROUNDS.0).await;
         }
     }
 
@@ -251,8 +298,8 @@ impl Arrival<'_> {
         }
         let elsewhere = answers.iter().flat_map(|it| it.sightings_of(node));
         let elsewhere: BTreeSet<&String> = elsewhere.filter(|it| **it != self.intent.me.peer).collect();
-        let asked = elsewhere.into_iter().map(|it| is_twin_at(self.reception, it.clone(), map, node));
-        futures_util::future::join_all(asked).await.contains(&true)
+        let asked = elsewhere.into_iter().map(|it| twin_at(self.reception, it.clone(), map, node));
+        futures_util::future::join_all(asked).await.iter().any(Option::is_some)
     }
 
     /// `None` if the folders no longer are what the plea was about.
@@ -372,13 +419,12 @@ pub fn latest_map(answers: &[Answer], cluster: ClusterId) -> Option<ClusterMap> 
     maps.max_by_key(|map| map.epoch)
 }
 
-/// Whether another process answers as `node`, at the address that the map has for it.
-pub async fn find_twin(reception: &Reception, map: &ClusterMap, node: NodeId) -> bool {
-    let Some(listed) = map.member(node) else { return false };
-    is_twin_at(reception, listed.peer.clone(), map, node).await
+/// Another process that answers as `node`, at the address that the map has for it.
+pub async fn find_twin(reception: &Reception, map: &ClusterMap, node: NodeId) -> Option<Answer> {
+    twin_at(reception, map.member(node)?.peer.clone(), map, node).await
 }
 
-async fn is_twin_at(reception: &Reception, address: String, map: &ClusterMap, node: NodeId) -> bool {
+async fn twin_at(reception: &Reception, address: String, map: &ClusterMap, node: NodeId) -> Option<Answer> {
     let answer = reception.ask(&Contact::Peer(address), None, ASK_PATIENCE).await;
-    answer.is_ok_and(|it| it.from.is_twin_of(reception.process, map.charter.id, node))
+    answer.ok().filter(|it| it.from.is_twin_of(reception.process, map.charter.id, node))
 }

@@ -96,9 +96,8 @@ impl MemberCommand {
             .filter(|_| matches!(self, Self::Remove { destroyed: true, .. }));
         let subject = awaited.or(map.node_once_named(name)).ok_or_else(|| refused(Refusal::NoSuchNode))?;
         let change = match *self {
-            Self::Add { .. }
-                if map.standing(subject).is_absent() && probe(node, [subject].into()).await.is_empty() =>
-            {
+            Self::Add { .. } if probe(node, [subject].into()).await.is_empty() => {
+                bring_about(node, Change::ForgetAddresses(subject)).await?;
                 return Err(Error::new(
                     ErrorCode::NotFound,
                     format!("{name} does not answer; start it first"),

@@ -1,12 +1,15 @@
 //! What the data folder says of itself: its cluster, its number and the latest map. With that a node starts and serves
 //! whether or not anyone else is in reach.
 
+use std::time::{Duration, SystemTime};
+
 use anyhow::{Result, bail};
 use trellis_map::{DiskId, Folder, History};
 use trellis_storage::{DataFolder, FolderError};
 
 const FILE: &str = "membership";
 const ADDRESS_FILE: &str = "address";
+const ENTRY_FILE: &str = "entered";
 
 /// A new folder is given its id here. Lists that cannot say which history they are from are never adopted.
 pub fn load(data: &DataFolder) -> Result<Folder> {
@@ -40,5 +43,18 @@ pub fn note_address(data: &DataFolder, address: &str) {
         && let Err(error) = data.replace_file(ADDRESS_FILE, address.as_bytes())
     {
         tracing::warn!(%error, "cannot save this node's address");
+    }
+}
+
+/// How long ago this folder entered its cluster empty, if it did.
+pub fn time_since_entry(data: &DataFolder) -> Option<Duration> {
+    let seconds = u64::from_le_bytes(data.read_file(ENTRY_FILE).ok()??.try_into().ok()?);
+    SystemTime::UNIX_EPOCH.elapsed().ok().map(|now| now.saturating_sub(Duration::from_secs(seconds)))
+}
+
+pub fn note_entry(data: &DataFolder) {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    if let Err(error) = data.replace_file(ENTRY_FILE, &now.as_secs().to_le_bytes()) {
+        tracing::warn!(%error, "cannot save when this node entered its cluster");
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -70,6 +70,8 @@ pub struct Answer {
     pub found: Vec<(NodeId, String)>,
     /// What came of an earlier [`Plea::LookForTwin`] from this very process.
     pub has_seen_twin: bool,
+    /// How long ago the answerer's folder entered the cluster empty.
+    pub since_entry: Option<Duration>,
 }
 
 impl Answer {
@@ -110,6 +112,8 @@ struct State {
     suspects: BTreeMap<NodeId, Introduction>,
     /// For each number, a process that has run under it while another answered at its address.
     copies: BTreeMap<NodeId, u64>,
+    /// [`Answer::since_entry`], as it was at that moment.
+    since_entry: Option<(Duration, Instant)>,
 }
 
 impl Reception {
@@ -134,6 +138,7 @@ impl Reception {
                 asked_to_found: None,
                 suspects,
                 copies,
+                since_entry: None,
             }),
             has_news: Notify::new(),
             has_suspects: Notify::new(),
@@ -151,6 +156,10 @@ impl Reception {
 
     pub fn set_role(&self, role: Role) {
         lock(&self.state).role = role;
+    }
+
+    pub fn set_time_since_entry(&self, time: Option<Duration>) {
+        lock(&self.state).since_entry = time.map(|time| (time, Instant::now()));
     }
 
     pub fn set_map(&self, encoded: Bytes) {
@@ -230,8 +239,9 @@ impl Reception {
         };
         let has_seen_twin = number.is_some_and(|node| state.copies.get(&node) == Some(&asker.process));
         let found = if is_ours { state.found.clone().into_iter().collect() } else { Vec::new() };
-        let answer =
-            encode(&Answer { from, map: lacks_map.then(|| state.encoded_map.clone()), found, has_seen_twin });
+        let since_entry = state.since_entry.map(|(time, noted)| time + noted.elapsed());
+        let map = lacks_map.then(|| state.encoded_map.clone());
+        let answer = encode(&Answer { from, map, found, has_seen_twin, since_entry });
         drop(state);
         let signature = hmac::sign(&self.key, &[b"answer", tag, &answer].concat());
         Some(([signature.as_ref(), &answer].concat(), asker, change))

@@ -30,7 +30,7 @@ pub async fn run(node: &Node) {
         let map = current(node);
         let correction = map.correction(node.id, reception.config().me());
         let readdress = correction.filter(|change| matches!(change, Change::Readdress { .. }));
-        if find_twin(reception, &map, node.id).await {
+        if find_twin(reception, &map, node.id).await.is_some() {
             step_aside();
         }
         // Only now, or a copy would take the address from the node that is serving.

@@ -162,6 +162,8 @@ fn log(map: &ClusterMap, change: &Change) {
         Change::Replace { by, .. } => (&*by.name, "is now another machine, with an empty disk"),
         Change::Readdress { node, .. } => (name(node), "has new addresses"),
         Change::Retire(copy) => (&*copy.name, "is a second copy of a member, and only hands over its edits"),
+        Change::Supplant { by, .. } => (name(by), "has moved, and takes its name back from an empty disk"),
+        Change::ForgetAddresses(node) => (name(node), "may be replaced from an address that it has left"),
         Change::Readmit(node) | Change::Return(node) => (name(node), "is back"),
         Change::Leave(node) => (name(node), "is leaving"),
         Change::Dismiss { node, .. } => (name(node), "is removed in its absence"),
