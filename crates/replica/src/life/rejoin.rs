@@ -454,7 +454,7 @@ impl Replica {
             DiskState {
                 founded: founded || has_log,
                 filled: filled || has_objects,
-                forgot: forgot.filter(|_| !has_log),
+                forgot: forgot.filter(|_| !has_log || !self.standing.verified),
                 founded_in: self
                     .tenancy
                     .seat

@@ -74,7 +74,8 @@ impl<O: Object> Visit<'_, O> {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
         let unverified = !self.bring_up_to_date(caller)?;
-        if unverified && self.replica.is_refilling() {
+        // A disk that may be old is shown, and marked. One that is known to lack records would pass a list off as new.
+        if unverified && (self.replica.is_refilling() || self.replica.standing.disk.forgot.is_some()) {
             return Some(Answer::Refused(Refusal::Behind));
         }
         let token = self.slot.frontier(Point::Merged);

@@ -415,3 +415,26 @@ fn a_page_of_outcomes_that_is_stored_after_rot_does_not_stand_for_the_pages_befo
     "
     ));
 }
+
+#[test]
+fn a_lone_replica_that_knows_of_a_loss_does_not_show_what_came_before_it() {
+    tell(
+        "
+        with checkpoints every 150
+        wait 500
+        copy west
+        ann@west add milk 1  -> ok
+        ann@west claim milk  -> won 1
+        wait 2000
+        cut west
+        ann@west add eggs 6  -> ok               # by this, the log shows the store to be old
+        crash west
+        oldstore west
+        mend west
+        bob@west read        -> behind
+        heal
+        settle
+        bob@west read        -> eggs 6, milk 1, ann has milk
+    ",
+    );
+}
