@@ -312,6 +312,27 @@ fn a_cluster_forms_again_when_every_machine_has_new_addresses() {
 }
 
 #[test]
+fn a_node_moves_to_a_new_address_in_any_number_of_regions() {
+    for count in [1, 2, 3] {
+        let regions: Vec<String> = (0..count).map(|number| format!("r{number}")).collect();
+        let cluster = Cluster::of(ClusterConfig { regions, ..Cluster::config().with("threads", 1) });
+        let (name, list) = (&*format!("r{}-1", count - 1), cluster.list().session());
+        list.add(name, "milk", 1);
+        list.claim(name, "milk", "ann");
+        cluster.kill(name).unwrap();
+        // Only its own config is changed.
+        let moved =
+            Node { peer: cluster.elsewhere(name).unwrap().peer, ..cluster.node(name).unwrap().clone() };
+        cluster.write_config(&moved, cluster.founders()).unwrap();
+        cluster.restart(name);
+        assert_eq!(list.claim(name, "milk", "bob")["outcome"]["holder"], "ann");
+        eventually("the map follows", || {
+            when(view(&cluster), |view| view["members"][count - 1]["peer"] == moved.peer.to_string())
+        });
+    }
+}
+
+#[test]
 fn old_machines_that_boot_empty_do_not_displace_the_folders_that_have_moved() {
     let cluster = Cluster::of(three_regions());
     let list = cluster.list().session();
