@@ -75,7 +75,7 @@ pub struct Slot<O> {
     pub history: History,
     trail: Trail,
     pub busy: Option<Box<Busy>>,
-    /// It shows an edit of this node's that is only safe once this batch is.
+    /// It shows an edit that is on this disk only once this batch is.
     pub written_in: BatchId,
     /// Every turn after this one is known to have heard this replica, if it gathered.
     pub heard_after: u64,

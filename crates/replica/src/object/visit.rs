@@ -7,6 +7,7 @@ use trellis_lattice::{EditName, Object, Point, Seen};
 use super::cache::Lists;
 use super::slot::Slot;
 use super::task::{Caller, Task};
+use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::replica::Replica;
 use crate::spread::edit::Edit;
@@ -152,6 +153,13 @@ impl<O: Object> Visit<'_, O> {
         let leaves_now = self.cx.outbox.is_synced(self.slot.written_in);
         let bytes = if leaves_now { self.cx.passing_bytes(write) } else { self.cx.bytes(write) };
         View { position: self.slot.head.position, bytes }
+    }
+
+    /// Logs edits that the object is about to show. A peer's edit may be on no other disk than its origin's, and a
+    /// reader who has seen it here must not lose it with that one. So answers wait for this record too.
+    pub fn log(&mut self, record: &Record) {
+        self.replica.write(self.cx, record);
+        self.slot.written_in = self.cx.outbox.newest();
     }
 
     /// Answers as soon as what the object shows is on disk.

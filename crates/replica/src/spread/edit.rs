@@ -138,8 +138,7 @@ impl<O: Object> Visit<'_, O> {
             Dot { origin: self.replica.origin, number: self.replica.streams.next_own(self.replica.origin) };
         let change =
             Change { key: self.slot.key.clone(), dot, author: self.slot.frontier(Point::Merged), payload };
-        self.replica.write(self.cx, &Record::Change(change.clone()));
-        self.slot.written_in = self.cx.outbox.newest();
+        self.log(&Record::Change(change.clone()));
         self.merge_change(&change);
         let piece = self.replica.sent.push(self.cx, self.replica.id, dot.number, &Message::Change(change));
         for node in self.replica.tenancy.listeners() {

@@ -290,7 +290,7 @@ impl<O: Object> Visit<'_, O> {
         }
         if changed {
             self.replica.log_baselines(self.cx, &fetched.baselines);
-            self.replica.write(self.cx, &Record::Fetched(fetched));
+            self.log(&Record::Fetched(fetched));
         }
         self.pulled(from, echo.sent, echo.bulk);
     }

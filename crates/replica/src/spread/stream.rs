@@ -255,7 +255,7 @@ impl<O: Object> Visit<'_, O> {
         }
         if self.can_merge(&change.author) {
             self.cx.counters.changes_merged_ahead += 1;
-            self.replica.write(self.cx, &Record::Change(change.clone()));
+            self.log(&Record::Change(change.clone()));
             self.merge_change(change);
             self.note_strays();
             return true;
@@ -293,7 +293,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn on_change(&mut self, change: &Change) {
         if self.can_merge(&change.author) {
             self.cx.counters.changes_merged += 1;
-            self.replica.write(self.cx, &Record::Change(change.clone()));
+            self.log(&Record::Change(change.clone()));
             self.merge_change(change);
             remove_rare(&mut self.replica.streams.unmerged, &change.dot);
             // An earlier change of this stream still waits. If that is never merged, no progress will name this one.

@@ -151,3 +151,22 @@ fn a_stranded_session_is_served_if_any_peer_has_its_edits() {
     ",
     );
 }
+
+#[test]
+fn a_replica_shows_an_edit_of_its_peer_only_once_that_is_on_its_own_disk() {
+    tell(
+        "
+        bob@east add eggs 1  -> ok
+        wait 500
+        stall east
+        ann@west add milk 2  -> ok
+        wait 300
+        bob@east read
+        wait 300
+        bob                  -> waiting
+        mend east
+        wait 100
+        bob                  -> eggs 1, milk 2
+    ",
+    );
+}
