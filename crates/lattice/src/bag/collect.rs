@@ -300,19 +300,22 @@ impl Sweep<'_> {
         Redo::Rows(rows, keeps_summary.then_some(summary))
     }
 
-    /// Whether nothing has happened to the item's agreed rows since the last collection that this one could act on.
+    /// Whether the item's agreed rows give this collection nothing to act on: nothing has happened to them since the
+    /// last, or all are too young. A busy list has mostly such items, and is collected again and again.
     fn is_unchanged(&self, pile: Pile) -> bool {
-        let (Pass { cx, cut, .. }, Some(last_cut)) = (self.pass, self.unchanged_within) else { return false };
-        let (mut is_unchanged, mut count) = (true, 0);
+        let Pass { cx, cut, .. } = self.pass;
+        let (mut is_unchanged, mut is_young, mut count) = (true, true, 0);
         pile.for_each_label(|Label { dot, name, is_fold }| {
             if cx.agreed.has(dot) {
                 let is_bought = cx.clears.last().is_some_and(|clear| clear.seen.has(dot));
-                is_unchanged &=
-                    last_cut.has(dot) == cut.seen.has(dot) && !name.by_number && !is_fold && !is_bought;
+                let is_old = cut.seen.has(dot);
+                let was_as_old = self.unchanged_within.is_some_and(|last_cut| last_cut.has(dot) == is_old);
+                is_unchanged &= was_as_old && !name.by_number && !is_fold && !is_bought;
+                is_young &= !is_old && !is_fold;
                 count += 1;
             }
         });
-        is_unchanged && count <= cut.unfolded.map_or(TALL, |unfolded| unfolded as usize)
+        (is_unchanged || is_young) && count <= cut.unfolded.map_or(TALL, |unfolded| unfolded as usize)
     }
 
     fn fold(&mut self, item: &[u8], rows: &mut Vec<Row>) {
