@@ -66,6 +66,9 @@ impl Replica {
     /// Whether several damaged logs had entries that no replica in reach has now. Every copy of an object may then be
     /// old, so that no peer can check another's. With one such log, the entries are in some other.
     pub fn have_all_forgotten(&self, cx: &Context) -> bool {
+        if !self.sources.has_heard_of_damage {
+            return false;
+        }
         let peers = self.sources.known.iter().filter(|it| it.progress.seated && cx.reaches(it.node));
         let best = peers.clone().map(|it| it.progress.copied).fold(self.copied(), u64::max);
         let forgotten = peers.map(|it| it.progress.forgot_through).chain([self.forgot_through()]);

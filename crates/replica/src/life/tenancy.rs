@@ -271,13 +271,15 @@ impl Replica {
     }
 
     pub fn has_handed_over(&self) -> bool {
+        if self.tenancy.seat.is_some() {
+            return false;
+        }
         let have = self.streams.have();
         let has_all = |seat: &Seat| {
             let source = self.sources.get(self.tenancy.node(*seat));
             source.is_some_and(|source| source.progress.seated && source.progress.have.covers(&have))
         };
-        self.tenancy.seat.is_none()
-            && self.strays.len() == 0
+        self.strays.len() == 0
             && !self.damage.withholds_progress(self.id)
             && !self.checkpoints.is_salvaging()
             && self.tenancy.seats().iter().filter(has_all).count() >= self.majority()

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use trellis_lattice::{Cut, Dot, Garbage, Key, Object, Origin, Point, Seen};
 use trellis_mesh::Health;
 
@@ -22,6 +23,7 @@ use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
+use crate::spread::progress::Progress;
 use crate::{Seat, Seats, remove_rare};
 
 /// Objects beyond this many wait for their next edit or ordered operation.
@@ -112,14 +114,12 @@ impl Replica {
     }
 
     /// The seat's latest report, if it is in reach, and the report is of its present life and its whole disk.
-    fn report_of(&self, cx: &Context, seat: Seat) -> Option<Mark> {
+    fn report_of(&self, cx: &Context, seat: Seat) -> Option<&Progress> {
         let node = self.tenancy.node(seat);
         let theirs = &self.sources.get(node).filter(|_| cx.reaches(node))?.progress;
         let is_whole = !theirs.refilling && !theirs.damaged;
         let counts = theirs.seated && theirs.rejoined && is_whole && theirs.lives == self.lives.digest();
-        // One with edits that it does not name is there, but has passed nothing.
-        let mark = || Mark { seen: theirs.have.clone(), index: theirs.copied };
-        counts.then(|| if theirs.accounted_for { mark() } else { Mark::default() })
+        counts.then_some(theirs)
     }
 
     /// The seats for which edits are being remembered.
@@ -129,8 +129,13 @@ impl Replica {
     }
 
     fn advance_stability(&mut self, cx: &Context) -> bool {
-        let reports: Vec<_> =
-            self.tenancy.others().iter().filter_map(|seat| self.report_of(cx, seat)).collect();
+        // One with edits that it does not name is there, but has passed nothing.
+        let mark = |it: &Progress| match it.accounted_for {
+            true => Mark { seen: it.have.clone(), index: it.copied },
+            false => Mark::default(),
+        };
+        let reports = self.tenancy.others().iter().filter_map(|seat| self.report_of(cx, seat));
+        let reports: SmallVec<[Mark; 4]> = reports.map(mark).collect();
         let is_whole = !self.is_refilling() && !self.damage.withholds_progress(self.id);
         let can_judge = self.has_majority(cx) && is_whole && !self.checkpoints.is_salvaging();
         let survey = Survey {

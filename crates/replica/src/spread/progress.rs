@@ -52,6 +52,8 @@ pub struct Source {
     pub node: NodeId,
     pub progress: Progress,
     pub heard: Duration,
+    /// How many changes it had made under the origin of `resends_from`. Every round of chores asks.
+    pub made: u64,
     owed_reply: bool,
     /// It had this, which was lacking here, at this time.
     pub ahead: Option<(Seen, Duration)>,
@@ -68,6 +70,8 @@ pub struct Sources {
     pub copied: u64,
     /// A catch-up has finished since this start.
     pub has_copy: bool,
+    /// Some peer has said that its log was damaged. Every read asks, and need not look at the peers until then.
+    pub has_heard_of_damage: bool,
     next_round: Duration,
 }
 
@@ -203,23 +207,19 @@ impl Replica {
 
     pub fn note_source(&mut self, cx: &Context, node: NodeId, progress: Progress) {
         self.stability.note_passed_edits(progress.passed_edits);
-        let earlier = self.sources.known.iter().position(|source| source.node == node);
-        let earlier = earlier.map(|at| self.sources.known.swap_remove(at));
-        let owed_reply = progress.wants_reply || earlier.as_ref().is_some_and(|source| source.owed_reply);
-        let asked_from = earlier.as_ref().and_then(|source| source.asked_from);
-        let drained = earlier.as_ref().and_then(|source| source.drained.clone()).filter(|_| progress.damaged);
-        let still_ahead =
-            earlier.and_then(|source| source.ahead).filter(|(had, _)| progress.have.covers(had));
-        let ahead = still_ahead.or_else(|| Some((progress.have.clone(), cx.now())));
-        self.sources.known.push(Source {
-            node,
-            progress,
-            heard: cx.now(),
-            owed_reply,
-            ahead,
-            asked_from,
-            drained,
-        });
+        self.sources.has_heard_of_damage |= progress.forgot_through > 0;
+        let made = progress.resends_from.map_or(0, |oldest| progress.have.get(oldest.origin));
+        let (heard, owed_reply) = (cx.now(), progress.wants_reply);
+        let ahead = (!self.streams.has_received(&progress.have)).then(|| (progress.have.clone(), heard));
+        let Some(source) = self.sources.known.iter_mut().find(|source| source.node == node) else {
+            let (asked_from, drained) = (None, None);
+            let source = Source { node, progress, heard, made, owed_reply, ahead, asked_from, drained };
+            return self.sources.known.push(source);
+        };
+        source.owed_reply |= owed_reply;
+        source.drained.take_if(|_| !progress.damaged);
+        source.ahead = source.ahead.take().filter(|(had, _)| progress.have.covers(had)).or(ahead);
+        (source.progress, source.heard, source.made) = (progress, heard, made);
     }
 
     /// How many edits the furthest peer in reach has that are lacking here.

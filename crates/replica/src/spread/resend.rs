@@ -76,15 +76,14 @@ impl Replica {
         }
         let mut asks = Vec::new();
         for source in self.sources.known.iter_mut().filter(|source| cx.reaches(source.node)) {
-            if cx.is_jammed(source.node) {
-                continue;
-            }
             let Some(oldest) = source.progress.resends_from else { continue };
             let next = self.streams.next_of(oldest.origin);
-            let made = source.progress.have.get(oldest.origin).max(self.streams.last_early(oldest.origin));
+            let made = source.made.max(self.streams.last_early(oldest.origin));
             let worthwhile = oldest.number <= next.number
                 && (next.number..next.number + cx.settings.limits.resent_changes).contains(&made);
-            if worthwhile && !self.streams.is_coming(next, cx.now()) && source.asked_from != Some(next) {
+            let is_due =
+                worthwhile && !self.streams.is_coming(next, cx.now()) && source.asked_from != Some(next);
+            if is_due && !cx.is_jammed(source.node) {
                 source.asked_from = Some(next);
                 self.streams.expect(next.origin, cx.now() + cx.peers.link(source.node).round_trip + PATIENCE);
                 asks.push((source.node, next));

@@ -88,6 +88,10 @@ impl Streams {
     }
 
     fn merged_through(&self, last: Dot) -> u64 {
+        // Even an empty set would be searched, in memory that is cold.
+        if self.unmerged.is_empty() {
+            return last.number;
+        }
         let waiting = self.unmerged.range(all_of(last.origin)).next();
         waiting.map_or(last.number, |waiting| last.number.min(waiting.number.saturating_sub(1)))
     }
@@ -96,6 +100,10 @@ impl Streams {
         let number = self.received.get(origin) + 1;
         self.received.add(Dot { origin, number });
         number
+    }
+
+    pub fn has_received(&self, seen: &Seen) -> bool {
+        self.received.covers(seen)
     }
 
     /// Whether this dot can be expected without a catch-up.
@@ -131,7 +139,7 @@ impl Streams {
     }
 
     pub fn last_early(&self, origin: Origin) -> u64 {
-        self.early.last_of(origin)
+        if self.has_gap() { self.early.last_of(origin) } else { 0 }
     }
 
     /// Counts the stream as flowing until then.
