@@ -171,7 +171,7 @@ fn many_lists(count: usize, names: &[String]) {
                 let batch = &picks[turn * BATCH..][..BATCH];
                 if prefetches {
                     batch.iter().for_each(|(at, ..)| _ = black_box(lists[*at].heap_bytes()));
-                    batch.iter().for_each(|(at, ..)| lists[*at].prefetch());
+                    batch.iter().for_each(|(at, ..)| lists[*at].prefetch(trellis_lattice::Purpose::Anything));
                 }
                 batch.iter().for_each(|(at, edit, claim)| run(&mut lists[*at], &mut scratch, edit, claim));
             });

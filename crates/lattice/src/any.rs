@@ -3,7 +3,7 @@
 use crate::counter::{self, Counter};
 use crate::list::{self, List};
 use crate::register::{self, Register};
-use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Rejected, Seen, Submission};
+use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission};
 
 #[derive(Clone, Debug)]
 pub enum AnyObject {
@@ -52,8 +52,8 @@ impl Object for AnyObject {
         dispatch!(self, object => object.heap_bytes(), Self::Unknown(_) => 0)
     }
 
-    fn prefetch(&self) {
-        dispatch!(self, object => object.prefetch(), Self::Unknown(_) => ())
+    fn prefetch(&self, purpose: Purpose) {
+        dispatch!(self, object => object.prefetch(purpose), Self::Unknown(_) => ())
     }
 
     fn seen(&self, point: Point) -> &Seen {

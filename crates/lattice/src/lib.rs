@@ -21,7 +21,7 @@ pub use any::AnyObject;
 pub use key::Key;
 pub use name::{EditName, Numbered};
 pub use object::{Cut, Garbage, Malformed, Object, Point, Rejected, Submission};
-pub use prefetch::prefetch;
+pub use prefetch::{Purpose, prefetch};
 pub use version::{Dot, Origin, Seen};
 
 /// An edit as its object's type encodes it. Most fit inline.

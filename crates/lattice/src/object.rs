@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dot, EditName, Key, Origin, Seen};
+use crate::{Dot, EditName, Key, Origin, Purpose, Seen};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
@@ -24,7 +24,7 @@ pub trait Object: Sized + Send + 'static {
 
     /// Starts to pull it into the processor's cache. Called for each of a batch of objects before any is used,
     /// it lets their waits for memory overlap.
-    fn prefetch(&self) {}
+    fn prefetch(&self, _: Purpose) {}
 
     fn seen(&self, point: Point) -> &Seen;
     fn view(&self, point: Point, out: &mut Vec<u8>);

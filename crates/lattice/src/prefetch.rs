@@ -2,6 +2,14 @@
 
 const CACHE_LINE: usize = 64;
 
+/// What an object is about to be used for. Each use leaves some of its memory alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    View,
+    Edit,
+    Anything,
+}
+
 /// Starts to bring a value's own bytes into the processor's cache, and does not wait for them.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {

@@ -45,7 +45,7 @@ pub enum Message<'a> {
     Survey(Key, Question),
     Surveyed(Key, Question, Frontier),
 
-    Offer(Offer),
+    Offer(Box<Offer>),
     Report(Key, Report),
     /// Every witness held this offer, so it is decided. Raft will say so a little later.
     /// The number is the turn after which they had all been heard for the offers that it builds on.
@@ -120,12 +120,12 @@ impl Message<'_> {
     pub fn key(&self) -> Option<&Key> {
         match self {
             Self::Change(Change { key, .. })
-            | Self::Offer(Offer { key, .. })
             | Self::Survey(key, _)
             | Self::Surveyed(key, ..)
             | Self::Report(key, _)
             | Self::Confirmed(key, ..)
             | Self::Fetch(Fetch { key, .. }) => Some(key),
+            Self::Offer(offer) => Some(&offer.key),
             _ => None,
         }
     }

@@ -28,7 +28,7 @@ const STALLED_AFTER: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stirred {
     No,
-    /// Only for its objects. Unless something waits on one of them, Raft can have nothing new to say.
+    /// Only for its objects, or a peer's progress. Unless something waits on an object, Raft has nothing new to say.
     Objects,
     Wholly,
 }
@@ -123,7 +123,7 @@ impl<O: Object> Shard<O> {
             }
 
             (Message::Offer(offer), Some(_)) if offer.is_well_formed(replica.tenancy.seats()) => {
-                self.run(cx, &offer.key.clone(), Task::Offer(Box::new(offer)));
+                self.run(cx, &offer.key.clone(), Task::Offer(offer));
             }
             (Message::Offer(_), Some(_)) => cx.counters.messages_rejected += 1,
             (Message::Report(key, report), Some(seat)) => self.run(cx, &key, Task::Report(seat, report)),

@@ -39,7 +39,7 @@ use shelf::Shelf;
 
 use crate::points::Points;
 use crate::wire::{Put, Reader, is_text};
-use crate::{Dot, Malformed, Point, Seen};
+use crate::{Dot, Malformed, Point, Purpose, Seen};
 
 /// The longest name of an item, in bytes.
 pub const MAX_NAME: usize = 256;
@@ -102,8 +102,11 @@ impl Bag {
         self.seen.heap_bytes() + self.shelf.heap_bytes() + self.retired.heap_bytes() + beside
     }
 
-    pub fn prefetch(&self) {
-        self.shelf.prefetch();
+    pub fn prefetch(&self, purpose: Purpose) {
+        self.shelf.prefetch(purpose);
+        if purpose != Purpose::View {
+            self.collected.as_deref().map(crate::prefetch);
+        }
     }
 
     pub fn seen(&self, point: Point) -> &Seen {

@@ -83,6 +83,10 @@ impl Bag {
     fn find(&mut self, name: EditName, wants_numbers: bool) -> Found {
         let forgotten = || name.numbered.map_or(0, |it| self.collected().forgotten_through(it.writer));
         if self.names.is_none() && self.shelf.is_small() {
+            let needs_only_id = !name.by_number && (!wants_numbers || name.numbered.is_none());
+            if needs_only_id && !self.shelf.may_have_id(name.id) {
+                return Found::default();
+            }
             return names::search(&self.shelf, &self.seen.merged, name, wants_numbers.then(forgotten));
         }
         let forgotten = forgotten();

@@ -14,7 +14,7 @@ use super::tally::Tally;
 use super::{ITEM_OVERHEAD, dense, is_name};
 use crate::table::{Body, Name, Rows, Stamp, Table, Verdict, put_row};
 use crate::wire::{Put, Reader, clamp};
-use crate::{Dot, Malformed, Point, Seen};
+use crate::{Dot, Malformed, Point, Purpose, Seen};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Shelf {
@@ -90,15 +90,23 @@ impl Shelf {
         self.shown.bytes() + self.hidden.bytes() <= SMALL_BYTES && !self.has_tall()
     }
 
+    /// False only if no row has this id. A packed row spells its id out.
+    pub fn may_have_id(&self, id: u64) -> bool {
+        let bytes = id.to_le_bytes();
+        self.has_tall() || self.shown.contains_bytes(&bytes) || self.hidden.contains_bytes(&bytes)
+    }
+
     pub fn heap_bytes(&self) -> usize {
         // Each row of a tall pile is also in the tables of two tallies.
         let tall = self.ledger.tall.as_ref().map_or(0, |tall| tall.rows * 5 * size_of::<Row>());
         self.shown.heap_bytes() + self.hidden.heap_bytes() + tall
     }
 
-    pub fn prefetch(&self) {
+    pub fn prefetch(&self, purpose: Purpose) {
         self.shown.prefetch();
-        self.hidden.prefetch();
+        if purpose != Purpose::View {
+            self.hidden.prefetch();
+        }
     }
 
     #[inline]

@@ -16,7 +16,7 @@ use crate::bag::{Bag, Kind, is_name};
 pub use crate::bag::{ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME};
 use crate::table::{self, Rows, Stamp, Table};
 use crate::wire::{Put, Reader, clamp, is_text};
-use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Rejected, Seen, Submission};
+use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission};
 
 /// The first letter of a list's key.
 pub const KIND: char = 'l';
@@ -113,9 +113,11 @@ impl Object for List {
         self.items.heap_bytes() + self.claims.heap_bytes()
     }
 
-    fn prefetch(&self) {
-        self.items.prefetch();
-        self.claims.prefetch();
+    fn prefetch(&self, purpose: Purpose) {
+        self.items.prefetch(purpose);
+        if purpose != Purpose::Edit {
+            self.claims.prefetch();
+        }
     }
 
     fn seen(&self, point: Point) -> &Seen {

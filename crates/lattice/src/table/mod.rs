@@ -101,6 +101,13 @@ impl Table {
         self.root.visit(since, &mut visit);
     }
 
+    /// Whether these bytes occur anywhere in a row. That is far quicker to find out than to read the rows.
+    pub fn contains_bytes(&self, bytes: &[u8]) -> bool {
+        let (finder, mut is_found) = (memchr::memmem::Finder::new(bytes), false);
+        self.visit(None, |rows| is_found |= finder.find(rows.0).is_some());
+        is_found
+    }
+
     pub fn write(&self, out: &mut Vec<u8>) {
         out.reserve(self.bytes);
         self.visit(None, |rows| out.extend_from_slice(rows.0));

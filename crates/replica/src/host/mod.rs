@@ -22,7 +22,7 @@ use trellis_lattice::{Key, Malformed, Object, Point};
 use trellis_mesh::{Clock, Lane, NodeId, Peers};
 
 use self::context::Context;
-use self::prefetch::{Batch, Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
+use self::prefetch::{Batch, Input, Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
 use crate::disk::checkpoint::Base;
 use crate::disk::job::JobResult;
 use crate::message::Message;
@@ -285,11 +285,11 @@ impl<O: Object> Host<O> {
 
     fn take_messages(&mut self, messages: &mut Batch<(NodeId, ShardId, Message)>) {
         prefetch_inputs(messages.iter().filter_map(|(_, id, message)| {
-            let orders = !matches!(message, Message::Change(_));
-            Some(Needs { shard: self.shard(*id)?, key: message.key(), orders })
+            Some(Needs { shard: self.shard(*id)?, key: message.key(), input: Input::of_message(message) })
         }));
         for (from, id, message) in messages.drain(..) {
-            let stirred = if message.key().is_some() { Stirred::Objects } else { Stirred::Wholly };
+            let spares_raft = message.key().is_some() || matches!(message, Message::Progress(..));
+            let stirred = if spares_raft { Stirred::Objects } else { Stirred::Wholly };
             match message {
                 Message::Probe(lane, sent) => {
                     self.cx.outbox.send([from].into_iter(), lane, id, &Message::Probed(lane, sent));
@@ -321,8 +321,7 @@ impl<O: Object> Host<O> {
     /// Starts to bring what the first [`PREFETCHED`] of these requests will need into the processor's cache.
     pub fn prefetch<'a>(&self, requests: impl Iterator<Item = (ShardId, &'a Key, &'a Action)>) {
         prefetch_inputs(requests.take(PREFETCHED).filter_map(|(id, key, action)| {
-            let orders = matches!(action, Action::Order { .. } | Action::OrderedRead);
-            Some(Needs { shard: self.shard(id)?, key: Some(key), orders })
+            Some(Needs { shard: self.shard(id)?, key: Some(key), input: Input::of_request(action) })
         }));
     }
 
@@ -525,7 +524,7 @@ impl<O: Object> Host<O> {
         restless |= !due.is_empty() || self.cx.outbox.queues.is_watching() || !self.cx.downloads.is_idle();
         for due in due.chunks(PREFETCHED / 4) {
             let shards = due.iter().filter_map(|at| self.shards[*at].as_deref());
-            prefetch_inputs(shards.clone().map(|shard| Needs { shard, key: None, orders: true }));
+            prefetch_inputs(shards.clone().map(|shard| Needs { shard, key: None, input: Input::Other }));
             let caches = shards.map(|shard| &shard.cache);
             prefetch_objects(caches.flat_map(|cache| cache.lists.busy.iter().map(|key| (&cache.slots, key))));
             due.iter().for_each(|at| self.tick_shard(*at));

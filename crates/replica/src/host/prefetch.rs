@@ -3,10 +3,16 @@
 //! A node has too many shards and objects for the processor's cache, so an input finds both cold, and each
 //! pointer on its way is a wait as long as the rest of its work. A batch of inputs therefore follows its pointers
 //! together: each sweep asks for one step of all of them, and reads only what the sweep before has asked for.
+//!
+//! Asking is not free. The processor has only a dozen or so requests under way at once, and then waits for each further
+//! line of cache. A shard is nearly a hundred lines, so each kind of input asks only for what it reads. To ask for too
+//! little costs time, and nothing else.
 
 use smallvec::SmallVec;
-use trellis_lattice::{Key, Object, prefetch};
+use trellis_lattice::{Key, Object, Purpose, prefetch};
 
+use crate::Action;
+use crate::message::Message;
 use crate::object::slots::Slots;
 use crate::shard::Shard;
 
@@ -15,59 +21,140 @@ pub const PREFETCHED: usize = 32;
 
 pub type Batch<T> = SmallVec<[T; PREFETCHED]>;
 
+/// The kinds of input that come in numbers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Input {
+    Read,
+    Edit,
+    /// A peer's edit.
+    Change,
+    /// An ordered operation, or a message about one.
+    Order,
+    Raft,
+    Progress,
+    /// The chores, or anything rare.
+    Other,
+}
+
+impl Input {
+    pub fn of_request(action: &Action) -> Self {
+        match action {
+            Action::Read | Action::Outcome { .. } => Self::Read,
+            Action::Edit { .. } => Self::Edit,
+            Action::Order { .. } | Action::OrderedRead => Self::Order,
+        }
+    }
+
+    pub fn of_message(message: &Message) -> Self {
+        match message {
+            Message::Change(_) => Self::Change,
+            Message::Offer(_) | Message::Report(..) | Message::Confirmed(..) => Self::Order,
+            Message::Raft(..) => Self::Raft,
+            Message::Progress(..) => Self::Progress,
+            _ => Self::Other,
+        }
+    }
+
+    fn purpose(self) -> Purpose {
+        match self {
+            Self::Read => Purpose::View,
+            Self::Edit | Self::Change => Purpose::Edit,
+            _ => Purpose::Anything,
+        }
+    }
+}
+
 /// What an input is going to look at.
 pub struct Needs<'a, O> {
     pub shard: &'a Shard<O>,
     pub key: Option<&'a Key>,
-    /// Also the shard's Raft group and holds.
-    pub orders: bool,
+    pub input: Input,
 }
 
 pub fn prefetch_inputs<'a, O: Object>(inputs: impl Iterator<Item = Needs<'a, O>>) {
-    let inputs: Batch<_> = inputs.take(PREFETCHED).collect();
-    for Needs { shard, orders, .. } in &inputs {
-        if *orders { prefetch(*shard) } else { shard.prefetch_for_edits() }
+    let mut batch = Batch::new();
+    for needs in inputs.take(PREFETCHED) {
+        needs.shard.prefetch_fields(needs.input);
+        batch.push(needs);
     }
-    for Needs { shard, .. } in &inputs {
-        shard.replica.streams.prefetch();
+    for Needs { shard: Shard { replica, .. }, input, .. } in &batch {
+        if matches!(input, Input::Edit | Input::Change | Input::Progress | Input::Other) {
+            replica.streams.prefetch();
+        }
+        if matches!(input, Input::Progress | Input::Other) {
+            prefetch(&replica.sources.known[..]);
+        }
     }
-    for Needs { shard, .. } in inputs.iter().filter(|needs| needs.key.is_none()) {
-        prefetch(&shard.replica.sources.known[..]);
-    }
-    prefetch_objects(inputs.iter().filter_map(|needs| Some((&needs.shard.cache.slots, needs.key?))));
-    for Needs { shard, key, .. } in inputs.iter().filter(|needs| needs.orders) {
-        match key {
-            Some(key) => prefetch(shard.replica.holds.on(key)),
-            None => shard.replica.group.prefetch(),
+    prefetch_for(batch.iter().filter_map(|it| Some((&it.shard.cache.slots, it.key?, it.input.purpose()))));
+    for Needs { shard: Shard { replica, .. }, key, input } in &batch {
+        match (input, key) {
+            (Input::Order, Some(key)) => prefetch(replica.holds.on(key)),
+            (Input::Raft | Input::Other, _) => replica.group.prefetch(),
+            _ => {}
         }
     }
 }
 
 pub fn prefetch_objects<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<O>, &'a Key)>) {
-    let places: Batch<_> =
-        objects.take(PREFETCHED).map(|(slots, key)| (slots, slots.prefetch_place(key))).collect();
-    let slots: Batch<_> = places
-        .iter()
-        .filter_map(|(slots, hash)| slots.likely(*hash))
-        .inspect(|slot| prefetch(*slot))
-        .collect();
-    for slot in slots {
-        slot.object.prefetch();
+    prefetch_for(objects.map(|(slots, key)| (slots, key, Purpose::Anything)));
+}
+
+fn prefetch_for<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<O>, &'a Key, Purpose)>) {
+    let (mut places, mut found) = (Batch::new(), Batch::new());
+    for (slots, key, purpose) in objects.take(PREFETCHED) {
+        places.push((slots, slots.prefetch_place(key), purpose));
+    }
+    for &(slots, hash, purpose) in &places {
+        found.extend(slots.likely(hash).inspect(|slot| prefetch(*slot)).map(|slot| (slot, purpose)));
+    }
+    for &(slot, purpose) in &found {
+        slot.object.prefetch(purpose);
         slot.busy.as_deref().map(prefetch);
     }
 }
 
 impl<O> Shard<O> {
-    fn prefetch_for_edits(&self) {
+    fn prefetch_fields(&self, input: Input) {
         let replica = &self.replica;
+        if input == Input::Other {
+            return prefetch(self);
+        }
         prefetch(&self.stirred);
         prefetch(&self.cache);
         prefetch(&replica.tasks);
-        prefetch(&replica.watched);
-        prefetch(&replica.tenancy);
+        prefetch(&replica.tenancy.seat);
         prefetch(&replica.standing.verified);
-        prefetch(&replica.streams);
-        prefetch(&replica.sent);
+        replica.damage.prefetch();
+        if input != Input::Read {
+            prefetch(&replica.tenancy);
+        }
+        match input {
+            Input::Read | Input::Other => {
+                prefetch(&replica.checkpoints.salvage);
+                prefetch(&replica.sources.has_heard_of_damage);
+                return;
+            }
+            Input::Progress => {
+                prefetch(&replica.streams);
+                prefetch(&replica.lives);
+                prefetch(&replica.sources);
+                replica.stability.prefetch();
+                return;
+            }
+            Input::Edit => {
+                prefetch(&replica.streams);
+                prefetch(&replica.sent);
+            }
+            Input::Change => prefetch(&replica.streams),
+            Input::Order | Input::Raft => {
+                prefetch(&replica.lives);
+                prefetch(&replica.standing);
+                prefetch(&replica.group);
+                prefetch(&replica.office);
+                prefetch(&replica.holds);
+            }
+        }
+        prefetch(&replica.watched);
         prefetch(&replica.untidy);
         prefetch(&replica.crowded);
         prefetch(&replica.checkpoints);

@@ -305,7 +305,7 @@ impl<O: Object> Visit<'_, O> {
             undrained: offer.operation.unheard,
             heard_after: 0,
         });
-        self.replica.tell(self.cx, witnesses, &Message::Offer(offer.clone()));
+        self.replica.tell(self.cx, witnesses, &Message::Offer(Box::new(offer.clone())));
         offer
     }
 

@@ -111,6 +111,11 @@ impl Stability {
         self.passed_edits
     }
 
+    /// For [`Self::note_passed_edits`].
+    pub fn prefetch(&self) {
+        trellis_lattice::prefetch(&self.passed_edits);
+    }
+
     /// Takes the count from a checkpoint or a peer. Without it, a start would look like an absence of all history.
     pub fn note_passed_edits(&mut self, edits: u64) {
         self.passed_edits = self.passed_edits.max(edits);

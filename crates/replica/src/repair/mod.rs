@@ -230,6 +230,11 @@ impl Damage {
         !self.objects.is_empty() && self.objects.contains_key(key)
     }
 
+    /// Every visit to an object asks whether it is provisional.
+    pub fn prefetch(&self) {
+        trellis_lattice::prefetch(&self.objects);
+    }
+
     /// Whether there is anything to repair.
     pub fn exists(&self) -> bool {
         !self.holes.is_empty() || !self.objects.is_empty() || self.outcome_search.wants_any()
