@@ -63,7 +63,6 @@ fn a_shard_of_production_size_is_too() {
 }
 
 #[test]
-#[ignore = "fails: each list costs about 150 bytes beside its own, so the refill moves more than twice their bytes"]
 fn a_shard_of_short_lists_is_too() {
     survive_everything(Size { items: 2, ..SMALL });
 }
@@ -91,13 +90,9 @@ fn survive_everything(size: Size) {
         get(&cluster.url(WEST, &format!("/v1/lists/{}", name(lists - 1)))).expect_ok();
         let needed = lists as f64 * (row_bytes(lists - 1).unwrap() + name(0).len() as f64)
             + (outcomes / 2 * OUTCOME_BYTES) as f64;
-        let received_by = |node| metric(&cluster, node, "peer_received_bytes");
-        let before = [WEST, CENTRAL, NORTH, SOUTH].map(|node| (node, received_by(node)));
         start_empty(&cluster, EAST);
         await_calm(&cluster, size);
-        // Heartbeats go by the time taken. A node that had no part in the refill got as many.
-        let idle = before.iter().map(|(node, before)| received_by(node) - before).fold(f64::MAX, f64::min);
-        let received = received_by(EAST) - idle;
+        let received = metric(&cluster, EAST, "peer_received_bytes");
         eprintln!("   received {received} bytes for {needed}");
         let counters = &status(&cluster, EAST)["counters"];
         assert!(received <= 2.0 * needed, "{counters}");
