@@ -11,7 +11,7 @@ use trellis_demo::{ClusterConfig, Node};
 
 use crate::harness::*;
 
-fn back_up(cluster: &Cluster, folder: &Path, flags: &str) -> Ended {
+pub fn back_up(cluster: &Cluster, folder: &Path, flags: &str) -> Ended {
     trellis(folder, &format!("backup saved --nodes {}{flags}", cluster.grpc(WEST)))
 }
 
@@ -19,12 +19,17 @@ fn restore(folder: &Path, node: &Node) -> Ended {
     trellis(folder, &format!("restore saved --config {}", node.config.display()))
 }
 
-fn successor() -> ClusterConfig {
+pub fn successor() -> ClusterConfig {
     Cluster::config().with("cluster", "successor")
 }
 
 /// Under the same secret as `secret`, as is usual, with those nodes restored that `is_restored` picks.
-fn restored(folder: &Path, secret: &[u8], config: ClusterConfig, is_restored: fn(&Node) -> bool) -> Cluster {
+pub fn restored(
+    folder: &Path,
+    secret: &[u8],
+    config: ClusterConfig,
+    is_restored: fn(&Node) -> bool,
+) -> Cluster {
     let cluster = Cluster::prepare(config);
     fs::write(cluster.dir().join("secret"), secret).unwrap();
     for node in cluster.nodes().iter().filter(|node| is_restored(node)) {
@@ -36,7 +41,7 @@ fn restored(folder: &Path, secret: &[u8], config: ClusterConfig, is_restored: fn
 }
 
 /// Ends the cluster, since a test has only one at a time.
-fn secret_of(cluster: Cluster) -> Vec<u8> {
+pub fn secret_of(cluster: Cluster) -> Vec<u8> {
     fs::read(cluster.dir().join("secret")).unwrap()
 }
 

@@ -20,9 +20,12 @@ use trellis_api::{AddRequest, CheckoutRequest, ClaimRequest, List, Outcome, Outc
 use trellis_client::{Options, Pipeline, Route, Submission};
 use trellis_demo::ClusterConfig;
 
+use crate::backups::{back_up, restored, secret_of, successor};
 use crate::harness::*;
 
 const HOT_LIST: &str = "party";
+/// More outcomes than the first run of a history has room for.
+const LONG_HISTORY: usize = 18_000;
 /// Of a claim that was won: its id, stamp and position, and a shopper's name as long as an id.
 const OUTCOME_BYTES: usize = 80;
 
@@ -226,6 +229,10 @@ fn outgrow_everything(items: usize, checkouts: u64) {
         cluster.restart(EAST);
         await_calm(&cluster, size);
     });
+    step("a history outgrows a message", || {
+        ledger.record(send(&cluster, WEST, [add(HOT_LIST, "cake")]));
+        ledger.record(send(&cluster, WEST, (0..LONG_HISTORY).map(|_| claim(HOT_LIST, "cake"))));
+    });
     step("five regions fill one list, each by itself", || {
         EVERY_REGION.iter().for_each(|node| cluster.network().isolate(&[node]).unwrap());
         for calls in concurrently(EVERY_REGION, |node| send(&cluster, node, long_adds(list, node.into()))) {
@@ -247,10 +254,17 @@ fn outgrow_everything(items: usize, checkouts: u64) {
         start_empty(&cluster, SOUTH);
         await_calm(&cluster, size);
     });
+    let folder = TempDir::new().unwrap();
     step("every node shows it, also those that pass the request on, and a backup holds it", || {
         cluster.running().into_iter().for_each(|node| ledger.check(&cluster, node));
-        let backup = trellis(cluster.dir(), &format!("backup backup --nodes {}", cluster.grpc(WEST)));
+        let backup = back_up(&cluster, folder.path(), "");
         assert_eq!(backup.code, Some(0), "{backup:?}");
+    });
+    step("it is restored in one region, and the others copy it from there", || {
+        let config = ClusterConfig { ready_timeout: size.patience, ..successor().with("memory_mib", 4096) };
+        let cluster = restored(folder.path(), &secret_of(cluster), config, |node| node.name == NORTH);
+        await_calm(&cluster, size);
+        concurrently([NORTH, EAST], |node| ledger.check(&cluster, node));
     });
 }
 
