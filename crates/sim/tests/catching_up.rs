@@ -251,15 +251,19 @@ fn claims_that_wait_for_a_snapshot_do_not_wait_for_one_slow_source() {
 
 #[test]
 fn entries_that_each_travel_in_pages_commit_as_fast_as_they_are_made() {
-    let adds = lines(20, |list| lines(10, |n| format!("s{list}@west:{list} add {n:0>250} 1 -> ok")));
-    let claims = lines(20, |list| format!("s{list}@west:{list} release tea session"));
-    let answers = lines(20, |list| format!("s{list} -> not_held"));
+    // Short entries between the long ones overtake them.
+    let add = |list, n| format!("s{list}@west:{list} add {n:0>250} 1 -> ok");
+    let adds = lines(40, |list| lines([10, 1][list % 2], |n| add(list, n)));
+    let claims = lines(40, |list| format!("s{list}@west:{list} release tea session"));
+    let answers = lines(40, |list| format!("s{list} -> not_held"));
     tell(&format!(
         "
-        with 20 lists
+        with 40 lists
         with tiny limits
         drop Change Progress from west   # So each claim's entry must carry its list's edits.
+        elect central                    # A leader would settle them a few at a time.
         {adds}
+        elect west
         {claims}
         {answers}
     "
