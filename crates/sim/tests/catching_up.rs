@@ -251,9 +251,7 @@ fn claims_that_wait_for_a_snapshot_do_not_wait_for_one_slow_source() {
 
 #[test]
 fn entries_that_each_travel_in_pages_commit_as_fast_as_they_are_made() {
-    // Short entries between the long ones overtake them.
-    let add = |list, n| format!("s{list}@west:{list} add {n:0>250} 1 -> ok");
-    let adds = lines(40, |list| lines([10, 1][list % 2], |n| add(list, n)));
+    let adds = lines(40, |list| lines(10, |n| format!("s{list}@west:{list} add {n:0>250} 1 -> ok")));
     let claims = lines(40, |list| format!("s{list}@west:{list} release tea session"));
     let answers = lines(40, |list| format!("s{list} -> not_held"));
     tell(&format!(
@@ -263,6 +261,7 @@ fn entries_that_each_travel_in_pages_commit_as_fast_as_they_are_made() {
         drop Change Progress from west   # So each claim's entry must carry its list's edits.
         elect central                    # A leader would settle them a few at a time.
         {adds}
+        wait 400
         elect west
         {claims}
         {answers}
@@ -313,4 +312,54 @@ fn a_catch_up_ends_under_a_load_that_never_falls() {
             lines(30, claim) + &lines(7, edit)
         ));
     }
+}
+
+#[test]
+fn an_entry_that_overtakes_a_paged_one_need_not_be_sent_again() {
+    let adds = lines(10, |n| format!("ann@west add {n:0>250} 1 -> ok"));
+    tell(&format!(
+        "
+        with 2 lists
+        with tiny limits
+        drop Change Progress from west
+        elect central
+        {adds}
+        bob@west:1 add {:0>250} 1 -> ok
+        bob@west:1 add {:0>250} 1 -> ok
+        wait 400
+        elect west
+        wait 500
+        hold Paging to west
+        ann@west release tea session
+        await Paging from central north to west
+        bob@west:1 release tea session
+        wait 400
+        drop Raft.Append
+        pass Paging
+        ann -> not_held
+        bob -> not_held
+    ",
+        1, 2
+    ));
+}
+
+#[test]
+fn a_refill_that_is_cut_short_by_restarts_goes_on_from_where_it_was() {
+    let adds = lines(60, |n| format!("s{n}@west:{n} add milk 1 -> ok"));
+    let lives = lines(8, |_| "mend east\nwait 4000\ncrash east".into());
+    tell(&format!(
+        "
+        with 60 lists
+        with tiny limits
+        {adds}
+        wait 1000
+        crash east
+        wipe east
+        lag 100 east
+        {lives}
+        mend east
+        wait 4000
+        expect east settled
+    "
+    ));
 }

@@ -11,6 +11,7 @@ use crate::order::raft_log::{Hard, LogEnd, Logged};
 use crate::spread::fetch::Fetched;
 use crate::spread::history::Run;
 use crate::spread::listing::Mark;
+use crate::spread::pull::Bookmark;
 use crate::spread::stream::Change;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,4 +48,6 @@ pub enum Record<'a> {
     Present(u64),
     /// Outcomes that went to the store ahead of their object.
     History(Key, Run),
+    /// How far a catch-up has come. No checkpoint keeps it, so it is written again in each generation.
+    Bookmark(Option<Bookmark>),
 }

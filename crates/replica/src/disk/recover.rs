@@ -118,7 +118,12 @@ impl<O: Object> Shard<O> {
                 replica.replay_on(fetched.key.clone(), Replay::Fetched(fetched));
             }
             Record::Baseline(dots) => replica.baselines.restore(dots),
+            // Objects that it had ticked off may be among those that are lost.
+            Record::Bookmark(bookmark) => {
+                replica.catch_up.restore(bookmark.filter(|_| !replica.damage.exists()))
+            }
             Record::CaughtUp(mark) => {
+                replica.catch_up.restore(None);
                 let restored = &mut replica.checkpoints.restored;
                 restored.seen.join(&mark.have);
                 restored.index = restored.index.max(mark.index);

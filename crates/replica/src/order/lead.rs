@@ -44,6 +44,8 @@ pub struct Desk {
     pub before_retiring: Option<Retiring>,
     /// The turn of the last retirement proposed. A delta made before that is taken cannot be agreed after it.
     retiring: u64,
+    /// The turn of the last entry with a long delta. Until that is taken, each further entry would repeat it.
+    long: u64,
 }
 
 #[derive(Default)]
@@ -168,7 +170,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let paced = desk.tail.0 > turn && patience.now < desk.last_proposed + PACE;
         if !paced {
-            let is_clear = desk.held.is_empty() && desk.retiring <= turn;
+            let is_clear = desk.held.is_empty() && desk.retiring.max(desk.long) <= turn;
             let free = can_propose && is_clear && self.replica.has_majority(self.cx);
             let operations = self.gathered(&mut desk, patience, free);
             let retires = self.advance_retiring(&mut desk.before_retiring, free);
@@ -287,6 +289,9 @@ impl<O: Object> Visit<'_, O> {
         desk.in_flight.extend(entry.operations.iter().map(|operation| (entry.turn, operation.id)));
         if entry.retires.as_ref().is_some_and(|dots| dots.retirements() > self.slot.seen().retirements()) {
             desk.retiring = entry.turn;
+        }
+        if entry.delta.len() > self.cx.settings.limits.message_bytes / 2 {
+            desk.long = entry.turn;
         }
         desk.tail = desk.tail.max((entry.turn, entry.tip));
         (desk.last_proposed, desk.wants_entry) = (self.cx.now(), false);

@@ -36,6 +36,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A queue makes for more patience, but beyond this another peer is worth a try.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 const MAX_DOUBLINGS: u32 = 10;
+const BOOKMARK_EVERY: Duration = Duration::from_secs(1);
 /// By then the peers' progress has shown whether a round has left a gap.
 const NEXT_ROUND_WITHIN: Duration = Duration::from_secs(3);
 
@@ -44,8 +45,11 @@ pub struct CatchUp {
     active: Option<Pull>,
     /// Its source is out of reach.
     paused: Option<Pull>,
-    /// Of one that was broken off.
+    /// Of one that was broken off, or cut short by a restart.
     bookmark: Option<Bookmark>,
+    /// When a bookmark was last looked at for the log, and the generation and key of the last that went there.
+    bookmarked_at: Duration,
+    logged: Option<(u64, Vec<u8>)>,
     /// Objects that were asked for beside it, for a live change, and when. They have not come yet.
     extras: BTreeMap<Key, Duration>,
     /// One is needed, and may be waiting for its turn.
@@ -64,6 +68,12 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn pull(&self) -> Option<&Pull> {
         self.active.as_ref()
+    }
+
+    /// Takes a bookmark from the log.
+    pub fn restore(&mut self, bookmark: Option<Bookmark>) {
+        self.logged = bookmark.as_ref().map(|it| (0, it.key.clone()));
+        self.bookmark = bookmark;
     }
 
     /// Whether a round has ended, and the replica is not yet known to be level.
@@ -131,9 +141,26 @@ impl Replica {
             self.catch_up.moved = self.catch_up.moved.max(cx.window.last_progress());
         }
         if self.catch_up.active.is_some() {
+            self.log_bookmark(cx);
             self.watch_source(cx);
         } else {
             self.begin_catch_up(cx, admitted);
+        }
+    }
+
+    /// Without it, a node that restarts more often than it can go through a shard would never get to the end.
+    fn log_bookmark(&mut self, cx: &mut Context) {
+        let CatchUp { active: Some(pull), began, bookmarked_at, logged, .. } = &mut self.catch_up else {
+            return;
+        };
+        if cx.since(*began.max(bookmarked_at)) < BOOKMARK_EVERY || !cx.can_write() || self.damage.exists() {
+            return;
+        }
+        *bookmarked_at = cx.now();
+        let Some(bookmark) = pull.bookmark() else { return };
+        let place = (self.checkpoints.generation, bookmark.key.clone());
+        if logged.replace(place.clone()) != Some(place) {
+            self.write(cx, &Record::Bookmark(Some(bookmark)));
         }
     }
 
@@ -280,6 +307,9 @@ impl Replica {
     pub fn forget_transfers(&mut self, cx: &mut Context) {
         self.break_off_catch_up(cx);
         (self.catch_up.paused, self.catch_up.bookmark) = (None, None);
+        if self.catch_up.logged.take().is_some() {
+            self.write(cx, &Record::Bookmark(None));
+        }
         self.stored_ahead = Default::default();
         self.listings.clear();
     }
@@ -340,7 +370,7 @@ impl Replica {
             }
             return;
         }
-        self.catch_up.behind_at = Some(cx.now());
+        (self.catch_up.behind_at, self.catch_up.logged) = (Some(cx.now()), None);
         self.write(cx, &Record::CaughtUp(reached.clone()));
         self.caught_up(&reached);
         // If an earlier source was behind this one, the keys that came from there need another round.

@@ -7,14 +7,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Origin};
 use trellis_mesh::NodeId;
 
 use super::listing::{Cursor, Heading, ListingId, Mark, Page, Pass, Query, Scope, Summary};
 use crate::host::queues::poll_after;
 
-/// How far a catch-up had come when it left its source: the objects before this key have reached this mark.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// How far a catch-up has come: the objects before this key have reached this mark.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
     pub key: Vec<u8>,
     pub reached: Mark,
