@@ -363,3 +363,29 @@ fn a_refill_that_is_cut_short_by_restarts_goes_on_from_where_it_was() {
     "
     ));
 }
+
+#[test]
+fn claims_that_come_while_a_long_entry_is_on_its_way_do_not_each_repeat_its_edits() {
+    let adds = lines(10, |n| format!("ann@west add {n:0>250} 1 -> ok"));
+    tell(&format!(
+        "
+        with tiny limits
+        drop Change Progress from west
+        elect central
+        {adds}
+        wait 400
+        elect west
+        wait 500
+        hold Paging to west
+        ann@west release tea session
+        await Paging from central north south east to west
+        hold Paging from west
+        bob@west release tea session
+        wait 300
+        expect no Paging from west
+        pass Paging
+        ann -> not_held
+        bob -> not_held
+    "
+    ));
+}
