@@ -55,7 +55,7 @@ pub struct Limits {
     pub page_bytes: usize,
     /// Objects kept for one peer to take in pages.
     pub upload_bytes: usize,
-    /// How long a listing or a paged message is kept after its peer last spoke of it.
+    /// How long a listing or a paged message is kept for a peer that no longer speaks of it.
     pub transfer_life: Duration,
     /// One page of a listing.
     pub listing_bytes: usize,

@@ -213,7 +213,8 @@ impl Downloads {
 
     /// What to ask for now.
     pub fn requests(&mut self, now: Duration, peers: &Peers) -> Vec<Request> {
-        self.all.retain(|download| now < download.heard + self.life);
+        // A sender that is in reach says so if it has dropped the message. Until then its pages may only be late.
+        self.all.retain(|it| peers.link(it.from).health != Health::Down || now < it.heard + self.life);
         let mut in_flight = BTreeMap::<NodeId, usize>::new();
         self.all.iter().for_each(|it| *in_flight.entry(it.from).or_default() += it.asked.len());
         // Several peers may offer one object. It is taken from the first that answers, so that it crosses once.

@@ -60,7 +60,8 @@ fn transfer(senders: u16, bytes_a_second: u32, is_lost: impl Fn(usize) -> bool) 
 
 #[test]
 fn a_message_crosses_once_however_slow_the_link_and_however_often_it_is_asked_for() {
-    for bytes_a_second in [5_000, 250_000, 100_000_000] {
+    // Over the slowest, one page takes longer than a transfer is kept for a silent peer.
+    for bytes_a_second in [500, 5_000, 250_000, 100_000_000] {
         assert_eq!(transfer(1, bytes_a_second, |_| false), (message().to_vec(), message().len()));
     }
 }
