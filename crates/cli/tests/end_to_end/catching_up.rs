@@ -261,7 +261,10 @@ fn outgrow_everything(items: usize, checkouts: u64) {
         assert_eq!(backup.code, Some(0), "{backup:?}");
     });
     step("it is restored in one region, and the others copy it from there", || {
-        let config = ClusterConfig { ready_timeout: size.patience, ..successor().with("memory_mib", 4096) };
+        let config = ClusterConfig {
+            ready_timeout: size.patience,
+            ..successor().with("shards", 2).with("memory_mib", 4096)
+        };
         let cluster = restored(folder.path(), &secret_of(cluster), config, |node| node.name == NORTH);
         await_calm(&cluster, size);
         concurrently([NORTH, EAST], |node| ledger.check(&cluster, node));
