@@ -1,10 +1,12 @@
 // The console as a newcomer meets it: in a real browser, on five real nodes.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { PATIENCE_MS, startBrowser, startDemo, startSecuredNode } from "./stage.js";
+import { PATIENCE_MS, REBOUND_NAME, startBrowser, startDemo, startSecuredNode } from "./stage.js";
 
 const WELL = "Every node takes edits and claims";
 let demo, browser;
@@ -140,6 +142,18 @@ test("pages of other origins may read no node", async () => {
   assert.equal(await allowed("http://127.0.0.1:1"), null);
 });
 
+test("a page of another site changes nothing, and reads nothing under its own name", async (context) => {
+  const site = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+  context.after(() => site.close().closeAllConnections());
+  await once(site, "listening");
+  const page = await browser.newPage();
+  await page.goto(`http://${REBOUND_NAME}:${site.address().port}`);
+  const list = `http://${demo.nodes[0].http}/v1/lists/targeted`;
+  await page.evaluate((url) => fetch(url, { method: "POST", mode: "no-cors", body: '{"item": "x"}' }), `${list}/add`);
+  assert.deepEqual((await (await fetch(list)).json()).list.items, {});
+  assert.equal((await page.goto(list.replace("127.0.0.1", REBOUND_NAME))).status(), 403);
+});
+
 test("a secured node asks for an admin's credential, and shows no demo", async (context) => {
   const node = startSecuredNode();
   context.after(node.stop);
@@ -147,7 +161,7 @@ test("a secured node asks for an admin's credential, and shows no demo", async (
   page.setDefaultTimeout(PATIENCE_MS);
   await eventually(async () => (await page.request.get(`${node.url}/livez`)).ok(), true);
   await page.goto(node.url);
-  for (const [rights, answer] of [["read", "needs admin rights"], ["admin", WELL]]) {
+  for (const [rights, answer] of [["read --all-lists", "needs admin rights"], ["admin", WELL]]) {
     await page.getByLabel("Credential").fill(node.credential(rights).trim());
     await press(page, "Continue");
     await page.getByText(answer).waitFor();

@@ -55,8 +55,12 @@ export function startSecuredNode() {
   };
 }
 
+/** A stranger's name that leads the browser to this machine. */
+export const REBOUND_NAME = "rebound.example";
+
 /** `CHROMIUM` names the browser, if it is not `chromium` on the path. */
 export function startBrowser() {
   const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
-  return chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
+  const args = [`--host-resolver-rules=MAP ${REBOUND_NAME} 127.0.0.1`, "--no-proxy-server"];
+  return chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync), args });
 }
