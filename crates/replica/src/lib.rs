@@ -25,6 +25,8 @@ mod placement;
 mod repair;
 mod replica;
 mod request;
+#[cfg(test)]
+mod rig;
 mod shard;
 mod spread;
 pub mod store;

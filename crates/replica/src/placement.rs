@@ -58,7 +58,7 @@ impl Seats {
         seat.index() < Seat::MOST && self.0 & (1 << seat.0) != 0
     }
 
-    pub fn with(self, seat: Seat) -> Self {
+    pub const fn with(self, seat: Seat) -> Self {
         Self(self.0 | (1 << seat.0))
     }
 

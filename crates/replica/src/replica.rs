@@ -35,7 +35,7 @@ use crate::spread::stream::Streams;
 use crate::{Seat, Seats, ShardId};
 
 /// An origin carries its node's number in its top bits, and chance in the rest.
-const ORIGIN_NODE_SHIFT: u32 = 48;
+pub const ORIGIN_NODE_SHIFT: u32 = 48;
 
 pub struct Replica {
     pub id: ShardId,

@@ -164,3 +164,74 @@ impl Replica {
         self.group.restart(me);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tenant;
+    use crate::order::samples::offer;
+    use crate::rig::{ME, NEIGHBOUR, Rig};
+
+    const SINCE: u64 = 7;
+
+    /// It has given up waiting for the old tenant's edits, and asked for its promises.
+    fn asking() -> Rig {
+        let mut rig = Rig::heir(SINCE);
+        rig.wait(3);
+        rig.shard.replica.tick_rejoin(&mut rig.cx, crate::Seats::NONE);
+        rig
+    }
+
+    /// The whole promises of the tenancy before, with one hold.
+    fn promises() -> Promises {
+        let old = Rig::new(Tenant::founder(ME));
+        Promises { holds: vec![offer(1)], ..old.shard.replica.promises(Some(0)) }
+    }
+
+    /// Whether the heir took them up.
+    fn hand(rig: &mut Rig, from: NodeId, since: u64, promises: Promises) -> bool {
+        let before = rig.cx.counters.holds_adopted;
+        rig.shard.replica.on_promises(&mut rig.cx, from, since, Some(Box::new(promises)));
+        rig.cx.counters.holds_adopted > before
+    }
+
+    #[test]
+    fn promises_count_only_as_the_old_tenants_answer_to_this_heirs_question() {
+        assert!(!hand(&mut Rig::heir(SINCE), NEIGHBOUR, SINCE, promises()), "it has not asked yet");
+        let mut rig = asking();
+        assert!(!hand(&mut rig, NodeId(1), SINCE, promises()));
+        assert!(!hand(&mut rig, NEIGHBOUR, SINCE - 1, promises()));
+        assert!(rig.shard.replica.awaits_promises(&rig.cx, Seat(0)));
+        assert!(hand(&mut rig, NEIGHBOUR, SINCE, promises()));
+        assert!(rig.replica().is_rejoined());
+    }
+
+    #[test]
+    fn promises_are_taken_once_and_never_if_their_log_is_unsound() {
+        let unsound: [fn(&mut RaftLog); 2] = [|log| log.hard.commit = 1, |log| log.hard.term = MAX_COUNT];
+        for spoil in unsound {
+            let (mut rig, mut spoilt) = (asking(), promises());
+            spoil(&mut spoilt.log);
+            assert!(!hand(&mut rig, NEIGHBOUR, SINCE, spoilt));
+            assert!(!hand(&mut rig, NEIGHBOUR, SINCE, promises()));
+            assert!(!rig.replica().is_rejoined());
+        }
+    }
+
+    /// Until then, the seats' logs may not be all that there are, and no bar may be lowered to them.
+    #[test]
+    fn a_seat_may_yet_inherit_until_its_own_heir_has_or_the_old_disk_is_destroyed() {
+        let mut rig = asking();
+        let mut tenants: Vec<_> =
+            crate::Seats::first(5).iter().map(|it| rig.replica().tenancy.tenant(it).clone()).collect();
+        tenants[1] =
+            Tenant { succession: tenants[0].succession, ..crate::rig::passed(NodeId(1), NodeId(6), SINCE) };
+        rig.shard.replica.place(&mut rig.cx, &tenants);
+        let may = |rig: &Rig| [0, 1, 2].map(|seat| rig.shard.replica.may_yet_inherit(&rig.cx, Seat(seat)));
+        assert_eq!(may(&rig), [true, true, false]);
+        hand(&mut rig, NEIGHBOUR, SINCE, promises());
+        assert_eq!(may(&rig), [false, true, false]);
+        rig.cx.destroyed.push(NodeId(1));
+        assert_eq!(may(&rig), [false; 3]);
+    }
+}

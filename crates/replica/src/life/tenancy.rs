@@ -314,3 +314,149 @@ impl<O: Object> Shard<O> {
         self.replica.place(cx, &old.tenancy.tenants);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_lattice::Seen;
+    use trellis_mesh::Health;
+
+    use super::*;
+    use crate::object::task::Task;
+    use crate::rig::{ME, NEIGHBOUR, Rig, edits, key, passed};
+
+    const SINCE: u64 = 7;
+    const FIRST: Seats = Seats::NONE.with(Seat(0));
+
+    /// The old tenant says that it has no seat, going by a map of this epoch.
+    fn hear_farewell(rig: &mut Rig, epoch: u64, change: impl FnOnce(&mut Progress)) {
+        rig.hear(NEIGHBOUR, |it| {
+            (it.seated, it.tenancies) = (false, vec![epoch, 0, 0, 0, 0]);
+            change(it);
+        });
+    }
+
+    /// Whether its region is unheard, an edit may yet come, and the heir waits.
+    fn doubts(rig: &Rig) -> [bool; 3] {
+        let replica = &rig.shard.replica;
+        let is_unheard = replica.undrained() == FIRST;
+        [is_unheard, replica.may_yet_be_handed_edits(&rig.cx), replica.awaits_predecessor(&rig.cx)]
+    }
+
+    #[test]
+    fn an_old_tenant_is_drained_once_it_knows_that_it_has_left_and_its_own_edits_are_here() {
+        let mut rig = Rig::heir(SINCE);
+        assert_eq!(doubts(&rig), [true; 3], "it has said nothing");
+        rig.hear(NEIGHBOUR, |_| ());
+        assert_eq!(doubts(&rig), [true; 3], "it may still take edits");
+        hear_farewell(&mut rig, SINCE - 1, |_| ());
+        assert_eq!(doubts(&rig), [true; 3], "that may be from before its tenancy");
+        hear_farewell(&mut rig, SINCE, |it| it.have = edits(NEIGHBOUR, 2));
+        rig.replica().resume_streams(&edits(NEIGHBOUR, 1));
+        assert_eq!(doubts(&rig), [true; 3], "one of its edits is missing");
+        rig.replica().resume_streams(&edits(NEIGHBOUR, 2));
+        assert_eq!(doubts(&rig), [false; 3]);
+        hear_farewell(&mut rig, SINCE, |it| it.have = edits(NodeId(1), 9));
+        assert_eq!(doubts(&rig), [false; 3], "other regions speak for their own edits");
+        hear_farewell(&mut rig, SINCE, |it| it.accounted_for = false);
+        assert_eq!(doubts(&rig), [true, false, false], "it has edits that it does not name");
+    }
+
+    #[test]
+    fn an_heir_waits_only_so_long_and_for_no_destroyed_disk_but_its_region_stays_unheard() {
+        let mut rig = Rig::heir(SINCE);
+        rig.wait(PREDECESSOR_PATIENCE.as_secs());
+        assert_eq!(doubts(&rig), [true, true, false]);
+        rig.cx.destroyed.push(NEIGHBOUR);
+        assert_eq!(doubts(&rig), [true, false, false]);
+        rig.replica().tenancy.ahead_of_map = FIRST;
+        assert_eq!(doubts(&rig), [true, true, false], "there may have been tenants in between");
+    }
+
+    #[test]
+    fn an_heir_takes_no_edits_while_the_old_tenant_may_still_speak_for_the_region() {
+        let mut rig = Rig::heir(SINCE);
+        assert!(rig.replica().is_unannounced_heir());
+        rig.hear(NEIGHBOUR, |_| ());
+        assert!(rig.replica().is_unannounced_heir());
+        hear_farewell(&mut rig, SINCE - 1, |_| ());
+        assert!(rig.replica().is_unannounced_heir());
+        hear_farewell(&mut rig, SINCE, |_| ());
+        assert!(!rig.replica().is_unannounced_heir());
+    }
+
+    #[test]
+    fn a_seat_counts_as_rejoined_only_for_the_tenant_that_said_so() {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        let mut tenants = rig.replica().tenancy.tenants.clone();
+        rig.replica().standing.rejoined = Seats::first(5);
+        tenants[1].pass_to(NodeId(6), SINCE);
+        rig.shard.replica.place(&mut rig.cx, &tenants);
+        assert_eq!(rig.replica().standing.rejoined, Seats::first(5).without(Seat(1)));
+    }
+
+    #[test]
+    fn a_successor_is_ready_with_a_copy_and_three_other_seats_that_could_answer_it() {
+        let mut rig = Rig::new(Tenant { successor: Some(ME), ..Tenant::founder(NEIGHBOUR) });
+        let is_ready = |rig: &Rig| rig.shard.replica.is_ready_to_succeed(&rig.cx);
+        rig.replica().sources.has_copy = true;
+        [NEIGHBOUR, NodeId(1), NodeId(2), NodeId(4)].into_iter().for_each(|node| rig.hear(node, |_| ()));
+        rig.hear(NodeId(3), |it| it.rejoined = false);
+        rig.set_health(NodeId(4), Health::Down);
+        assert!(!is_ready(&rig));
+        rig.hear(NodeId(3), |_| ());
+        assert!(is_ready(&rig));
+        rig.replica().sources.has_copy = false;
+        assert!(!is_ready(&rig));
+    }
+
+    /// It has one edit, and the map has let it go.
+    fn departed() -> Rig {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.replica().resume_streams(&edits(ME, 1));
+        rig.place(Tenant { predecessors: Vec::new(), ..passed(ME, NEIGHBOUR, SINCE) });
+        [NEIGHBOUR, NodeId(1), NodeId(2)].into_iter().for_each(|node| rig.hear(node, |_| ()));
+        rig
+    }
+
+    /// The tombstone, if it erases its copy now.
+    fn depart(rig: &mut Rig) -> Option<Base> {
+        rig.shard.tick_departure(&mut rig.cx);
+        rig.output().jobs.into_iter().find_map(|job| match job.work {
+            Work::Erase(tombstone) => wire::decode(&tombstone).ok(),
+            _ => None,
+        })
+    }
+
+    #[test]
+    fn a_copy_is_erased_only_when_a_majority_has_all_that_is_in_it() {
+        let obstacles: [fn(&mut Rig); 6] = [
+            |rig| rig.hear(NodeId(2), |it| it.have = Seen::default()),
+            |rig| rig.hear(NodeId(2), |it| it.seated = false),
+            |rig| rig.replica().strays.insert(Duration::ZERO, key(), edits(NodeId(3), 2)),
+            |rig| rig.replica().note_lost_object(&key()),
+            |rig| rig.shard.run(&mut rig.cx, &key(), Task::Touch),
+            |rig| rig.place(passed(ME, NEIGHBOUR, SINCE)),
+        ];
+        for (number, obstacle) in obstacles.into_iter().enumerate() {
+            let mut rig = departed();
+            obstacle(&mut rig);
+            assert!(depart(&mut rig).is_none(), "obstacle {number}");
+        }
+        assert!(depart(&mut departed()).is_some());
+    }
+
+    /// A start replays the log from the base's generation on.
+    #[test]
+    fn a_tombstone_hides_the_old_copys_log_and_none_of_the_next_ones() {
+        let mut rig = departed();
+        let old_generation = rig.replica().checkpoints.generation;
+        let tombstone = depart(&mut rig).unwrap();
+        assert!(tombstone.generation > old_generation);
+        rig.place(passed(NEIGHBOUR, ME, SINCE + 1));
+        assert_eq!(rig.replica().tenancy.seat, None, "what it took now would be erased");
+        rig.shard.erased(&mut rig.cx);
+        assert_eq!(rig.replica().tenancy.seat, Some(Seat(0)));
+        assert!(rig.replica().streams.have().is_empty());
+        assert!(rig.replica().checkpoints.generation >= tombstone.generation);
+    }
+}

@@ -446,3 +446,35 @@ fn answer(
         _ => Answer::Unknown,
     }
 }
+
+#[test]
+fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
+    use trellis_lattice::list::{self, Edit, MAX_CLAIM_BYTES, MAX_NAME};
+
+    use crate::object::task::Task;
+    use crate::rig::{ME, Rig};
+    use crate::{Action, Tenant, Ticket};
+
+    const CLAIMS: usize = MAX_CLAIM_BYTES / (2 * MAX_NAME);
+    let name = |number: usize| format!("{number:0MAX_NAME$}");
+    let id = |number: usize| RequestId((number as u128).to_be_bytes());
+    let claim = |number| list::Operation::Claim { item: &name(number), shopper: &name(0) }.encode();
+    let request = |action| Task::request(Ticket(0), Frontier::default(), action, Duration::ZERO);
+    let mut rig = Rig::new(Tenant::founder(ME));
+    for number in 0..CLAIMS {
+        let add = Edit::Add { item: &name(number), quantity: 1 }.encode();
+        rig.visit().run(request(Action::edit(id(number), add)));
+    }
+    let (delta, _) = rig.visit().unagreed();
+    rig.slot.object.agree(&delta).unwrap();
+    (0..CLAIMS).for_each(|number| rig.slot.object.step(1, &claim(number), &mut Vec::new()).unwrap());
+
+    let mut refuses = |number| {
+        let (operation, sync) = (claim(number).into(), SyncLevel::Session);
+        rig.visit().run(request(Action::Order { id: id(number), operation, sync, brief: true }));
+        rig.visit().advance_asks();
+        rig.output().answers.iter().any(|(_, answer)| *answer == Answer::Refused(Refusal::TooLarge))
+    };
+    assert!(!refuses(0));
+    assert!(refuses(CLAIMS));
+}

@@ -83,3 +83,14 @@ impl<O: Object> Visit<'_, O> {
         self.read(caller, Wants::Outcome(barrier.id, Some(Passed { turn: agreed.turn, at: self.cx.now() })));
     }
 }
+
+#[test]
+fn an_id_is_not_called_new_if_the_source_of_this_copy_may_have_dropped_its_outcome() {
+    use crate::rig::{ME, Rig};
+
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    rig.slot.head.forgotten_before = 1000;
+    let id = |millis: u128| RequestId((millis << 80).to_be_bytes());
+    assert!(matches!(rig.visit().judge_id(id(999)), Judgement::TooOld));
+    assert!(matches!(rig.visit().judge_id(id(1000)), Judgement::Recorded(Recorded::No)));
+}

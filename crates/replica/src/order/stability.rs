@@ -236,6 +236,7 @@ mod tests {
         assert_eq!(watch.after(1, mark(601, 0), None), Some((500, 601)));
         assert_eq!(watch.after(LIFE, mark(601, 0), None), Some((601, 601)));
         assert!(!watch.0.allows_folding());
+        assert_eq!((watch.0.given_up(), watch.0.passed_edits()), (Seats::NONE.with(Seat(1)), 601));
         assert_eq!(watch.after(1, mark(601, 0), Some(mark(500, 7))), None);
         assert_eq!(watch.after(1, mark(601, 7), Some(mark(601, 7))), Some((601, 601)));
         assert!(watch.0.allows_folding());

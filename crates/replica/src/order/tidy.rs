@@ -263,3 +263,168 @@ impl<O: Object> Visit<'_, O> {
         Some(dots)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_lattice::list::Edit;
+    use trellis_mesh::NodeId;
+
+    use super::*;
+    use crate::life::lives::Digest;
+    use crate::rig::{ME, NEIGHBOUR, Rig, edits, key};
+    use crate::{Action, Frontier, RequestId, Tenant, Ticket};
+
+    const PEER: NodeId = NodeId(4);
+    const ID_LIFE_SECONDS: u64 = 70;
+
+    /// A full member with one add of its own, of which every peer has said that it has it too.
+    fn member() -> Rig {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.cx.settings.limits.collects_little = true;
+        (rig.replica().standing.rejoined, rig.replica().standing.disk.filled) = (Seats::first(5), true);
+        edit(&mut rig, Edit::Add { item: "eggs", quantity: 6 }, Seen::default());
+        (1..5).for_each(|node| rig.hear(NodeId(node), |_| ()));
+        rig
+    }
+
+    fn edit(rig: &mut Rig, edit: Edit, seen: Seen) {
+        let id = RequestId([rig.cx.counters.edits as u8; 16]);
+        let session = Frontier { turn: 0, seen };
+        rig.visit().run(Task::request(Ticket(0), session, Action::edit(id, edit.encode()), Duration::ZERO));
+    }
+
+    /// What an entry may collect once all that is here has had the time to grow old.
+    fn cut_in_time(rig: &mut Rig) -> Option<Cut> {
+        for _ in 0..2 {
+            rig.shard.replica.tick_tidying(&rig.cx);
+            rig.wait(ID_LIFE_SECONDS);
+        }
+        rig.visit().cut()
+    }
+
+    #[test]
+    fn nothing_is_forgotten_without_every_seats_report_of_its_present_incarnation_and_its_whole_disk() {
+        let doubts: [fn(&mut Rig); 9] = [
+            |rig| rig.hear(PEER, |it| it.have = Seen::default()),
+            |rig| rig.hear(PEER, |it| it.seated = false),
+            |rig| rig.hear(PEER, |it| it.rejoined = false),
+            |rig| rig.hear(PEER, |it| it.refilling = true),
+            |rig| rig.hear(PEER, |it| it.damaged = true),
+            |rig| rig.hear(PEER, |it| it.accounted_for = false),
+            |rig| rig.hear(PEER, |it| it.lives = Digest::default()),
+            |rig| rig.set_health(PEER, Health::Down),
+            |rig| rig.place(Tenant { predecessors: vec![NEIGHBOUR], ..Tenant::founder(ME) }),
+        ];
+        for (number, doubt) in doubts.into_iter().enumerate() {
+            let mut rig = member();
+            doubt(&mut rig);
+            assert_eq!(cut_in_time(&mut rig), None, "doubt {number}");
+        }
+        let mut rig = member();
+        assert_eq!(cut_in_time(&mut rig).map(|cut| cut.seen), Some(rig.slot.seen().clone()));
+    }
+
+    #[test]
+    fn only_a_whole_replica_of_a_majority_forgets_or_gives_a_seat_up() {
+        let doubts: [fn(&mut Rig); 3] = [
+            |rig| rig.replica().standing.disk.filled = false,
+            |rig| rig.replica().note_lost_object(&Key::new('l', "other")),
+            |rig| (1..5).for_each(|node| rig.set_health(NodeId(node), Health::Down)),
+        ];
+        let beyond_the_limit = || {
+            let mut rig = member();
+            rig.cx.settings.limits.remembered_bytes = 0;
+            rig.set_health(PEER, Health::Down);
+            rig
+        };
+        for (number, doubt) in doubts.into_iter().enumerate() {
+            let mut rig = beyond_the_limit();
+            doubt(&mut rig);
+            assert_eq!(cut_in_time(&mut rig), None, "doubt {number}");
+        }
+        assert_eq!(cut_in_time(&mut beyond_the_limit()).map(|cut| cut.unfolded), Some(None));
+    }
+
+    #[test]
+    fn a_replica_with_edits_that_its_progress_leaves_out_says_so() {
+        let hidden: [fn(&mut Replica); 2] = [
+            |replica| replica.strays.insert(Duration::ZERO, key(), edits(PEER, 1)),
+            |replica| replica.checkpoints.replaying = 1,
+        ];
+        for hide in hidden {
+            let mut rig = member();
+            assert!(rig.replica().progress().accounted_for);
+            hide(rig.replica());
+            assert!(!rig.replica().progress().accounted_for);
+        }
+    }
+
+    #[test]
+    fn a_list_that_is_being_repaired_is_not_collected() {
+        let mut rig = member();
+        assert!(cut_in_time(&mut rig).is_some());
+        rig.replica().note_lost_object(&key());
+        assert_eq!(rig.visit().cut(), None);
+    }
+
+    /// Agrees, in turn 1, on an edit of an ended incarnation that no stream has brought. Returns its dot.
+    fn agree_on_a_stray(rig: &mut Rig) -> Dot {
+        let mut other = Rig::new(Tenant::founder(ME));
+        other.shard.replica.draw_new_origin(&mut other.cx);
+        edit(&mut other, Edit::Add { item: "milk", quantity: 1 }, Seen::default());
+        rig.slot.object.agree(&other.visit().unagreed().0).unwrap();
+        rig.slot.head.turn = 1;
+        Dot { origin: other.replica().origin, number: 1 }
+    }
+
+    #[test]
+    fn an_agreed_edit_counts_as_passed_only_once_its_entry_is_in_the_log_that_all_have() {
+        for (indexed_turn, index, is_passed) in [(0, 0, false), (1, 1, false), (1, 0, true)] {
+            let mut rig = member();
+            let stray = agree_on_a_stray(&mut rig);
+            (rig.slot.head.indexed_turn, rig.slot.head.index) = (indexed_turn, index);
+            assert_eq!(cut_in_time(&mut rig).unwrap().seen.has(stray), is_passed);
+        }
+    }
+
+    #[test]
+    fn a_removal_is_kept_while_an_edit_that_it_saw_can_yet_arrive() {
+        let mut rig = member();
+        edit(&mut rig, Edit::Remove { item: "eggs" }, edits(NodeId(9), 1));
+        (1..5).for_each(|node| rig.hear(NodeId(node), |_| ()));
+        let cut = cut_in_time(&mut rig).unwrap();
+        let (delta, _) = rig.visit().unagreed();
+        rig.slot.object.agree(&delta).unwrap();
+        rig.slot.object.collect(1, &cut);
+        assert_eq!(rig.visit().cut(), None);
+        rig.cx.destroyed.push(NodeId(9));
+        assert_eq!(rig.visit().cut().map(|cut| cut.ended), Some(edits(NodeId(9), 1)));
+    }
+
+    /// A writer's numbers are forgotten by these. Too late a first day would let an edit count twice.
+    #[test]
+    fn a_cut_dates_itself_between_the_horizon_and_the_wall_clock() {
+        let mut rig = member();
+        rig.cx.expiry.restore(20_000 * 86_400_000 - 1);
+        rig.cx.clock.wall_micros = 20_003 * 86_400_000_000;
+        assert_eq!(cut_in_time(&mut rig).unwrap().days, (19_999, 20_003));
+    }
+
+    #[test]
+    fn an_edit_that_was_agreed_after_the_replicas_were_asked_is_not_retired() {
+        for was_agreed in [false, true] {
+            let mut rig = member();
+            rig.cx.settings.limits.dead_origins = 0;
+            let stray = agree_on_a_stray(&mut rig);
+            let agreed = was_agreed.then_some(stray).into_iter().collect();
+            let mut retiring = Retiring::new(Duration::ZERO, 1, agreed);
+            for seat in rig.shard.replica.tenancy.others().iter() {
+                retiring.note_answer(Duration::ZERO, seat, Duration::ZERO, 1, rig.slot.seen());
+            }
+            assert_eq!(
+                rig.visit().advance_retiring(&mut Some(retiring), true).unwrap().has(stray),
+                was_agreed
+            );
+        }
+    }
+}

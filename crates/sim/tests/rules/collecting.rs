@@ -2,6 +2,21 @@
 
 use trellis_sim::tell;
 
+/// The stories below would pass just as well if nothing were ever forgotten.
+#[test]
+fn removed_items_are_forgotten_though_nobody_claims_anything() {
+    let churn: String =
+        (0..100).map(|n| format!("ann@east add item{n} 1 -> ok\nann@east remove item{n} -> ok\n")).collect();
+    tell(&format!(
+        "
+        with checkpoints every 2000
+        {churn}
+        wait 90000
+        weigh north under 300
+    "
+    ));
+}
+
 /// `collect-what-not-all-have`: the eggs come back.
 #[test]
 fn an_edit_that_one_replica_lacks_is_not_forgotten() {
