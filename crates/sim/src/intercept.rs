@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 use trellis_mesh::NodeId;
 
+use crate::lies::Liar;
+
 /// A kind of message on one link.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Envelope {
@@ -73,11 +75,13 @@ pub struct Interceptor {
     held: Vec<(Envelope, Vec<u8>)>,
     arrivals: BTreeMap<Envelope, u64>,
     has_forged: bool,
+    liar: Option<Liar>,
 }
 
 impl Interceptor {
     /// What is left of a frame once the messages that are held or dropped are out of it.
     pub fn sift(&mut self, from: NodeId, to: NodeId, frame: Vec<u8>) -> Vec<u8> {
+        let frame = if let Some(liar) = &mut self.liar { liar.tamper(frame) } else { frame };
         if self.is_idle() {
             return frame;
         }
@@ -130,6 +134,11 @@ impl Interceptor {
                 }
             }
         }
+    }
+
+    /// From now on, every frame passes through its hands.
+    pub fn employ(&mut self, liar: Liar) {
+        (self.liar, self.has_forged) = (Some(liar), true);
     }
 
     pub fn has_forged(&self) -> bool {

@@ -26,7 +26,7 @@ mod world;
 
 pub use failure::Failure;
 pub use feature::Feature;
-pub use lies::lie;
+pub use lies::{lie, lie_in_a_storm};
 pub use run::{Run, run};
 pub use story::tell;
 pub use sweep::{Sweep, sweep};

@@ -1,8 +1,12 @@
 //! Peers that lie. Trellis does not promise right answers then, but no message may stop the node that gets it.
 
+use std::collections::BTreeMap;
+
 use crate::dice::{Dice, ms};
 use crate::failure::Checked;
+use crate::feature::Feature;
 use crate::intercept::{Fate, Pattern, Which};
+use crate::run::live;
 use crate::shape::Shape;
 use crate::trace::{Counts, Detail};
 use crate::world::{Ailment, Input, Step, Trouble, World};
@@ -69,6 +73,43 @@ fn live_with_lies(world: &mut World) -> Checked {
         }
     }
     Ok(())
+}
+
+/// Runs a seed with all its faults, moves and repairs, while messages of any kind are forged. Panics if a node does.
+pub fn lie_in_a_storm(seed: u64, detail: Detail) -> Counts {
+    let mut dice = Dice::new(seed);
+    let rare = dice.one_of(&[Feature::Moves, Feature::Holes, Feature::SmallPages, Feature::LateReturns]);
+    let mut world = World::new(Shape::draw(&mut dice, &[rare]), dice, detail);
+    world.interceptor.employ(Liar { dice: Dice::new(!seed), kinds: BTreeMap::new() });
+    let _ = live(&mut world);
+    world.finish_counts();
+    world.trace.counts
+}
+
+/// Forges messages as they arrive.
+pub struct Liar {
+    dice: Dice,
+    /// For each kind that it has seen, the chance of a forgery and how many are left.
+    kinds: BTreeMap<String, (f64, usize)>,
+}
+
+impl Liar {
+    /// A forgery takes its message's place, or goes just ahead of it.
+    pub fn tamper(&mut self, frame: Vec<u8>) -> Vec<u8> {
+        let mut tampered = Vec::new();
+        for (_, piece) in trellis_replica::split(&frame).flatten() {
+            // Most kinds are left alone, or the common ones would end every run before a rare one was sent.
+            let draw = || (self.dice.one_of(&[0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.01, 0.1, 1.0]), MAX_FORGERIES);
+            let (chance, left) = self.kinds.entry(trellis_replica::message_name(piece)).or_insert_with(draw);
+            let is_due = *left > 0 && piece.len() > HEADER && self.dice.chance(*chance);
+            let forgery = is_due.then(|| forge(piece, &mut self.dice)).flatten();
+            *left -= usize::from(forgery.is_some());
+            let is_replaced = forgery.is_some() && self.dice.chance(0.5);
+            tampered.extend(forgery.unwrap_or_default());
+            tampered.extend_from_slice(if is_replaced { &[] } else { piece });
+        }
+        tampered
+    }
 }
 
 /// The message with one byte changed, or turned into the greatest number. None if it no longer decodes.

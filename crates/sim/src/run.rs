@@ -35,7 +35,7 @@ pub fn run(seed: u64, forced: &[Feature], detail: Detail) -> Run {
     Run { failure, digest: world.trace.digest, counts: world.trace.counts }
 }
 
-fn live(world: &mut World) -> Checked {
+pub(crate) fn live(world: &mut World) -> Checked {
     let is_calm = world.shape.faults.is_empty();
     world.boot()?;
     // Some storms break while the cluster is still being founded.

@@ -1,6 +1,6 @@
 //! Nothing that a peer sends may stop a node.
 
-use trellis_sim::{Detail, lie, tell};
+use trellis_sim::{Detail, lie, lie_in_a_storm, tell};
 
 /// `LIES=20000` runs more.
 #[test]
@@ -16,6 +16,15 @@ fn no_forged_message_of_ordering_or_rejoining_stops_a_node() {
     }
     assert!(stopped.is_empty(), "a node stopped in seeds {stopped:?}");
     assert!(rejected > 0, "no forgery was noticed");
+}
+
+/// These runs are longer. `STORMY_LIES=8000` makes more.
+#[test]
+fn no_forged_message_of_any_kind_stops_a_node_in_a_storm() {
+    let seeds = std::env::var("STORMY_LIES").map_or(24, |it| it.parse().expect("STORMY_LIES is a number"));
+    let stops = |seed: &u64| std::panic::catch_unwind(|| lie_in_a_storm(*seed, Detail::Silent)).is_err();
+    let stopped: Vec<_> = (0..seeds).filter(stops).collect();
+    assert!(stopped.is_empty(), "a node stopped in seeds {stopped:?}");
 }
 
 #[test]

@@ -162,10 +162,7 @@ impl<O: Object> Visit<'_, O> {
         match replay {
             Replay::Change(encoded) => self.on_replayed_change(&Change::from_bytes(&encoded)),
             Replay::Fetched(fetched) => drop(self.merge_fetched(&fetched)),
-            Replay::Entry(entry) => {
-                self.take_early_entries();
-                self.take_entry(&entry);
-            }
+            Replay::Entry(entry) => self.replay_confirmed(&entry),
         }
         self.replica.checkpoints.replaying -= 1;
     }

@@ -122,6 +122,17 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// The turn before it may have come from a peer, in bytes that do not replay as they were taken. A stop would then
+    /// repeat at every start. The entry is left out instead: its offer is still held, and Raft brings it again.
+    pub fn replay_confirmed(&mut self, entry: &Entry) {
+        self.take_early_entries();
+        if entry.skips_from(self.slot.head.turn) {
+            self.cx.counters.entries_out_of_turn += 1;
+        } else {
+            self.take_entry(entry);
+        }
+    }
+
     fn apply(&mut self, index: u64, entry: &Entry) {
         self.take_entry(entry);
         self.slot.changed |= index > self.slot.head.index;
@@ -207,4 +218,14 @@ impl<O: Object> Visit<'_, O> {
             self.replica.tell_one(self.cx, operation.asker, &message);
         }
     }
+}
+
+#[test]
+fn a_confirmed_entry_in_the_log_that_skips_a_turn_does_not_stop_the_start() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    for turn in [1, 3] {
+        let entry = super::samples::offer(turn).for_turn(turn).entry(Seats::first(5), Seats::NONE);
+        rig.visit().replay_confirmed(&entry);
+    }
+    assert_eq!((rig.slot.head.turn, rig.cx.counters.entries_out_of_turn), (1, 1));
 }

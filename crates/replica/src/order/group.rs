@@ -76,7 +76,7 @@ impl RaftMessage {
                     let terms = self.entries.iter().map(|(term, _)| *term);
                     names_an_entry && [term.max(1)].into_iter().chain(terms).chain([self.term]).is_sorted()
                 }
-                MessageType::MsgSnapshot => names_an_entry && self.era <= self.term,
+                MessageType::MsgSnapshot => names_an_entry && index > 0 && self.era <= self.term,
                 _ => true,
             }
     }

@@ -21,7 +21,7 @@ use crate::object::history::Kept;
 use crate::object::retired::Unspoken;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
-use crate::{Frontier, Seat, Seats};
+use crate::{Frontier, MAX_COUNT, Seat, Seats};
 
 /// However many requests wait on an object, it is fetched at most this often.
 const PACE: Duration = Duration::from_millis(20);
@@ -79,6 +79,14 @@ pub enum Body {
     },
     /// The first of more outcomes than fit. Store them, and ask again.
     Outcomes(Run),
+}
+
+impl Fetched {
+    /// Whether a sound peer could have come so far. Counting on from any further could overflow.
+    fn is_countable(&self) -> bool {
+        let head = if let Body::Whole { head, .. } = &self.body { head } else { &Head::default() };
+        [self.index, head.turn, head.position].iter().all(|count| *count < MAX_COUNT)
+    }
 }
 
 /// Who has been asked for one object. Times are those at which the question was sent.
@@ -304,6 +312,10 @@ impl<O: Object> Visit<'_, O> {
 
     /// Joins a peer's answer, and says whether it held anything new.
     pub fn merge_fetched(&mut self, fetched: &Fetched) -> Result<bool, Malformed> {
+        if !fetched.is_countable() {
+            self.cx.counters.messages_rejected += 1;
+            return Err(Malformed);
+        }
         let before = self.slot.frontier(Point::Merged);
         match &fetched.body {
             Body::Nothing | Body::Outcomes(_) => {}

@@ -34,8 +34,9 @@ struct Chunk {
 impl Sent {
     /// Keeps the next change, and returns it as a piece of a frame.
     pub fn push(&mut self, cx: &Context, shard: ShardId, number: u64, change: &Message) -> &[u8] {
-        let is_closed =
-            |chunk: &Chunk| number >= chunk.first + CHUNK_CHANGES || cx.since(chunk.began) > CHUNK_SPAN;
+        let is_closed = |chunk: &Chunk| {
+            number >= chunk.first.saturating_add(CHUNK_CHANGES) || cx.since(chunk.began) > CHUNK_SPAN
+        };
         if self.0.back().is_none_or(is_closed) {
             if self.0.len() as u64 * CHUNK_CHANGES > cx.settings.limits.resent_changes + CHUNK_CHANGES {
                 self.0.pop_front();
@@ -80,7 +81,8 @@ impl Replica {
             let next = self.streams.next_of(oldest.origin);
             let made = source.made.max(self.streams.last_early(oldest.origin));
             let worthwhile = oldest.number <= next.number
-                && (next.number..next.number + cx.settings.limits.resent_changes).contains(&made);
+                && (next.number..next.number.saturating_add(cx.settings.limits.resent_changes))
+                    .contains(&made);
             let is_due =
                 worthwhile && !self.streams.is_coming(next, cx.now()) && source.asked_from != Some(next);
             if is_due && !cx.is_jammed(source.node) {

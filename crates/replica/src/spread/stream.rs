@@ -97,9 +97,9 @@ impl Streams {
     }
 
     pub fn next_own(&mut self, origin: Origin) -> u64 {
-        let number = self.received.get(origin) + 1;
-        self.received.add(Dot { origin, number });
-        number
+        let dot = self.next_of(origin);
+        self.received.add(dot);
+        dot.number
     }
 
     pub fn has_received(&self, seen: &Seen) -> bool {
@@ -127,7 +127,7 @@ impl Streams {
     }
 
     pub fn next_of(&self, origin: Origin) -> Dot {
-        Dot { origin, number: self.received.get(origin) + 1 }
+        Dot { origin, number: self.received.get(origin).saturating_add(1) }
     }
 
     pub fn has_gap(&self) -> bool {
@@ -216,7 +216,7 @@ impl Replica {
 impl<O: Object> Shard<O> {
     pub fn on_change(&mut self, cx: &mut Context, change: &Change) {
         let (dot, streams) = (change.dot, &mut self.replica.streams);
-        let expected = streams.received.get(dot.origin) + 1;
+        let expected = streams.next_of(dot.origin).number;
         if dot.number < expected || !cx.can_write() {
             return;
         }
