@@ -60,6 +60,9 @@ pub struct ServeArgs {
     /// How much a whole region stores for an absent one, before it stops recognising that one's repeats [default: 131072]
     #[arg(long, value_name = "MIB")]
     pub remember_mib: Option<u64>,
+    /// How much it reads each second to find rot. 0 stops that, and the comparing of replicas too [default: 4]
+    #[arg(long, value_name = "MIB")]
+    pub scrub_mib: Option<u32>,
     /// How many shards the cluster has, for good [default: 1024]
     #[arg(long)]
     pub shards: Option<u32>,
@@ -103,6 +106,7 @@ pub struct Config {
     pub threads: usize,
     pub memory_mib: usize,
     pub remember_mib: u64,
+    pub scrub_mib: u32,
     pub shards: u32,
     pub peer_proxy: Option<String>,
     /// Where `trellis demo` takes orders. The node only tells the console, which then shows its buttons.
@@ -145,6 +149,7 @@ impl Default for Config {
             threads: std::thread::available_parallelism().map_or(1, |cores| (2 * cores.get() + 1) / 3),
             memory_mib: 1024,
             remember_mib: 128 << 10,
+            scrub_mib: 4,
             shards: 1024,
             peer_proxy: None,
             demo_control: None,
@@ -181,6 +186,7 @@ impl Config {
             threads: args.threads.unwrap_or(file.threads),
             memory_mib: args.memory_mib.unwrap_or(file.memory_mib),
             remember_mib: args.remember_mib.unwrap_or(file.remember_mib),
+            scrub_mib: args.scrub_mib.unwrap_or(file.scrub_mib),
             shards: args.shards.unwrap_or(file.shards),
             peer_proxy: args.peer_proxy.or(file.peer_proxy),
             demo_control: file.demo_control,

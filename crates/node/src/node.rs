@@ -172,6 +172,7 @@ fn new_host(config: &Config, Place { node, is_founding, map }: &Place, index: us
         checkpoint_every: CHECKPOINT_EVERY,
         outcome_life: OUTCOME_LIFE,
         limits: Limits {
+            scrub_bytes_per_second: u64::from(config.scrub_mib) << 20,
             remembered_bytes: config.remember_mib.saturating_mul(1 << 20) / map.shards.len() as u64,
             ..Limits::default()
         },

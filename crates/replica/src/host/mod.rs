@@ -510,7 +510,9 @@ impl<O: Object> Host<O> {
         self.probe_lanes();
         self.count_pinned();
         let open = self.shards.iter().flatten().filter(|shard| shard.replica.is_open());
-        self.scrubber.tick(&mut self.cx, open.map(|shard| shard.replica.id));
+        if self.cx.settings.limits.scrub_bytes_per_second > 0 {
+            self.scrubber.tick(&mut self.cx, open.map(|shard| shard.replica.id));
+        }
         let over_budget = self.cx.cached_bytes > self.cx.room_for_objects();
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
         let mut due = Vec::new();

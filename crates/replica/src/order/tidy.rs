@@ -153,7 +153,9 @@ impl Replica {
 impl<O: Object> Visit<'_, O> {
     /// Called whenever `merged` has grown.
     pub fn consider_tidying(&mut self) {
-        if self.slot.object.unagreed_edits() > self.cx.settings.limits.unagreed_edits
+        // The edits that a long churn leaves over would make its next claim the dearest of all.
+        let (unagreed, limit) = (self.slot.object.unagreed_edits(), self.cx.settings.limits.unagreed_edits);
+        if (unagreed > limit || unagreed > limit / 3 && self.slot.object.garbage() == Garbage::Much)
             && let Some(desk) = self.desk()
         {
             desk.wants_entry = true;
