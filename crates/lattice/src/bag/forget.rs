@@ -100,8 +100,11 @@ impl Pass<'_> {
         let shrinks: Vec<_> = (0..rows.len()).map(shrinks).collect();
         let is_worthless: Vec<_> =
             rows.iter_mut().zip(shrinks).map(|(row, by)| shrink(row, by, is_gone)).collect();
+        let scene = Scene { rows, cx: self.cx };
+        let may_regain =
+            |row: &Row| row.blind().is_some() && scene.increases_known(row, tally.standing().iter(), 1) > 0;
         for edit in tally.standing().iter().filter(|edit| is_worthless[edit.row]) {
-            if edit.copies().all(|at| self.is_settled(&rows[at])) {
+            if edit.copies().all(|at| self.is_settled(&rows[at])) && !may_regain(&rows[edit.row]) {
                 edit.copies().for_each(|at| stays[at] = false);
             }
         }

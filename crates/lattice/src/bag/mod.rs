@@ -5,7 +5,7 @@
 //! rows away, and a dot that is seen is never taken again, so no stale delta brings one back.
 //!
 //! - [`row`] is one edit, [`prepare`] makes it, and [`names`] tells whether it is a repeat;
-//! - [`tally`] says which edits stand, and [`sum`] adds those up;
+//! - [`tally`] says which edits stand, [`regain`] what a decrease that named nothing takes, and [`sum`] adds those up;
 //! - [`pile`] has the rows of one item, and [`shelf`] keeps the piles in the form that [`packed`] gives them;
 //! - [`dense`] is the shorter form in which a long pile is stored;
 //! - [`delta`] takes differences and joins them;
@@ -21,6 +21,7 @@ mod names;
 mod packed;
 mod pile;
 mod prepare;
+mod regain;
 mod retired;
 mod row;
 mod shelf;

@@ -50,7 +50,7 @@ impl Summary {
     #[inline]
     pub fn appending(self, cx: Context, rows: &mut Unpacker, new: &Row) -> Option<Self> {
         let (mut count, mut parts_found) = (0, 0);
-        let parts = if let Detail::Named { parts, .. } = &new.detail { &parts[..] } else { &[] };
+        let parts = new.parts();
         for row in rows.by_ref() {
             let is_twin = new.twin_key().is_some() && row.twin_key() == new.twin_key();
             // A fold may have summed rows around some that are still here, and an echo's worth is that of another row.
@@ -62,7 +62,10 @@ impl Summary {
             }
             // A part may have ended with a twin of its increase: one that a checkout took, or that the new row's replica
             // lacked. The row would still know that twin, by its writer's number.
-            if !parts.is_empty() && (!cx.covers(&new.saw, &row) || cx.is_cleared(&row, u64::MAX)) {
+            // And a blind decrease may yield to it.
+            let is_doubtful =
+                || !cx.covers(&new.saw, &row) || cx.is_cleared(&row, u64::MAX) || row.blind().is_some();
+            if !parts.is_empty() && is_doubtful() {
                 return None;
             }
             count += 1;

@@ -125,6 +125,9 @@ impl Bag {
 
 fn name_increases(cx: Context, pile: Pile, decrease: &Row, knows_all: bool) -> Option<Detail> {
     let (parts, overdraft) = pile.tally(cx, Point::Merged, |scene, tally| {
+        if !tally.allows_naming() {
+            return None;
+        }
         if knows_all {
             return tally.parts_for(scene, -decrease.amount);
         }

@@ -50,7 +50,7 @@ pub(super) enum Detail {
         overdraft: i64,
     },
     /// A decrease whose replica was behind its session or its writer, and so could name nothing.
-    /// It shrinks by every increase that it saw and that has been removed since.
+    /// It shrinks by every increase that it saw and that has been removed since, and [regains](super::regain) what it can.
     Blind(Box<Blind>),
     Fold(Box<Summed>),
 }
@@ -139,6 +139,12 @@ impl Row {
     /// How much a decrease takes at most.
     pub fn asked(&self) -> i64 {
         self.amount.saturating_neg().saturating_sub(self.blind().map_or(0, |blind| blind.summed)).max(0)
+    }
+
+    /// The increases that a decrease names.
+    #[inline]
+    pub fn parts(&self) -> &[(Dot, i64)] {
+        if let Detail::Named { parts, .. } = &self.detail { parts } else { &[] }
     }
 
     pub fn blind(&self) -> Option<&Blind> {

@@ -7,6 +7,7 @@
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
+use super::regain::Shrunk;
 use super::row::{Context, Detail, Kind, Parts, Row};
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use crate::{Dot, Origin, Seen};
@@ -92,6 +93,7 @@ pub(super) struct Tally {
     /// What the blind decreases know, and those of them with `only_seen`. Such a row's arrival changes their worth.
     known_to_blind: Knowledge,
     known_to_bounded: Knowledge,
+    shrunk: Shrunk,
     sum: Sum,
 }
 
@@ -173,6 +175,7 @@ impl Tally {
             if row.counts() && self.is_spent(scene, &edit) {
                 is_stale |= self.known_to_blind.may_know(row);
             } else if row.counts() {
+                is_stale = is_stale || self.disturbs_shrunk(scene, &edit);
                 self.standing.push(edit);
                 is_stale = is_stale || !self.count_last(scene);
             }
@@ -184,16 +187,34 @@ impl Tally {
         }
     }
 
+    fn disturbs_shrunk(&self, scene: Scene, edit: &Standing) -> bool {
+        let mut named = scene.rows[edit.row].parts().iter().filter_map(|(dot, _)| self.increase(scene, *dot));
+        self.shrunk.depend_on(scene, edit) || named.any(|at| self.shrunk.depend_on(scene, &self.standing[at]))
+    }
+
+    fn regain(&mut self, scene: Scene) {
+        if self.shrunk.has_pending() {
+            let (mut shrunk, mut standing) = (std::mem::take(&mut self.shrunk), self.standing.clone());
+            shrunk.regain(scene, &mut standing, |dot| self.increase(scene, dot));
+            (self.shrunk, self.standing) = (shrunk, standing);
+        }
+    }
+
     /// Says whether that could be done without counting anew.
     fn count_last(&mut self, scene: Scene) -> bool {
         let last = self.standing.len() - 1;
         self.place(scene, last);
         self.weigh(scene, last);
+        self.regain(scene);
         let edit = &self.standing[last];
         let can_push = self.sum.can_push(scene, edit);
         if can_push {
             self.sum.push(scene, edit);
-            self.spare.extend((edit.worth > 0).then_some(last));
+            if edit.worth > 0 {
+                let place = |at: usize| scene.rows[self.standing[at].row].place();
+                let older = self.spare.iter().rposition(|at| place(*at) < place(last));
+                self.spare.insert(older.map_or(0, |at| at + 1), last);
+            }
             self.trim_spare();
         }
         can_push
@@ -204,14 +225,16 @@ impl Tally {
         let mut standing = std::mem::take(&mut self.standing);
         standing.retain(|edit| !self.is_spent(scene, edit));
         (self.standing, self.increases, self.fold) = (standing, HashMap::default(), None);
-        (self.known_to_blind, self.known_to_bounded) = Default::default();
+        (self.known_to_blind, self.known_to_bounded, self.shrunk) = Default::default();
         self.taken.clear();
         self.unsummed.clear();
         (0..self.standing.len()).for_each(|at| self.place(scene, at));
         (0..self.standing.len()).for_each(|at| self.weigh(scene, at));
+        self.regain(scene);
         self.sum = Sum::of(scene, self.standing.iter());
         self.spare =
             self.sum.increases().filter_map(|edit| self.increase(scene, scene.rows[edit.row].dot)).collect();
+        self.spare.sort_unstable_by_key(|at| scene.rows[self.standing[*at].row].place());
         self.trim_spare();
     }
 
@@ -268,6 +291,9 @@ impl Tally {
                 self.known_to_blind.include(scene.cx, row);
                 let shrunk = blind.shrunk.saturating_add(self.removed_since(scene, row, |_| true));
                 let mut rest = row.asked().saturating_sub(shrunk).max(0);
+                if rest < row.asked() {
+                    self.shrunk.include(scene, at, row);
+                }
                 if row.only_seen {
                     self.known_to_bounded.include(scene.cx, row);
                     rest = scene.increases_known(row, self.standing.iter(), rest);
@@ -317,6 +343,11 @@ impl Tally {
         while self.spare.last().is_some_and(|at| self.left_of(*at) <= 0) {
             self.spare.pop();
         }
+    }
+
+    /// Whether a new decrease may name what it takes from.
+    pub fn allows_naming(&self) -> bool {
+        !self.shrunk.has_regained()
     }
 
     /// What a new decrease of `amount` takes from, newest first, and how much of it there is nothing for.

@@ -471,6 +471,12 @@ const STORIES: &[(&str, &[i64])] = &[
         &[3],
     ),
     ("library -1 a only_seen; again 0 c; again 0 a empty; again 0 b", &[0]),
+    // Decreases at a replica that is behind their session, and a removal of a part of what they saw.
+    ("ann +1 a; read bob a; ann +5 a; ann -1 b; ann -1 b; ann -1 b; bob remove c", &[2]),
+    ("ann +5 a; ann -5 a; sync a c; ann +2 a; ann -1 b; checkout c", &[0, 1]),
+    ("ann +5 a; sync a c; ann +1 a; ann -1 b; ann -1 b; ann -1 b; checkout c; bob +2 c", &[5, 2]),
+    ("ann +1 a; sync a c; ann +1 a; ann -1 b; sync b a; ann -1 a; bob remove c; bob +1 c", &[1]),
+    ("ann +5 a; sync a c; ann +2 a; ann -1 b; bob remove c; heal; tidy; ann -1 a; ann +3 a", &[3]),
     // An edit at an old disk has seen only a late copy.
     ("phone +5 a; heal; tidy; again 0 d; forget phone; read phone d; phone -1 d", &[4]),
     ("phone +5 a; heal; tidy; again 0 d; bob remove d", &[0]),
