@@ -5,7 +5,6 @@ use super::names::{self, Found, NameIndex};
 use super::packed::Coder;
 use super::pile::{Extent, Pile, Summary};
 use super::row::{Blind, Context, Detail, Kind, Row};
-use super::tally::Tally;
 use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS};
 use crate::wire::Put;
 use crate::{Dot, EditName, Point, Rejected, Seen, Submission};
@@ -131,8 +130,7 @@ fn name_increases(cx: Context, pile: Pile, decrease: &Row, knows_all: bool) -> O
         if knows_all {
             return tally.parts_for(scene, -decrease.amount);
         }
-        let known = tally.standing().iter().filter(|edit| scene.knows(decrease, edit));
-        Tally::of(scene, known.flat_map(|edit| edit.copies())).parts_for(scene, -decrease.amount)
+        tally.parts_known_to(scene, decrease)
     })?;
     Some(Detail::Named { parts, overdraft: if decrease.only_seen { 0 } else { overdraft } })
 }

@@ -352,16 +352,36 @@ impl Tally {
 
     /// What a new decrease of `amount` takes from, newest first, and how much of it there is nothing for.
     pub fn parts_for(&self, scene: Scene, amount: i64) -> Option<(Parts, i64)> {
-        let backed = self.value().clamp(0, amount.into()) as i64;
-        let (mut parts, mut needed) = (Parts::new(), backed);
-        for &at in self.spare.iter().rev().filter(|at| self.left_of(**at) > 0) {
-            if needed == 0 || parts.len() == MAX_PARTS {
-                break;
-            }
-            let part = self.left_of(at).min(needed);
-            parts.push((scene.rows[self.standing[at].row].dot, part));
-            needed -= part;
-        }
-        (needed == 0).then_some((parts, amount - backed))
+        let spare =
+            self.spare.iter().rev().map(|at| (scene.rows[self.standing[*at].row].dot, self.left_of(*at)));
+        take_from(spare, self.value(), amount)
     }
+
+    /// The same for a decrease that knows only some of the edits.
+    pub fn parts_known_to(&self, scene: Scene, decrease: &Row) -> Option<(Parts, i64)> {
+        let known: Vec<_> = self.standing.iter().filter(|edit| scene.knows(decrease, edit)).collect();
+        let mut left: Vec<_> = self.standing.iter().map(|edit| edit.worth).collect();
+        for (dot, part) in known.iter().flat_map(|edit| scene.rows[edit.row].parts()) {
+            self.increase(scene, *dot).inspect(|at| left[*at] = left[*at].saturating_sub(*part));
+        }
+        let sum = Sum::of(scene, known.into_iter());
+        let mut spare: Vec<_> = sum.increases().map(|edit| scene.rows[edit.row].place()).collect();
+        spare.sort_unstable();
+        let spare =
+            spare.into_iter().rev().filter_map(|(_, dot)| Some((dot, left[self.increase(scene, dot)?])));
+        take_from(spare, sum.value(), decrease.asked())
+    }
+}
+
+/// `spare` has what is left of each increase, and `value` is the quantity that they are a part of.
+fn take_from(spare: impl Iterator<Item = (Dot, i64)>, value: i128, amount: i64) -> Option<(Parts, i64)> {
+    let backed = value.clamp(0, amount.into()) as i64;
+    let (mut parts, mut needed) = (Parts::new(), backed);
+    let mut spare = spare.filter(|(_, left)| *left > 0).take(MAX_PARTS);
+    while needed > 0 {
+        let (dot, left) = spare.next()?;
+        parts.push((dot, left.min(needed)));
+        needed -= left.min(needed);
+    }
+    Some((parts, amount - backed))
 }

@@ -7,6 +7,7 @@ mod hostile;
 mod large;
 mod laws;
 mod names;
+mod oracle;
 mod replica;
 mod specification;
 mod verdicts;

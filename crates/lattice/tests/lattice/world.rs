@@ -64,10 +64,15 @@ pub struct Member {
     pub turn: usize,
 }
 
+type Naming = (EditName, Option<Numbered>);
+
 pub struct Made {
     pub edit: Vec<u8>,
     pub sent: Sent,
-    name: EditName,
+    pub manner: Manner,
+    pub numbered: Option<Numbered>,
+    /// Of the replica that took it.
+    pub turn: usize,
 }
 
 #[derive(Clone)]
@@ -96,6 +101,8 @@ pub struct World {
     sessions: [(Token, u64); 3],
     disks: Vec<Member>,
     lives: u64,
+    /// The ids of the edits before this one have expired.
+    expired: usize,
 }
 
 /// One of the last few, as a rule.
@@ -106,10 +113,17 @@ fn pick<T>(all: &[T], choice: usize) -> Option<&T> {
 impl World {
     /// Shows `observe` each member after its move. Then heals, and demands that all end up the same.
     pub fn run(kind: char, script: &Script, mut observe: impl FnMut(&World, &Member)) -> Self {
+        let mut world = Self::new(kind);
+        world.play(script.iter().cloned(), &mut observe);
+        world.heal(observe);
+        world
+    }
+
+    pub fn new(kind: char) -> Self {
         let untouched = Replica::new(kind, 0);
         let members =
             (0..REPLICAS).map(|at| Member { replica: untouched.copy(100 * (at as u64 + 1)), turn: 0 });
-        let mut world = Self {
+        Self {
             members: members.collect(),
             edits: Vec::new(),
             deltas: Vec::new(),
@@ -118,22 +132,43 @@ impl World {
             sessions: Default::default(),
             disks: Vec::new(),
             lives: 0,
-        };
+            expired: 0,
+        }
+    }
+
+    pub fn play(
+        &mut self,
+        moves: impl IntoIterator<Item = (usize, Move)>,
+        mut observe: impl FnMut(&World, &Member),
+    ) {
+        for (at, next) in moves {
+            self.make(at, next);
+            observe(self, &self.members[at]);
+        }
+    }
+
+    pub fn heal(&mut self, observe: impl FnMut(&World, &Member)) {
         let gather = (0..REPLICAS).map(|from| (0, Move::JoinWhole(from)));
         let spread = (0..REPLICAS).map(|at| (at, Move::JoinWhole(0)));
         let heal = (0..REPLICAS).map(|at| (at, Move::TakeEntries(usize::MAX))).chain(gather).chain(spread);
-        for (at, next) in script.iter().cloned().chain(heal) {
-            world.make(at, next);
-            observe(&world, &world.members[at]);
+        self.play(heal, observe);
+        for member in &self.members {
+            assert_eq!(member.replica.bytes(), self.members[0].replica.bytes(), "replicas differ in the end");
         }
-        for member in &world.members {
-            assert_eq!(
-                member.replica.bytes(),
-                world.members[0].replica.bytes(),
-                "replicas differ in the end"
-            );
+    }
+
+    /// Once the first member has every edit and entry: a minute passes, in which every session reads, and all is collected. No older disk returns.
+    pub fn collect_at_rest(&mut self, unfolded: Option<u32>, mut observe: impl FnMut(&World, &Member)) {
+        for _ in 0..3 {
+            let first = &self.members[0];
+            self.append(vec![first.delta()], None, Some(Cut { unfolded, ..first.replica.whole_cut() }), None);
+            self.heal(&mut observe);
         }
-        world
+        let shown = self.members[0].replica.token();
+        self.sessions.iter_mut().for_each(|(token, _)| token.join(&shown));
+        // Numbers beside ids end with them, so that writer begins anew.
+        (self.sessions[1].1, self.expired) = (0, self.edits.len());
+        self.disks.clear();
     }
 
     pub fn agreed_at(&self, turn: usize) -> &Replica {
@@ -150,8 +185,8 @@ impl World {
                 }
             }
             Move::Retry(choice) => {
-                if let Some(first) = pick(&self.edits, choice) {
-                    self.edit(at, first.edit.clone(), first.name, choice);
+                if let Some(first) = pick(&self.edits[self.expired..], choice) {
+                    self.edit(at, first.edit.clone(), (first.manner.name, first.numbered), choice);
                 }
             }
             Move::ReceiveEdits(choice) => {
@@ -213,14 +248,15 @@ impl World {
     }
 
     /// One session sends ids, one numbers them, and one sends numbers alone. Some numbers are skipped.
-    fn next_name(&mut self, choice: usize) -> EditName {
+    fn next_name(&mut self, choice: usize) -> Naming {
         let (id, (_, number)) = (self.edits.len().to_le_bytes(), &mut self.sessions[choice % 3]);
         *number += 1 + u64::from(choice % 50 == 7);
-        let numbered = Numbered { writer: choice as u64 % 3, number: *number };
-        EditName::new((choice % 3 < 2).then_some(&id), (!choice.is_multiple_of(3)).then_some(numbered))
+        let writer = if choice % 3 == 1 { 2 + self.expired as u64 } else { 1 };
+        let numbered = (!choice.is_multiple_of(3)).then_some(Numbered { writer, number: *number });
+        (EditName::new((choice % 3 < 2).then_some(&id), numbered), numbered)
     }
 
-    fn edit(&mut self, at: usize, edit: Vec<u8>, name: EditName, choice: usize) {
+    fn edit(&mut self, at: usize, edit: Vec<u8>, (name, numbered): Naming, choice: usize) {
         let (replica, (token, _)) = (&mut self.members[at].replica, &mut self.sessions[choice % 3]);
         let manner = Manner {
             name,
@@ -229,7 +265,7 @@ impl World {
             lacks_object: choice.is_multiple_of(31),
         };
         if let Ok(sent) = replica.try_edit(&edit, &manner) {
-            self.edits.push(Made { edit, sent, name });
+            self.edits.push(Made { edit, sent, manner, numbered, turn: replica.turn as usize });
             token.join(&replica.token());
         }
     }
