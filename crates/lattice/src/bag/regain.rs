@@ -6,7 +6,13 @@
 
 use super::row::Row;
 use super::sum::{Knowledge, Scene, Standing, Sum};
-use crate::Dot;
+
+/// A part that one standing edit names of another, by their places.
+pub(super) struct Taking {
+    pub by: usize,
+    pub from: usize,
+    pub amount: i64,
+}
 
 /// The standing blind decreases of one item that have shrunk.
 #[derive(Clone, Debug, Default)]
@@ -37,13 +43,8 @@ impl Shrunk {
         self.has_regained
     }
 
-    /// Raises what the pending ones take, each after those that it saw. `increase` finds the standing increase with a dot.
-    pub fn regain(
-        &mut self,
-        scene: Scene,
-        standing: &mut [Standing],
-        increase: impl Fn(Dot) -> Option<usize>,
-    ) {
+    /// Raises what the pending ones take, each after those that it saw.
+    pub fn regain(&mut self, scene: Scene, standing: &mut [Standing], takings: &[Taking]) {
         // Twins and writers' numbers can make a cycle, which every replica must break at the same place.
         let mut pending = std::mem::take(&mut self.pending);
         pending.sort_unstable_by_key(|at| scene.rows[standing[*at].row].place());
@@ -60,7 +61,7 @@ impl Shrunk {
                     path.extend([(next, earlier), (earlier, first)]);
                     continue;
                 }
-                let worth = -left_for(scene, standing, edit, &increase);
+                let worth = -left_for(scene, standing, edit, takings);
                 if worth < edit.worth {
                     (standing[pending[next]].worth, self.has_regained) = (worth, true);
                 }
@@ -70,12 +71,7 @@ impl Shrunk {
 }
 
 /// How much of a decrease the edits that stand and that it saw can still cover.
-fn left_for(
-    scene: Scene,
-    standing: &[Standing],
-    decrease: &Standing,
-    increase: impl Fn(Dot) -> Option<usize>,
-) -> i64 {
+fn left_for(scene: Scene, standing: &[Standing], decrease: &Standing, takings: &[Taking]) -> i64 {
     let row = &scene.rows[decrease.row];
     let most = scene.increases_known(row, standing.iter(), row.asked());
     if most <= -decrease.worth {
@@ -86,14 +82,9 @@ fn left_for(
         _ if scene.rows[edit.row].amount < 0 => scene.is_after(decrease, edit),
         _ => scene.knows(row, edit),
     };
-    let mut named_later = 0;
-    for edit in standing {
-        let parts = scene.rows[edit.row].parts();
-        if !parts.is_empty() && scene.is_after(edit, decrease) {
-            let is_known = |dot| increase(dot).is_some_and(|at| scene.knows(row, &standing[at]));
-            named_later += parts.iter().filter(|it| is_known(it.0)).map(|it| i128::from(it.1)).sum::<i128>();
-        }
-    }
+    let is_later =
+        |it: &&Taking| scene.knows(row, &standing[it.from]) && scene.is_after(&standing[it.by], decrease);
+    let named_later: i128 = takings.iter().filter(is_later).map(|it| i128::from(it.amount)).sum();
     let past: Vec<_> = standing.iter().filter(is_past).collect();
     // Forgiving only adds, so this much is there without the dearer sum.
     let changes = past.iter().filter(|edit| !scene.rows[edit.row].is_removal());

@@ -7,7 +7,7 @@
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
-use super::regain::Shrunk;
+use super::regain::{Shrunk, Taking};
 use super::row::{Context, Detail, Kind, Parts, Row};
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use crate::{Dot, Origin, Seen};
@@ -80,6 +80,9 @@ pub(super) struct Tally {
     copies: HashMap<(u64, u8, i64), SmallVec<[usize; 2]>>,
     has_twins: bool,
     removals: Removals,
+    /// The removals, and the increases that may no longer stand, so that a blind decrease need not look at every member.
+    removers: SmallVec<[usize; 4]>,
+    spent: SmallVec<[usize; 4]>,
     standing: Vec<Standing>,
     /// Where in `standing` the increase with each dot is, and the fold.
     increases: HashMap<Dot, usize>,
@@ -159,7 +162,16 @@ impl Tally {
         }
         if row.is_removal() {
             self.removals.include(scene.cx, row);
+            self.removers.push(at);
         }
+        if row.is_echo {
+            self.spent.push(at);
+        }
+    }
+
+    fn note_spent(&mut self, scene: Scene, edit: &Standing) {
+        self.spent
+            .extend(edit.copies().filter(|at| scene.rows[*at].increases() > 0 && !scene.rows[*at].is_echo));
     }
 
     /// Takes in more rows, each after those that its replica had. Most cost next to nothing, a removal costs in
@@ -173,6 +185,7 @@ impl Tally {
             is_stale |=
                 has_new_twin || row.is_removal() || row.amount > 0 && self.known_to_bounded.may_know(row);
             if row.counts() && self.is_spent(scene, &edit) {
+                self.note_spent(scene, &edit);
                 is_stale |= self.known_to_blind.may_know(row);
             } else if row.counts() {
                 is_stale = is_stale || self.disturbs_shrunk(scene, &edit);
@@ -194,9 +207,15 @@ impl Tally {
 
     fn regain(&mut self, scene: Scene) {
         if self.shrunk.has_pending() {
-            let (mut shrunk, mut standing) = (std::mem::take(&mut self.shrunk), self.standing.clone());
-            shrunk.regain(scene, &mut standing, |dot| self.increase(scene, dot));
-            (self.shrunk, self.standing) = (shrunk, standing);
+            let named = |edit: &Standing| {
+                let parts = scene.rows[edit.row].parts().iter();
+                parts.filter_map(|(dot, part)| Some((self.increase(scene, *dot)?, *part)))
+            };
+            let edits = self.standing.iter().enumerate();
+            let takings: Vec<_> = edits
+                .flat_map(|(by, edit)| named(edit).map(move |(from, amount)| Taking { by, from, amount }))
+                .collect();
+            self.shrunk.regain(scene, &mut self.standing, &takings);
         }
     }
 
@@ -223,7 +242,13 @@ impl Tally {
     /// Drops what has been removed, and counts the rest anew.
     pub fn refresh(&mut self, scene: Scene) {
         let mut standing = std::mem::take(&mut self.standing);
-        standing.retain(|edit| !self.is_spent(scene, edit));
+        standing.retain(|edit| {
+            let is_spent = self.is_spent(scene, edit);
+            if is_spent {
+                self.note_spent(scene, edit);
+            }
+            !is_spent
+        });
         (self.standing, self.increases, self.fold) = (standing, HashMap::default(), None);
         (self.known_to_blind, self.known_to_bounded, self.shrunk) = Default::default();
         self.taken.clear();
@@ -304,6 +329,7 @@ impl Tally {
     }
 
     /// The sum of the increases `among` the members that stood when a blind decrease saw them, and are now spent.
+    /// It stops at the decrease's amount.
     pub fn removed_since(&self, scene: Scene, decrease: &Row, among: impl Fn(usize) -> bool) -> i64 {
         let (Scene { rows, cx }, Some(blind)) = (scene, decrease.blind()) else { return 0 };
         let had = |dot: Dot| decrease.saw.has(dot) || blind.had.has(dot);
@@ -316,12 +342,13 @@ impl Tally {
             _ => !self.increases.contains_key(&row.dot),
         };
         let spent = self
-            .members
+            .spent
             .iter()
+            .rev()
             .filter(|at| among(**at) && rows[**at].increases() > 0 && is_spent(&rows[**at]));
         let (mut sum, mut earlier) = (0_i64, None);
         for &at in spent.filter(|at| cx.knows(decrease, &rows[**at])) {
-            let past = || self.members.iter().map(|at| &rows[*at]).filter(|row| cx.had(decrease, row));
+            let past = || self.removers.iter().map(|at| &rows[*at]).filter(|row| cx.had(decrease, row));
             let earlier = earlier.get_or_insert_with(|| Removals::among(cx, past()));
             let twins = self.twins(scene, at);
             let is_first =
@@ -330,6 +357,9 @@ impl Tally {
                 twins.iter().chain([&at]).map(|at| &rows[*at]).filter(|copy| cx.had(decrease, copy));
             if is_first && !copies.any(|copy| earlier.know(copy) || cx.is_cleared(copy, blind.turn)) {
                 sum = sum.saturating_add(rows[at].increases());
+                if sum >= decrease.asked() {
+                    return decrease.asked();
+                }
             }
         }
         sum

@@ -13,13 +13,15 @@ const COLLECT_EVERY: usize = 10;
 const ID_LIFE: usize = 20;
 const ROUNDS: usize = 200;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Load {
     /// Sessions take their tokens to replicas that are behind them.
     roams: bool,
     /// Each session's edits overtake each other.
     overtakes: bool,
     only_seen: bool,
+    /// One change in four is also sent to the next replica.
+    repeats: bool,
     /// A phone makes these as its second, third and so on, one in each of the first rounds. Its first comes at the end.
     behind_a_gap: &'static [Edit<'static>],
 }
@@ -36,7 +38,7 @@ fn run(load: Load) -> usize {
     first.edit(&Edit::Add { item: "milk", quantity }.encode());
     let mut replicas: Vec<_> = (1..=REPLICAS as u64).map(|origin| first.copy(origin)).collect();
     let (mut tokens, mut most) = (vec![first.token(); REPLICAS], 0);
-    let (mut sent, mut marks) = (Vec::<Sent>::new(), Vec::<(Seen, u64)>::new());
+    let (mut sent, mut marks) = (vec![Vec::<Sent>::new(); ROUNDS], Vec::<(Seen, u64)>::new());
     for round in 0..ROUNDS {
         if let Some(edit) = load.behind_a_gap.get(round) {
             // All have the same at that moment, so that a set takes every change.
@@ -47,21 +49,24 @@ fn run(load: Load) -> usize {
             quantity = all.items()["milk"];
         }
         for (session, token) in tokens.iter_mut().enumerate() {
-            let replica = &mut replicas[if load.roams { random.random_range(0..REPLICAS) } else { session }];
+            let at = if load.roams { random.random_range(0..REPLICAS) } else { session };
             let number = 1 + (round ^ if load.overtakes { 3 } else { 0 }) as u64;
             let name = EditName::new(
-                Some(&sent.len().to_le_bytes()),
+                Some(&(round * REPLICAS + session).to_le_bytes()),
                 Some(Numbered { writer: session as u64, number }),
             );
             let manner =
                 Manner { name, token: token.clone(), only_seen: load.only_seen, lacks_object: false };
             let by = *[-1, 1].choose(&mut random).unwrap();
-            sent.push(replica.try_edit(&Edit::Change { item: "milk", by }.encode(), &manner).unwrap());
-            token.join(&replica.token());
+            for copy in 0..1 + usize::from(load.repeats && random.random_bool(0.25)) {
+                let (replica, change) =
+                    (&mut replicas[(at + copy) % REPLICAS], Edit::Change { item: "milk", by });
+                sent[round].push(replica.try_edit(&change.encode(), &manner).unwrap());
+                token.join(&replica.token());
+            }
             quantity += by;
         }
-        for change in &sent[REPLICAS * round.saturating_sub(LAG)..REPLICAS * (round + 1).saturating_sub(LAG)]
-        {
+        for change in round.checked_sub(LAG).map_or(&[][..], |round| &sent[round]) {
             replicas.iter_mut().filter(|it| !it.seen().has(change.dot)).for_each(|it| it.receive(change));
         }
         marks.push((replicas[0].seen().clone(), replicas[0].turn));
@@ -94,7 +99,18 @@ fn an_item_does_not_grow_though_its_sessions_roam_or_their_edits_overtake_each_o
     for (roams, overtakes, only_seen) in
         [(false, false, false), (true, false, false), (false, true, false), (true, true, true)]
     {
-        let load = Load { roams, overtakes, only_seen, behind_a_gap: &[] };
+        let load = Load { roams, overtakes, only_seen, ..Load::default() };
+        let bytes = run(load);
+        assert!(bytes < MOST_BYTES, "{bytes} bytes with {load:?}");
+    }
+}
+
+/// A session that roams is ahead of its replicas, so both copies of its decreases are blind.
+#[test]
+fn the_twins_of_blind_decreases_are_summed_and_count_once() {
+    const MOST_BYTES: usize = 2 * REPLICAS * (ID_LIFE + COLLECT_EVERY) * 32;
+    for (overtakes, only_seen) in [(false, false), (true, false), (true, true)] {
+        let load = Load { roams: true, overtakes, only_seen, repeats: true, ..Load::default() };
         let bytes = run(load);
         assert!(bytes < MOST_BYTES, "{bytes} bytes with {load:?}");
     }
@@ -109,7 +125,13 @@ fn an_item_does_not_grow_behind_a_gap_in_one_writers_numbers() {
     const SET: Edit = Edit::Set { item: "milk", quantity: 500 };
     for behind_a_gap in [&[UP][..], &[DOWN], &[UP, DOWN, UP, DOWN], &[DOWN, UP, SET, DOWN]] {
         for is_unruly in [false, true] {
-            let load = Load { roams: is_unruly, overtakes: is_unruly, only_seen: is_unruly, behind_a_gap };
+            let load = Load {
+                roams: is_unruly,
+                overtakes: is_unruly,
+                only_seen: is_unruly,
+                behind_a_gap,
+                repeats: false,
+            };
             let bytes = run(load);
             assert!(bytes < MOST_BYTES, "{bytes} bytes with {load:?}");
         }

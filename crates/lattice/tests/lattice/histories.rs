@@ -477,6 +477,14 @@ const STORIES: &[(&str, &[i64])] = &[
     ("ann +5 a; sync a c; ann +1 a; ann -1 b; ann -1 b; ann -1 b; checkout c; bob +2 c", &[5, 2]),
     ("ann +1 a; sync a c; ann +1 a; ann -1 b; sync b a; ann -1 a; bob remove c; bob +1 c", &[1]),
     ("ann +5 a; sync a c; ann +2 a; ann -1 b; bob remove c; heal; tidy; ann -1 a; ann +3 a", &[3]),
+    // Both copies of a blind decrease are summed, or one is too young for it.
+    ("ann +5 a; ann -1 b; again 1 c; heal; tidy 0; tidy 0; bob -1 a", &[3]),
+    ("ann +5 a; ann -1 b; again 1 c; heal; tidy 0; tidy 0; bob +1 b; checkout a", &[4, 1]),
+    (
+        "ann +5 a; bob +2 b; ann -1 c; sync a b; sync b a; sync b c; minute; again 2 b; heal; \
+         report abc; collect abc 0; report abc; collect abc 0",
+        &[6],
+    ),
     // An edit at an old disk has seen only a late copy.
     ("phone +5 a; heal; tidy; again 0 d; forget phone; read phone d; phone -1 d", &[4]),
     ("phone +5 a; heal; tidy; again 0 d; bob remove d", &[0]),
@@ -515,6 +523,17 @@ const OTHER_MOVES: [(&str, u32); 14] = [
     ("retire a|b|abc", 2),
     ("ballast a|b|c", 1),
 ];
+/// It takes some of the increases that blind decreases saw.
+const A_PARTIAL_REMOVAL: [&str; 8] = [
+    "ann|library +1|+2|+5|-1 a|a|b",
+    "sync a|b c",
+    "ann|library +1|+2|+5 a",
+    "ann|library -1|-2 a|b|b|b _|_|only_seen",
+    "again 2|3|4|5|6 a|b|c",
+    "sync a|b a|b",
+    "ann|library -1|-1|+1 a|b",
+    "bob remove|=1 c",
+];
 const ON_AN_OLD_DISK: [&str; 3] = [
     "again 0|1|2|3|4|5 d _|only_seen",
     "forget ann|phone",
@@ -523,7 +542,15 @@ const ON_AN_OLD_DISK: [&str; 3] = [
 const A_FOLD: [&str; 6] =
     ["sync a|b|c abc", "minute", "report abc", "collect abc 0|0|1", "report abc", "collect a|abc 0"];
 
-fn random_history(seed: u64) -> Vec<String> {
+/// What a history has beside its random moves, since chance would seldom bring it about.
+#[derive(Clone, Copy, PartialEq)]
+enum Plot {
+    None,
+    PartialRemoval,
+    OldDisk,
+}
+
+fn random_history(seed: u64, plot: Plot) -> Vec<String> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let who = ["ann|bob", "ann|bob|phone", "ann|library|phone", "ann|library"].choose(random).unwrap();
     let changes = ["-3|-2|-1|+1|+2|+5", "-1|-1|+1|+1|+2|+0"].choose(random).unwrap();
@@ -538,7 +565,13 @@ fn random_history(seed: u64) -> Vec<String> {
             .collect()
     };
     let mut steps = filler(random, 10);
-    if random.random_bool(0.2) {
+    if plot == Plot::PartialRemoval {
+        steps.truncate(3);
+        for step in A_PARTIAL_REMOVAL {
+            steps.extend(std::iter::repeat_n(step, random.random_range(0..=2)));
+        }
+    }
+    if plot == Plot::OldDisk {
         steps.insert(random.random_range(0..=steps.len()), "save a|b|c");
         steps.extend(["phone +2|+5|=3|-1 a|b|c", "heal", "tidy"]);
         for _ in 0..random.random_range(2..7) {
@@ -561,13 +594,27 @@ fn random_history(seed: u64) -> Vec<String> {
         .collect()
 }
 
-/// `HISTORIES=1000000` tries more.
 #[test]
 fn random_histories_show_only_what_the_specification_allows() {
-    let count = std::env::var("HISTORIES").map_or(20_000, |count| count.parse().unwrap());
+    try_histories(20_000, Plot::None);
+}
+
+#[test]
+fn so_do_those_in_which_a_removal_takes_a_part_of_what_a_decrease_saw() {
+    try_histories(5000, Plot::PartialRemoval);
+}
+
+#[test]
+fn so_do_those_with_edits_at_an_old_disk() {
+    try_histories(5000, Plot::OldDisk);
+}
+
+/// `HISTORIES=1000000` tries more.
+fn try_histories(count: u64, plot: Plot) {
+    let count = std::env::var("HISTORIES").map_or(count, |count| count.parse().unwrap());
     let run = |history: &[String]| catch_unwind(AssertUnwindSafe(|| World::run(history).counts));
     let mut reached = [0; 4];
-    for mut history in (0..count).map(random_history) {
+    for mut history in (0..count).map(|seed| random_history(seed, plot)) {
         if let Ok(Counts { folds, twins, too_old, retirements }) = run(&history) {
             reached
                 .iter_mut()

@@ -1,7 +1,7 @@
 //! How long a name is remembered, and what a name or an old token is refused for.
 
 use trellis_lattice::list::{self, Edit};
-use trellis_lattice::{Cut, Dot, EditName, Numbered, Object, Origin, Point, Rejected, counter};
+use trellis_lattice::{Cut, Dot, EditName, Garbage, Numbered, Object, Origin, Point, Rejected, counter};
 
 use crate::replica::{Manner, Replica, Token};
 
@@ -176,13 +176,18 @@ fn a_removal_waits_for_what_its_session_saw_until_that_can_never_arrive() {
     let mut list = Replica::new(list::KIND, 1);
     remove(&mut list, "milk", &Manner { token: Token { turn: 0, ..stranded.token() }, ..Manner::under(7) });
     list.collect(Replica::whole_cut);
+    assert_eq!(list.object.garbage(), Garbage::Some, "only a later entry can end the wait");
+    assert_eq!(list.object.cut(&list.whole_cut(), |_| false), None, "waiting costs no collection");
 
     let mut returned = list.clone();
     returned.receive(&sent);
     assert!(returned.items().is_empty());
+    returned.collect(Replica::whole_cut);
+    assert_eq!(returned.object.garbage(), Garbage::None);
 
     let cut = list.object.cut(&list.whole_cut(), |dot: Dot| dot.origin == Origin(2)).unwrap();
     list.object.collect(list.turn + 1, &cut);
+    assert_eq!(list.object.garbage(), Garbage::None);
     assert!(!list.bytes().windows(4).any(|bytes| bytes == b"milk"));
 }
 
