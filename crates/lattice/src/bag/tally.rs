@@ -346,13 +346,17 @@ impl Tally {
             .iter()
             .rev()
             .filter(|at| among(**at) && rows[**at].increases() > 0 && is_spent(&rows[**at]));
+        // Every other replica had the removal of a first copy that is forgotten, or has shrunk the decrease for it.
+        let saw = |at: usize| {
+            let is_orphan = || rows[at].is_echo && self.twins(scene, at).iter().all(|it| rows[*it].is_echo);
+            cx.knows(decrease, &rows[at]) && (rows[at].dot.origin == decrease.dot.origin || !is_orphan())
+        };
         let (mut sum, mut earlier) = (0_i64, None);
-        for &at in spent.filter(|at| cx.knows(decrease, &rows[**at])) {
+        for &at in spent.filter(|at| saw(**at)) {
             let past = || self.removers.iter().map(|at| &rows[*at]).filter(|row| cx.had(decrease, row));
             let earlier = earlier.get_or_insert_with(|| Removals::among(cx, past()));
             let twins = self.twins(scene, at);
-            let is_first =
-                twins.iter().find(|twin| cx.knows(decrease, &rows[**twin])).is_none_or(|it| *it == at);
+            let is_first = twins.iter().find(|twin| saw(**twin)).is_none_or(|it| *it == at);
             let mut copies =
                 twins.iter().chain([&at]).map(|at| &rows[*at]).filter(|copy| cx.had(decrease, copy));
             if is_first && !copies.any(|copy| earlier.know(copy) || cx.is_cleared(copy, blind.turn)) {
