@@ -59,6 +59,7 @@ struct Counts {
     folds: usize,
     twins: usize,
     too_old: usize,
+    old_disk_copies: usize,
     retirements: usize,
 }
 
@@ -331,6 +332,7 @@ impl World {
                     only_seen,
                 });
                 let is_late_copy = (lacks_object || at == OLD_DISK) && self.copies(name) != dot;
+                self.counts.old_disk_copies += usize::from(is_late_copy && at == OLD_DISK);
                 self.from_empty_disks |= if is_late_copy { dot } else { 0 };
                 self.made_on_old_disks |= if at == OLD_DISK { dot } else { 0 };
                 state.mask |= dot;
@@ -491,7 +493,7 @@ const STORIES: &[(&str, &[i64])] = &[
     ("phone +5 a; heal; tidy; again 0 d; bob =2 d; ann +1 a", &[3]),
     ("phone +5 a; ann remove a; ann +1 a; heal; tidy; again 0 d; bob -1 d", &[1]),
     ("phone +5 a; heal; tidy; again 0 d; read bob d; ann remove a; ann +1 a; bob -1 b", &[1]),
-    ("phone +2 a; checkout a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 0]),
+    ("phone +2 a; checkout a; read phone a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 0]),
     // The token names a retirement that the replica has yet to take.
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),
@@ -616,11 +618,9 @@ fn try_histories(count: u64, plot: Plot) {
     let run = |history: &[String]| catch_unwind(AssertUnwindSafe(|| World::run(history).counts));
     let mut reached = [0; 4];
     for mut history in (0..count).map(|seed| random_history(seed, plot)) {
-        if let Ok(Counts { folds, twins, too_old, retirements }) = run(&history) {
-            reached
-                .iter_mut()
-                .zip([folds, twins, too_old, retirements])
-                .for_each(|(sum, it)| *sum += it.min(1));
+        if let Ok(Counts { folds, twins, too_old, old_disk_copies, retirements }) = run(&history) {
+            let late = if plot == Plot::OldDisk { old_disk_copies } else { too_old };
+            reached.iter_mut().zip([folds, twins, late, retirements]).for_each(|(sum, it)| *sum += it.min(1));
             continue;
         }
         let without = |history: &[String], at| [&history[..at], &history[at + 1..]].concat();
@@ -633,7 +633,7 @@ fn try_histories(count: u64, plot: Plot) {
         World::run(&history);
     }
     println!(
-        "Of {count} histories, these had a seal, twins, a token that was too old, a retirement: {reached:?}"
+        "Of {count} histories, these had a seal, twins, a late token or copy, a retirement: {reached:?}"
     );
     assert!(reached.iter().all(|it| *it as u64 > count / 200), "too few histories reach some rule");
 }
