@@ -38,6 +38,10 @@ impl Call {
         matches!(self.action, Action::Edit { .. } | Action::Order { .. })
     }
 
+    pub fn shows_object(&self) -> bool {
+        matches!(self.action, Action::Read | Action::OrderedRead | Action::Order { brief: false, .. })
+    }
+
     pub fn id(&self) -> Option<RequestId> {
         match self.action {
             Action::Edit { id, .. } => id,

@@ -4,22 +4,67 @@
 //! worker anything.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use prost::Message;
 use tokio::sync::oneshot;
 use trellis_api::response::Answer;
-use trellis_api::{Error, ErrorCode, Joined, Request, Responses, request};
+use trellis_api::{Error, ErrorCode, Joined, Overload, Request, Responses, request};
 use trellis_security::Grant;
 
+use crate::admission::{Account, HouseholdId, cost};
 use crate::call::{Call, Rules};
 use crate::node::{Node, Phase};
-use crate::outlet::Outlet;
-use crate::worker::{Asker, Sorter};
+use crate::outlet::{Outlet, Part};
+use crate::worker::{Asker, Sorter, uptime};
 use crate::{errors, guard, render};
 
 pub const MOST_REQUEST_BYTES: usize = 1 << 20;
+/// For the body of a single call to arrive.
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A larger batch is taken in slices, so that a client can be made to read its answers in between.
 const SLICE: usize = 1024;
+/// Shorter, since neighbours wait meanwhile.
+const HOUSEHOLD_SLICE: usize = 128;
+
+/// The answer to a single call, which is no error. It stays encoded, as decoding a long list takes milliseconds.
+pub struct Rendered {
+    /// A `Responses` message that ends with it.
+    responses: Part,
+    message_bytes: usize,
+}
+
+impl Rendered {
+    /// `None` if the answer is empty.
+    fn of(responses: Part) -> Result<Option<Self>, Error> {
+        const ERROR_FIELD: u8 = 2;
+        let (_, answer) = render::take_response(&mut &responses[..]).ok_or_else(errors::unknown)?;
+        let Some((&key, mut message)) = answer.split_first() else { return Ok(None) };
+        prost::encoding::decode_varint(&mut message).map_err(|_| errors::unknown())?;
+        match key >> 3 {
+            ERROR_FIELD => Err(Error::decode(message).unwrap_or_else(|_| errors::unknown())),
+            _ => Ok(Some(Self { message_bytes: message.len(), responses })),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.message_bytes
+    }
+
+    /// The message that gRPC's method returns.
+    pub fn message(&self) -> bytes::Bytes {
+        self.responses.bytes().slice(self.responses.len() - self.message_bytes..)
+    }
+
+    pub fn into_message(self) -> Part {
+        self.responses.tail(self.message_bytes)
+    }
+
+    pub fn decode(&self) -> Result<Answer, Error> {
+        let response = Responses::decode(&*self.responses).ok().and_then(|mut batch| batch.responses.pop());
+        response.and_then(|it| it.answer).ok_or_else(errors::unknown)
+    }
+}
 
 /// What can still be read of a request that is malformed or too large.
 #[derive(Message)]
@@ -41,6 +86,15 @@ impl Node {
     pub fn door(&self) -> Door<'_> {
         let rules = Rules { seal: &self.seal, now_unix_millis: self.clock().wall_micros / 1000 };
         Door { node: self, rules, grant: None, is_closed: *self.phase.borrow() == Phase::Draining }
+    }
+
+    /// Counts and writes the refusals of these tags.
+    pub fn refuse_all(&self, out: &mut Vec<u8>, refused: &[(Overload, u64)]) {
+        for alike in refused.chunk_by(|one, other| one.0 == other.0) {
+            let error = alike[0].0.into();
+            self.errors.count_many(&error, alike.len());
+            render::same_error(out, alike.iter().map(|(_, tag)| *tag), &error);
+        }
     }
 }
 
@@ -65,19 +119,25 @@ impl<'a> Door<'a> {
 
     /// Counts an error that comes from no worker.
     pub fn refuse(&self, error: Error) -> Error {
-        self.node.errors.count(error.code());
+        self.node.errors.count(&error);
         error
     }
 
-    /// Never `Answer::Error`.
-    pub async fn ask(&self, request: &request::Call) -> Result<Answer, Error> {
-        let call = self.check(request)?;
-        if is_join(request) {
-            return Ok(Answer::Joined(self.join(&call)));
-        }
+    pub async fn ask(&self, request: request::Call, account: &Account) -> Result<Rendered, Error> {
+        let (call, is_join) = (self.check(&request)?, is_join(&request));
+        // It may be a megabyte of tokens, and the answer is seconds away.
+        drop(request);
         let id = call.id();
-        let answer = self.submit(call).await.and_then(|answer| answer.ok_or_else(errors::unknown));
-        answer.map_err(|error| errors::naming(id, error))
+        let answer = if is_join {
+            let mut responses = Vec::new();
+            render::joined(&mut responses, 0, &self.join(&call));
+            Rendered::of(Part::free(responses))
+        } else {
+            self.submit(call, account).await
+        };
+        answer
+            .and_then(|answer| answer.ok_or_else(errors::unknown))
+            .map_err(|error| errors::naming(id, error))
     }
 
     /// Opening a request's tokens has joined them, so they only need a new seal.
@@ -88,38 +148,42 @@ impl<'a> Door<'a> {
     }
 
     /// `None` only ends a wait for a change.
-    pub async fn submit(&self, call: Call) -> Result<Option<Answer>, Error> {
+    pub fn submit(
+        &self,
+        call: Call,
+        account: &Account,
+    ) -> impl Future<Output = Result<Option<Rendered>, Error>> + use<> {
         let (sender, receiver) = oneshot::channel();
-        self.node.inboxes.offer_one(call, sender).map_err(|error| self.refuse(error))?;
-        let responses = receiver.await.ok().and_then(|bytes| Responses::decode(&*bytes).ok());
-        match responses.and_then(|mut batch| batch.responses.pop()).ok_or_else(errors::unknown)?.answer {
-            Some(Answer::Error(error)) => Err(error),
-            answer => Ok(answer),
+        let offered = self.node.inboxes.offer_one(call, account, sender).map_err(|it| self.refuse(it.into()));
+        async move {
+            offered?;
+            Rendered::of(receiver.await.map_err(|_| errors::unknown())?)
         }
     }
 
     /// Takes a slice of requests off the bytes of some `Requests` messages. Fails at one that is no such thing.
     pub fn submit_slice(&self, batches: &mut VecDeque<&[u8]>, outlet: &Outlet) -> Result<(), Error> {
-        let share = self.node.inboxes.share_to_read();
+        let account = outlet.account();
+        let share = self.node.inboxes.share_to_read(account);
         let bytes: usize = batches.iter().map(|batch| batch.len()).sum();
         let mut sorter = Sorter::new(&self.node.inboxes, (bytes as f64 * share) as usize);
-        let (mut at_once, mut unread) = (Vec::new(), Vec::new());
-        let taken = std::iter::from_fn(|| take_request(batches)).take(SLICE).try_for_each(|bytes| {
+        let (mut at_once, mut refused, mut count) = (Vec::new(), Vec::new(), 0);
+        let slice = if account.household() == HouseholdId::UNLIMITED { SLICE } else { HOUSEHOLD_SLICE };
+        let taken = std::iter::from_fn(|| take_request(batches)).take(slice).try_for_each(|bytes| {
             let bytes = bytes.ok_or_else(|| self.refuse(malformed()))?;
+            count += 1;
             if share < 1.0
                 && !rand::random_bool(share)
                 && let Some(tag) = render::leading_tag(bytes)
             {
-                unread.push(tag);
+                refused.push((Overload::QueueLate, tag));
                 return Ok(());
             }
             self.read(bytes, &mut sorter, &mut at_once)
         });
-        unread.extend(sorter.offer(|| Asker::Stream(outlet.clone())));
-        if !unread.is_empty() {
-            self.node.errors.count_many(ErrorCode::Overloaded, unread.len());
-            render::same_error(&mut at_once, &unread, &errors::busy());
-        }
+        account.charge_intake(count * cost::PIPELINED, uptime());
+        refused.extend(sorter.offer(account, || Asker::Stream(outlet.clone())));
+        self.node.refuse_all(&mut at_once, &refused);
         if !at_once.is_empty() {
             outlet.send(at_once);
         }

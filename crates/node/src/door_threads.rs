@@ -4,63 +4,18 @@
 //! sockets, and would wake for every message.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
-use axum::serve::Listener;
-use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 
 use crate::node::Node;
 use crate::worker::Doze;
 
-/// Beyond this, new connections wait in the kernel's backlog.
-const MOST_DEALT: usize = 256;
-
-type Connection = (std::net::TcpStream, SocketAddr);
-
-#[derive(Clone)]
-pub struct DoorThreads(Vec<Handle>);
-
-impl DoorThreads {
-    pub fn start(node: &Arc<Node>) -> io::Result<Self> {
-        // Sockets cost up to half of what shards do.
-        let count = node.inboxes.all().len().div_ceil(2);
-        (0..count).map(|number| spawn(node.clone(), number == 0)).collect::<io::Result<_>>().map(Self)
-    }
-
-    /// Runs a server on each thread, and deals each connection to the thread that has the fewest tasks.
-    pub async fn serve<F>(self, mut socket: TcpListener, server: impl Fn(Dealt) -> F) -> anyhow::Result<()>
-    where
-        F: Future<Output = anyhow::Result<()>> + Send + 'static,
-    {
-        let (address, mut servers, mut threads) = (socket.local_addr()?, Vec::new(), Vec::new());
-        for thread in self.0 {
-            let (sender, connections) = mpsc::channel(MOST_DEALT);
-            servers.push(thread.spawn(server(Dealt { connections, address })));
-            threads.push((thread, sender));
-        }
-        let deal = async {
-            loop {
-                let (stream, from) = Listener::accept(&mut socket).await;
-                let load = |(thread, sender): &&(Handle, mpsc::Sender<_>)| {
-                    thread.metrics().num_alive_tasks() + MOST_DEALT - sender.capacity()
-                };
-                let (_, sender) = threads.iter().min_by_key(load).expect("there is a thread");
-                // These fail only on a connection that is already gone.
-                if let Ok(stream) = stream.set_nodelay(true).and_then(|()| stream.into_std()) {
-                    let _ = sender.send((stream, from)).await;
-                }
-                // Tasks are counted late, so a burst of connections must not all go to the first of equals.
-                threads.rotate_left(1);
-            }
-        };
-        tokio::select! {
-            (ended, ..) = futures_util::future::select_all(servers) => ended?,
-            never = deal => never,
-        }
-    }
+pub fn start(node: &Arc<Node>) -> io::Result<Vec<Handle>> {
+    // Sockets cost up to half of what shards do.
+    let count = node.inboxes.all().len().div_ceil(2);
+    (0..count).map(|number| spawn(node.clone(), number == 0)).collect()
 }
 
 fn spawn(node: Arc<Node>, stands_in: bool) -> io::Result<Handle> {
@@ -83,28 +38,4 @@ fn spawn(node: Arc<Node>, stands_in: bool) -> io::Result<Handle> {
     let thread = std::thread::Builder::new().name("door".into()).spawn(run)?;
     inboxes.dozers.enlist(thread.thread().clone());
     Ok(handle)
-}
-
-/// The connections that one thread is dealt.
-pub struct Dealt {
-    connections: mpsc::Receiver<Connection>,
-    address: SocketAddr,
-}
-
-impl Listener for Dealt {
-    type Io = TcpStream;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (TcpStream, SocketAddr) {
-        while let Some((stream, from)) = self.connections.recv().await {
-            if let Ok(stream) = TcpStream::from_std(stream) {
-                return (stream, from);
-            }
-        }
-        std::future::pending().await
-    }
-
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        Ok(self.address)
-    }
 }

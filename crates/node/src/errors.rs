@@ -22,17 +22,18 @@ pub fn naming(id: Option<RequestId>, mut error: Error) -> Error {
     error
 }
 
+/// For operators' commands. Clients are told an [`Overload`].
 pub fn overloaded(cause: &str) -> Error {
     Error::new(ErrorCode::Overloaded, format!("{cause}; wait a moment and try again"))
 }
 
-/// Short, since an overloaded node sends more of these than answers.
-pub fn busy() -> Error {
-    overloaded("too busy")
+/// For an answer that there was no room to send. If the request has had its effect, `overloaded` would be a lie.
+pub fn unsent(may_take_effect: bool, reason: Overload) -> Error {
+    if may_take_effect { unknown() } else { reason.into() }
 }
 
-pub fn unread() -> Error {
-    overloaded("this stream has too many answers that you have not read")
+pub fn cut_short() -> Error {
+    invalid("the body did not arrive whole; send the request again")
 }
 
 pub fn stopping() -> Error {

@@ -6,21 +6,22 @@ use trellis_lattice::Malformed;
 use trellis_mesh::{Lane, NodeId};
 use trellis_transport::{Channel, Frame};
 
+use crate::admission::HouseholdId;
 use crate::call::Call;
-use crate::worker::{Asker, Event, Inboxes, Sorter};
-use crate::{errors, render};
+use crate::node::Node;
+use crate::worker::{Asker, Event, Inboxes, Sorter, uptime};
 
 /// From host to host.
 pub const CORE: Channel = Channel(0);
-/// Calls that are passed on, each with its ticket; then the asking worker's number. None at all is a ping.
+/// Calls that are passed on, each with its ticket and household; then the asking worker's number. None at all is a ping.
 pub const CALLS: Channel = Channel(1);
 /// A `Responses` message whose tags are those tickets; then that number again.
 pub const ANSWERS: Channel = Channel(2);
 /// About the cluster map. These never reach a worker.
 pub const MEMBERSHIP: Channel = Channel(3);
 
-pub fn append_call(calls: &mut Vec<u8>, ticket: u64, call: &Call) {
-    postcard::to_io(&(ticket, call), calls).expect("a call can be written to memory");
+pub fn append_call(calls: &mut Vec<u8>, ticket: u64, household: HouseholdId, call: &Call) {
+    postcard::to_io(&(ticket, household, call), calls).expect("a call can be written to memory");
 }
 
 pub fn of_worker(mut payload: Vec<u8>, worker: u16) -> Vec<u8> {
@@ -29,7 +30,8 @@ pub fn of_worker(mut payload: Vec<u8>, worker: u16) -> Vec<u8> {
 }
 
 /// Returns answers to send back, if some calls found no room.
-pub fn deliver(inboxes: &Inboxes, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed> {
+pub fn deliver(node: &Node, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed> {
+    let inboxes = &*node.inboxes;
     let Frame { from, lane, channel, ref payload } = *frame;
     if channel == CORE {
         return deliver_to_hosts(inboxes, from, lane, payload).map(|()| None);
@@ -38,7 +40,7 @@ pub fn deliver(inboxes: &Inboxes, frame: &Frame) -> Result<Option<Vec<u8>>, Malf
     let worker = u16::from_le_bytes(worker);
     match channel {
         CALLS if body.is_empty() => Ok(Some(of_worker(Vec::new(), worker))),
-        CALLS => deliver_calls(inboxes, from, worker, body),
+        CALLS => deliver_calls(node, from, worker, body),
         ANSWERS => {
             let inbox = inboxes.all().get(usize::from(worker)).ok_or(Malformed)?;
             inbox.post(Event::Answers { from, responses: payload.slice_ref(body) });
@@ -61,20 +63,25 @@ fn deliver_to_hosts(inboxes: &Inboxes, from: NodeId, lane: Lane, frame: &Bytes) 
 }
 
 fn deliver_calls(
-    inboxes: &Inboxes,
-    node: NodeId,
+    node: &Node,
+    from: NodeId,
     worker: u16,
     mut calls: &[u8],
 ) -> Result<Option<Vec<u8>>, Malformed> {
-    let mut sorter = Sorter::new(inboxes, calls.len());
+    let (mut sorter, mut refusals) = (Sorter::new(&node.inboxes, calls.len()), Vec::new());
+    let mut offer = |sorter: &mut Sorter, household| {
+        let account = node.admission.account(household, uptime());
+        node.refuse_all(&mut refusals, &sorter.offer(&account, || Asker::Peer { node: from, worker }));
+    };
+    let mut sorting = None;
     while !calls.is_empty() {
-        let ((ticket, call), rest) = postcard::take_from_bytes(calls).map_err(|_| Malformed)?;
+        let ((ticket, household, call), rest) = postcard::take_from_bytes(calls).map_err(|_| Malformed)?;
+        if let Some(other) = sorting.replace(household).filter(|other| *other != household) {
+            offer(&mut sorter, other);
+        }
         sorter.push(ticket, call);
         calls = rest;
     }
-    let mut refusals = Vec::new();
-    for ticket in sorter.offer(|| Asker::Peer { node, worker }) {
-        render::error(&mut refusals, ticket, &errors::busy());
-    }
+    sorting.into_iter().for_each(|household: HouseholdId| offer(&mut sorter, household));
     Ok((!refusals.is_empty()).then(|| of_worker(refusals, worker)))
 }

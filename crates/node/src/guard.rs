@@ -13,11 +13,12 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use trellis_api::{Error, ErrorCode};
+use trellis_api::{Error, ErrorCode, request};
 use trellis_security::{Grant, Rights, Signer};
 
+use crate::admission::{Account, HouseholdId};
 use crate::call::Call;
-use crate::door::Door;
+use crate::door::{Door, Rendered};
 use crate::node::Node;
 
 #[derive(Debug, PartialEq)]
@@ -91,14 +92,34 @@ pub fn admit(signer: &Signer, now_unix_millis: u64, request: &mut Request) -> Re
     Ok(())
 }
 
+/// Who pays for a request that the guard has let in. `None` if it has no credential that is still good.
+pub fn household(node: &Node, request: &Request) -> Option<HouseholdId> {
+    if node.signer.is_none() {
+        return Some(HouseholdId::UNLIMITED);
+    }
+    let grant = request.extensions().get::<Arc<Grant>>()?;
+    (!grant.has_expired(node.clock().wall_micros / 1000)).then(|| match grant.prefix() {
+        "" if grant.rights() == Rights::Monitor => HouseholdId::MONITORS,
+        "" => HouseholdId::UNLIMITED,
+        prefix => HouseholdId::of_prefix(prefix),
+    })
+}
+
 /// The client behind one HTTP request or gRPC call, at the node that it asked.
 #[derive(Clone)]
 pub struct Caller {
     pub node: Arc<Node>,
+    pub account: Account,
     grant: Option<Arc<Grant>>,
 }
 
 impl Caller {
+    /// Counts the error, if the request could not be read.
+    pub async fn ask(&self, request: Result<request::Call, Error>) -> Result<Rendered, Error> {
+        let door = self.door();
+        door.ask(request.map_err(|error| door.refuse(error))?, &self.account).await
+    }
+
     pub fn door(&self) -> Door<'_> {
         self.node.door().showing(self.grant.as_deref())
     }
@@ -108,7 +129,8 @@ impl FromRequestParts<Arc<Node>> for Caller {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self, Infallible> {
-        Ok(Self { node: node.clone(), grant: parts.extensions.remove() })
+        let account = parts.extensions.remove().expect("the listener has admitted the call");
+        Ok(Self { node: node.clone(), account, grant: parts.extensions.remove() })
     }
 }
 

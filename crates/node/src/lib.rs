@@ -1,12 +1,16 @@
 //! A node of Trellis: the threads, sockets and disks around the protocol of `trellis-replica`.
 //!
-//! A request goes one way. `grpc` or `http` reads it, and the `door` checks it (`call`, `token`, `guard`) and gives it to
-//! the one `worker` that owns its shard. The worker's host answers it, after the `disk` has synced if it changed
+//! A request goes one way. The `listener` takes it in, `grpc` or `http` reads it, and the `door` checks it (`call`,
+//! `token`, `guard`) and gives it to the one
+//! `worker` that owns its shard. The worker's host answers it, after the `disk` has synced if it changed
 //! anything; or the worker passes it on to a node that the `map` names. `render` writes the answer as protobuf,
 //! which a pipeline sends as it is. Everything moves in batches: see `journal/threading.md`.
 //!
+//! `admission` says who may take how much of the node.
+//!
 //! Nothing here decides what an operation means or when it is safe to answer. That is the core's.
 
+mod admission;
 mod backup;
 mod call;
 mod config;
@@ -19,7 +23,9 @@ mod frames;
 mod grpc;
 mod guard;
 mod http;
+mod listener;
 mod lobby;
+mod logging;
 mod map;
 mod membership;
 mod node;
@@ -28,6 +34,7 @@ mod outlet;
 mod render;
 mod secret;
 mod serve;
+mod side_threads;
 mod site;
 mod tls;
 mod token;

@@ -11,18 +11,22 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 use trellis_api::{Error, ErrorCode, Founded};
 use trellis_map::{Folder, Obstacle, Place, Way};
 use trellis_security::Signer;
 use trellis_storage::DataFolder;
 
+use crate::admission::Admission;
 use crate::errors::invalid;
 use crate::http::Failure;
+use crate::listener::Listener;
 use crate::membership::{self, Arrival, Reception};
+use crate::node::budget_for_clients;
 use crate::site::Site;
 use crate::tls::Tls;
 use crate::{grpc, guard};
@@ -64,22 +68,14 @@ pub async fn wait(
         Lobby { reception: reception.clone(), signer, obstacle, has_arrived: has_arrived.subscribe() };
     let reply = move |question: &[u8]| answerer.answer(question).map(|it| it.0).unwrap_or_default();
 
-    let mut servers = JoinSet::new();
+    let (mut servers, admission) = (JoinSet::new(), Admission::new(budget_for_clients(reception.config())));
     let open_doors = async {
         // A node that finds its place at once has turned nobody away. One that joins is live only once it has joined.
         let _ = lobby.obstacle.clone().wait_for(|it| it.is_some() && way != Way::Joiner).await;
         for (port, router) in [(&ports.http, http_routes(&lobby)), (&ports.grpc, grpc_routes(&lobby))] {
-            let (socket, mut has_arrived) = (port.try_clone()?.try_into()?, has_arrived.subscribe());
-            let is_over = async move { drop(has_arrived.wait_for(|it| *it).await) };
-            match tls {
-                Some(tls) => {
-                    let socket = tls.listen::<tokio::net::TcpListener>(socket);
-                    servers.spawn(axum::serve(socket, router).with_graceful_shutdown(is_over).into_future())
-                }
-                None => {
-                    servers.spawn(axum::serve(socket, router).with_graceful_shutdown(is_over).into_future())
-                }
-            };
+            let (admission, tls) = (admission.clone(), tls.map(|tls| tls.for_clients.clone()));
+            let listener = Listener { admission, tls, router, is_closing: has_arrived.subscribe() };
+            servers.spawn(listener.serve(port.try_clone()?.try_into()?, vec![Handle::current()]));
         }
         std::future::pending().await
     };
@@ -88,8 +84,14 @@ pub async fn wait(
         failed = open_doors => return failed,
         () = reception.inquirer.clone().serve(ports.peer.try_clone()?.try_into()?, reply) => unreachable!(),
     };
+    servers.shutdown().await;
     has_arrived.send_replace(true);
-    let _ = timeout(LINGER, servers.join_all()).await;
+    let all_have_left = async {
+        while admission.usage().connections > 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let _ = timeout(LINGER, all_have_left).await;
     Ok(place)
 }
 
@@ -120,7 +122,7 @@ fn grpc_routes(lobby: &Lobby) -> Router {
     let refuse = |error: Error| -> Response { Status::from(error).into_http() };
     let init = move |State(lobby): State<Lobby>, mut request: Request| async move {
         match lobby.admit(&mut request) {
-            Ok(()) => grpc::answer(lobby.init().await, request).await.into_response(),
+            Ok(()) => grpc::answer(lobby.init().await),
             Err(error) => refuse(error),
         }
     };

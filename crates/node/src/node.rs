@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use tokio::sync::{Semaphore, watch};
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::watch;
 use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
 use trellis_replica::{Limits, Settings};
@@ -13,20 +14,23 @@ use trellis_security::Signer;
 use trellis_storage::DataFolder;
 use trellis_transport::{Frame, Shell, Transport};
 
+use crate::admission::{Admission, Budget};
 use crate::disk::Disk;
 use crate::map::{ClusterMap, SharedMap};
 use crate::membership::{self, Membership, Reception};
-use crate::observe::{ErrorCounts, MalformedFrames, ReachLog};
-use crate::outlet::Budget;
+use crate::observe::{ErrorCounts, MalformedFrames, ReachLog, SharedReports};
 use crate::secret::Secret;
+use crate::side_threads::SideThreads;
 use crate::tls::Tls;
 use crate::token::Seal;
-use crate::watch::MOST_WATCHES;
 use crate::worker::{Event, Host, Inboxes, Worker};
 use crate::{Config, frames};
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
 const OUTCOME_LIFE: Duration = Duration::from_secs(60 * 60);
+const MIN_BYTES_FOR_CLIENTS: usize = 32 << 20;
+/// For the disk, for peers, and for strangers at the peers' port.
+const MAX_RESERVED_FILES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
@@ -51,8 +55,9 @@ pub struct Node {
     pub inboxes: Arc<Inboxes>,
     pub disk: Disk,
     pub transport: Transport,
-    pub unread: Arc<Budget>,
-    pub watches: Arc<Semaphore>,
+    pub admission: Arc<Admission>,
+    pub side_threads: SideThreads,
+    pub reports: SharedReports,
     pub errors: ErrorCounts,
     pub malformed_frames: MalformedFrames,
 }
@@ -63,13 +68,24 @@ struct Memory {
     /// With their edit ids, and the changes that may have to be sent again. A burst can take a quarter more.
     objects: usize,
     store: usize,
-    unread: usize,
+    /// Their connections, calls, watches and answers.
+    clients: usize,
 }
 
 impl Memory {
     fn of(config: &Config) -> Self {
         let bytes = config.memory_mib.saturating_mul(1 << 20);
-        Self { objects: bytes / 3, store: bytes / 8, unread: bytes / 8 }
+        Self { objects: bytes / 3, store: bytes / 8, clients: (bytes / 8 * 3).max(MIN_BYTES_FOR_CLIENTS) }
+    }
+}
+
+pub fn budget_for_clients(config: &Config) -> Budget {
+    // A node that cannot open its next log file must stop, so clients never get the last descriptors.
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize).min(1 << 30);
+    Budget {
+        bytes: Memory::of(config).clients,
+        connections: files - (files / 2).min(MAX_RESERVED_FILES),
+        household_work: u64::from(config.household_percent) * 10_000,
     }
 }
 
@@ -118,8 +134,9 @@ impl Node {
             inboxes,
             disk,
             transport: Transport::start(transport, peer_listener, listener.clone())?,
-            unread: Budget::new(memory.unread),
-            watches: Arc::new(Semaphore::new(MOST_WATCHES)),
+            admission: Admission::new(budget_for_clients(config)),
+            side_threads: SideThreads::start(config.threads.div_ceil(2))?,
+            reports: SharedReports::default(),
             errors: ErrorCounts::default(),
             malformed_frames: MalformedFrames::default(),
         });
@@ -193,7 +210,7 @@ impl Shell for PeerListener {
         let Some(node) = self.node.get() else { return };
         let delivered = match frame.channel {
             frames::MEMBERSHIP => node.membership.deliver(frame.from, &frame.payload).map(|()| None),
-            _ => frames::deliver(&node.inboxes, &frame),
+            _ => frames::deliver(node, &frame),
         };
         match delivered {
             Ok(None) => {}

@@ -1,129 +1,170 @@
-//! The answers of one stream, between the workers that wrote them and the socket.
+//! Answers between the workers that wrote them and the socket.
 //!
-//! Workers never wait for a client. What a client leaves unread is counted instead: first its stream stops
+//! Workers never wait for a client. What a client leaves unread is charged instead: first its stream stops
 //! taking requests, and if those already taken would pile up more, they get short refusals in place of lists.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep};
+use trellis_api::Overload;
+
+use crate::admission::{Account, Hold};
+use crate::listener::WINDOW_BYTES;
 
 const STOP_READING_AT: usize = 4 << 20;
-const MOST_UNREAD: usize = 32 << 20;
-/// Once all streams together are over their budget, each may have only this much.
-const SHARE_UNREAD: usize = 256 << 10;
+/// Once its account has no room.
+const STOP_READING_EARLY_AT: usize = 16 << 10;
+/// For how long a stream may stay stopped while its household is over its share.
+const STOPPED_TIMEOUT: Duration = Duration::from_secs(5);
 /// Well below the 4 MiB that gRPC clients take by default.
 pub const MESSAGE_BYTES: usize = 256 << 10;
 
-/// What all the streams of a node may leave unread.
-pub struct Budget {
-    most: usize,
-    used: AtomicUsize,
+/// Bytes for a client, which stay charged until the listener takes them over.
+pub struct Part {
+    bytes: Bytes,
+    hold: Option<Hold>,
 }
 
-impl Budget {
-    pub fn new(most: usize) -> Arc<Self> {
-        Arc::new(Self { most, used: AtomicUsize::new(0) })
+impl Part {
+    pub fn charged(bytes: Vec<u8>, account: &Account) -> Self {
+        Self { hold: Some(account.hold(bytes.capacity())), bytes: bytes.into() }
+    }
+
+    /// For what is handed to the listener at once.
+    pub fn free(bytes: Vec<u8>) -> Self {
+        Self { bytes: bytes.into(), hold: None }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        self.bytes
+    }
+
+    /// Its last `bytes`.
+    pub fn tail(self, bytes: usize) -> Self {
+        Self { bytes: self.bytes.slice(self.bytes.len() - bytes..), ..self }
+    }
+
+    fn memory(&self) -> usize {
+        self.hold.as_ref().map_or(0, Hold::bytes)
     }
 }
 
-struct Account {
+impl Deref for Part {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+struct Backlog {
+    account: Account,
     unread: AtomicUsize,
-    budget: Arc<Budget>,
     room: Notify,
 }
 
-impl Account {
-    fn is_over(&self, limit: usize) -> bool {
-        let unread = self.unread.load(Relaxed);
-        unread > limit || (unread > SHARE_UNREAD && self.budget.used.load(Relaxed) > self.budget.most)
-    }
-}
-
-impl Drop for Account {
-    fn drop(&mut self) {
-        self.budget.used.fetch_sub(*self.unread.get_mut(), Relaxed);
-    }
-}
-
+/// The workers' end of a stream's answers.
 #[derive(Clone)]
 pub struct Outlet {
-    answers: mpsc::UnboundedSender<Vec<u8>>,
-    account: Arc<Account>,
+    answers: mpsc::UnboundedSender<Part>,
+    backlog: Arc<Backlog>,
 }
 
 /// The socket's end. It ends when every [`Outlet`] is gone, which is when every request has its answer.
 pub struct Outflow {
-    answers: mpsc::UnboundedReceiver<Vec<u8>>,
-    account: Arc<Account>,
+    answers: mpsc::UnboundedReceiver<Part>,
+    backlog: Arc<Backlog>,
 }
 
 impl Outlet {
-    pub fn new(budget: Arc<Budget>) -> (Self, Outflow) {
-        let account = Arc::new(Account { unread: AtomicUsize::new(0), budget, room: Notify::new() });
+    pub fn new(account: Account) -> (Self, Outflow) {
+        let backlog = Arc::new(Backlog { account, unread: AtomicUsize::new(0), room: Notify::new() });
         let (sender, receiver) = mpsc::unbounded_channel();
-        (Self { answers: sender, account: account.clone() }, Outflow { answers: receiver, account })
+        (Self { answers: sender, backlog: backlog.clone() }, Outflow { answers: receiver, backlog })
     }
 
     pub fn send(&self, responses: Vec<u8>) {
-        self.account.unread.fetch_add(responses.capacity(), Relaxed);
-        self.account.budget.used.fetch_add(responses.capacity(), Relaxed);
+        let part = Part::charged(responses, &self.backlog.account);
+        self.backlog.unread.fetch_add(part.memory(), Relaxed);
         // If the client has gone, so has the need for its answers.
-        let _ = self.answers.send(responses);
+        let _ = self.answers.send(part);
+    }
+
+    pub fn account(&self) -> &Account {
+        &self.backlog.account
     }
 
     /// The same for all its clones, and no other's while any of them lives.
     pub fn identity(&self) -> usize {
-        Arc::as_ptr(&self.account).addr()
+        Arc::as_ptr(&self.backlog).addr()
     }
 
-    pub fn is_clogged(&self) -> bool {
-        self.account.is_over(MOST_UNREAD)
+    fn is_stopped(&self) -> bool {
+        let Backlog { account, unread, .. } = &*self.backlog;
+        let unread = unread.load(Relaxed);
+        unread > STOP_READING_AT || (unread > STOP_READING_EARLY_AT && account.check_room().is_err())
     }
 
     /// Waits until the client has read enough for more requests to be taken. False if it has gone.
-    pub async fn has_room(&self) -> bool {
-        while self.account.is_over(STOP_READING_AT) {
-            tokio::select! {
-                () = self.account.room.notified() => {}
-                () = self.answers.closed() => return false,
+    ///
+    /// Meanwhile its requests pile up in HTTP's window, so a household that has no room for that loses the stream.
+    pub async fn has_room(&self) -> Result<bool, Overload> {
+        if self.is_stopped() {
+            let account = &self.backlog.account;
+            let (_window, mut since) = (account.hold(WINDOW_BYTES as usize), Instant::now());
+            while self.is_stopped() {
+                match account.check_household_room() {
+                    Err(reason) if since.elapsed() >= STOPPED_TIMEOUT => return Err(reason),
+                    Err(_) => {}
+                    Ok(()) => since = Instant::now(),
+                }
+                tokio::select! {
+                    () = self.backlog.room.notified() => {}
+                    () = sleep(STOPPED_TIMEOUT / 4) => {}
+                    () = self.answers.closed() => return Ok(false),
+                }
             }
         }
-        !self.answers.is_closed()
+        Ok(!self.answers.is_closed())
     }
 }
 
 impl Outflow {
     /// The next `Responses` message, in parts.
-    pub fn poll_message(&mut self, context: &mut Context) -> Poll<Option<Vec<Vec<u8>>>> {
+    pub fn poll_message(&mut self, context: &mut Context) -> Poll<Option<Vec<Part>>> {
         let Some(first) = ready!(self.answers.poll_recv(context)) else { return Poll::Ready(None) };
-        let (mut bytes, mut parts) = (first.capacity(), vec![first]);
+        let (mut bytes, mut parts) = (first.memory(), vec![first]);
         while bytes < MESSAGE_BYTES
             && let Ok(part) = self.answers.try_recv()
         {
-            bytes += part.capacity();
+            bytes += part.memory();
             parts.push(part);
         }
-        self.account.unread.fetch_sub(bytes, Relaxed);
-        self.account.budget.used.fetch_sub(bytes, Relaxed);
-        self.account.room.notify_one();
+        self.backlog.unread.fetch_sub(bytes, Relaxed);
+        self.backlog.room.notify_one();
         Poll::Ready(Some(parts))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_stream_that_is_not_read_is_clogged_and_its_end_frees_the_budget() {
-        let budget = Budget::new(1 << 20);
-        let (unread, reading) = (Outlet::new(budget.clone()), Outlet::new(budget.clone()));
-        unread.0.send(vec![0; 2 << 20]);
-        reading.0.send(vec![0; 1000]);
-        assert!(unread.0.is_clogged() && !reading.0.is_clogged());
-        drop(unread);
-        assert_eq!(budget.used.load(Relaxed), 1000);
-    }
+#[test]
+fn only_the_stream_that_is_not_read_stops_and_its_end_frees_the_budget() {
+    use crate::admission::{Admission, Budget, HouseholdId};
+    let admission = Admission::new(Budget { bytes: 1 << 30, connections: 1, household_work: 1 });
+    let account = admission.account(HouseholdId::UNLIMITED, Duration::ZERO);
+    let (unread, reading) = (Outlet::new(account.for_stream()), Outlet::new(account.for_stream()));
+    unread.0.send(vec![0; 2 * STOP_READING_AT]);
+    reading.0.send(vec![0; 1000]);
+    assert!(unread.0.is_stopped() && !reading.0.is_stopped());
+    drop(unread);
+    assert_eq!(admission.usage().bytes, 1000);
 }

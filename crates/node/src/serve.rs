@@ -3,7 +3,6 @@
 //! Whatever was answered is on disk, so a node may be killed at any moment. Stopping gracefully only spares
 //! clients the wait for a failover.
 
-use std::io::IsTerminal;
 use std::net::{TcpListener, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -12,22 +11,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::layer::SubscriberExt;
-use tracing_subscriber::util::SubscriberInitExt;
 use trellis_map::History;
 use trellis_security::Signer;
 use trellis_storage::{DataFolder, Identity};
 
-use crate::door_threads::DoorThreads;
+use crate::listener::Listener;
 use crate::lobby::{self, Ports};
 use crate::membership::{self, Reception};
 use crate::node::{Admitted, Node, Phase};
 use crate::secret::{self, Secret};
 use crate::tls::Tls;
 use crate::worker::uptime;
-use crate::{Config, ServeArgs, grpc, http, observe};
+use crate::{Config, ServeArgs, door_threads, grpc, http, logging, observe};
 
 /// Long enough for a heartbeat to tell the farthest peer, and for leaderships to move.
 const LEAVING: Duration = Duration::from_millis(900);
@@ -45,7 +42,7 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     let http = listen(&config, "HTTP", config.listen.http.as_ref().unwrap_or(&me.http))?;
     let grpc = listen(&config, "gRPC", config.listen.grpc.as_ref().unwrap_or(&me.grpc))?;
     let peer = listen(&config, "peers", config.listen.peer.as_ref().unwrap_or(&me.peer))?;
-    start_logging()?;
+    logging::start()?;
     if config.insecure {
         tracing::warn!("insecure: traffic is in the clear, and clients need no credentials");
     }
@@ -132,13 +129,14 @@ fn listen(config: &Config, what: &str, address: &str) -> Result<TcpListener> {
 
 async fn face_clients(node: Arc<Node>, http: TcpListener, grpc: TcpListener, waited: Duration) -> Result<()> {
     membership::await_news(&node, waited).await;
-    let threads = DoorThreads::start(&node)?;
-    let http = tokio::spawn(http::serve(node.clone(), threads.clone(), http.try_into()?));
-    let grpc = tokio::spawn(grpc::serve(node.clone(), threads, grpc.try_into()?));
+    let threads = door_threads::start(&node)?;
+    for (socket, router) in [(http, http::routes(node.clone())), (grpc, grpc::routes(node.clone())?)] {
+        let (admission, tls) = (node.admission.clone(), node.tls.as_ref().map(|tls| tls.for_clients.clone()));
+        let listener = Listener { admission, tls, router, is_closing: watch::channel(false).1 };
+        tokio::spawn(listener.serve(socket.try_into()?, threads.clone()));
+    }
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::select! {
-        ended = http => return ended?.context("the HTTP server failed"),
-        ended = grpc => return ended?.context("the gRPC server failed"),
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
@@ -160,20 +158,6 @@ async fn drained(node: &Node) {
     {
         sleep(Duration::from_millis(10)).await;
     }
-}
-
-/// `TRELLIS_LOG` chooses what is logged, such as `debug` or `info,trellis_transport=debug`.
-fn start_logging() -> Result<()> {
-    let targets = match std::env::var("TRELLIS_LOG") {
-        Ok(text) => text.parse().context("TRELLIS_LOG must be a level, such as debug")?,
-        Err(_) => Targets::new().with_default(LevelFilter::WARN).with_target("trellis", LevelFilter::INFO),
-    };
-    let lines = tracing_subscriber::fmt::layer()
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        // A log on a full disk must not make a panic of it.
-        .log_internal_errors(false);
-    Ok(tracing_subscriber::registry().with(lines).with(targets).try_init()?)
 }
 
 /// A node that has lost a thread would go on sending heartbeats for shards that nobody serves.

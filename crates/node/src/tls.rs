@@ -1,26 +1,16 @@
 //! A node's certificate, and the TLS in front of its HTTP and gRPC servers. The transport does its own.
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::serve::Listener;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{RootCertStore, ServerConfig};
 use serde::Deserialize;
-use tokio::net::TcpStream;
-use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
-
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
-/// Beyond this, new connections wait in the kernel's backlog.
-const MOST_HANDSHAKES: usize = 4096;
 
 /// PEM files. With them, peers and clients must speak TLS, and clients must show credentials.
 #[derive(Clone, Debug, Deserialize)]
@@ -34,7 +24,7 @@ pub struct TlsFiles {
 pub struct Tls {
     pub for_peers: trellis_transport::Tls,
     pub expires_unix_seconds: i64,
-    for_clients: TlsAcceptor,
+    pub for_clients: TlsAcceptor,
 }
 
 impl Tls {
@@ -76,54 +66,8 @@ impl Tls {
         server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         Ok(Self { for_peers: pem, expires_unix_seconds, for_clients: Arc::new(server).into() })
     }
-
-    pub fn listen<L>(&self, socket: L) -> TlsListener<L> {
-        TlsListener { socket, acceptor: self.for_clients.clone(), handshakes: JoinSet::new() }
-    }
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {} for TLS", path.display()))
-}
-
-/// Handshakes run side by side, so a client that stalls in one holds up nobody.
-pub struct TlsListener<L> {
-    socket: L,
-    acceptor: TlsAcceptor,
-    handshakes: JoinSet<Option<(TlsStream<TcpStream>, SocketAddr)>>,
-}
-
-impl<L: Listener<Io = TcpStream, Addr = SocketAddr>> Listener for TlsListener<L> {
-    type Io = TlsStream<TcpStream>;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
-        loop {
-            let has_room = self.handshakes.len() < MOST_HANDSHAKES;
-            tokio::select! {
-                (stream, from) = Listener::accept(&mut self.socket), if has_room => {
-                    self.handshakes.spawn(handshake(self.acceptor.clone(), stream, from));
-                }
-                Some(ended) = self.handshakes.join_next() => {
-                    if let Ok(Some(connection)) = ended {
-                        return connection;
-                    }
-                }
-            }
-        }
-    }
-
-    fn local_addr(&self) -> std::io::Result<SocketAddr> {
-        self.socket.local_addr()
-    }
-}
-
-async fn handshake(
-    acceptor: TlsAcceptor,
-    stream: TcpStream,
-    from: SocketAddr,
-) -> Option<(TlsStream<TcpStream>, SocketAddr)> {
-    let ended = tokio::time::timeout(HANDSHAKE_PATIENCE, acceptor.accept(stream)).await.ok()?;
-    let stream = ended.inspect_err(|error| tracing::debug!(%from, %error, "a client's TLS handshake failed"));
-    Some((stream.ok()?, from))
 }

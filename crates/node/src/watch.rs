@@ -6,17 +6,19 @@
 
 use std::time::Duration;
 
-use futures_util::Stream;
-use tokio::sync::OwnedSemaphorePermit;
+use bytes::Bytes;
+use prost::Message;
 use tokio::time::{Instant, sleep, sleep_until};
-use trellis_api::response::Answer;
-use trellis_api::{Error, ErrorCode, ReadRequest, Shown, WatchRequest, request};
+use trellis_api::{Error, ErrorCode, ReadRequest, WatchRequest, request};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::admission::Place;
+use crate::call::Call;
+use crate::door::Rendered;
 use crate::errors;
 use crate::guard::Caller;
 use crate::node::Phase;
 
-pub const MOST_WATCHES: usize = 100_000;
 /// Changes that come faster than this are folded together.
 const LEAST_GAP: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -25,37 +27,56 @@ const LONGEST_SHED_PAUSE: Duration = Duration::from_secs(2);
 /// After this long with nothing but failures the watch ends, so that its client tries another node.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-struct Watch {
-    caller: Caller,
-    list: String,
-    last: Shown,
-    not_before: Instant,
-    _place: OwnedSemaphorePermit,
+/// A `Shown` whose list is left as it is.
+#[derive(Message)]
+struct Outline {
+    #[prost(string, tag = "1")]
+    token: String,
+    #[prost(bytes = "bytes", tag = "2")]
+    list: Bytes,
+    #[prost(bool, tag = "3")]
+    unverified: bool,
 }
 
-/// The list now, and again whenever it has changed. An error is the stream's last item.
-pub async fn open(
+pub struct Watch {
     caller: Caller,
-    request: WatchRequest,
-) -> Result<impl Stream<Item = Result<Shown, Error>> + Send, Error> {
-    let place = caller.node.watches.clone().try_acquire_owned();
-    let _place =
-        place.map_err(|_| caller.door().refuse(errors::overloaded("this node has too many watches")))?;
-    let Answer::Shown(first) = caller.door().ask(&read(&request.list, &request.token)).await? else {
-        return Err(errors::unknown());
-    };
-    let watch = Watch { caller, list: request.list, last: first.clone(), not_before: Instant::now(), _place };
-    let later = futures_util::stream::unfold(Some(watch), |watch| async {
-        let mut watch = watch?;
-        let next = watch.next().await;
-        let watch = next.is_ok().then_some(watch);
-        Some((next, watch))
-    });
-    Ok(futures_util::StreamExt::chain(futures_util::stream::iter([Ok(first)]), later))
+    list: String,
+    /// Until the client has had it.
+    first: Option<Rendered>,
+    /// Of the latest state. A copy of its list would be megabytes that no account sees.
+    token: String,
+    list_hash: u64,
+    is_unverified: bool,
+    not_before: Instant,
+    _place: Place,
 }
 
 impl Watch {
-    async fn next(&mut self) -> Result<Shown, Error> {
+    pub async fn open(caller: Caller, WatchRequest { list, token }: WatchRequest) -> Result<Self, Error> {
+        let _place = caller.account.try_watch().map_err(|reason| caller.door().refuse(reason.into()))?;
+        let (request, not_before) = (read(&list, &token), Instant::now());
+        drop(token);
+        let first = caller.ask(Ok(request)).await?;
+        let (token, list_hash, is_unverified) = Default::default();
+        let mut watch =
+            Self { caller, list, first: None, token, list_hash, is_unverified, not_before, _place };
+        watch.note(&first).await?;
+        Ok(Self { first: Some(first), ..watch })
+    }
+
+    pub fn caller(&self) -> &Caller {
+        &self.caller
+    }
+
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    /// The list now, and then whenever it has changed. An error ends the watch.
+    pub async fn next(&mut self) -> Result<Rendered, Error> {
+        if let Some(first) = self.first.take() {
+            return Ok(first);
+        }
         let mut phase = self.caller.node.phase.subscribe();
         let mut setbacks = Setbacks::default();
         loop {
@@ -64,29 +85,34 @@ impl Watch {
                 _ = phase.wait_for(|phase| *phase == Phase::Draining) => return Err(errors::stopping()),
             };
             match read {
-                Ok(Some(Answer::Shown(shown))) => {
-                    let is_news = (&shown.list, shown.unverified) != (&self.last.list, self.last.unverified);
-                    self.last = shown;
-                    if is_news {
-                        return Ok(self.last.clone());
-                    }
-                    setbacks = Setbacks::default();
-                }
+                Ok(Some(shown)) if self.note(&shown).await? => return Ok(shown),
                 Ok(_) => setbacks = Setbacks::default(),
                 Err(error) => sleep(setbacks.pause_after(error.code(), Instant::now()).ok_or(error)?).await,
             }
         }
     }
 
-    async fn read(&mut self) -> Result<Option<Answer>, Error> {
+    /// Says whether the state is news.
+    async fn note(&mut self, shown: &Rendered) -> Result<bool, Error> {
+        let Outline { token, list, unverified } =
+            Outline::decode(shown.message()).map_err(|_| errors::unknown())?;
+        let list_hash = self.caller.node.side_threads.run(list.len(), move || xxh3_64(&list)).await;
+        let is_news = (list_hash, unverified) != (self.list_hash, self.is_unverified);
+        (self.token, self.list_hash, self.is_unverified) = (token, list_hash, unverified);
+        Ok(is_news)
+    }
+
+    async fn read(&mut self) -> Result<Option<Rendered>, Error> {
         sleep_until(self.not_before).await;
         // A replica becomes verified without any change to wait for.
-        let awaits_change = !self.last.unverified;
+        let awaits_change = !self.is_unverified;
         self.not_before = Instant::now() + if awaits_change { LEAST_GAP } else { RETRY_PAUSE };
-        let door = self.caller.door();
-        let mut call = door.check(&read(&self.list, &self.last.token))?;
-        call.awaits_change = awaits_change;
-        let answer = door.submit(call).await?;
+        let answer = {
+            let door = self.caller.door();
+            let call = door.check(&read(&self.list, &self.token))?;
+            door.submit(Call { awaits_change, ..call }, &self.caller.account)
+        };
+        let answer = answer.await?;
         if self.caller.node.signer.is_some() {
             // The credential may have expired during the wait.
             self.caller.door().check(&read(&self.list, ""))?;

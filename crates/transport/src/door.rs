@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,7 +22,6 @@ use crate::tls::{Binding, Session};
 use crate::{dial, inquiry};
 
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
-const MOST_HANDSHAKES: usize = 1024;
 const REDIAL_AFTER: Duration = Duration::from_millis(150);
 const REDIAL_MISMATCH_AFTER: Duration = Duration::from_secs(1);
 /// The kernel gives a connection up when its bytes go unacknowledged for this long.
@@ -39,6 +39,11 @@ static SEND_BUFFER: LazyLock<Option<usize>> = LazyLock::new(|| {
     (probe.send_buffer_size().ok()? > automatic).then_some(WANTED)
 });
 
+/// Anyone can open a connection, so those that have proven nothing must leave the disk its file descriptors.
+pub(crate) static MAX_HANDSHAKES: LazyLock<usize> = LazyLock::new(|| {
+    getrlimit(Resource::Nofile).current.map_or(1024, |files| (files / 8).min(1024) as usize)
+});
+
 pub(crate) async fn accept(hub: Arc<Hub>, listener: TcpListener) {
     let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
     loop {
@@ -49,8 +54,11 @@ pub(crate) async fn accept(hub: Arc<Hub>, listener: TcpListener) {
         };
         // Silent strangers push each other out, where a refusal would let them shut members out.
         handshakes.retain(|handshake| !handshake.is_finished());
-        if handshakes.len() >= MOST_HANDSHAKES {
-            handshakes.pop_front().inspect(|oldest| oldest.abort());
+        if handshakes.len() >= *MAX_HANDSHAKES
+            && let Some(oldest) = handshakes.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
         }
         let hub = hub.clone();
         handshakes.push_back(tokio::spawn(async move {

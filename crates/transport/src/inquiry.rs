@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::dial;
+use crate::door::MAX_HANDSHAKES;
 use crate::handshake::{Opening, VERSION, mismatch, receive, send};
 use crate::tls::Credentials;
 use crate::{StartError, Tls};
@@ -22,7 +23,6 @@ pub(crate) const MAGIC: Opening = *b"TRLQ";
 const MAX_QUESTION: u32 = 8 << 10;
 const MAX_ANSWER: u32 = 64 << 20;
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
-const MAX_AT_ONCE: usize = 1024;
 
 pub struct Inquirer {
     name: String,
@@ -56,7 +56,7 @@ impl Inquirer {
         loop {
             while tasks.try_join_next().is_some() {}
             match listener.accept().await {
-                Ok((socket, _)) if tasks.len() < MAX_AT_ONCE => {
+                Ok((socket, _)) if tasks.len() < *MAX_HANDSHAKES => {
                     tasks.spawn(timeout(ANSWER_WITHIN, self.clone().serve_one(socket, reply.clone())));
                 }
                 _ => sleep(Duration::from_millis(10)).await,

@@ -3,45 +3,33 @@
 //! They are routed by hand instead of through the generated server, which would decode a whole batch before it
 //! is checked, could not send answers that are already bytes, and would call a malformed request an internal error.
 
-mod codec;
+mod framing;
 mod standard;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Request as HttpRequest, State};
-use axum::response::IntoResponse;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::Response;
 use axum::routing::{MethodRouter, post};
-use axum::serve::Listener;
-use bytes::Bytes;
-use futures_util::{FutureExt, Stream, StreamExt};
+use futures_util::{FutureExt, stream};
 use prost::Message;
-use tokio::net::TcpListener;
-use tonic::server::Grpc;
-use tonic::service::Routes;
-use tonic::transport::Server;
-use tonic::{Request, Response, Status, Streaming};
-use tower::service_fn;
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+use trellis_api::Error;
 use trellis_api::request::Call;
-use trellis_api::response::Answer;
 
-use self::codec::{Parts, Raw};
-use crate::door_threads::{Dealt, DoorThreads};
+use self::framing::{Incoming, respond};
 use crate::guard::{self, Caller};
 use crate::node::Node;
-use crate::outlet::Outlet;
-use crate::{door, watch};
+use crate::outlet::{Outlet, Part};
+use crate::watch::Watch;
+use crate::worker::uptime;
+use crate::{door, errors, listener};
 
-const MOST_BATCH_BYTES: usize = 4 << 20;
-/// Batches that have come while the thread slept go to the workers as one. The stream's window bounds their bytes.
-const MOST_BATCHES_TOGETHER: usize = 64;
-const WINDOW_BYTES: u32 = 2 << 20;
-const KEEPALIVE: Duration = Duration::from_secs(30);
-
-pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener) -> anyhow::Result<()> {
+pub fn routes(node: Arc<Node>) -> anyhow::Result<Router> {
     let router = Router::new()
         .route("/trellis.v1.Lists/Add", single(Call::Add))
         .route("/trellis.v1.Lists/Change", single(Call::Change))
@@ -68,106 +56,63 @@ pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener)
             Status::unimplemented("this node has no such method").into_http::<axum::body::Body>()
         })
         .with_state(node.clone());
-    let router = guard::protect(router, node.clone(), |error| Status::from(error).into_http());
-    threads.serve(listener, |dealt| serve_dealt(node.clone(), router.clone(), dealt)).await
+    Ok(guard::protect(listener::charge_calls(router, node.clone(), refusal), node, refusal))
 }
 
-async fn serve_dealt(node: Arc<Node>, router: Router, dealt: Dealt) -> anyhow::Result<()> {
-    let server = Server::builder()
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES)
-        .http2_keepalive_interval(Some(KEEPALIVE))
-        .add_routes(Routes::from(router));
-    match &node.tls {
-        Some(tls) => Ok(server.serve_with_incoming(incoming(tls.listen(dealt))).await?),
-        None => Ok(server.serve_with_incoming(incoming(dealt)).await?),
-    }
+fn refusal(error: Error) -> Response {
+    Status::from(error).into_http()
 }
 
-fn incoming<L: Listener>(listener: L) -> impl Stream<Item = std::io::Result<L::Io>> {
-    futures_util::stream::unfold(listener, async |mut listener| {
-        Some((Ok(listener.accept().await.0), listener))
-    })
+/// The one message of a call that is no stream.
+async fn receive<M: Message + Default>(caller: &Caller, body: Body) -> Result<M, Error> {
+    let mut incoming = Incoming::new(body, caller.account.hold(0));
+    let messages = timeout(door::BODY_TIMEOUT, incoming.next()).await.map_err(|_| errors::cut_short())??;
+    door::decode(messages.front().ok_or_else(errors::cut_short)?)
 }
 
-fn grpc() -> Grpc<Raw> {
-    Grpc::new(Raw).max_decoding_message_size(MOST_BATCH_BYTES)
-}
-
-fn whole(message: &impl Message) -> Parts {
-    vec![message.encode_to_vec()]
+fn respond_once(answer: Result<Part, Error>) -> Response {
+    answer.map_or_else(refusal, |message| respond(stream::iter([Ok(vec![message])])))
 }
 
 fn single<M: Message + Default + 'static>(call: fn(M) -> Call) -> MethodRouter<Arc<Node>> {
-    post(async move |caller: Caller, request: HttpRequest| {
-        let serve =
-            |request: Request<Bytes>| answer_single(&caller, door::decode(request.get_ref()).map(call));
-        grpc().unary(service_fn(serve), request).await
+    post(async move |caller: Caller, body: Body| {
+        let request = receive(&caller, body).await.map(call);
+        respond_once(caller.ask(request).await.map(|answer| answer.into_message()))
     })
 }
 
-async fn answer_single(
-    caller: &Caller,
-    request: Result<Call, trellis_api::Error>,
-) -> Result<Response<Parts>, Status> {
-    let door = caller.door();
-    Ok(Response::new(match door.ask(&request.map_err(|error| door.refuse(error))?).await? {
-        Answer::Edited(edited) => whole(&edited),
-        Answer::Decided(decided) => whole(&decided),
-        Answer::Shown(shown) => whole(&shown),
-        Answer::Recorded(recorded) => whole(&recorded),
-        Answer::CounterDecided(decided) => whole(&decided),
-        Answer::CounterShown(shown) => whole(&shown),
-        Answer::CounterRecorded(recorded) => whole(&recorded),
-        Answer::Joined(joined) => whole(&joined),
-        Answer::Error(error) => return Err(error.into()),
-    }))
-}
-
-async fn get_map(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
+async fn get_map(State(node): State<Arc<Node>>) -> Response {
     let map = node.map.borrow().clone();
     // A client would follow the map of a stray folder into another cluster.
-    let refusal = node.membership.why_closed().map(crate::errors::closed);
-    answer(refusal.map_or_else(|| Ok(crate::map::for_clients(&map, node.id)), Err), request).await
+    let refusal = node.membership.why_closed().map(errors::closed);
+    answer(refusal.map_or_else(|| Ok(crate::map::for_clients(&map, node.id)), Err))
 }
 
-async fn init(State(node): State<Arc<Node>>, request: HttpRequest) -> impl IntoResponse {
-    answer(crate::membership::init_again(&node).await, request).await
+async fn init(State(node): State<Arc<Node>>) -> Response {
+    answer(crate::membership::init_again(&node).await)
 }
 
 /// For a method whose request says nothing.
-pub async fn answer(
-    answer: Result<impl Message, trellis_api::Error>,
-    request: HttpRequest,
-) -> impl IntoResponse {
-    let answer = answer.map(|message| whole(&message));
-    let serve = move |_| std::future::ready(answer.clone().map(Response::new).map_err(Status::from));
-    grpc().unary(service_fn(serve), request).await
+pub fn answer(answer: Result<impl Message, Error>) -> Response {
+    respond_once(answer.map(|message| Part::free(message.encode_to_vec())))
 }
 
-async fn watch(caller: Caller, request: HttpRequest) -> impl IntoResponse {
-    let serve = |request: Request<Bytes>| {
-        let caller = caller.clone();
-        async move {
-            let states = watch::open(caller, door::decode(request.get_ref())?).await?;
-            Ok(Response::new(states.map(|shown| Ok(whole(&shown?)))))
-        }
+async fn watch(caller: Caller, body: Body) -> Response {
+    let open = async { Watch::open(caller.clone(), receive(&caller, body).await?).await };
+    let next = |watch: Option<Watch>| async {
+        let mut watch = watch?;
+        let shown = watch.next().await.map(|shown| vec![shown.into_message()]);
+        let watch = shown.is_ok().then_some(watch);
+        Some((shown, watch))
     };
-    grpc().server_streaming(service_fn(serve), request).await
-}
-
-async fn pipeline(caller: Caller, request: HttpRequest) -> impl IntoResponse {
-    let serve = |request: Request<Streaming<Bytes>>| {
-        std::future::ready(Ok(Response::new(answer_stream(caller.clone(), request.into_inner()))))
-    };
-    grpc().streaming(service_fn(serve), request).await
+    open.await.map_or_else(refusal, |watch| respond(stream::unfold(Some(watch), next)))
 }
 
 /// Ends once every request that was taken has its answer, with an error if the requests ended in one.
-fn answer_stream(caller: Caller, requests: Streaming<Bytes>) -> impl Stream<Item = Result<Parts, Status>> {
-    let (outlet, mut outflow) = Outlet::new(caller.node.unread.clone());
-    let mut reading = Some(tokio::spawn(take_requests(caller, requests, outlet)));
-    futures_util::stream::poll_fn(move |context| {
+async fn pipeline(caller: Caller, body: Body) -> Response {
+    let (outlet, mut outflow) = Outlet::new(caller.account.for_stream());
+    let mut reading = Some(tokio::spawn(take_requests(caller, body, outlet)));
+    respond(stream::poll_fn(move |context| {
         if let Some(message) = std::task::ready!(outflow.poll_message(context)) {
             return Poll::Ready(Some(Ok(message)));
         }
@@ -175,21 +120,26 @@ fn answer_stream(caller: Caller, requests: Streaming<Bytes>) -> impl Stream<Item
         let ended = std::task::ready!(task.poll_unpin(context));
         reading = None;
         Poll::Ready(ended.ok().and_then(Result::err).map(Err))
-    })
+    }))
 }
 
-async fn take_requests(caller: Caller, requests: Streaming<Bytes>, outlet: Outlet) -> Result<(), Status> {
-    let mut arrivals = requests.ready_chunks(MOST_BATCHES_TOGETHER);
-    while let Some(batches) = arrivals.next().await {
-        let mut rest: VecDeque<_> = batches.iter().map_while(|batch| batch.as_deref().ok()).collect();
-        while !rest.is_empty() {
-            if !outlet.has_room().await {
+async fn take_requests(caller: Caller, body: Body, outlet: Outlet) -> Result<(), Error> {
+    let mut incoming = Incoming::new(body, outlet.account().hold(0));
+    loop {
+        let mut batches = incoming.next().await.map_err(|error| caller.door().refuse(error))?;
+        if batches.is_empty() {
+            return Ok(());
+        }
+        while !batches.is_empty() {
+            if !outlet.has_room().await.map_err(|reason| caller.door().refuse(reason.into()))? {
                 return Ok(());
             }
-            caller.door().submit_slice(&mut rest, &outlet)?;
+            let pause = caller.account.pause(uptime());
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            caller.door().submit_slice(&mut batches, &outlet)?;
             tokio::task::coop::consume_budget().await;
         }
-        batches.into_iter().try_for_each(|batch| batch.map(drop))?;
     }
-    Ok(())
 }

@@ -3,10 +3,17 @@
 //! Health follows `/readyz` for the server and each of its services, so it stays `SERVING` in a partition.
 //! The name `ordered` follows `/readyz/ordered`.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::middleware::map_request;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use tokio::sync::mpsc;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 use tonic_reflection::server::Builder;
@@ -17,6 +24,9 @@ use crate::observe::{self, NodeStatus};
 const SERVICES: [&str; 4] = ["", "trellis.v1.Lists", "trellis.v1.Counters", "trellis.v1.Cluster"];
 const ORDERED: &str = "ordered";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Enough to ask for every symbol, one by one.
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const CHUNK_OVERHEAD: usize = 32;
 
 pub fn routes(node: Arc<Node>) -> anyhow::Result<Router<Arc<Node>>> {
     let (reporter, health) = health_reporter();
@@ -29,7 +39,24 @@ pub fn routes(node: Arc<Node>) -> anyhow::Result<Router<Arc<Node>>> {
     Ok(Router::new()
         .route_service("/grpc.health.v1.Health/{method}", health)
         .route_service("/grpc.reflection.v1.ServerReflection/{method}", reflection().build_v1()?)
-        .route_service("/grpc.reflection.v1alpha.ServerReflection/{method}", reflection().build_v1alpha()?))
+        .route_service("/grpc.reflection.v1alpha.ServerReflection/{method}", reflection().build_v1alpha()?)
+        .layer(map_request(async |request: Request| request.map(read_ahead))))
+}
+
+/// These services read a request only when there is room for its answer, and until then it would lie in HTTP's window,
+/// uncharged. So the body is taken as it comes, and ends early if it is long.
+fn read_ahead(body: Body) -> Body {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let (mut chunks, mut left) = (body.into_data_stream(), MAX_REQUEST_BYTES);
+        while let Some(Ok(chunk)) = chunks.next().await
+            && let Some(less) = left.checked_sub(CHUNK_OVERHEAD + chunk.len())
+            && sender.send(Bytes::copy_from_slice(&chunk)).is_ok()
+        {
+            left = less;
+        }
+    });
+    Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok::<_, Infallible>))
 }
 
 async fn report_health(node: Arc<Node>, reporter: HealthReporter) {

@@ -14,6 +14,28 @@ where
     serde_json::to_string(&Json(message)).expect("every key is a string")
 }
 
+pub fn write(out: impl std::io::Write, answer: &Answer) {
+    serde_json::to_writer(out, &Json(answer)).expect("every key is a string");
+}
+
+/// What [`write`] would write, so that a long answer is allocated once, and can be refused before.
+pub fn length(answer: &Answer) -> usize {
+    struct Counter(usize);
+    impl std::io::Write for Counter {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut counter = Counter(0);
+    write(&mut counter, answer);
+    counter.0
+}
+
 fn entry_if_any<M: SerializeMap>(
     map: &mut M,
     key: &str,

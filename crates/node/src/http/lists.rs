@@ -8,25 +8,32 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
-use axum::http::HeaderMap;
-use axum::response::sse::{Event, KeepAlive};
-use axum::response::{IntoResponse, Response, Sse};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use futures_util::StreamExt;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
+use tokio::time::timeout;
 use trellis_api::request::Call;
+use trellis_api::response::Answer;
 use trellis_api::{
     CounterOutcomeRequest, CounterReadRequest, Error, OutcomeRequest, ReadRequest, WatchRequest,
 };
 
 use super::{Failure, answers, json, requests};
-use crate::door::{self, MOST_REQUEST_BYTES};
-use crate::errors::invalid;
+use crate::admission::{Account, cost};
+use crate::door::{self, BODY_TIMEOUT, MOST_REQUEST_BYTES, Rendered};
+use crate::errors::{self, cut_short, invalid};
 use crate::guard::Caller;
 use crate::node::Node;
-use crate::watch;
+use crate::outlet::Part;
+use crate::side_threads::LONG_BYTES;
+use crate::watch::Watch;
+use crate::worker::uptime;
 
-const BODY_PATIENCE: Duration = Duration::from_secs(10);
+/// Proxies close a connection that has been silent for long.
+const KEEP_ALIVE: Duration = Duration::from_secs(15);
 /// A body is read this far beyond its limit, since a client that is still sending would not see the answer.
 const MOST_DISCARDED_BYTES: usize = 32 << 20;
 
@@ -62,9 +69,35 @@ pub fn routes() -> Router<Arc<Node>> {
 }
 
 async fn answer(caller: &Caller, request: Result<Call, Error>) -> Result<Response, Failure> {
-    let door = caller.door();
-    let answer = door.ask(&request.map_err(|error| door.refuse(error))?).await?;
-    Ok(json(answers::text(&answer)))
+    let text = to_json(caller, caller.ask(request).await?, String::new(), "").await?;
+    Ok(json(text.into_bytes()))
+}
+
+/// The answer as JSON, between `before` and `after`.
+async fn to_json(
+    caller: &Caller,
+    rendered: Rendered,
+    before: String,
+    after: &'static str,
+) -> Result<Part, Error> {
+    let (bytes, account) = (rendered.len(), caller.account.clone());
+    let write = move || {
+        let answer = rendered.decode()?;
+        drop(rendered);
+        let length = if bytes < LONG_BYTES { bytes + bytes / 4 } else { answers::length(&answer) };
+        // Control characters take six bytes each, which is more than was set aside.
+        if length > 2 * bytes {
+            account.charge_work(cost::of_answer(length - bytes), uptime());
+            let room = account.check_room();
+            room.map_err(|reason| errors::unsent(matches!(answer, Answer::Decided(_)), reason))?;
+        }
+        let mut text = Vec::with_capacity(before.len() + length + after.len());
+        text.extend_from_slice(before.as_bytes());
+        answers::write(&mut text, &answer);
+        text.extend_from_slice(after.as_bytes());
+        Ok(Part::charged(text, &account))
+    };
+    caller.node.side_threads.run(bytes, write).await.map_err(|error| caller.door().refuse(error))
 }
 
 fn target<N, O>(names: Names<N>, options: Options<O>) -> Result<(N, O), Error> {
@@ -96,7 +129,7 @@ async fn write(
     options: Options<NoOptions>,
     body: Body,
 ) -> impl IntoResponse {
-    let body = receive(body).await;
+    let body = receive(body, &caller.account).await;
     let request = target(names, options).and_then(|((list, verb), _)| requests::request(list, &verb, &body?));
     answer(&caller, request).await
 }
@@ -129,32 +162,35 @@ async fn write_counter(
     options: Options<NoOptions>,
     body: Body,
 ) -> impl IntoResponse {
-    let body = receive(body).await;
+    let body = receive(body, &caller.account).await;
     let request = target(names, options)
         .and_then(|((counter, verb), _)| requests::counter_request(counter, &verb, &body?));
     answer(&caller, request).await
 }
 
-async fn receive(body: Body) -> Result<Vec<u8>, Error> {
-    tokio::time::timeout(BODY_PATIENCE, read_body(body)).await.unwrap_or_else(|_| Err(cut_short()))
+async fn receive(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
+    timeout(BODY_TIMEOUT, read_body(body, account)).await.unwrap_or_else(|_| Err(cut_short()))
 }
 
-async fn read_body(body: Body) -> Result<Vec<u8>, Error> {
-    let (mut chunks, mut bytes, mut length) = (body.into_data_stream(), Vec::new(), 0);
+async fn read_body(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
+    let (mut chunks, mut length) = (body.into_data_stream(), 0);
+    let (mut kept, mut memory) = (Ok(Vec::new()), account.hold(0));
     while length <= MOST_DISCARDED_BYTES
         && let Some(chunk) = chunks.next().await
     {
         let chunk = chunk.map_err(|_| cut_short())?;
         length += chunk.len();
-        if length <= MOST_REQUEST_BYTES {
+        kept = kept.and_then(|mut bytes| {
+            if length > MOST_REQUEST_BYTES {
+                return Err(door::too_large());
+            }
+            account.check_room()?;
             bytes.extend_from_slice(&chunk);
-        }
+            Ok(bytes)
+        });
+        memory.resize(kept.as_ref().map_or(0, Vec::capacity));
     }
-    if length <= MOST_REQUEST_BYTES { Ok(bytes) } else { Err(door::too_large()) }
-}
-
-fn cut_short() -> Error {
-    invalid("the body did not arrive whole; send the request again")
+    kept
 }
 
 /// An event's id is its token, so a browser that reconnects resumes by itself.
@@ -167,11 +203,24 @@ async fn follow(
     let (list, TokenOnly { token }) = target(list, options)?;
     let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()).unwrap_or_default();
     let token = format!("{token},{resumed}").trim_matches(',').to_owned();
-    let events = watch::open(caller, WatchRequest { list, token }).await?.map(|state| {
-        Ok::<_, Infallible>(match state {
-            Ok(shown) => Event::default().id(&shown.token).data(answers::text(&shown)),
-            Err(error) => Event::default().event("error").data(answers::text(&error)),
+    let watch = Watch::open(caller, WatchRequest { list, token }).await?;
+    let events = stream::unfold(Some(watch), |watch| async {
+        let mut watch = watch?;
+        let event = match watch.next().await {
+            Ok(shown) => {
+                let before = format!("id: {}\ndata: ", watch.token());
+                Box::pin(to_json(watch.caller(), shown, before, "\n\n")).await
+            }
+            Err(error) => Err(error),
+        };
+        Some(match event {
+            Ok(event) => (event.into_bytes(), Some(watch)),
+            Err(error) => (format!("event: error\ndata: {}\n\n", answers::text(&error)).into(), None),
         })
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    let kept_alive = stream::unfold(Box::pin(events), |mut events| async {
+        let event = timeout(KEEP_ALIVE, events.next()).await.unwrap_or(Some(Bytes::from_static(b":\n\n")))?;
+        Some((Ok::<_, Infallible>(event), events))
+    });
+    Ok(([(header::CONTENT_TYPE, "text/event-stream")], Body::from_stream(kept_alive)))
 }

@@ -15,15 +15,13 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use tokio::net::TcpListener;
 use trellis_api::{Error, ErrorCode, REQUEST_HEADER, TIME_HEADER};
 
-use crate::door_threads::{Dealt, DoorThreads};
 use crate::errors::invalid;
-use crate::guard;
 use crate::node::Node;
+use crate::{guard, listener};
 
-pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener) -> anyhow::Result<()> {
+pub fn routes(node: Arc<Node>) -> Router {
     let router = lists::routes()
         .merge(console::routes())
         .merge(operator::routes())
@@ -32,18 +30,11 @@ pub async fn serve(node: Arc<Node>, threads: DoorThreads, listener: TcpListener)
         .fallback(no_such_path)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
         .with_state(node.clone());
-    let router = guard::protect(router, node.clone(), |error| Failure(error).into_response());
+    let refusal = |error| Failure(error).into_response();
+    let router = guard::protect(listener::charge_calls(router, node.clone(), refusal), node.clone(), refusal);
     let clock = node.clone();
     let router = labelled(router, Arc::new(move || clock.clock().wall_micros / 1000));
-    let router = router.layer(console::for_members_pages(node.clone()));
-    threads.serve(listener, |dealt| serve_dealt(node.clone(), router.clone(), dealt)).await
-}
-
-async fn serve_dealt(node: Arc<Node>, router: Router, dealt: Dealt) -> anyhow::Result<()> {
-    match &node.tls {
-        Some(tls) => Ok(axum::serve(tls.listen(dealt), router).await?),
-        None => Ok(axum::serve(dealt, router).await?),
-    }
+    router.layer(console::for_members_pages(node))
 }
 
 /// Gives the time in Unix milliseconds.
@@ -77,7 +68,7 @@ async fn no_such_path(uri: axum::http::Uri) -> Failure {
     Failure(Error::new(code, format!("there is no such path; {hint}")))
 }
 
-fn json(text: String) -> Response {
+fn json(text: impl IntoResponse) -> Response {
     ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], text).into_response()
 }
 

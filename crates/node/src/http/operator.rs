@@ -7,6 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use trellis_api::Overload;
 
 use super::Failure;
 use crate::errors;
@@ -23,7 +24,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/livez", get(async || "ok\n"))
         .route("/readyz", get(takes_edits))
         .route("/readyz/ordered", get(takes_claims))
-        .route("/openapi.json", get(async || super::json(trellis_api::OPENAPI.into())))
+        .route("/openapi.json", get(async || super::json(trellis_api::OPENAPI)))
         .route("/metrics", get(metrics))
         .route("/v1/status", get(status))
         .route("/v1/status/lists/{list}", get(list_status))
@@ -31,8 +32,12 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/admin/accept-loss", post(accept_loss))
 }
 
-async fn reports(node: &Node) -> Result<Vec<Report>, Failure> {
-    Ok(observe::reports(node).await.ok_or_else(errors::busy)?)
+async fn reports(node: &Arc<Node>) -> Result<Arc<[Report]>, Failure> {
+    observe::shared_reports(node).await.ok_or_else(|| stuck(node))
+}
+
+fn stuck(node: &Node) -> Failure {
+    node.door().refuse(Overload::WorkerStuck.into()).into()
 }
 
 fn verdict(obstacle: Option<String>) -> (StatusCode, String) {
@@ -75,7 +80,7 @@ async fn status(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
 }
 
 async fn list_status(State(node): Shared, Path(list): Path<String>) -> Result<Json<ListStatus>, Failure> {
-    Ok(Json(observe::list_status(&node, &list).await.ok_or_else(errors::busy)?))
+    Ok(Json(observe::list_status(&node, &list).await.ok_or_else(|| stuck(&node))?))
 }
 
 /// An operator's word that this disk is no old copy, so that it counts without hearing from three peers.

@@ -6,6 +6,7 @@ use trellis_api::Error;
 use trellis_lattice::{Key, register};
 use trellis_replica::{Action, Frontier, RequestId, ShardId, SyncLevel};
 
+use crate::admission::Account;
 use crate::call::Call;
 use crate::errors;
 use crate::map::ClusterMap;
@@ -52,8 +53,8 @@ pub async fn replace(node: &Node, expected: u64, value: &[u8]) -> Result<bool, E
 async fn ask(node: &Node, action: Action) -> Result<Vec<u8>, Error> {
     let (key, session) = (Key::new(register::KIND, NAME), Frontier::default());
     let (sender, answer) = oneshot::channel();
-    node.inboxes
-        .offer_one(Call { key, session, action, awaits_change: false, tried: Default::default() }, sender)?;
+    let call = Call { key, session, action, awaits_change: false, tried: Default::default() };
+    node.inboxes.offer_one(call, &Account::exempt(), sender)?;
     let response = answer.await.ok().and_then(|bytes| Responses::decode(&*bytes).ok()?.only);
     let Response { error, answer } = response.ok_or_else(errors::unknown)?;
     error.map_or(Ok(answer), Err)

@@ -13,7 +13,6 @@ use trellis_transport::Traffic;
 
 use super::status::{self, NodeStatus};
 use crate::node::Node;
-use crate::watch::MOST_WATCHES;
 use crate::worker::{Report, Waits};
 
 pub fn metrics(node: &Node, reports: &[Report]) -> String {
@@ -24,6 +23,7 @@ pub fn metrics(node: &Node, reports: &[Report]) -> String {
         snapshot.gauge("trellis_certificate_expiry_seconds", help, tls.expires_unix_seconds as f64);
     }
     snapshot.requests(node, reports, &status);
+    snapshot.admission(node);
     snapshot.shards(reports, &status);
     snapshot.disk(node, &status);
     snapshot.peers(node, &status);
@@ -96,11 +96,25 @@ impl Snapshot {
         self.counter("trellis_passed_on", "Requests passed on to another node.", passed_on as f64);
         let help = "Requests that are queued or waiting for their answers.";
         self.gauge("trellis_requests_under_way", help, status.requests_under_way as f64);
-        self.gauge(
-            "trellis_watches",
-            "Open watches.",
-            (MOST_WATCHES - node.watches.available_permits()) as f64,
-        );
+    }
+
+    fn admission(&mut self, node: &Node) {
+        let reasons = node.errors.overloads().map(|(reason, count)| (reason.name(), count as f64));
+        let help = "Requests that this node refused with `overloaded`.";
+        self.labelled("trellis_overloaded", help, MetricType::Counter, "reason", reasons);
+        let usage = node.admission.usage();
+        let closures = usage.closures.map(|(reason, count)| (reason, count as f64));
+        let help = "Clients' connections that this node ended.";
+        self.labelled("trellis_closed_connections", help, MetricType::Counter, "reason", closures);
+        self.gauge("trellis_watches", "Open watches.", usage.watches as f64);
+        self.gauge("trellis_connections", "Clients' open connections.", usage.connections as f64);
+        let help = "How many of those the limit on open files leaves room for.";
+        self.gauge("trellis_max_connections", help, usage.max_connections as f64);
+        let help = "Memory charged to clients: connections, calls, watches and unread answers.";
+        self.gauge("trellis_client_bytes", help, usage.bytes as f64);
+        self.gauge("trellis_max_client_bytes", "The memory budget's part for that.", usage.max_bytes as f64);
+        let help = "Warnings of libraries that were left out of the log, since they came too often.";
+        self.counter("trellis_dropped_log_lines", help, crate::logging::dropped_lines() as f64);
     }
 
     fn shards(&mut self, reports: &[Report], status: &NodeStatus) {

@@ -6,10 +6,12 @@ mod status;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::sync::oneshot;
-use trellis_api::ErrorCode;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+use trellis_api::{Error, ErrorCode, Overload};
 use trellis_mesh::{Health, NodeId, Peers};
 
 pub use self::list_status::{ListStatus, list_status};
@@ -20,6 +22,7 @@ use crate::node::Node;
 use crate::worker::{Event, Report};
 
 const REPORT_PATIENCE: Duration = Duration::from_secs(4);
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 
 /// One from each worker, unless one of them is stuck.
 pub async fn reports(node: &Node) -> Option<Vec<Report>> {
@@ -31,20 +34,64 @@ pub async fn reports(node: &Node) -> Option<Vec<Report>> {
     tokio::time::timeout(REPORT_PATIENCE, futures_util::future::try_join_all(asked)).await.ok()?.ok()
 }
 
+/// Reports for whoever asks from outside. A report holds a worker up, and anyone may ask for `/readyz/ordered`, so
+/// all who ask within a moment share one round.
 #[derive(Default)]
-pub struct ErrorCounts([AtomicU64; ErrorCode::DiskFull as usize + 1]);
+pub struct SharedReports {
+    /// The round that has yet to begin. One that has begun may be older than what its asker has just done.
+    next: Mutex<Option<Round>>,
+    /// When the latest round began. Locked for as long as one lasts.
+    began: tokio::sync::Mutex<Option<Instant>>,
+}
+
+type Round = watch::Receiver<Option<Arc<[Report]>>>;
+
+pub async fn shared_reports(node: &Arc<Node>) -> Option<Arc<[Report]>> {
+    let plan = || {
+        let (result, round) = watch::channel(None);
+        let node = node.clone();
+        // In a task of its own, since an asker may hang up at any moment.
+        tokio::spawn(async move {
+            let mut began = node.reports.began.lock().await;
+            if let Some(began) = *began {
+                sleep_until(began + BETWEEN_ROUNDS).await;
+            }
+            *began = Some(Instant::now());
+            node.reports.next.lock().expect("a panic ends the process").take();
+            result.send_replace(reports(&node).await.map(Arc::from));
+        });
+        round
+    };
+    let mut round =
+        node.reports.next.lock().expect("a panic ends the process").get_or_insert_with(plan).clone();
+    round.changed().await.ok()?;
+    round.borrow().clone()
+}
+
+#[derive(Default)]
+pub struct ErrorCounts {
+    by_code: [AtomicU64; ErrorCode::TokenTooOld as usize + 1],
+    by_overload: [AtomicU64; Overload::ALL.len()],
+}
 
 impl ErrorCounts {
-    pub fn count(&self, code: ErrorCode) {
-        self.count_many(code, 1);
+    pub fn count(&self, error: &Error) {
+        self.count_many(error, 1);
     }
 
-    pub fn count_many(&self, code: ErrorCode, errors: usize) {
-        self.0[code as usize].fetch_add(errors as u64, Relaxed);
+    pub fn count_many(&self, error: &Error, errors: usize) {
+        self.by_code[error.code() as usize].fetch_add(errors as u64, Relaxed);
+        if let Some(reason) = error.overload() {
+            self.by_overload[reason as usize].fetch_add(errors as u64, Relaxed);
+        }
+    }
+
+    fn overloads(&self) -> impl Iterator<Item = (Overload, u64)> {
+        Overload::ALL.iter().zip(&self.by_overload).map(|(reason, count)| (*reason, count.load(Relaxed)))
     }
 
     fn all(&self) -> impl Iterator<Item = (ErrorCode, u64)> {
-        let counts = (0..).zip(&self.0);
+        let counts = (0..).zip(&self.by_code);
         counts.filter_map(|(code, count)| Some((ErrorCode::try_from(code).ok()?, count.load(Relaxed))))
     }
 }

@@ -27,13 +27,13 @@ pub fn error(out: &mut Vec<u8>, tag: u64, error: &Error) {
 }
 
 /// One error for many requests, encoded once.
-pub fn same_error(out: &mut Vec<u8>, tags: &[u64], error: &Error) {
+pub fn same_error(out: &mut Vec<u8>, tags: impl ExactSizeIterator<Item = u64>, error: &Error) {
     /// A response's header, and its tag.
     const MOST_BYTES_AROUND: usize = 14;
     let mut answer = Vec::new();
     prost::encoding::message::encode(2, error, &mut answer);
     out.reserve(tags.len() * (MOST_BYTES_AROUND + answer.len()));
-    tags.iter().for_each(|tag| encoded(out, *tag, &answer));
+    tags.for_each(|tag| encoded(out, tag, &answer));
 }
 
 /// The answer to a ping.

@@ -72,7 +72,7 @@ impl Doze {
 
     /// For when the thread has run out of tasks. Says whether it must not wait for its sockets now.
     pub fn before_waiting(&mut self, node: &Node) -> bool {
-        if node.inboxes.share_to_read() < 1.0 {
+        if node.inboxes.turns_any_away() {
             // Any relief that it has given lapses meanwhile.
             self.reading_since = None;
             std::thread::sleep(SLEEP_WHEN_SHEDDING);

@@ -2,6 +2,8 @@
 //!
 //! Events come before requests, because they finish work that is already paid for. Requests and peers' frames
 //! have bounds of their own; every other event answers something that the worker itself has asked for.
+//!
+//! Households' requests have a queue of their own, so that a credential for all lists cannot fill it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -11,24 +13,23 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use trellis_api::Error;
+use trellis_api::Overload;
 use trellis_lattice::Key;
 use trellis_mesh::{Lane, NodeId};
 use trellis_replica::{BatchId, Done, ObjectStatus, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
-use super::admission::Shares;
 use super::doze::Dozers;
 use super::pace::{Crowd, smooth};
 use super::replies::Asker;
 use super::report::Report;
-use super::turnstile::Turnstile;
+use crate::admission::{Account, Shares, Turnstile};
 use crate::call::Call;
-use crate::errors;
+use crate::outlet::Part;
 
 const MOST_QUEUED_REQUESTS: usize = 65_536;
-/// In a longer queue, no list gets more than its share of the remaining room.
+/// In a longer queue, no flow gets more than its share of the remaining room.
 const CROWDED: usize = MOST_QUEUED_REQUESTS / 4;
 const MOST_QUEUED_FRAME_BYTES: usize = 64 << 20;
 /// Few requests are shorter on the wire.
@@ -76,17 +77,32 @@ pub struct Tagged {
 
 pub struct Batch {
     pub asker: Asker,
+    pub account: Account,
     pub arrived: Duration,
     pub calls: Vec<Tagged>,
+}
+
+/// One for the unlimited account, and one for all households.
+pub type ByClass<T> = [T; 2];
+
+pub fn class_of(account: &Account) -> usize {
+    account.is_limited().into()
+}
+
+#[derive(Default)]
+struct Line {
+    batches: VecDeque<Batch>,
+    requests: usize,
+    shares: Shares,
+    /// How many requests it has had taken since the other line was last empty.
+    served: usize,
 }
 
 #[derive(Default)]
 struct Queue {
     events: Vec<Event>,
     frame_bytes: usize,
-    batches: VecDeque<Batch>,
-    requests: usize,
-    shares: Shares,
+    lines: ByClass<Line>,
     is_asleep: bool,
     /// Only the end of a sync wakes it.
     is_resting: bool,
@@ -97,7 +113,7 @@ struct Queue {
 
 impl Queue {
     fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.batches.is_empty()
+        self.events.is_empty() && self.lines.iter().all(|line| line.requests == 0)
     }
 }
 
@@ -107,7 +123,7 @@ pub struct Inbox {
     alarm: Condvar,
     /// The uptime in microseconds at which the worker's turn began, or zero between turns.
     turn_began: AtomicU64,
-    pub(super) turnstile: Turnstile,
+    pub(super) turnstiles: ByClass<Turnstile>,
     /// Its thread holds the lock, except while it sleeps.
     pub(super) worker: OnceLock<Mutex<Worker>>,
 }
@@ -138,26 +154,35 @@ impl Inbox {
         self.wake(queue);
     }
 
-    /// Gives back the calls for which there is no room.
-    fn offer(&self, asker: Asker, mut calls: Vec<Tagged>) -> Vec<Tagged> {
+    /// Adds the tags of the calls for which there is no room to `refused`.
+    fn offer(
+        &self,
+        asker: Asker,
+        account: &Account,
+        mut calls: Vec<Tagged>,
+        refused: &mut Vec<(Overload, u64)>,
+    ) {
         let arrived = uptime();
         let mut queue = self.lock();
-        let refused = match queue.requests {
-            ..CROWDED => {
-                queue.shares.forget();
-                Vec::new()
-            }
+        let line = &mut queue.lines[class_of(account)];
+        match line.requests {
+            ..CROWDED => line.shares.forget(),
             CROWDED..MOST_QUEUED_REQUESTS => {
-                calls.extract_if(.., |call| !queue.shares.grant(call.list)).collect()
+                let reason =
+                    if account.is_limited() { Overload::HouseholdShare } else { Overload::ListShare };
+                let unfair = calls.extract_if(.., |call| !line.shares.grant(account.flow(call.list)));
+                refused.extend(unfair.map(|call| (reason, call.tag)));
             }
-            _ => return calls,
-        };
+            _ => {
+                drop(queue);
+                return refused.extend(calls.iter().map(|call| (Overload::QueueFull, call.tag)));
+            }
+        }
         if !calls.is_empty() {
-            queue.requests += calls.len();
-            queue.batches.push_back(Batch { asker, arrived, calls });
+            line.requests += calls.len();
+            line.batches.push_back(Batch { asker, account: account.clone(), arrived, calls });
             self.wake(queue);
         }
-        refused
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -210,10 +235,16 @@ impl Inbox {
         }
     }
 
+    /// While both lines wait, each gets half of the requests.
     pub(super) fn take_batch(&self) -> Option<Batch> {
-        let mut queue = self.lock();
-        let batch = queue.batches.pop_front()?;
-        queue.requests -= batch.calls.len();
+        let lines = &mut self.lock().lines;
+        if lines.iter().any(|line| line.requests == 0) {
+            lines.iter_mut().for_each(|line| line.served = 0);
+        }
+        let line = lines.iter_mut().rev().filter(|line| line.requests > 0).min_by_key(|line| line.served)?;
+        let batch = line.batches.pop_front()?;
+        line.requests -= batch.calls.len();
+        line.served += batch.calls.len();
         Some(batch)
     }
 
@@ -243,7 +274,7 @@ impl Inbox {
     }
 
     pub(super) fn queued_requests(&self) -> usize {
-        self.lock().requests
+        self.lock().lines.iter().map(|line| line.requests).sum()
     }
 }
 
@@ -270,19 +301,32 @@ impl Inboxes {
     }
 
     /// The share of a stream's requests that are worth reading now.
-    pub fn share_to_read(&self) -> f64 {
+    pub fn share_to_read(&self, account: &Account) -> f64 {
+        self.share_of(class_of(account), uptime())
+    }
+
+    pub fn turns_any_away(&self) -> bool {
         let now = uptime();
-        self.inboxes.iter().map(|inbox| inbox.turnstile.share(now)).fold(0.0, f64::max)
+        (0..2).any(|class| self.share_of(class, now) < 1.0)
+    }
+
+    fn share_of(&self, class: usize, now: Duration) -> f64 {
+        self.inboxes.iter().map(|inbox| inbox.turnstiles[class].share(now)).fold(0.0, f64::max)
     }
 
     pub fn tell_all(&self, event: impl Fn() -> Event) {
         self.inboxes.iter().for_each(|inbox| inbox.post(event()));
     }
 
-    pub fn offer_one(&self, call: Call, client: oneshot::Sender<Vec<u8>>) -> Result<(), Error> {
-        let (worker, call) = self.route(0, call);
-        let refused = self.inboxes[worker].offer(Asker::Single(client), vec![call]);
-        if refused.is_empty() { Ok(()) } else { Err(errors::busy()) }
+    pub fn offer_one(
+        &self,
+        call: Call,
+        account: &Account,
+        client: oneshot::Sender<Part>,
+    ) -> Result<(), Overload> {
+        let ((worker, call), mut refused) = (self.route(0, call), Vec::new());
+        self.inboxes[worker].offer(Asker::Single(client), account, vec![call], &mut refused);
+        refused.pop().map_or(Ok(()), |(reason, _)| Err(reason))
     }
 
     fn route(&self, tag: u64, call: Call) -> (usize, Tagged) {
@@ -314,11 +358,15 @@ impl<'a> Sorter<'a> {
         calls.push(call);
     }
 
-    /// Returns the tags of the calls for which there was no room.
-    pub fn offer(self, asker: impl Fn() -> Asker) -> Vec<u64> {
-        let batches = self.inboxes.all().iter().zip(self.calls).filter(|(_, calls)| !calls.is_empty());
-        let refused = batches.flat_map(|(inbox, calls)| inbox.offer(asker(), calls));
-        refused.map(|call| call.tag).collect()
+    /// Returns the tags of the calls for which there was no room. It can be filled again.
+    pub fn offer(&mut self, account: &Account, asker: impl Fn() -> Asker) -> Vec<(Overload, u64)> {
+        let mut refused = Vec::new();
+        for (inbox, calls) in
+            self.inboxes.all().iter().zip(&mut self.calls).filter(|(_, calls)| !calls.is_empty())
+        {
+            inbox.offer(asker(), account, std::mem::take(calls), &mut refused);
+        }
+        refused
     }
 }
 
@@ -328,11 +376,16 @@ mod tests {
     use trellis_replica::{Action, Frontier};
 
     use super::*;
+    use crate::admission::{Admission, Budget, HouseholdId};
 
     fn has_room(inboxes: &Inboxes, list: &str) -> bool {
+        has_room_for(inboxes, &Account::exempt(), list)
+    }
+
+    fn has_room_for(inboxes: &Inboxes, account: &Account, list: &str) -> bool {
         let (key, session, tried) = (Key::new(list::KIND, list), Frontier::default(), Default::default());
         let call = Call { key, session, action: Action::Read, awaits_change: false, tried };
-        inboxes.offer_one(call, oneshot::channel().0).is_ok()
+        inboxes.offer_one(call, account, oneshot::channel().0).is_ok()
     }
 
     #[test]
@@ -342,5 +395,18 @@ mod tests {
         assert!(inboxes.all()[0].queued_requests() < 2 * CROWDED);
         (0..).find(|number| !has_room(&inboxes, &format!("list-{number}")));
         assert_eq!(inboxes.all()[0].queued_requests(), MOST_QUEUED_REQUESTS);
+    }
+
+    #[test]
+    fn a_household_passes_a_full_queue_and_cannot_fill_its_own_with_any_number_of_lists() {
+        let inboxes = Inboxes::new(1, 8);
+        let admission = Admission::new(Budget { bytes: 1 << 20, connections: 1, household_work: 1 });
+        let [smiths, joneses] =
+            ["smiths", "joneses"].map(|it| admission.account(HouseholdId::of_prefix(it), Duration::ZERO));
+        (0..).find(|number| !has_room(&inboxes, &format!("list-{number}")));
+        (0..).find(|number| !has_room_for(&inboxes, &smiths, &format!("smiths-{number}")));
+        assert!(has_room_for(&inboxes, &joneses, "joneses"));
+        let taken = (0..100).filter_map(|_| inboxes.all()[0].take_batch());
+        assert_eq!(taken.filter(|batch| batch.account.is_limited()).count(), 50);
     }
 }

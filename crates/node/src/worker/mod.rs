@@ -5,7 +5,6 @@
 //! waits for a disk or a socket, so it can always keep its deadlines. While it sleeps, the log's thread may run an
 //! [`errand`] for it, and under light load a door thread may [`stand_in`] for it.
 
-mod admission;
 mod bulk;
 mod doze;
 mod errand;
@@ -18,7 +17,6 @@ mod requests;
 mod stand_in;
 mod strangers;
 mod tickets;
-mod turnstile;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,24 +25,25 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::watch;
-use trellis_lattice::{AnyObject, prefetch};
+use trellis_api::Overload;
+use trellis_lattice::{AnyObject, Key, prefetch};
 use trellis_mesh::{Lane, NodeId, Peers};
-use trellis_replica::{BatchId, Output, PREFETCHED};
+use trellis_replica::{BatchId, Output, PREFETCHED, ShardId};
 use trellis_transport::Writes;
 
-use self::admission::Admission;
 use self::bulk::Bulk;
 pub use self::doze::Doze;
+use self::inbox::{ByClass, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
-use self::inbox::{Inbox, Tagged};
 use self::pace::{Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::replies::Asker;
 use self::replies::{Replies, ReplyId};
 pub use self::report::{Report, Waits};
 use self::strangers::Strangers;
-use self::tickets::Tickets;
+use self::tickets::{Pending, Tickets};
 use self::waiting::Waiting;
+use crate::admission::{Loads, Shedding};
 use crate::frames;
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -83,7 +82,8 @@ pub struct Worker {
     bulk: Bulk,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
-    admission: Admission,
+    shedding: ByClass<Shedding>,
+    loads: Loads<(ShardId, Key), Pending>,
     tickets: Tickets,
     replies: Replies,
     waiting: Waiting,
@@ -116,7 +116,8 @@ impl Worker {
             frames: Vec::new(),
             bulk: Bulk::default(),
             intake: VecDeque::new(),
-            admission: Admission::default(),
+            shedding: [Overload::ListShare, Overload::HouseholdShare].map(Shedding::new),
+            loads: Loads::new(),
             tickets: Tickets::new(),
             replies: Replies::default(),
             waiting: Waiting::default(),
@@ -168,12 +169,18 @@ impl Worker {
         self.now = began;
         self.host.set_clock(self.node.clock());
         let mut deliveries = events.len();
+        let has_read = events.iter().any(|event| matches!(event, Event::Finished(_)));
         events.drain(..).for_each(|event| self.take_event(event));
         self.events = events;
+        if has_read || began >= self.next_expiry {
+            self.resume_loaded();
+        }
         self.take_frames();
         deliveries += self.take_requests(inbox);
         self.take_bulk(began);
-        self.admission.review.hold_if_due(&inbox.turnstile, self.now);
+        for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
+            shedding.review_if_due(turnstile, self.now);
+        }
         // A request may have been sent since this turn began, and its stamp must not be older than that.
         self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
@@ -245,7 +252,7 @@ impl Worker {
         loop {
             batches += self.fill_intake(inbox);
             if self.intake.is_empty() {
-                self.admission.queue_ran_empty();
+                self.shedding.iter_mut().for_each(Shedding::queue_ran_empty);
                 return batches;
             }
             let upcoming = self.intake.iter().flat_map(|(.., calls)| calls.as_slice());
@@ -274,7 +281,7 @@ impl Worker {
         {
             prefetch(&batch.calls[..batch.calls.len().min(PREFETCHED)]);
             calls += batch.calls.len();
-            let reply = self.replies.open(batch.asker, batch.calls.len());
+            let reply = self.replies.open(batch.asker, batch.account, batch.calls.len());
             self.intake.push_back((reply, batch.arrived, batch.calls.into_iter()));
         }
         self.intake.len() - before
@@ -312,17 +319,17 @@ impl Worker {
             self.end_waits(woken);
         }
         for (ticket, answer) in output.answers.drain(..) {
-            self.take_answer(ticket, &answer);
+            self.take_answer(ticket, answer);
         }
         self.output = output;
         self.send_parcels();
     }
 
     fn keep_deadlines(&mut self) {
-        if self.now >= self.next_expiry && !self.tickets.is_empty() {
+        if self.now >= self.next_expiry && self.owes_answers() {
             self.next_expiry = self.now + EXPIRE_EVERY;
             self.tickets.shrink();
-            self.admission.shrink();
+            self.shedding.iter_mut().for_each(Shedding::shrink);
             self.expire_requests();
             self.recall_from_the_lost();
             self.send_parcels();
@@ -333,12 +340,16 @@ impl Worker {
         }
     }
 
+    fn owes_answers(&self) -> bool {
+        !self.tickets.is_empty() || !self.loads.is_empty()
+    }
+
     /// How long the worker may sleep if nothing arrives.
     fn patience(&self) -> Duration {
         if !self.intake.is_empty() || !self.bulk.is_empty() {
             return Duration::ZERO;
         }
-        let own = [(!self.tickets.is_empty(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];
+        let own = [(self.owes_answers(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];
         let own = own.into_iter().filter(|(is_due, _)| *is_due).map(|(_, at)| at.saturating_sub(uptime()));
         own.fold(self.host.next_wake().saturating_sub(self.node.clock().uptime), Duration::min)
     }

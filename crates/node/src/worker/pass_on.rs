@@ -3,12 +3,19 @@
 //! A call names the nodes that have had it, so stale maps cost hops but make no loop. The answer comes back the
 //! same way, already rendered. A call that may take effect goes to one node only: once it is sent and that node
 //! has not itself refused it, the only error left is `unknown`.
+//!
+//! Each node that has the call charges its household, so passing it on gets nobody a second allowance there.
 
+use bytes::Bytes;
 use trellis_mesh::{Health, Lane, Link, NodeId};
 use trellis_replica::{Refusal, Ticket};
 
 use super::Worker;
+use super::replies::ForPeer;
 use super::tickets::{Holder, Pending};
+use crate::admission::cost;
+use crate::node::Node;
+use crate::side_threads::LONG_BYTES;
 use crate::{errors, frames, render};
 
 const MOST_HOPS: usize = 6;
@@ -34,10 +41,11 @@ impl Worker {
         let Some(node) = nearest.filter(|_| tried.len() <= MOST_HOPS) else {
             return self.fail(&pending, &errors::refused(Refusal::NotHere));
         };
-        pending.with = Holder::Peer(node);
+        (pending.with, pending.room) = (Holder::Peer(node), None);
+        let household = self.replies.account(pending.reply).household();
         let (ticket, pending) = self.tickets.issue(pending);
         let parcel = self.parcels.entry(node).or_default();
-        frames::append_call(&mut parcel.calls, ticket.0, &pending.call);
+        frames::append_call(&mut parcel.calls, ticket.0, household, &pending.call);
         parcel.tickets.push(ticket);
         self.passed_on += 1;
     }
@@ -104,11 +112,21 @@ impl Worker {
         }
     }
 
-    pub(super) fn take_peer_answers(&mut self, from: NodeId, mut responses: &[u8]) {
+    pub(super) fn take_peer_answers(&mut self, from: NodeId, frame: &Bytes) {
         self.strangers.hear_from(from);
+        let mut responses = &frame[..];
         while let Some((ticket, answer)) = render::take_response(&mut responses) {
             let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
-            if !self.refuse_if_unread(&pending, answer.len()) {
+            self.replies.account(pending.reply).charge_work(cost::of_answer(answer.len()), self.now);
+            if self.refuse_if_unread(&pending, answer.len()) {
+                continue;
+            }
+            if answer.len() >= LONG_BYTES {
+                let answer = frame.slice_ref(answer);
+                self.answer_aside(pending, answer.len(), move |_, pending, out| {
+                    render::encoded(out, pending.tag, &answer)
+                });
+            } else {
                 self.replies.write(pending.reply, |out| render::encoded(out, pending.tag, answer));
                 self.finish(&pending);
             }
@@ -120,14 +138,18 @@ impl Worker {
         if !self.replies.has_written() {
             return;
         }
-        for (node, worker, responses) in self.replies.send() {
-            let lane = if responses.len() > BULKY { Lane::Bulk } else { LANE };
-            self.node.transport.send(node, lane, frames::ANSWERS, frames::of_worker(responses, worker));
-        }
+        self.replies.send().for_each(|answers| self.node.answer_peer(answers));
         self.node.inboxes.dozers.note_answers();
     }
 
     fn number(&self) -> u16 {
         self.index as u16
+    }
+}
+
+impl Node {
+    pub(super) fn answer_peer(&self, (node, worker, responses): ForPeer) {
+        let lane = if responses.len() > BULKY { Lane::Bulk } else { LANE };
+        self.transport.send(node, lane, frames::ANSWERS, frames::of_worker(responses, worker));
     }
 }

@@ -5,7 +5,8 @@ use slab::Slab;
 use tokio::sync::oneshot;
 use trellis_mesh::NodeId;
 
-use crate::outlet::{MESSAGE_BYTES, Outlet};
+use crate::admission::Account;
+use crate::outlet::{MESSAGE_BYTES, Outlet, Part};
 
 /// A little more than the answer to a typical read.
 const ANSWER_BYTES: usize = 768;
@@ -14,7 +15,7 @@ const LEAST_EXPECTED: usize = 4;
 
 pub enum Asker {
     Stream(Outlet),
-    Single(oneshot::Sender<Vec<u8>>),
+    Single(oneshot::Sender<Part>),
     /// A worker of a node that passed the requests on.
     Peer {
         node: NodeId,
@@ -22,7 +23,21 @@ pub enum Asker {
     },
 }
 
+/// Answers for a worker of another node.
+pub type ForPeer = (NodeId, u16, Vec<u8>);
+
 impl Asker {
+    /// Gives the answers back if they are not for a client of this node.
+    pub fn deliver(self, responses: Vec<u8>, account: &Account) -> Option<ForPeer> {
+        match self {
+            Self::Stream(outlet) => outlet.send(responses),
+            // The client may have gone.
+            Self::Single(client) => _ = client.send(Part::charged(responses, account)),
+            Self::Peer { node, worker } => return Some((node, worker, responses)),
+        }
+        None
+    }
+
     fn stream(&self) -> Option<usize> {
         if let Self::Stream(outlet) = self { Some(outlet.identity()) } else { None }
     }
@@ -33,6 +48,7 @@ pub struct ReplyId(usize);
 
 struct Reply {
     asker: Option<Asker>,
+    account: Account,
     owed: usize,
     /// How many requests have come since the buffer last left.
     fresh: usize,
@@ -45,19 +61,20 @@ pub struct Replies {
     open: Slab<Reply>,
     of_streams: HashMap<usize, ReplyId>,
     written: Vec<ReplyId>,
-    for_peers: Vec<(NodeId, u16, Vec<u8>)>,
+    for_peers: Vec<ForPeer>,
 }
 
 impl Replies {
-    /// Each of the `owed` requests must get exactly one [`Self::write`].
-    pub fn open(&mut self, asker: Asker, owed: usize) -> ReplyId {
+    /// Each of the `owed` requests must get exactly one [`Self::write`] or [`Self::detach`].
+    pub fn open(&mut self, asker: Asker, account: Account, owed: usize) -> ReplyId {
         let stream = asker.stream();
         if let Some(&id) = stream.and_then(|stream| self.of_streams.get(&stream)) {
             let reply = &mut self.open[id.0];
             (reply.owed, reply.fresh) = (reply.owed + owed, reply.fresh + owed);
             return id;
         }
-        let reply = Reply { asker: Some(asker), owed, fresh: owed, responses: Vec::new(), is_listed: false };
+        let reply =
+            Reply { asker: Some(asker), account, owed, fresh: owed, responses: Vec::new(), is_listed: false };
         let id = ReplyId(self.open.insert(reply));
         self.of_streams.extend(stream.map(|stream| (stream, id)));
         id
@@ -80,8 +97,18 @@ impl Replies {
         result
     }
 
+    /// For an answer that another thread will deliver.
+    pub fn detach(&mut self, id: ReplyId) -> Asker {
+        let reply = &mut self.open[id.0];
+        reply.owed -= 1;
+        if !std::mem::replace(&mut reply.is_listed, true) {
+            self.written.push(id);
+        }
+        reply.asker().expect("it was owed an answer")
+    }
+
     /// Sends what was written for this node's own clients, and hands over what is for other nodes' workers.
-    pub fn send(&mut self) -> impl Iterator<Item = (NodeId, u16, Vec<u8>)> {
+    pub fn send(&mut self) -> impl Iterator<Item = ForPeer> {
         for ReplyId(index) in self.written.drain(..) {
             let reply = &mut self.open[index];
             reply.is_listed = false;
@@ -101,8 +128,12 @@ impl Replies {
         !self.written.is_empty()
     }
 
-    pub fn is_clogged(&self, id: ReplyId) -> bool {
-        matches!(&self.open[id.0].asker, Some(Asker::Stream(outlet)) if outlet.is_clogged())
+    pub fn account(&self, id: ReplyId) -> &Account {
+        &self.open[id.0].account
+    }
+
+    pub fn is_single(&self, id: ReplyId) -> bool {
+        matches!(self.open[id.0].asker, Some(Asker::Single(_)))
     }
 
     pub fn is_for_peer(&self, id: ReplyId) -> bool {
@@ -115,17 +146,17 @@ impl Replies {
 }
 
 impl Reply {
-    fn send(&mut self, for_peers: &mut Vec<(NodeId, u16, Vec<u8>)>) {
-        let responses = std::mem::take(&mut self.responses);
-        match &self.asker {
-            Some(Asker::Stream(outlet)) => outlet.send(responses),
-            Some(Asker::Peer { node, worker }) => for_peers.push((*node, *worker, responses)),
-            Some(Asker::Single(_)) | None => {
-                if let Some(Asker::Single(client)) = self.asker.take() {
-                    // The client may have gone.
-                    let _ = client.send(responses);
-                }
-            }
+    /// For one delivery. A single call takes no second.
+    fn asker(&mut self) -> Option<Asker> {
+        match self.asker.as_ref()? {
+            Asker::Stream(outlet) => Some(Asker::Stream(outlet.clone())),
+            &Asker::Peer { node, worker } => Some(Asker::Peer { node, worker }),
+            Asker::Single(_) => self.asker.take(),
         }
+    }
+
+    fn send(&mut self, for_peers: &mut Vec<ForPeer>) {
+        let responses = std::mem::take(&mut self.responses);
+        for_peers.extend(self.asker().and_then(|asker| asker.deliver(responses, &self.account)));
     }
 }

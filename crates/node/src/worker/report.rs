@@ -20,7 +20,7 @@ impl Worker {
             host: self.host.status(),
             waits: self.waits.clone(),
             queued: self.node.inboxes.all()[self.index].queued_requests(),
-            under_way: self.admission.under_way(),
+            under_way: self.shedding.iter().map(|it| it.under_way()).sum(),
             passed_on: self.passed_on,
         }
     }

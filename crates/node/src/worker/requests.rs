@@ -2,90 +2,171 @@
 
 use std::time::Duration;
 
-use trellis_api::Error;
-use trellis_replica::{Answer, Refusal, Request, Ticket};
+use trellis_api::{Error, Overload};
+use trellis_replica::{Answer, Presence, Refusal, Request, Ticket};
 
-use super::inbox::Tagged;
+use super::inbox::{Tagged, class_of};
 use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
 use super::{MOST_UNSYNCED_BYTES, Worker};
+use crate::admission::{Passage, cost};
+use crate::call::Call;
 use crate::errors;
+use crate::map::ClusterMap;
+use crate::node::Node;
 use crate::render::{self, Renderer};
+use crate::side_threads::LONG_BYTES;
 
 /// With the sweep's interval and the way back, this keeps every wait under five seconds.
 const DEADLINE: Duration = Duration::from_millis(4700);
+/// A request that has not reached the host by then is refused, while that is still certain to be true.
+const LOAD_DEADLINE: Duration = Duration::from_secs(4);
 /// How long a read waits for a change. One that was passed on must be back before its asker's deadline.
 const WAIT_FOR_CHANGE: Duration = Duration::from_secs(30);
 const WAIT_FOR_CHANGE_FOR_PEER: Duration = Duration::from_secs(3);
+/// No longer than a refusal.
 const SHORT_ANSWER_BYTES: usize = 256;
+/// For a longer answer, memory is set aside before the host is asked. The host copies the list for each request, and
+/// may answer a thousand claims at one stroke.
+const RESERVE_FROM_BYTES: usize = 4 << 10;
 
 impl Worker {
     pub(super) fn admit(&mut self, reply: ReplyId, arrived: Duration, request: Tagged) {
         let Tagged { tag, shard, list, call } = request;
-        let admitted = if self.replies.is_clogged(reply) {
-            Err(errors::unread())
-        } else if call.may_take_effect() && self.host.unsynced_bytes() > MOST_UNSYNCED_BYTES / 2 {
-            Err(errors::overloaded("this node's disk is not keeping up"))
-        } else if call.awaits_change {
-            self.admission.admit_watching(list, arrived, self.now)
-        } else {
-            self.admission.admit(list, arrived, self.now)
-        };
-        if let Err(error) = admitted {
-            return self.write_error(reply, tag, &error);
+        if let Err(reason) = self.judge(reply, arrived, list, &call) {
+            return self.write_error(reply, tag, &reason.into());
         }
-        let pending = Pending { reply, tag, shard, list, arrived, call, with: Holder::Host };
-        if !self.seated[shard.0 as usize] {
-            return self.pass_on(pending);
+        let pending = Pending { reply, tag, shard, list, arrived, call, with: Holder::Host, room: None };
+        if self.seated[shard.0 as usize] { self.ask_host(pending) } else { self.pass_on(pending) }
+    }
+
+    /// Whatever passes must end in [`Self::finish`] or [`Self::wait_for_change`].
+    fn judge(&mut self, reply: ReplyId, arrived: Duration, list: u64, call: &Call) -> Result<(), Overload> {
+        let account = self.replies.account(reply);
+        account.check_room()?;
+        if call.may_take_effect() && self.host.unsynced_bytes() > MOST_UNSYNCED_BYTES / 2 {
+            return Err(Overload::LogBehind);
         }
-        let call = &pending.call;
+        account.try_work(cost::of_action(&call.action), self.now)?;
+        let (shedding, flow) = (&mut self.shedding[class_of(account)], account.flow(list));
+        match call.awaits_change {
+            true => shedding.admit_watching(flow, arrived, self.now),
+            false => shedding.admit(flow, arrived, self.now),
+        }
+    }
+
+    /// Once the list's size is known, and there is room for the answer.
+    fn ask_host(&mut self, mut pending: Pending) {
+        let Pending { reply, shard, list, ref call, .. } = pending;
+        let account = self.replies.account(reply);
+        let (presence, name) = (self.host.presence(shard, &call.key), || (shard, call.key.clone()));
+        match self.loads.ask(list, presence, account.is_limited().then(|| account.household()), name) {
+            Passage::Now => {}
+            Passage::Later => return self.loads.wait(list, name(), pending),
+            Passage::TooMany => return self.fail(&pending, &Overload::HouseholdLoads.into()),
+        }
         if call.awaits_change && self.waiting.expect(shard, &call.key, self.now) {
             self.host.watch(shard, call.key.clone(), true);
+        }
+        match presence {
+            Presence::Cold => account.charge_work(cost::LOAD, self.now),
+            Presence::Cached { view_bytes: bytes @ RESERVE_FROM_BYTES.. } if call.shows_object() => {
+                if call.awaits_change && self.host.is_at(shard, &call.key, &call.session) {
+                    return self.wait_for_change(pending);
+                }
+                match account.try_hold(bytes) {
+                    Ok(room) => pending.room = Some(room),
+                    Err(reason) => return self.fail(&pending, &reason.into()),
+                }
+            }
+            _ => {}
         }
         let (key, session, action) = (call.key.clone(), call.session.clone(), call.action.clone());
         self.host.request(Request { ticket: self.tickets.issue(pending).0, shard, key, session, action });
     }
 
-    pub(super) fn take_answer(&mut self, ticket: Ticket, answer: &Answer) {
+    /// Goes on with the requests whose lists have been read.
+    pub(super) fn resume_loaded(&mut self) {
+        while !self.loads.is_empty() {
+            let ready = self.loads.take_ready(|(shard, key)| self.host.presence(*shard, key));
+            if ready.is_empty() {
+                return;
+            }
+            for pending in ready {
+                // The lists before this one may have used up the allowance.
+                match self.replies.account(pending.reply).try_work(0, self.now) {
+                    Ok(()) => self.ask_host(pending),
+                    Err(reason) => self.fail(&pending, &reason.into()),
+                }
+            }
+        }
+    }
+
+    pub(super) fn take_answer(&mut self, ticket: Ticket, answer: Answer) {
         let Some(pending) = self.tickets.redeem(ticket, Holder::Host) else { return };
-        let call = &pending.call;
-        match answer {
+        let (call, bytes) = (&pending.call, bytes_of(&answer));
+        self.replies.account(pending.reply).charge_work(cost::of_answer(bytes), self.now);
+        match &answer {
             Answer::Refused(Refusal::NotHere) => return self.pass_on(pending),
             Answer::Shown { token, .. } if call.awaits_change && call.session.covers(token) => {
                 return self.wait_for_change(pending);
             }
             _ => {}
         }
-        if self.refuse_if_unread(&pending, bytes_of(answer)) {
-            return;
+        let map = (bytes >= LONG_BYTES).then(|| self.map.clone());
+        match map {
+            _ if self.refuse_if_unread(&pending, bytes) => {}
+            Some(map) => self.answer_aside(pending, bytes, move |node, pending, out| {
+                write_answer(node, &map, pending, &answer, out)
+            }),
+            None => {
+                self.replies
+                    .write(pending.reply, |out| write_answer(&self.node, &self.map, &pending, &answer, out));
+                self.finish(&pending);
+            }
         }
-        let renderer = Renderer { seal: &self.node.seal, map: &self.map, call };
-        let written = self.replies.write(pending.reply, |out| {
-            renderer
-                .answer(out, pending.tag, answer)
-                .inspect_err(|error| render::error(out, pending.tag, error))
-        });
-        if let Err(error) = written {
-            self.node.errors.count(error.code());
-        }
-        self.finish(&pending);
     }
 
-    /// Keeps a long answer from adding to what a client is failing to read.
+    /// Has a long answer written and delivered by another thread.
+    pub(super) fn answer_aside(
+        &mut self,
+        mut pending: Pending,
+        bytes: usize,
+        write: impl FnOnce(&Node, &Pending, &mut Vec<u8>) + Send + 'static,
+    ) {
+        self.finish(&pending);
+        let account = self.replies.account(pending.reply).clone();
+        pending.room = Some(account.hold(bytes));
+        let (node, asker) = (self.node.clone(), self.replies.detach(pending.reply));
+        self.node.side_threads.spawn(move || {
+            let mut responses = Vec::with_capacity(bytes);
+            write(&node, &pending, &mut responses);
+            responses.shrink_to_fit();
+            drop(pending);
+            asker.deliver(responses, &account).into_iter().for_each(|answers| node.answer_peer(answers));
+        });
+    }
+
+    /// Keeps an answer for which no memory was set aside from adding to what a client is failing to read.
     pub(super) fn refuse_if_unread(&mut self, pending: &Pending, answer_bytes: usize) -> bool {
-        let is_refused = answer_bytes > SHORT_ANSWER_BYTES && self.replies.is_clogged(pending.reply);
-        if is_refused {
-            self.fail(
-                pending,
-                &if pending.call.may_take_effect() { errors::unknown() } else { errors::unread() },
-            );
-        }
-        is_refused
+        let has_room = match &pending.room {
+            Some(room) => answer_bytes <= 2 * room.bytes(),
+            // A single call's own charge covers that much, which spares a claim its `unknown`.
+            None if pending.call.may_take_effect() && self.replies.is_single(pending.reply) => {
+                answer_bytes < RESERVE_FROM_BYTES
+            }
+            None => answer_bytes <= SHORT_ANSWER_BYTES,
+        };
+        let room = if has_room { Ok(()) } else { self.replies.account(pending.reply).check_room() };
+        room.inspect_err(|reason| {
+            self.fail(pending, &errors::unsent(pending.call.may_take_effect(), *reason))
+        })
+        .is_err()
     }
 
     fn wait_for_change(&mut self, pending: Pending) {
-        self.admission.leave_watching();
+        self.finish(&pending);
         let patience =
             if self.replies.is_for_peer(pending.reply) { WAIT_FOR_CHANGE_FOR_PEER } else { WAIT_FOR_CHANGE };
         let waiter = Waiter { reply: pending.reply, tag: pending.tag, until: pending.arrived + patience };
@@ -119,6 +200,9 @@ impl Worker {
         for pending in self.tickets.take_all(|pending| now >= pending.arrived + DEADLINE) {
             self.fail(&pending, &errors::unknown());
         }
+        for pending in self.loads.take_all(|pending| now >= pending.arrived + LOAD_DEADLINE) {
+            self.fail(&pending, &Overload::StoreBehind.into());
+        }
     }
 
     pub(super) fn fail(&mut self, pending: &Pending, error: &Error) {
@@ -127,18 +211,29 @@ impl Worker {
     }
 
     pub(super) fn finish(&mut self, pending: &Pending) {
+        let account = self.replies.account(pending.reply);
+        let shedding = &mut self.shedding[class_of(account)];
         if pending.call.awaits_change {
-            return self.admission.leave_watching();
+            return shedding.leave_watching();
         }
-        self.admission.leave(pending.list);
+        shedding.leave(account.flow(pending.list));
         if pending.call.tried.first().is_none_or(|&node| node == self.node.id) {
             self.waits.observe(&pending.call.action, self.now.saturating_sub(pending.arrived));
         }
     }
 
     fn write_error(&mut self, reply: ReplyId, tag: u64, error: &Error) {
-        self.node.errors.count(error.code());
+        self.node.errors.count(error);
         self.replies.write(reply, |out| render::error(out, tag, error));
+    }
+}
+
+fn write_answer(node: &Node, map: &ClusterMap, pending: &Pending, answer: &Answer, out: &mut Vec<u8>) {
+    if let Err(error) =
+        (Renderer { seal: &node.seal, map, call: &pending.call }).answer(out, pending.tag, answer)
+    {
+        render::error(out, pending.tag, &error);
+        node.errors.count(&error);
     }
 }
 

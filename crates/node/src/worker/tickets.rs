@@ -10,11 +10,11 @@ use slab::Slab;
 use trellis_mesh::NodeId;
 use trellis_replica::{ShardId, Ticket};
 
-use super::admission::{MOST_UNDER_WAY, MOST_WATCHING, roomy};
 use super::replies::ReplyId;
+use crate::admission::{Hold, MAX_PLACES, roomy};
 use crate::call::Call;
 
-const PLACE_BITS: u32 = (MOST_UNDER_WAY + MOST_WATCHING).ilog2() + 1;
+const PLACE_BITS: u32 = (2 * MAX_PLACES).ilog2() + 1;
 
 pub struct Pending {
     pub reply: ReplyId,
@@ -24,6 +24,8 @@ pub struct Pending {
     pub arrived: Duration,
     pub call: Call,
     pub with: Holder,
+    /// Memory that is set aside for a long answer.
+    pub room: Option<Hold>,
 }
 
 /// Who has the request now.

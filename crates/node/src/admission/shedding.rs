@@ -1,17 +1,17 @@
-//! Which requests a worker refuses with `overloaded`, before they have cost anything much.
+//! Which requests a worker refuses when all together ask too much of it, before they have cost anything much.
 //!
 //! The sign of overload is a queue that stays late; a burst or a hiccup drains by itself and refuses nobody.
-//! The first to go are the requests of any list that takes an unfair share, so that a flood on one list is
-//! over before its neighbours notice. Only if the queue is still late does everybody's excess go.
+//! The first to go are the requests of any *flow* that takes an unfair share, so that its flood is over before its
+//! neighbours notice. Only if the queue is still late does everybody's excess go. A flow is a household or a list
+//! ([`Account::flow`](super::Account::flow)).
 
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use trellis_api::Error;
+use trellis_api::Overload;
 
-use super::turnstile::Review;
-use crate::errors;
+use super::turnstile::{Review, Turnstile};
 
 /// A request that has queued for this long is late.
 const LATE: Duration = Duration::from_millis(20);
@@ -22,29 +22,30 @@ const SHED_ALL_AFTER: Duration = Duration::from_millis(600);
 const TOO_LATE: Duration = Duration::from_millis(200);
 /// After shedding a flood, a worker sheds the next without delay for this long.
 const WARY_FOR: Duration = Duration::from_secs(1);
-/// Of this many requests that are let in, one list may have `FAIR_SHARE`.
+/// Of this many requests that are let in, one flow may have `FAIR_SHARE`.
 const WINDOW: usize = 2048;
 const FAIR_SHARE: u32 = 64;
 
-pub const MOST_UNDER_WAY: usize = 65_536;
+const MOST_UNDER_WAY: usize = 65_536;
 /// The reads of watches have places of their own, since one that is passed on keeps its place while it waits.
-pub const MOST_WATCHING: usize = 131_072;
-/// What one list may have under way once half of all places are taken.
+const MOST_WATCHING: usize = 131_072;
+pub const MAX_PLACES: usize = MOST_UNDER_WAY + MOST_WATCHING;
+/// What one flow may have under way once half of all places are taken.
 const FAIR_UNDER_WAY: u32 = 1024;
 
-/// Tells a flooded list from its neighbours while there is not room for all. Lists go by their names' hashes.
+/// Tells a flooding flow from its neighbours while there is not room for all.
 #[derive(Default)]
 pub struct Shares {
     granted: usize,
-    by_list: HashMap<u64, u32>,
+    by_flow: HashMap<u64, u32>,
 }
 
 impl Shares {
-    pub fn grant(&mut self, list: u64) -> bool {
+    pub fn grant(&mut self, flow: u64) -> bool {
         if self.granted == WINDOW {
             self.forget();
         }
-        let share = self.by_list.entry(list).or_default();
+        let share = self.by_flow.entry(flow).or_default();
         let is_fair = *share < FAIR_SHARE;
         if is_fair {
             *share += 1;
@@ -55,53 +56,63 @@ impl Shares {
 
     pub fn forget(&mut self) {
         if std::mem::take(&mut self.granted) > 0 {
-            self.by_list.clear();
+            self.by_flow.clear();
         }
     }
 }
 
-#[derive(Default)]
-pub struct Admission {
-    pub review: Review,
+pub struct Shedding {
+    /// What a flow is told that takes too much.
+    unfair: Overload,
+    review: Review,
     late_since: Option<Duration>,
     wary_until: Duration,
     shares: Shares,
     under_way: usize,
-    under_way_by_list: HashMap<u64, u32>,
+    under_way_by_flow: HashMap<u64, u32>,
     watching: usize,
 }
 
-impl Admission {
+impl Shedding {
+    pub fn new(unfair: Overload) -> Self {
+        let (review, late_since, wary_until, shares, under_way_by_flow) = Default::default();
+        Self { unfair, review, late_since, wary_until, shares, under_way: 0, under_way_by_flow, watching: 0 }
+    }
+
+    pub fn review_if_due(&mut self, turnstile: &Turnstile, now: Duration) {
+        self.review.hold_if_due(turnstile, now);
+    }
+
     /// Whoever is admitted must be reported to [`Self::leave`]. Times are uptimes.
-    pub fn admit(&mut self, list: u64, arrived: Duration, now: Duration) -> Result<(), Error> {
-        self.judge_wait(list, now.saturating_sub(arrived), now)?;
+    pub fn admit(&mut self, flow: u64, arrived: Duration, now: Duration) -> Result<(), Overload> {
+        self.judge_wait(flow, now.saturating_sub(arrived), now)?;
         if self.under_way >= MOST_UNDER_WAY {
-            return Err(errors::busy());
+            return Err(Overload::QueueFull);
         }
-        let of_list = self.under_way_by_list.entry(list).or_default();
-        if self.under_way >= MOST_UNDER_WAY / 2 && *of_list >= FAIR_UNDER_WAY {
-            return Err(flooded());
+        let of_flow = self.under_way_by_flow.entry(flow).or_default();
+        if self.under_way >= MOST_UNDER_WAY / 2 && *of_flow >= FAIR_UNDER_WAY {
+            return Err(self.unfair);
         }
-        *of_list += 1;
+        *of_flow += 1;
         self.under_way += 1;
         Ok(())
     }
 
-    pub fn leave(&mut self, list: u64) {
+    pub fn leave(&mut self, flow: u64) {
         self.under_way -= 1;
-        if let Entry::Occupied(mut of_list) = self.under_way_by_list.entry(list) {
-            *of_list.get_mut() -= 1;
-            if *of_list.get() == 0 {
-                of_list.remove();
+        if let Entry::Occupied(mut of_flow) = self.under_way_by_flow.entry(flow) {
+            *of_flow.get_mut() -= 1;
+            if *of_flow.get() == 0 {
+                of_flow.remove();
             }
         }
     }
 
     /// For a read that awaits a change. It must be reported to [`Self::leave_watching`].
-    pub fn admit_watching(&mut self, list: u64, arrived: Duration, now: Duration) -> Result<(), Error> {
-        self.judge_wait(list, now.saturating_sub(arrived), now)?;
+    pub fn admit_watching(&mut self, flow: u64, arrived: Duration, now: Duration) -> Result<(), Overload> {
+        self.judge_wait(flow, now.saturating_sub(arrived), now)?;
         if self.watching >= MOST_WATCHING {
-            return Err(errors::busy());
+            return Err(Overload::QueueFull);
         }
         self.watching += 1;
         Ok(())
@@ -113,7 +124,7 @@ impl Admission {
 
     /// After a burst, each request would look in another cold corner of the table.
     pub fn shrink(&mut self) {
-        self.under_way_by_list.shrink_to(roomy(self.under_way_by_list.len()));
+        self.under_way_by_flow.shrink_to(roomy(self.under_way_by_flow.len()));
     }
 
     pub fn under_way(&self) -> usize {
@@ -125,7 +136,7 @@ impl Admission {
         self.shares.forget();
     }
 
-    fn judge_wait(&mut self, list: u64, waited: Duration, now: Duration) -> Result<(), Error> {
+    fn judge_wait(&mut self, flow: u64, waited: Duration, now: Duration) -> Result<(), Overload> {
         if waited < LATE {
             self.review.count(false, false);
             self.queue_ran_empty();
@@ -135,23 +146,19 @@ impl Admission {
         if late_for < SHED_FLOODS_AFTER && now >= self.wary_until {
             return Ok(());
         }
-        if !self.shares.grant(list) {
+        if !self.shares.grant(flow) {
             self.wary_until = now + WARY_FOR;
-            return Err(flooded());
+            return Err(self.unfair);
         }
         let is_too_late = late_for >= SHED_ALL_AFTER && waited >= TOO_LATE;
         self.review.count(true, is_too_late);
-        if is_too_late { Err(errors::busy()) } else { Ok(()) }
+        if is_too_late { Err(Overload::QueueLate) } else { Ok(()) }
     }
 }
 
 /// The most room that a table of requests keeps, with this many in it.
 pub fn roomy(used: usize) -> usize {
     256 + 4 * used
-}
-
-fn flooded() -> Error {
-    errors::overloaded("this list gets more requests than its share of the node")
 }
 
 #[cfg(test)]
@@ -161,11 +168,11 @@ mod tests {
     /// Two seconds of a worker that serves a request in 10 µs and refuses one in 1 µs.
     /// Returns each request's list, and its wait if it was served.
     fn run(gap_micros: u64, list_of: impl Fn(u64) -> u64) -> Vec<(u64, Option<Duration>)> {
-        let (mut admission, mut now) = (Admission::default(), Duration::ZERO);
+        let (mut shedding, mut now) = (Shedding::new(Overload::ListShare), Duration::ZERO);
         let serve = |number| {
             let (list, arrived) = (list_of(number), Duration::from_micros(number * gap_micros));
             now = now.max(arrived);
-            let served = admission.admit(list, arrived, now).map(|()| admission.leave(list)).is_ok();
+            let served = shedding.admit(list, arrived, now).map(|()| shedding.leave(list)).is_ok();
             now += Duration::from_micros(if served { 10 } else { 1 });
             (list, served.then_some(now - arrived))
         };
@@ -188,15 +195,15 @@ mod tests {
 
     #[test]
     fn the_queue_after_a_pause_is_served_whole() {
-        let mut admission = Admission::default();
+        let mut shedding = Shedding::new(Overload::ListShare);
         let now = |number: u64| Duration::from_secs(1) + Duration::from_micros(number * 10);
-        assert!((0..5000).all(|number| admission.admit(1, Duration::ZERO, now(number)).is_ok()));
+        assert!((0..5000).all(|number| shedding.admit(1, Duration::ZERO, now(number)).is_ok()));
     }
 
     #[test]
     fn a_list_whose_requests_never_end_leaves_room_for_others() {
-        let (mut admission, now) = (Admission::default(), Duration::ZERO);
-        while admission.admit(1, now, now).is_ok() {}
-        assert!(admission.admit(2, now, now).is_ok());
+        let (mut shedding, now) = (Shedding::new(Overload::ListShare), Duration::ZERO);
+        while shedding.admit(1, now, now).is_ok() {}
+        assert!(shedding.admit(2, now, now).is_ok());
     }
 }

@@ -1,0 +1,389 @@
+//! Who pays: a household, and within it one connection or pipeline.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trellis_api::Overload;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::bucket::Bucket;
+use super::pool::{Level, Pool, Share};
+
+/// A household may save up its allowance for this long.
+const WORK_BURST: Duration = Duration::from_secs(2);
+/// Short, so that even saved-up work arrives too slowly to form a queue.
+const PACE_BURST: Duration = Duration::from_millis(20);
+/// Its sockets are read faster than its requests are admitted, so that it is told `overloaded` and not merely kept waiting.
+const PACE_OVER_WORK: u64 = 2;
+/// Within the places that a worker has for their reads. A credential for all lists gets 100,000 of them.
+const MAX_WATCHES: usize = 114_286;
+/// What one pipeline may hold, whatever is free.
+const MAX_STREAM_BYTES: usize = 64 << 20;
+/// The same for a connection that has shown no credential.
+const MAX_STRANGER_BYTES: usize = 1 << 20;
+
+/// The same on every node, so that a request that is passed on stays charged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct HouseholdId(pub(super) u64);
+
+impl HouseholdId {
+    /// Of admins, of credentials for all lists, and of every client of a node without security.
+    pub const UNLIMITED: Self = Self(0);
+    pub const MONITORS: Self = Self(1);
+    pub(super) const STRANGERS: Self = Self(2);
+
+    /// All credentials for one prefix share an account, or a household could ask for a new one with each request.
+    pub fn of_prefix(prefix: &str) -> Self {
+        Self(xxh3_64(prefix.as_bytes()).max(3))
+    }
+}
+
+/// What a node has for its clients.
+pub(super) struct Pools {
+    pub bytes: Pool,
+    pub connections: Pool,
+    pub watches: Pool,
+}
+
+impl Pools {
+    pub fn new(bytes: usize, connections: usize) -> Arc<Self> {
+        Arc::new(Self {
+            bytes: Pool::new(bytes),
+            connections: Pool::new(connections),
+            watches: Pool::new(MAX_WATCHES),
+        })
+    }
+}
+
+/// What is counted by the piece.
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    Connection,
+    Watch,
+}
+
+pub(super) struct Household {
+    id: HouseholdId,
+    pools: Arc<Pools>,
+    share: Share,
+    bytes: Level,
+    connections: Level,
+    watches: Level,
+    allowance: Option<Allowance>,
+}
+
+struct Allowance {
+    /// Beyond this, requests are refused.
+    work: Bucket,
+    /// Beyond this, sockets are not read. Refusing is work too, so nothing else bounds what a flood costs.
+    pace: Bucket,
+}
+
+impl Household {
+    pub fn new(id: HouseholdId, pools: Arc<Pools>, work_per_second: u64) -> Arc<Self> {
+        let allowance = || Allowance {
+            work: Bucket::new(work_per_second, WORK_BURST),
+            pace: Bucket::new(PACE_OVER_WORK * work_per_second, PACE_BURST),
+        };
+        let (share, allowance) = match id {
+            HouseholdId::UNLIMITED => (Share::SEVEN_EIGHTHS, None),
+            HouseholdId::STRANGERS => (Share::THIRD, None),
+            _ => (Share::FIFTH, Some(allowance())),
+        };
+        let (bytes, connections, watches) = Default::default();
+        Arc::new(Self { id, pools, share, bytes, connections, watches, allowance })
+    }
+
+    /// Whether a new one in its place would be just the same.
+    pub fn can_be_forgotten(self: &Arc<Self>, now: Duration) -> bool {
+        Arc::strong_count(self) == 1
+            && self.allowance.as_ref().is_none_or(|it| it.work.is_full(now) && it.pace.is_full(now))
+    }
+
+    fn places(&self, kind: Kind) -> (&Pool, &Level) {
+        match kind {
+            Kind::Connection => (&self.pools.connections, &self.connections),
+            Kind::Watch => (&self.pools.watches, &self.watches),
+        }
+    }
+
+    pub fn check_place(&self, kind: Kind) -> Result<(), Overload> {
+        let reasons = match kind {
+            Kind::Connection => (Overload::HouseholdConnections, Overload::NodeConnections),
+            Kind::Watch => (Overload::HouseholdWatches, Overload::NodeWatches),
+        };
+        self.check(self.places(kind), self.share, reasons)?;
+        self.check_bytes(self.share.lasting())
+    }
+
+    fn check_bytes(&self, share: Share) -> Result<(), Overload> {
+        self.check((&self.pools.bytes, &self.bytes), share, (Overload::HouseholdMemory, Overload::NodeMemory))
+    }
+
+    fn check(
+        &self,
+        (pool, held): (&Pool, &Level),
+        share: Share,
+        (own_doing, of_the_node): (Overload, Overload),
+    ) -> Result<(), Overload> {
+        match pool.allows(held.get(), share) {
+            true => Ok(()),
+            false if pool.is_nearly_full() || self.allowance.is_none() => Err(of_the_node),
+            false => Err(own_doing),
+        }
+    }
+}
+
+/// What is charged here is also charged to the household and to the node. Times are uptimes.
+#[derive(Clone)]
+pub struct Account(Arc<Ledger>);
+
+struct Ledger {
+    household: Arc<Household>,
+    bytes: Level,
+    max_bytes: usize,
+}
+
+impl Account {
+    pub(super) fn new(household: Arc<Household>) -> Self {
+        let max_bytes = if household.id == HouseholdId::STRANGERS { MAX_STRANGER_BYTES } else { usize::MAX };
+        Self(Arc::new(Ledger { household, bytes: Level::default(), max_bytes }))
+    }
+
+    /// For the node's own requests, which no client may crowd out.
+    pub fn exempt() -> Self {
+        Self::new(Household::new(HouseholdId::UNLIMITED, Pools::new(usize::MAX / 256, 0), 0))
+    }
+
+    /// Another of the same household, so that a pipeline that is not read does not stop the others on its connection.
+    pub fn for_stream(&self) -> Self {
+        if self.is_stranger() {
+            return self.clone();
+        }
+        let household = self.0.household.clone();
+        Self(Arc::new(Ledger { household, bytes: Level::default(), max_bytes: MAX_STREAM_BYTES }))
+    }
+
+    pub fn household(&self) -> HouseholdId {
+        self.0.household.id
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.0.household.allowance.is_some()
+    }
+
+    /// Who stands out when a worker has too much to do: the household, or else, since that may be everybody, the list.
+    pub fn flow(&self, list_hash: u64) -> u64 {
+        if self.is_limited() { self.household().0 } else { list_hash }
+    }
+
+    pub(super) fn is_stranger(&self) -> bool {
+        self.household() == HouseholdId::STRANGERS
+    }
+
+    /// Whether it may take more memory. It is not asked how much: a list of any size must be readable, so a share may be
+    /// passed by one answer.
+    pub fn check_room(&self) -> Result<(), Overload> {
+        self.check_bytes(|share| share)
+    }
+
+    /// Its memory is that of the call that it belongs to.
+    pub fn try_watch(&self) -> Result<Place, Overload> {
+        self.check_bytes(Share::lasting)?;
+        self.check_place(Kind::Watch).map(|()| self.take_place(Kind::Watch))
+    }
+
+    /// Whether it is in others' way, rather than only in its own.
+    pub fn check_household_room(&self) -> Result<(), Overload> {
+        // Strangers make room by closing each other's connections. A refusal would let one fail every probe.
+        if self.is_stranger() {
+            self.check_room()
+        } else {
+            self.0.household.check_bytes(self.0.household.share)
+        }
+    }
+
+    fn check_bytes(&self, of: impl Fn(Share) -> Share) -> Result<(), Overload> {
+        let Ledger { household, bytes, max_bytes } = &*self.0;
+        if !self.is_stranger() {
+            household.check_bytes(of(household.share))?;
+        }
+        let is_fair =
+            self.is_stranger() || household.pools.bytes.allows(bytes.get(), of(Share::THREE_QUARTERS));
+        if is_fair && bytes.get() < *max_bytes { Ok(()) } else { Err(Overload::ConnectionMemory) }
+    }
+
+    /// Only refusals that are not read can bring it here, so the next one must end their connection.
+    pub(super) fn is_far_over(&self) -> bool {
+        let Ledger { household, bytes, max_bytes } = &*self.0;
+        let capacity = household.pools.bytes.capacity();
+        match household.id {
+            HouseholdId::STRANGERS => bytes.get() / 2 > *max_bytes,
+            HouseholdId::UNLIMITED => household.bytes.get() > capacity + capacity / 4,
+            _ => household.bytes.get() > capacity / 2,
+        }
+    }
+
+    pub fn try_hold(&self, bytes: usize) -> Result<Hold, Overload> {
+        self.check_room().map(|()| self.hold(bytes))
+    }
+
+    /// For memory that is already taken.
+    pub fn hold(&self, bytes: usize) -> Hold {
+        let mut hold = Hold { account: self.clone(), bytes: 0 };
+        hold.resize(bytes);
+        hold
+    }
+
+    pub(super) fn check_place(&self, kind: Kind) -> Result<(), Overload> {
+        self.0.household.check_place(kind)
+    }
+
+    pub(super) fn take_place(&self, kind: Kind) -> Place {
+        let (pool, held) = self.0.household.places(kind);
+        pool.used.raise(1);
+        held.raise(1);
+        Place(self.0.household.clone(), kind)
+    }
+
+    pub fn try_work(&self, units: u64, now: Duration) -> Result<(), Overload> {
+        let is_allowed = self.0.household.allowance.as_ref().is_none_or(|it| it.work.try_charge(units, now));
+        if is_allowed { Ok(()) } else { Err(Overload::HouseholdWork) }
+    }
+
+    /// For work that is already done.
+    pub fn charge_work(&self, units: u64, now: Duration) {
+        self.0.household.allowance.iter().for_each(|it| it.work.charge(units, now));
+    }
+
+    /// For the work of taking something in, before it is admitted or refused.
+    pub fn charge_intake(&self, units: u64, now: Duration) {
+        self.0.household.allowance.iter().for_each(|it| it.pace.charge(units, now));
+    }
+
+    /// For how long nothing more of the household's may be taken in.
+    pub fn pause(&self, now: Duration) -> Duration {
+        self.0.household.allowance.as_ref().map_or(Duration::ZERO, |it| it.pace.debt(now))
+    }
+}
+
+/// Memory that is charged until this is dropped.
+pub struct Hold {
+    account: Account,
+    bytes: usize,
+}
+
+impl Hold {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
+    pub fn resize(&mut self, bytes: usize) {
+        let Ledger { household, bytes: own, .. } = &*self.account.0;
+        let pool = &household.pools.bytes;
+        // One list may be larger than the whole pool. Counted in full, a read of it would shut everybody else out.
+        let shared = |bytes: usize| bytes.min(pool.capacity() / 4);
+        let change = |level: &Level, old: usize, new: usize| match new.checked_sub(old) {
+            Some(0) => {}
+            Some(more) => level.raise(more),
+            None => level.lower(old - new),
+        };
+        change(own, self.bytes, bytes);
+        change(&household.bytes, shared(self.bytes), shared(bytes));
+        change(&pool.used, shared(self.bytes), shared(bytes));
+        self.bytes = bytes;
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+/// A connection or a watch, which is counted until this is dropped.
+pub struct Place(Arc<Household>, Kind);
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let (pool, held) = self.0.places(self.1);
+        pool.used.lower(1);
+        held.lower(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn pools() -> Arc<Pools> {
+        Pools::new(100 * MIB, 100)
+    }
+
+    fn account(pools: &Arc<Pools>, id: HouseholdId) -> Account {
+        Account::new(Household::new(id, pools.clone(), 1000))
+    }
+
+    fn fill(account: &Account) -> Vec<Hold> {
+        std::iter::from_fn(|| account.try_hold(MIB).ok()).collect()
+    }
+
+    #[test]
+    fn a_household_gets_a_fifth_over_all_its_streams_and_gives_it_all_back() {
+        let pools = pools();
+        let [smiths, joneses] = ["smiths", "joneses"].map(|it| account(&pools, HouseholdId::of_prefix(it)));
+        let held = [fill(&smiths.for_stream()), fill(&smiths.for_stream())];
+        assert_eq!(held.each_ref().map(Vec::len), [20, 0]);
+        assert_eq!((smiths.check_room(), joneses.check_room()), (Err(Overload::HouseholdMemory), Ok(())));
+        drop(held);
+        assert_eq!((smiths.check_room(), pools.bytes.used.get()), (Ok(()), 0));
+    }
+
+    #[test]
+    fn a_credential_for_all_lists_gets_most_but_one_of_its_connections_does_not_stop_the_others() {
+        let pools = pools();
+        let stuck = account(&pools, HouseholdId::UNLIMITED);
+        let other = Account::new(stuck.0.household.clone());
+        let first = fill(&stuck);
+        assert_eq!((first.len(), stuck.check_room()), (75, Err(Overload::ConnectionMemory)));
+        let second = fill(&other);
+        assert_eq!((second.len(), other.check_room()), (13, Err(Overload::NodeMemory)));
+        assert_eq!(account(&pools, HouseholdId::of_prefix("smiths")).check_room(), Ok(()));
+        assert!((0..1_000_000).all(|_| stuck.try_work(1000, Duration::ZERO).is_ok()));
+    }
+
+    #[test]
+    fn an_answer_larger_than_the_pool_is_let_out_alone_and_stops_no_neighbour() {
+        let pools = pools();
+        let [smiths, joneses] = ["smiths", "joneses"].map(|it| account(&pools, HouseholdId::of_prefix(it)));
+        let _huge = smiths.try_hold(500 * MIB).unwrap();
+        assert!(smiths.try_hold(500 * MIB).is_err() && !smiths.is_far_over());
+        assert_eq!(fill(&joneses).len(), 15);
+    }
+
+    #[test]
+    fn watches_leave_room_for_their_answers() {
+        let smiths = account(&pools(), HouseholdId::of_prefix("smiths"));
+        let watch = || smiths.try_watch().ok().map(|place| (place, smiths.hold(MIB)));
+        let watches: Vec<_> = std::iter::from_fn(watch).collect();
+        assert_eq!((watches.len(), fill(&smiths).len()), (16, 4));
+    }
+
+    #[test]
+    fn however_much_memory_there_is_no_credential_takes_every_watch() {
+        let pools = pools();
+        let [smiths, server] =
+            [HouseholdId::of_prefix("smiths"), HouseholdId::UNLIMITED].map(|id| account(&pools, id));
+        let watches = |account: &Account| Vec::from_iter(std::iter::from_fn(|| account.try_watch().ok()));
+        assert_eq!(watches(&smiths).len(), MAX_WATCHES.div_ceil(5));
+        let most = watches(&server);
+        assert_eq!((most.len(), server.try_watch().err()), (100_001, Some(Overload::NodeWatches)));
+        assert!(smiths.try_watch().is_ok());
+    }
+}

@@ -1,0 +1,380 @@
+//! One client's connection, from the accept to the close: whose it is, how fast it is read, and when it must end.
+//!
+//! It starts as a stranger's, with little to spend. The first credential that it shows makes it that household's.
+//! If a second household shows up on it, it is a gateway's: slowing it down would punish all for one, so only its
+//! calls are charged to their households.
+
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use trellis_api::Overload;
+
+use super::account::Kind;
+use super::bucket::Bucket;
+use super::strangers::Ticket;
+use super::{Account, Admission, Hold, HouseholdId, Place, cost};
+
+/// Enough for a hundred probes a second, and for the console's files at once.
+const STRANGER_PACE: u64 = 5000;
+const STRANGER_BURST: Duration = Duration::from_millis(500);
+/// After a stranger has sent this much it is asked to connect anew, and after twice this it is cut off. That bounds
+/// every buffer and table that HTTP lets a client fill, whether or not we know of it.
+const MAX_STRANGER_INPUT: usize = 64 << 10;
+/// With no call open.
+const STRANGER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// For a connection that was asked to end, once it has no call open.
+const GOODBYE_TIMEOUT: Duration = Duration::from_secs(5);
+/// For answers of which nothing is taken, while their household is over its share.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why the node ended a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closure {
+    Idle,
+    /// It had shown no credential, and a newer one needed its place.
+    Evicted,
+    /// It sent too much without a credential that could be charged.
+    Talkative,
+    /// It left answers or refusals unread.
+    Unread,
+}
+
+impl Closure {
+    pub const NAMES: [&str; 4] = ["idle", "evicted", "talkative", "unread"];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Stays,
+    /// It may finish the calls that it has open.
+    Drains(Closure),
+    Ends(Closure),
+}
+
+/// Times are uptimes.
+pub struct Connection {
+    admission: Arc<Admission>,
+    state: Mutex<State>,
+    /// Notified when its fate may have changed.
+    summons: Notify,
+}
+
+struct State {
+    account: Account,
+    memory: Hold,
+    _place: Place,
+    stranger: Option<Stranger>,
+    open_calls: usize,
+    idle_since: Duration,
+    unsent_pieces: usize,
+    /// Since when a piece has waited with none taken.
+    stalled_since: Option<Duration>,
+    ends: Option<Closure>,
+}
+
+struct Stranger {
+    ticket: Ticket,
+    pace: Bucket,
+    input: usize,
+}
+
+impl Connection {
+    pub(super) fn new(admission: Arc<Admission>, from: IpAddr, now: Duration) -> Arc<Self> {
+        Arc::new_cyclic(|itself| {
+            let ticket = admission.strangers().insert(from, now, itself.clone());
+            let account = admission.account(HouseholdId::STRANGERS, now);
+            let state = State {
+                memory: account.hold(cost::CONNECTION_BYTES),
+                _place: account.take_place(Kind::Connection),
+                account,
+                stranger: Some(Stranger {
+                    ticket,
+                    pace: Bucket::new(STRANGER_PACE, STRANGER_BURST),
+                    input: 0,
+                }),
+                open_calls: 0,
+                idle_since: now,
+                unsent_pieces: 0,
+                stalled_since: None,
+                ends: None,
+            };
+            Self { admission, state: Mutex::new(state), summons: Notify::new() }
+        })
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the process")
+    }
+
+    /// For how long its socket must not be read.
+    pub fn pause(&self, now: Duration) -> Duration {
+        let state = self.lock();
+        state.stranger.as_ref().map_or_else(|| state.account.pause(now), |it| it.pace.debt(now))
+    }
+
+    pub fn note_read(&self, bytes: usize, now: Duration) {
+        let mut state = self.lock();
+        state.charge_intake(cost::of_socket_read(bytes), now);
+        let Some(stranger) = &mut state.stranger else { return };
+        stranger.input += bytes;
+        let input = stranger.input;
+        state.memory.resize(cost::CONNECTION_BYTES + input);
+        drop(state);
+        if input > MAX_STRANGER_INPUT {
+            self.summons.notify_one();
+        }
+        self.admission.evict_if_crowded(now);
+    }
+
+    /// A request has come. It counts as refused until [`OpenCall::admit`] says otherwise.
+    pub fn open_call(self: &Arc<Self>, now: Duration) -> OpenCall {
+        let mut state = self.lock();
+        state.charge_intake(cost::CALL, now);
+        state.open_calls += 1;
+        if state.account.is_far_over() {
+            state.ends = Some(Closure::Unread);
+            self.summons.notify_one();
+        }
+        let (account, memory) = (state.account.clone(), state.account.hold(cost::REFUSAL_BYTES));
+        OpenCall { connection: self.clone(), charge: Mutex::new((account, memory)) }
+    }
+
+    /// The account for a call that shows this household's credential, or none that is good.
+    fn account_for(&self, household: Option<HouseholdId>, now: Duration) -> Result<Account, Overload> {
+        let mut state = self.lock();
+        let Some(household) = household.filter(|it| *it != state.account.household()) else {
+            return Ok(state.account.clone());
+        };
+        let account = self.admission.account(household, now);
+        if account.household() == state.account.household() {
+            return Ok(state.account.clone());
+        }
+        if state.stranger.is_some() {
+            account.check_place(Kind::Connection)?;
+            self.hand_over(&mut state, account.clone());
+        } else if state.account.is_limited() {
+            self.hand_over(&mut state, self.admission.account(HouseholdId::UNLIMITED, now));
+        }
+        Ok(account)
+    }
+
+    fn hand_over(&self, state: &mut State, account: Account) {
+        if let Some(stranger) = state.stranger.take() {
+            self.admission.strangers().remove(stranger.ticket);
+        }
+        state.memory = account.hold(cost::CONNECTION_BYTES);
+        state._place = account.take_place(Kind::Connection);
+        state.account = account;
+    }
+
+    pub(super) fn evict(&self) {
+        let mut state = self.lock();
+        if state.stranger.is_some() {
+            state.ends = Some(Closure::Evicted);
+            self.summons.notify_one();
+        }
+    }
+
+    /// Returns when [`Self::fate`] should be asked ahead of its time.
+    pub async fn summoned(&self) {
+        self.summons.notified().await;
+    }
+
+    /// To be asked every few seconds.
+    pub fn fate(&self, now: Duration) -> Fate {
+        let mut state = self.lock();
+        if state.open_calls > 0 || state.idle_since == Duration::MAX {
+            state.idle_since = now;
+        }
+        let stalled_since = (state.unsent_pieces > 0).then(|| state.stalled_since.unwrap_or(now));
+        state.stalled_since = stalled_since;
+        let is_stalled = stalled_since.is_some_and(|since| now >= since + STALL_TIMEOUT);
+        let (idle, input) = (now - state.idle_since, state.stranger.as_ref().map(|it| it.input));
+        let timeout = if input.is_some() { STRANGER_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+        match state.ends {
+            Some(closure) => Fate::Ends(closure),
+            _ if input > Some(2 * MAX_STRANGER_INPUT) => Fate::Ends(Closure::Talkative),
+            _ if is_stalled && (input.is_some() || state.account.check_household_room().is_err()) => {
+                Fate::Ends(Closure::Unread)
+            }
+            _ if idle >= timeout + GOODBYE_TIMEOUT => Fate::Ends(Closure::Idle),
+            _ if idle >= timeout => Fate::Drains(Closure::Idle),
+            _ if input > Some(MAX_STRANGER_INPUT) => Fate::Drains(Closure::Talkative),
+            _ => Fate::Stays,
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if let Some(stranger) = self.lock().stranger.take() {
+            self.admission.strangers().remove(stranger.ticket);
+        }
+    }
+}
+
+impl State {
+    fn charge_intake(&self, units: u64, now: Duration) {
+        match &self.stranger {
+            Some(stranger) => stranger.pace.charge(units, now),
+            None => self.account.charge_intake(units, now),
+        }
+    }
+}
+
+/// One HTTP request or gRPC call, until the socket has taken the last of its answer.
+pub struct OpenCall {
+    connection: Arc<Connection>,
+    charge: Mutex<(Account, Hold)>,
+}
+
+impl OpenCall {
+    fn lock(&self) -> MutexGuard<'_, (Account, Hold)> {
+        self.charge.lock().expect("a panic ends the process")
+    }
+
+    /// `bytes` is what it will take beyond the usual. `household` is that of its credential, if that is good.
+    pub fn admit(
+        &self,
+        household: Option<HouseholdId>,
+        bytes: usize,
+        now: Duration,
+    ) -> Result<Account, Overload> {
+        let account = self.connection.account_for(household, now)?;
+        let memory = account.try_hold(cost::CALL_BYTES + bytes)?;
+        *self.lock() = (account.clone(), memory);
+        if account.is_stranger() {
+            self.connection.admission.evict_if_crowded(now);
+        }
+        Ok(account)
+    }
+
+    /// Charges a part of its answer.
+    pub fn hold(&self, bytes: usize) -> Hold {
+        self.lock().0.hold(bytes)
+    }
+
+    /// Notes a piece of its answer that waits for the socket, until the result is dropped.
+    pub fn send(self: &Arc<Self>) -> Unsent {
+        self.connection.lock().unsent_pieces += 1;
+        Unsent(self.clone())
+    }
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        let mut state = self.connection.lock();
+        state.open_calls -= 1;
+        // The next look at its fate fills the time in, which saves each call a reading of the clock.
+        state.idle_since = Duration::MAX;
+    }
+}
+
+pub struct Unsent(Arc<OpenCall>);
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        let mut state = self.0.connection.lock();
+        state.unsent_pieces -= 1;
+        state.stalled_since = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admission::Budget;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const START: Duration = Duration::from_secs(100);
+
+    fn admission() -> Arc<Admission> {
+        Admission::new(Budget { bytes: 100 << 20, connections: 30, household_work: 100_000 })
+    }
+
+    fn connect(admission: &Arc<Admission>) -> Arc<Connection> {
+        admission.connect(IpAddr::from([10, 0, 0, 1]), START)
+    }
+
+    fn show(connection: &Arc<Connection>, prefix: &str) -> Result<Account, Overload> {
+        connection.open_call(START).admit(Some(HouseholdId::of_prefix(prefix)), 0, START)
+    }
+
+    #[test]
+    fn a_stranger_is_slowed_down_then_sent_off_and_slows_no_other() {
+        let admission = admission();
+        let (loud, quiet) = (connect(&admission), connect(&admission));
+        loud.note_read(MAX_STRANGER_INPUT + 1, START);
+        assert!(!loud.pause(START).is_zero() && quiet.pause(START).is_zero());
+        assert_eq!(loud.fate(START), Fate::Drains(Closure::Talkative));
+        loud.note_read(MAX_STRANGER_INPUT, START);
+        assert_eq!((loud.fate(START), quiet.fate(START)), (Fate::Ends(Closure::Talkative), Fate::Stays));
+    }
+
+    #[test]
+    fn an_idle_connection_ends_but_not_one_with_a_watch() {
+        let admission = admission();
+        let [stranger, idle, watching] = [(); 3].map(|()| connect(&admission));
+        show(&idle, "smiths").unwrap();
+        let _watch = watching.open_call(START);
+        let fates = |after| [&stranger, &idle, &watching].map(|it| it.fate(START + after));
+        let [stays, drains, ends] = [Fate::Stays, Fate::Drains(Closure::Idle), Fate::Ends(Closure::Idle)];
+        assert_eq!(fates(Duration::ZERO), [stays; 3]);
+        assert_eq!(fates(STRANGER_IDLE_TIMEOUT), [drains, stays, stays]);
+        assert_eq!(fates(IDLE_TIMEOUT), [ends, drains, stays]);
+    }
+
+    #[test]
+    fn a_household_has_one_pace_and_one_share_of_connections_however_many_it_opens() {
+        let admission = admission();
+        let open = |prefix| {
+            let connection = connect(&admission);
+            show(&connection, prefix).map(|_| connection)
+        };
+        let smiths: Vec<_> = std::iter::from_fn(|| open("smiths").ok()).collect();
+        assert_eq!((smiths.len(), open("smiths").err()), (6, Some(Overload::HouseholdConnections)));
+        smiths[0].note_read(1 << 20, START);
+        assert!(!smiths[5].pause(START).is_zero() && open("joneses").unwrap().pause(START).is_zero());
+    }
+
+    #[test]
+    fn a_gateway_is_not_slowed_down_for_one_of_its_households() {
+        let gateway = connect(&admission());
+        let (smiths, joneses) = (show(&gateway, "smiths").unwrap(), show(&gateway, "joneses").unwrap());
+        gateway.note_read(1 << 20, START);
+        smiths.charge_work(1_000_000, START);
+        assert!(gateway.pause(START).is_zero() && joneses.try_work(1, START).is_ok());
+        assert_eq!(show(&gateway, "smiths").unwrap().try_work(1, START), Err(Overload::HouseholdWork));
+    }
+
+    #[test]
+    fn unread_answers_end_a_connection_only_once_they_fill_the_share() {
+        let connection = connect(&admission());
+        let call = Arc::new(connection.open_call(START));
+        call.admit(Some(HouseholdId::of_prefix("smiths")), 0, START).unwrap();
+        let (_unsent, _small) = (call.send(), call.hold(1 << 20));
+        assert_eq!([START, START + 60 * SECOND].map(|now| connection.fate(now)), [Fate::Stays; 2]);
+        let _large = call.hold(20 << 20);
+        assert_eq!(connection.fate(START + 61 * SECOND), Fate::Ends(Closure::Unread));
+        drop(call.send());
+        assert_eq!(connection.fate(START + 62 * SECOND), Fate::Stays);
+    }
+
+    #[test]
+    fn strangers_make_room_for_a_newcomer_and_a_client_keeps_its_place() {
+        let admission = admission();
+        let client = connect(&admission);
+        show(&client, "smiths").unwrap();
+        let mut crowd = Vec::new();
+        while admission.has_room_for_stranger() {
+            crowd.push(connect(&admission));
+        }
+        admission.evict_if_crowded(START + SECOND);
+        crowd.retain(|it| it.fate(START + SECOND) == Fate::Stays);
+        assert_eq!((crowd.len(), client.fate(START + SECOND)), (9, Fate::Stays));
+        assert!(admission.has_room_for_stranger());
+    }
+}

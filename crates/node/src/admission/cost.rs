@@ -1,0 +1,40 @@
+//! The price list. Work is counted in units of about a microsecond of CPU, and memory in bytes.
+//!
+//! Prices are fixed rather than measured. That saves two readings of the clock for each request, covers what a request
+//! costs the other replicas, and does not bill a household for a moment in which the machine was slow.
+
+use trellis_replica::Action;
+
+/// What a connection takes while it waits: its task, and the buffers of TLS and HTTP.
+pub const CONNECTION_BYTES: usize = 48 << 10;
+/// What an open call or a watch takes, beside its answers.
+pub const CALL_BYTES: usize = 6 << 10;
+/// What is left of a refused call until the refusal is read.
+pub const REFUSAL_BYTES: usize = 2 << 10;
+
+/// Reading a list from the store. A new list costs the same, since it stays in memory until a checkpoint.
+pub const LOAD: u64 = 500;
+/// Taking an HTTP request or a gRPC call in, and checking its credential, whether or not it is then refused.
+pub const CALL: u64 = 40;
+/// The same for a request on a pipeline.
+pub const PIPELINED: u64 = 4;
+
+pub fn of_action(action: &Action) -> u64 {
+    match action {
+        Action::Read => 5,
+        Action::Edit { .. } => 40,
+        Action::Order { .. } | Action::OrderedRead => 100,
+        // It may search the store, and then takes a place in the order to be sure that there is no outcome.
+        Action::Outcome { .. } => 300,
+    }
+}
+
+/// Copying, rendering and encrypting.
+pub fn of_answer(bytes: usize) -> u64 {
+    bytes as u64 / 256
+}
+
+/// Dear, since nine bytes can be a frame of HTTP/2, and each frame is work.
+pub fn of_socket_read(bytes: usize) -> u64 {
+    5 + bytes as u64 / 16
+}

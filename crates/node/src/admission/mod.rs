@@ -1,0 +1,160 @@
+//! The one place that admits clients' work, by what it costs and by who asks.
+//!
+//! | What runs out | Who is charged | Beyond its share |
+//! |---|---|---|
+//! | Memory: connections, calls, watches, bodies, and answers until the socket has taken them | a connection or pipeline, and its household (`account`, `pool`) | calls and long answers are refused |
+//! | Watches | a household | its next watch is refused |
+//! | Open files | a household; strangers as one (`connection`, `strangers`) | its next connection is refused; the oldest stranger is closed |
+//! | Time for reading sockets | a household; each stranger (`bucket`) | its sockets wait |
+//! | Workers' time, disk reads and new lists | a household (`cost`, `loads`) | requests are refused |
+//! | A worker, when all together ask too much | the heaviest household or list, then everybody (`shedding`, `turnstile`) | requests are refused |
+//!
+//! A *household* is all the credentials for one prefix. Credentials for every list share one account that has no
+//! allowance of work, and may have most of the memory.
+//!
+//! Nothing here knows of HTTP, sockets or threads, or reads a clock. `listener` charges what comes and goes on a
+//! connection, and `worker/requests.rs` each request.
+
+mod account;
+mod bucket;
+mod connection;
+pub mod cost;
+mod loads;
+mod pool;
+mod shedding;
+mod strangers;
+mod turnstile;
+
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use foldhash::HashMap;
+
+pub use self::account::{Account, Hold, HouseholdId, Place};
+use self::account::{Household, Kind, Pools};
+pub use self::bucket::Bucket;
+pub use self::connection::{Closure, Connection, Fate, OpenCall, Unsent};
+pub use self::loads::{Loads, Passage};
+pub use self::shedding::{MAX_PLACES, Shares, Shedding, roomy};
+use self::strangers::Strangers;
+pub use self::turnstile::Turnstile;
+
+/// What a node gives its clients.
+#[derive(Clone, Copy)]
+pub struct Budget {
+    pub bytes: usize,
+    pub connections: usize,
+    /// Units of [`cost`] a second. Zero puts every household on the unlimited account.
+    pub household_work: u64,
+}
+
+/// Times are uptimes.
+pub struct Admission {
+    pools: Arc<Pools>,
+    household_work: u64,
+    unlimited: Arc<Household>,
+    all_strangers: Arc<Household>,
+    households: Mutex<Households>,
+    strangers: Mutex<Strangers<Weak<Connection>>>,
+    closures: [AtomicU64; Closure::NAMES.len()],
+}
+
+#[derive(Default)]
+struct Households {
+    by_id: HashMap<HouseholdId, Arc<Household>>,
+    sweep_at: usize,
+}
+
+pub struct Usage {
+    pub bytes: usize,
+    pub max_bytes: usize,
+    pub connections: usize,
+    pub max_connections: usize,
+    pub watches: usize,
+    pub closures: [(&'static str, u64); Closure::NAMES.len()],
+}
+
+impl Admission {
+    pub fn new(Budget { bytes, connections, household_work }: Budget) -> Arc<Self> {
+        let pools = Pools::new(bytes, connections);
+        Arc::new(Self {
+            unlimited: Household::new(HouseholdId::UNLIMITED, pools.clone(), 0),
+            all_strangers: Household::new(HouseholdId::STRANGERS, pools.clone(), 0),
+            pools,
+            household_work,
+            households: Mutex::default(),
+            strangers: Mutex::new(Strangers::new()),
+            closures: Default::default(),
+        })
+    }
+
+    /// A new one within the household's. A connection keeps its own, so most calls take no lock here.
+    pub fn account(&self, id: HouseholdId, now: Duration) -> Account {
+        Account::new(match id {
+            HouseholdId::STRANGERS => self.all_strangers.clone(),
+            _ if id == HouseholdId::UNLIMITED || self.household_work == 0 => self.unlimited.clone(),
+            _ => self.household(id, now),
+        })
+    }
+
+    /// A household is remembered while it holds or owes anything, so hanging up clears no debt.
+    fn household(&self, id: HouseholdId, now: Duration) -> Arc<Household> {
+        let Households { by_id, sweep_at } = &mut *self.households.lock().expect("a panic ends the process");
+        if by_id.len() >= *sweep_at {
+            by_id.retain(|_, household| !household.can_be_forgotten(now));
+            *sweep_at = 1024 + 2 * by_id.len();
+        }
+        by_id.entry(id).or_insert_with(|| Household::new(id, self.pools.clone(), self.household_work)).clone()
+    }
+
+    /// Whether another connection may be accepted.
+    pub fn has_room_for_stranger(&self) -> bool {
+        self.all_strangers.check_place(Kind::Connection).is_ok()
+    }
+
+    /// The room comes once that connection's task has run.
+    pub fn evict_if_crowded(&self, now: Duration) {
+        if !self.has_room_for_stranger() {
+            let evicted = self.strangers().evict(now);
+            evicted.and_then(|it| it.upgrade()).inspect(|connection| connection.evict());
+        }
+    }
+
+    pub fn connect(self: &Arc<Self>, from: IpAddr, now: Duration) -> Arc<Connection> {
+        Connection::new(self.clone(), from, now)
+    }
+
+    /// A connection's own lock is taken before this one.
+    fn strangers(&self) -> MutexGuard<'_, Strangers<Weak<Connection>>> {
+        self.strangers.lock().expect("a panic ends the process")
+    }
+
+    pub fn count_closure(&self, closure: Closure) {
+        self.closures[closure as usize].fetch_add(1, Relaxed);
+    }
+
+    pub fn usage(&self) -> Usage {
+        let Pools { bytes, connections, watches } = &*self.pools;
+        Usage {
+            bytes: bytes.used.get(),
+            max_bytes: bytes.capacity(),
+            connections: connections.used.get(),
+            max_connections: connections.capacity(),
+            watches: watches.used.get(),
+            closures: std::array::from_fn(|at| (Closure::NAMES[at], self.closures[at].load(Relaxed))),
+        }
+    }
+}
+
+#[test]
+fn a_household_in_debt_is_remembered_among_a_crowd_that_is_forgotten() {
+    let admission = Admission::new(Budget { bytes: 1 << 20, connections: 10, household_work: 1000 });
+    let (account, now) =
+        (|prefix: &str, now| admission.account(HouseholdId::of_prefix(prefix), now), Duration::ZERO);
+    account("smiths", now).charge_work(1_000_000, now);
+    (0..10_000).for_each(|number| drop(account(&number.to_string(), now)));
+    assert!(admission.households.lock().unwrap().by_id.len() < 2000);
+    assert!(account("smiths", now).try_work(1, now).is_err());
+}

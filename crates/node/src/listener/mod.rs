@@ -1,0 +1,177 @@
+//! A port for clients: accepts connections, deals them to threads, and reports all that they do to `admission`.
+//!
+//! This is the only code that knows both the accounts and the HTTP library.
+
+mod body;
+mod socket;
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use futures_util::FutureExt;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
+
+use self::body::ChargedBody;
+use self::socket::ChargedSocket;
+use crate::admission::{Admission, Connection, Fate, OpenCall};
+use crate::guard::{self, Refusal};
+use crate::node::Node;
+use crate::worker::uptime;
+
+/// What a client may send on one stream before the node reads any of it.
+pub const WINDOW_BYTES: u32 = 2 << 20;
+/// Of HTTP/1. HTTP/2 allows 16 KiB.
+const MAX_HEAD_BYTES: usize = 64 << 10;
+/// A client would queue silently beyond this, so it is the accounts that must refuse a call first.
+const MAX_STREAMS: u32 = 1 << 20;
+const KEEPALIVE: Duration = Duration::from_secs(30);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const REVIEW_EVERY: Duration = Duration::from_millis(2500);
+/// While there is no room for another connection.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(1);
+const EVICTIONS_AT_ONCE: usize = 4;
+
+pub struct Listener {
+    pub admission: Arc<Admission>,
+    pub tls: Option<TlsAcceptor>,
+    pub router: Router,
+    /// Once it is true, connections finish their calls and end.
+    pub is_closing: watch::Receiver<bool>,
+}
+
+impl Listener {
+    /// Deals each connection to the thread that has the fewest tasks.
+    pub async fn serve(self, socket: TcpListener, mut threads: Vec<Handle>) -> Infallible {
+        let listener = Arc::new(self);
+        let admission = &listener.admission;
+        loop {
+            let Ok((stream, from)) = socket.accept().await else {
+                sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            while !admission.has_room_for_stranger() {
+                (0..EVICTIONS_AT_ONCE).for_each(|_| admission.evict_if_crowded(uptime()));
+                sleep(ACCEPT_PAUSE).await;
+            }
+            // These fail only on a connection that is already gone.
+            let Ok(stream) = stream.set_nodelay(true).and_then(|()| stream.into_std()) else { continue };
+            let thread =
+                threads.iter().min_by_key(|it| it.metrics().num_alive_tasks()).expect("there is one");
+            thread.spawn(listener.clone().attend(stream, admission.connect(from.ip(), uptime())));
+            threads.rotate_left(1);
+        }
+    }
+
+    /// Serves a connection until it ends, or must.
+    async fn attend(self: Arc<Self>, stream: std::net::TcpStream, connection: Arc<Connection>) {
+        let Ok(stream) = TcpStream::from_std(stream) else { return };
+        let (socket, drain) = (ChargedSocket::new(stream, connection.clone()), Notify::new());
+        let mut served = match &self.tls {
+            Some(tls) => Box::pin(async {
+                if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await {
+                    self.speak_http(Box::new(stream), &connection, &drain).await;
+                }
+            })
+            .left_future(),
+            None => Box::pin(self.speak_http(socket, &connection, &drain)).right_future(),
+        };
+        let (mut is_closing, mut verdict) = (self.is_closing.clone(), None);
+        let watchdog = async {
+            loop {
+                tokio::select! {
+                    _ = timeout(REVIEW_EVERY, connection.summoned()) => {}
+                    Ok(()) = is_closing.changed() => drain.notify_one(),
+                }
+                match connection.fate(uptime()) {
+                    Fate::Stays => continue,
+                    Fate::Drains(closure) => verdict = Some(closure),
+                    Fate::Ends(closure) => break verdict = Some(closure),
+                }
+                drain.notify_one();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = watchdog => {}
+            () = &mut served => {}
+        }
+        verdict.into_iter().for_each(|closure| self.admission.count_closure(closure));
+    }
+
+    async fn speak_http(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        connection: &Arc<Connection>,
+        drain: &Notify,
+    ) {
+        let answer = service_fn(|mut request: Request<Incoming>| {
+            let call = Arc::new(connection.open_call(uptime()));
+            request.extensions_mut().insert(call.clone());
+            let response = self.router.clone().oneshot(request);
+            response.map(|response| Ok::<_, Infallible>(response?.map(|body| ChargedBody::new(body, call))))
+        });
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder.http1().max_buf_size(MAX_HEAD_BYTES);
+        builder
+            .http2()
+            .timer(TokioTimer::new())
+            .keep_alive_interval(KEEPALIVE)
+            .max_concurrent_streams(MAX_STREAMS)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(2 * WINDOW_BYTES);
+        let mut served = pin!(builder.serve_connection(TokioIo::new(stream), answer));
+        tokio::select! {
+            biased;
+            _ = &mut served => return,
+            () = drain.notified() => served.as_mut().graceful_shutdown(),
+        }
+        let _ = served.await;
+    }
+}
+
+/// Admits each call, and gives its handler the account. It must come after the guard, which says who asks.
+pub fn charge_calls(router: Router, node: Arc<Node>, refusal: Refusal) -> Router {
+    router.layer(from_fn_with_state((node, refusal), charge_call))
+}
+
+async fn charge_call(
+    State((node, refusal)): State<(Arc<Node>, Refusal)>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let call = request.extensions().get::<Arc<OpenCall>>().expect("the listener has put it there");
+    match call.admit(guard::household(&node, &request), extra_bytes(&request), uptime()) {
+        Ok(account) => request.extensions_mut().insert(account),
+        Err(reason) => return refusal(node.door().refuse(reason.into())),
+    };
+    next.run(request).await
+}
+
+/// What a call keeps beyond a usual one's memory.
+fn extra_bytes(request: &Request) -> usize {
+    const USUAL_HEAD_BYTES: usize = 2048;
+    const HEADER_OVERHEAD: usize = 96;
+    /// The standard services of gRPC have buffers that we cannot see.
+    const STANDARD_SERVICE_BYTES: usize = 64 << 10;
+    let target = request.uri().path_and_query().map_or("", |it| it.as_str());
+    let headers =
+        request.headers().iter().map(|(name, value)| HEADER_OVERHEAD + name.as_str().len() + value.len());
+    let head = (target.len() + headers.sum::<usize>()).saturating_sub(USUAL_HEAD_BYTES);
+    head + if target.starts_with("/grpc.") { STANDARD_SERVICE_BYTES } else { 0 }
+}
