@@ -6,6 +6,8 @@
 mod harness;
 
 mod answers;
+#[cfg(target_os = "linux")]
+mod attacks;
 mod backups;
 mod bad_input;
 #[cfg(target_os = "linux")]

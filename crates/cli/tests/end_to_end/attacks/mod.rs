@@ -1,0 +1,103 @@
+//! No stranger and no single household can take a node down, or fail a neighbour's request.
+//!
+//! What the attacks do to the neighbour's latency is for `cargo run --release -p trellis --example attacks`.
+
+mod plans;
+mod siege;
+mod wire;
+
+use std::process::{Child, Command, Stdio};
+use std::time::Instant;
+
+use trellis_demo::ClusterConfig;
+
+use self::plans::{ATTACKS, Attack, Attacker};
+use self::siege::{MEMORY_MIB, Siege};
+use crate::harness::*;
+
+/// 5 MB, so that each attack on it would take the budget several times over.
+const ITEMS: usize = 20_000;
+const NEIGHBOUR_REQUESTS: usize = 300;
+const MAX_LOG_BYTES: u64 = 8 << 10;
+
+fn launch(nodes_per_region: usize) -> Cluster {
+    let regions = Cluster::config().regions[..3].to_vec();
+    Cluster::launch(siege::config(ClusterConfig { regions, nodes_per_region, ..Cluster::config() }))
+}
+
+fn withstand(siege: &Siege, attack: &Attack) {
+    let deadline = Instant::now() + 2 * PATIENCE;
+    let is_over =
+        |requests, signs| requests >= NEIGHBOUR_REQUESTS && signs > 0.0 || Instant::now() > deadline;
+    let (name, outcome) = (attack.name, siege.suffer(Some(attack), is_over).unwrap());
+    assert!(outcome.peak_mib < MEMORY_MIB, "{name} took {} MiB", outcome.peak_mib);
+    assert_eq!(outcome.failures, [""; 0], "{name}");
+    assert!(outcome.turned_away > 0.0, "{name} never showed in {}", attack.sign);
+    assert!(outcome.log_bytes < MAX_LOG_BYTES, "{name} wrote {} bytes to the log", outcome.log_bytes);
+    // A charge that is never given back would shut the household out for good.
+    eventually("all is given back", || {
+        when(siege.metric("trellis_client_bytes").ok(), |bytes| bytes.is_some_and(|bytes| bytes < 300_000.0))
+    });
+}
+
+#[test]
+fn strangers_harm_nobody() {
+    let cluster = launch(1);
+    let siege = Siege { cluster: &cluster, node: WEST };
+    ATTACKS.iter().filter(|it| it.by == Attacker::Stranger).for_each(|attack| withstand(&siege, attack));
+}
+
+#[test]
+fn one_credential_harms_only_itself() {
+    let cluster = launch(1);
+    let siege = Siege { cluster: &cluster, node: WEST };
+    siege.fill_list(ITEMS).unwrap();
+    ATTACKS.iter().filter(|it| it.by != Attacker::Stranger).for_each(|attack| withstand(&siege, attack));
+}
+
+/// One of the two nodes passes every request on.
+#[test]
+fn a_request_that_is_passed_on_stays_charged() {
+    let cluster = launch(2);
+    Siege { cluster: &cluster, node: WEST }.fill_list(ITEMS).unwrap();
+    for attack in ATTACKS.iter().filter(|it| ["unread_gets", "claims_at_once"].contains(&it.name)) {
+        let attack = Attack { sign: "trellis_overloaded_total{reason=\"household_", ..*attack };
+        [WEST, "west-2"].into_iter().for_each(|node| withstand(&Siege { cluster: &cluster, node }, &attack));
+    }
+}
+
+struct KilledOnDrop(Child);
+
+impl Drop for KilledOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn strangers_leave_the_disk_its_file_descriptors() {
+    const FILES: usize = 256;
+    let cluster = launch(1);
+    let siege = Siege { cluster: &cluster, node: WEST };
+    cluster.kill(WEST).unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("ulimit -n {FILES} && exec \"$0\" serve --config \"$1\""), BINARY]);
+    let mut node =
+        KilledOnDrop(command.arg(&cluster.node(WEST).unwrap().config).stderr(Stdio::null()).spawn().unwrap());
+    eventually("it serves", || siege.metric("trellis_connections"));
+
+    let target = siege.target(Attacker::Stranger).unwrap();
+    let runtime = siege::runtime();
+    let _idle = runtime.block_on(plans::idle_connections(&target, FILES)).unwrap();
+    let open_files = || std::fs::read_dir(format!("/proc/{}/fd", node.0.id())).unwrap().count();
+    let is_over = |requests, _| {
+        assert!(open_files() < FILES * 3 / 4, "{} files are open", open_files());
+        requests >= NEIGHBOUR_REQUESTS
+    };
+    assert_eq!(siege.suffer(None, is_over).unwrap().failures, [""; 0]);
+    assert!(siege.metric("trellis_closed_connections_total{reason=\"evicted\"}").unwrap() > 0.0);
+    eventually("the idle are closed", || {
+        when(siege.metric("trellis_connections").ok(), |open| open.is_some_and(|open| open < 3.0))
+    });
+    assert_eq!(node.0.try_wait().unwrap(), None);
+}
