@@ -74,8 +74,14 @@ pub async fn wait(
         let _ = lobby.obstacle.clone().wait_for(|it| it.is_some() && way != Way::Joiner).await;
         for (port, router) in [(&ports.http, http_routes(&lobby)), (&ports.grpc, grpc_routes(&lobby))] {
             let (admission, tls) = (admission.clone(), tls.map(|tls| tls.for_clients.clone()));
-            let listener = Listener { admission, tls, router, is_closing: has_arrived.subscribe() };
-            servers.spawn(listener.serve(port.try_clone()?.try_into()?, vec![Handle::current()]));
+            let listener = Listener {
+                threads: vec![Handle::current()],
+                admission,
+                tls,
+                router,
+                is_closing: has_arrived.subscribe(),
+            };
+            servers.spawn(listener.serve(port.try_clone()?.try_into()?));
         }
         std::future::pending().await
     };

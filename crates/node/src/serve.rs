@@ -132,8 +132,14 @@ async fn face_clients(node: Arc<Node>, http: TcpListener, grpc: TcpListener, wai
     let threads = door_threads::start(&node)?;
     for (socket, router) in [(http, http::routes(node.clone())), (grpc, grpc::routes(node.clone())?)] {
         let (admission, tls) = (node.admission.clone(), node.tls.as_ref().map(|tls| tls.for_clients.clone()));
-        let listener = Listener { admission, tls, router, is_closing: watch::channel(false).1 };
-        tokio::spawn(listener.serve(socket.try_into()?, threads.clone()));
+        let listener = Listener {
+            threads: threads.clone(),
+            admission,
+            tls,
+            router,
+            is_closing: watch::channel(false).1,
+        };
+        tokio::spawn(listener.serve(socket.try_into()?));
     }
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::select! {

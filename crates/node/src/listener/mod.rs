@@ -47,7 +47,12 @@ const REVIEW_EVERY: Duration = Duration::from_millis(2500);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(1);
 const EVICTIONS_AT_ONCE: usize = 4;
 
+trait Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Stream for T {}
+
 pub struct Listener {
+    pub threads: Vec<Handle>,
     pub admission: Arc<Admission>,
     pub tls: Option<TlsAcceptor>,
     pub router: Router,
@@ -56,8 +61,9 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Deals each connection to the thread that has the fewest tasks.
-    pub async fn serve(self, socket: TcpListener, mut threads: Vec<Handle>) -> Infallible {
+    /// Shakes hands on this thread, so that a flood of handshakes holds up nobody who is connected. Then it deals each
+    /// connection to the thread that has the fewest tasks.
+    pub async fn serve(self, socket: TcpListener) -> Infallible {
         let listener = Arc::new(self);
         let admission = &listener.admission;
         loop {
@@ -69,28 +75,41 @@ impl Listener {
                 (0..EVICTIONS_AT_ONCE).for_each(|_| admission.evict_if_crowded(uptime()));
                 sleep(ACCEPT_PAUSE).await;
             }
-            // These fail only on a connection that is already gone.
-            let Ok(stream) = stream.set_nodelay(true).and_then(|()| stream.into_std()) else { continue };
-            let thread =
-                threads.iter().min_by_key(|it| it.metrics().num_alive_tasks()).expect("there is one");
-            thread.spawn(listener.clone().attend(stream, admission.connect(from.ip(), uptime())));
-            threads.rotate_left(1);
+            tokio::spawn(listener.clone().greet(stream, admission.connect(from.ip(), uptime())));
         }
     }
 
-    /// Serves a connection until it ends, or must.
-    async fn attend(self: Arc<Self>, stream: std::net::TcpStream, connection: Arc<Connection>) {
-        let Ok(stream) = TcpStream::from_std(stream) else { return };
-        let (socket, drain) = (ChargedSocket::new(stream, connection.clone()), Notify::new());
-        let mut served = match &self.tls {
-            Some(tls) => Box::pin(async {
-                if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await {
-                    self.speak_http(Box::new(stream), &connection, &drain).await;
-                }
-            })
-            .left_future(),
-            None => Box::pin(self.speak_http(socket, &connection, &drain)).right_future(),
+    /// An error here only means that the connection is gone.
+    async fn greet(self: Arc<Self>, stream: TcpStream, connection: Arc<Connection>) -> Option<()> {
+        stream.set_nodelay(true).ok()?;
+        let mut socket = ChargedSocket::new(stream, connection.clone());
+        let Some(tls) = &self.tls else {
+            socket.move_to(self.idlest_thread()).ok()?.spawn(self.clone().attend(socket, connection));
+            return Some(());
         };
+        let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket));
+        let mut stream = self.supervise(&connection, &Notify::new(), handshake).await?.ok()?.ok()?;
+        let thread = stream.get_mut().0.move_to(self.idlest_thread()).ok()?;
+        thread.spawn(self.clone().attend(Box::new(stream), connection));
+        Some(())
+    }
+
+    fn idlest_thread(&self) -> &Handle {
+        self.threads.iter().min_by_key(|thread| thread.metrics().num_alive_tasks()).expect("there is one")
+    }
+
+    async fn attend(self: Arc<Self>, stream: impl Stream, connection: Arc<Connection>) {
+        let drain = Notify::new();
+        self.supervise(&connection, &drain, Box::pin(self.speak_http(stream, &connection, &drain))).await;
+    }
+
+    /// Runs `work` until it ends, or the connection must. `drain` is notified once it should end soon.
+    async fn supervise<T>(
+        &self,
+        connection: &Connection,
+        drain: &Notify,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
         let (mut is_closing, mut verdict) = (self.is_closing.clone(), None);
         let watchdog = async {
             loop {
@@ -106,20 +125,16 @@ impl Listener {
                 drain.notify_one();
             }
         };
-        tokio::select! {
+        let result = tokio::select! {
             biased;
-            () = watchdog => {}
-            () = &mut served => {}
-        }
+            () = watchdog => None,
+            result = work => Some(result),
+        };
         verdict.into_iter().for_each(|closure| self.admission.count_closure(closure));
+        result
     }
 
-    async fn speak_http(
-        &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        connection: &Arc<Connection>,
-        drain: &Notify,
-    ) {
+    async fn speak_http(&self, stream: impl Stream, connection: &Arc<Connection>, drain: &Notify) {
         let answer = service_fn(|mut request: Request<Incoming>| {
             let call = Arc::new(connection.open_call(uptime()));
             request.extensions_mut().insert(call.clone());

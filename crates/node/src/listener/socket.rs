@@ -1,6 +1,7 @@
 //! A client's socket, read no faster than its account allows. It lies beneath TLS, so no kind of frame escapes it.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::{Sleep, sleep};
 
 use crate::admission::Connection;
@@ -40,6 +42,14 @@ impl ChargedSocket {
             input_while_blocked: None,
             output: 0,
         }
+    }
+
+    /// A socket wakes the runtime that it was registered with, and so does a timer.
+    pub fn move_to<'a>(&mut self, thread: &'a Handle) -> io::Result<&'a Handle> {
+        let _context = thread.enter();
+        self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
+        (self.pause, self.input_while_blocked) = (None, None);
+        Ok(thread)
     }
 
     fn is_choked(&self) -> bool {

