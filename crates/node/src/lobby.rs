@@ -68,7 +68,8 @@ pub async fn wait(
         Lobby { reception: reception.clone(), signer, obstacle, has_arrived: has_arrived.subscribe() };
     let reply = move |question: &[u8]| answerer.answer(question).map(|it| it.0).unwrap_or_default();
 
-    let (mut servers, admission) = (JoinSet::new(), Admission::new(budget_for_clients(reception.config())));
+    let (mut servers, admission) =
+        (JoinSet::new(), Admission::new(budget_for_clients(reception.config(), 0)));
     let open_doors = async {
         // A node that finds its place at once has turned nobody away. One that joins is live only once it has joined.
         let _ = lobby.obstacle.clone().wait_for(|it| it.is_some() && way != Way::Joiner).await;

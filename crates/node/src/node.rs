@@ -28,8 +28,11 @@ use crate::{Config, frames};
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
 const OUTCOME_LIFE: Duration = Duration::from_secs(60 * 60);
+/// What the process takes whatever its budget, with a long list being written out and another rendered.
+const FIXED_BYTES: usize = 128 << 20;
 const MIN_BYTES_FOR_CLIENTS: usize = 32 << 20;
-/// For the disk, for peers, and for strangers at the peers' port.
+const MIN_CONNECTIONS: usize = 64;
+/// Beside the store's file for each shard: for the log, for peers, and for strangers at the peers' port.
 const MAX_RESERVED_FILES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,16 +78,18 @@ struct Memory {
 impl Memory {
     fn of(config: &Config) -> Self {
         let bytes = config.memory_mib.saturating_mul(1 << 20);
-        Self { objects: bytes / 3, store: bytes / 8, clients: (bytes / 8 * 3).max(MIN_BYTES_FOR_CLIENTS) }
+        let clients = bytes.saturating_sub(FIXED_BYTES) / 7 * 3;
+        Self { objects: bytes / 3, store: bytes / 8, clients: clients.max(MIN_BYTES_FOR_CLIENTS) }
     }
 }
 
-pub fn budget_for_clients(config: &Config) -> Budget {
+pub fn budget_for_clients(config: &Config, shards: usize) -> Budget {
     // A node that cannot open its next log file must stop, so clients never get the last descriptors.
     let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize).min(1 << 30);
+    let spare = files.saturating_sub(shards);
     Budget {
         bytes: Memory::of(config).clients,
-        connections: files - (files / 2).min(MAX_RESERVED_FILES),
+        connections: (spare - (spare / 2).min(MAX_RESERVED_FILES)).max(MIN_CONNECTIONS),
         household_work: u64::from(config.household_percent) * 10_000,
     }
 }
@@ -108,6 +113,13 @@ impl Node {
         let Place { node: id, map, .. } = place;
         let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32));
         let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
+
+        let budget = budget_for_clients(config, map.shards.len());
+        if budget.connections == MIN_CONNECTIONS {
+            tracing::warn!(
+                "the limit on open files leaves little beside the shards' own; raise it (`ulimit -n`)"
+            );
+        }
 
         let listener = Arc::new(PeerListener::default());
         let transport = trellis_transport::Config {
@@ -134,7 +146,7 @@ impl Node {
             inboxes,
             disk,
             transport: Transport::start(transport, peer_listener, listener.clone())?,
-            admission: Admission::new(budget_for_clients(config)),
+            admission: Admission::new(budget),
             side_threads: SideThreads::start(config.threads.div_ceil(2))?,
             reports: SharedReports::default(),
             errors: ErrorCounts::default(),

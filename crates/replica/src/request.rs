@@ -54,6 +54,8 @@ pub struct Request {
 pub enum Presence {
     Cached {
         view_bytes: usize,
+        /// All that it takes in memory.
+        bytes: usize,
     },
     Loading,
     /// A request would make the host read the store.

@@ -12,7 +12,7 @@ use super::pool::{Level, Pool, Share};
 /// A household may save up its allowance for this long.
 const WORK_BURST: Duration = Duration::from_secs(2);
 /// Short, so that even saved-up work arrives too slowly to form a queue.
-const PACE_BURST: Duration = Duration::from_millis(20);
+const PACE_BURST: Duration = Duration::from_millis(5);
 /// Its sockets are read faster than its requests are admitted, so that it is told `overloaded` and not merely kept waiting.
 const PACE_OVER_WORK: u64 = 2;
 /// Within the places that a worker has for their reads. A credential for all lists gets 100,000 of them.
@@ -46,6 +46,11 @@ pub(super) struct Pools {
 }
 
 impl Pools {
+    /// One list may be larger than the whole pool. Counted in full, a read of it would shut everybody else out.
+    fn counted(&self, bytes: usize) -> usize {
+        bytes.min(self.bytes.capacity() / 4)
+    }
+
     pub fn new(bytes: usize, connections: usize) -> Arc<Self> {
         Arc::new(Self {
             bytes: Pool::new(bytes),
@@ -181,8 +186,7 @@ impl Account {
         self.household() == HouseholdId::STRANGERS
     }
 
-    /// Whether it may take more memory. It is not asked how much: a list of any size must be readable, so a share may be
-    /// passed by one answer.
+    /// Whether it may take a little more memory.
     pub fn check_room(&self) -> Result<(), Overload> {
         self.check_bytes(|share| share)
     }
@@ -224,8 +228,13 @@ impl Account {
         }
     }
 
+    /// A list of any size must be readable, so a household that holds less than it asks for may pass its share.
     pub fn try_hold(&self, bytes: usize) -> Result<Hold, Overload> {
-        self.check_room().map(|()| self.hold(bytes))
+        self.check_room()?;
+        let household = &self.0.household;
+        let holds_less = household.bytes.get() < household.pools.counted(bytes);
+        let hold = self.hold(bytes);
+        if holds_less { Ok(hold) } else { self.check_household_room().map(|()| hold) }
     }
 
     /// For memory that is already taken.
@@ -284,9 +293,7 @@ impl Hold {
 
     pub fn resize(&mut self, bytes: usize) {
         let Ledger { household, bytes: own, .. } = &*self.account.0;
-        let pool = &household.pools.bytes;
-        // One list may be larger than the whole pool. Counted in full, a read of it would shut everybody else out.
-        let shared = |bytes: usize| bytes.min(pool.capacity() / 4);
+        let (pool, shared) = (&household.pools.bytes, |bytes| household.pools.counted(bytes));
         let change = |level: &Level, old: usize, new: usize| match new.checked_sub(old) {
             Some(0) => {}
             Some(more) => level.raise(more),
@@ -339,8 +346,11 @@ mod tests {
         let pools = pools();
         let [smiths, joneses] = ["smiths", "joneses"].map(|it| account(&pools, HouseholdId::of_prefix(it)));
         let held = [fill(&smiths.for_stream()), fill(&smiths.for_stream())];
-        assert_eq!(held.each_ref().map(Vec::len), [20, 0]);
-        assert_eq!((smiths.check_room(), joneses.check_room()), (Err(Overload::HouseholdMemory), Ok(())));
+        assert_eq!(held.each_ref().map(Vec::len), [19, 0]);
+        assert_eq!(
+            (smiths.try_hold(MIB).err(), joneses.try_hold(MIB).err()),
+            (Some(Overload::HouseholdMemory), None)
+        );
         drop(held);
         assert_eq!((smiths.check_room(), pools.bytes.used.get()), (Ok(()), 0));
     }
@@ -353,7 +363,7 @@ mod tests {
         let first = fill(&stuck);
         assert_eq!((first.len(), stuck.check_room()), (75, Err(Overload::ConnectionMemory)));
         let second = fill(&other);
-        assert_eq!((second.len(), other.check_room()), (13, Err(Overload::NodeMemory)));
+        assert_eq!((second.len(), other.try_hold(MIB).err()), (12, Some(Overload::NodeMemory)));
         assert_eq!(account(&pools, HouseholdId::of_prefix("smiths")).check_room(), Ok(()));
         assert!((0..1_000_000).all(|_| stuck.try_work(1000, Duration::ZERO).is_ok()));
     }
@@ -364,7 +374,18 @@ mod tests {
         let [smiths, joneses] = ["smiths", "joneses"].map(|it| account(&pools, HouseholdId::of_prefix(it)));
         let _huge = smiths.try_hold(500 * MIB).unwrap();
         assert!(smiths.try_hold(500 * MIB).is_err() && !smiths.is_far_over());
-        assert_eq!(fill(&joneses).len(), 15);
+        assert_eq!(fill(&joneses).len(), 14);
+    }
+
+    #[test]
+    fn long_answers_to_a_credential_for_all_lists_leave_households_their_room() {
+        let pools = pools();
+        let server = account(&pools, HouseholdId::UNLIMITED);
+        let unread: Vec<_> = std::iter::from_fn(|| server.for_stream().try_hold(25 * MIB).ok()).collect();
+        assert_eq!(
+            (unread.len(), account(&pools, HouseholdId::of_prefix("smiths")).check_room()),
+            (3, Ok(()))
+        );
     }
 
     #[test]
@@ -372,7 +393,7 @@ mod tests {
         let smiths = account(&pools(), HouseholdId::of_prefix("smiths"));
         let watch = || smiths.try_watch().ok().map(|place| (place, smiths.hold(MIB)));
         let watches: Vec<_> = std::iter::from_fn(watch).collect();
-        assert_eq!((watches.len(), fill(&smiths).len()), (16, 4));
+        assert_eq!((watches.len(), fill(&smiths).len()), (16, 3));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use super::bucket::Bucket;
 use super::strangers::Ticket;
 use super::{Account, Admission, Hold, HouseholdId, Place, cost};
 
-/// Enough for a hundred probes a second, and for the console's files at once.
+/// Enough for fifty probes a second, and for the console's files at once.
 const STRANGER_PACE: u64 = 5000;
 const STRANGER_BURST: Duration = Duration::from_millis(500);
 /// After a stranger has sent this much it is asked to connect anew, and after twice this it is cut off. That bounds
@@ -58,8 +58,9 @@ pub enum Fate {
 pub struct Connection {
     admission: Arc<Admission>,
     state: Mutex<State>,
-    /// Notified when its fate may have changed.
+    /// Notified when its fate or its pause may have changed.
     summons: Notify,
+    introduced: Notify,
 }
 
 struct State {
@@ -101,7 +102,7 @@ impl Connection {
                 stalled_since: None,
                 ends: None,
             };
-            Self { admission, state: Mutex::new(state), summons: Notify::new() }
+            Self { admission, state: Mutex::new(state), summons: Notify::new(), introduced: Notify::new() }
         })
     }
 
@@ -111,8 +112,7 @@ impl Connection {
 
     /// For how long its socket must not be read.
     pub fn pause(&self, now: Duration) -> Duration {
-        let state = self.lock();
-        state.stranger.as_ref().map_or_else(|| state.account.pause(now), |it| it.pace.debt(now))
+        self.lock().pause(now)
     }
 
     pub fn note_read(&self, bytes: usize, now: Duration) {
@@ -132,6 +132,7 @@ impl Connection {
     /// A request has come. It counts as refused until [`OpenCall::admit`] says otherwise.
     pub fn open_call(self: &Arc<Self>, now: Duration) -> OpenCall {
         let mut state = self.lock();
+        let (delay, was_stranger) = (state.pause(now), state.stranger.is_some());
         state.charge_intake(cost::CALL, now);
         state.open_calls += 1;
         if state.account.is_far_over() {
@@ -139,7 +140,7 @@ impl Connection {
             self.summons.notify_one();
         }
         let (account, memory) = (state.account.clone(), state.account.hold(cost::REFUSAL_BYTES));
-        OpenCall { connection: self.clone(), charge: Mutex::new((account, memory)) }
+        OpenCall { connection: self.clone(), delay, was_stranger, charge: Mutex::new((account, memory)) }
     }
 
     /// The account for a call that shows this household's credential, or none that is good.
@@ -168,6 +169,8 @@ impl Connection {
         state.memory = account.hold(cost::CONNECTION_BYTES);
         state._place = account.take_place(Kind::Connection);
         state.account = account;
+        self.introduced.notify_waiters();
+        self.summons.notify_one();
     }
 
     pub(super) fn evict(&self) {
@@ -217,6 +220,10 @@ impl Drop for Connection {
 }
 
 impl State {
+    fn pause(&self, now: Duration) -> Duration {
+        self.stranger.as_ref().map_or_else(|| self.account.pause(now), |it| it.pace.debt(now))
+    }
+
     fn charge_intake(&self, units: u64, now: Duration) {
         match &self.stranger {
             Some(stranger) => stranger.pace.charge(units, now),
@@ -228,12 +235,28 @@ impl State {
 /// One HTTP request or gRPC call, until the socket has taken the last of its answer.
 pub struct OpenCall {
     connection: Arc<Connection>,
+    delay: Duration,
+    was_stranger: bool,
     charge: Mutex<(Account, Hold)>,
 }
 
 impl OpenCall {
     fn lock(&self) -> MutexGuard<'_, (Account, Hold)> {
         self.charge.lock().expect("a panic ends the process")
+    }
+
+    /// How long it must wait for its turn. One read of a socket can bring hundreds of calls, and served at one stroke
+    /// they would hold up every neighbour.
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// Returns if that delay is void, since it was a stranger's, and the connection has now shown a credential.
+    pub async fn excused(&self) {
+        let introduced = self.connection.introduced.notified();
+        if !self.was_stranger || self.connection.lock().stranger.is_some() {
+            introduced.await;
+        }
     }
 
     /// `bytes` is what it will take beyond the usual. `household` is that of its credential, if that is good.
@@ -338,6 +361,19 @@ mod tests {
         assert_eq!((smiths.len(), open("smiths").err()), (6, Some(Overload::HouseholdConnections)));
         smiths[0].note_read(1 << 20, START);
         assert!(!smiths[5].pause(START).is_zero() && open("joneses").unwrap().pause(START).is_zero());
+    }
+
+    #[test]
+    fn calls_that_come_at_once_are_spread_out_but_a_credential_ends_a_strangers_delay() {
+        use futures_util::FutureExt;
+        let connection = connect(&admission());
+        let early: Vec<_> = (0..100).map(|_| connection.open_call(START)).collect();
+        assert!(early[0].delay().is_zero() && early[99].delay() > early[98].delay());
+        assert_eq!(early[99].excused().now_or_never(), None);
+        show(&connection, "smiths").unwrap();
+        assert_eq!(early[99].excused().now_or_never(), Some(()));
+        let last = Vec::from_iter((0..100).map(|_| connection.open_call(START))).pop().unwrap();
+        assert!(!last.delay().is_zero() && last.excused().now_or_never().is_none());
     }
 
     #[test]

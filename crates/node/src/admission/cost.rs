@@ -14,8 +14,8 @@ pub const REFUSAL_BYTES: usize = 2 << 10;
 
 /// Reading a list from the store. A new list costs the same, since it stays in memory until a checkpoint.
 pub const LOAD: u64 = 500;
-/// Taking an HTTP request or a gRPC call in, and checking its credential, whether or not it is then refused.
-pub const CALL: u64 = 40;
+/// Taking an HTTP request or a gRPC call in, and checking its credential.
+pub const CALL: u64 = 60;
 /// The same for a request on a pipeline.
 pub const PIPELINED: u64 = 4;
 
@@ -31,6 +31,11 @@ pub fn of_action(action: &Action) -> u64 {
 
 /// Copying, rendering and encrypting.
 pub fn of_answer(bytes: usize) -> u64 {
+    bytes as u64 / 256
+}
+
+/// Decoding a list that was read, and the neighbours' lists that it pushes out of the cache.
+pub fn of_loaded(bytes: usize) -> u64 {
     bytes as u64 / 256
 }
 

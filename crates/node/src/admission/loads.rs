@@ -81,8 +81,13 @@ impl<L, T> Loads<L, T> {
         self.queues.entry(hash).or_insert((list, Vec::new())).1.push(request);
     }
 
-    /// The requests that should [`Self::ask`] again, in their order.
-    pub fn take_ready(&mut self, presence: impl Fn(&L) -> Presence) -> Vec<T> {
+    /// The requests that should [`Self::ask`] again, in their order. `charge` is told the bytes of each list that has
+    /// been read for a household.
+    pub fn take_ready(
+        &mut self,
+        presence: impl Fn(&L) -> Presence,
+        mut charge: impl FnMut(HouseholdId, usize),
+    ) -> Vec<T> {
         let Self { queues, loading, turns } = self;
         let mut ready = Vec::new();
         loading.retain(|hash| {
@@ -92,18 +97,21 @@ impl<L, T> Loads<L, T> {
             }
             is_loading
         });
-        turns.retain(|_, turn| {
-            turn.loading.take_if(|list| presence(list) != Presence::Loading);
-            while turn.loading.is_none()
-                && let Some(hash) = turn.next.pop_front()
-            {
+        turns.retain(|household, turn| {
+            match turn.loading.as_ref().map(&presence) {
+                Some(Presence::Loading) => return true,
+                Some(Presence::Cached { bytes, .. }) => charge(*household, bytes),
+                Some(Presence::Cold) | None => {}
+            }
+            turn.loading = None;
+            while let Some(hash) = turn.next.pop_front() {
                 let Some((list, requests)) = queues.remove(&hash) else { continue };
                 ready.extend(requests);
                 if presence(&list) == Presence::Cold {
                     break;
                 }
             }
-            turn.loading.is_some() || !turn.next.is_empty()
+            !turn.next.is_empty()
         });
         ready
     }
@@ -128,11 +136,12 @@ mod tests {
         loads: Loads<u64, (u64, Option<HouseholdId>, char)>,
         lists: HashMap<u64, Presence>,
         passed: String,
+        charged: usize,
     }
 
     impl Host {
         fn new() -> Self {
-            Self { loads: Loads::new(), lists: HashMap::default(), passed: String::new() }
+            Self { loads: Loads::new(), lists: HashMap::default(), passed: String::new(), charged: 0 }
         }
 
         fn request(
@@ -153,8 +162,11 @@ mod tests {
         }
 
         fn finish_reads(&mut self) -> String {
-            self.lists.values_mut().for_each(|it| *it = Presence::Cached { view_bytes: 0 });
-            let ready = self.loads.take_ready(|list| self.lists.get(list).copied().unwrap_or(Presence::Cold));
+            self.lists.values_mut().for_each(|it| *it = Presence::Cached { view_bytes: 0, bytes: 10 });
+            let ready = self.loads.take_ready(
+                |list| self.lists.get(list).copied().unwrap_or(Presence::Cold),
+                |_, bytes| self.charged += bytes,
+            );
             ready.into_iter().for_each(|request| _ = self.request(request));
             std::mem::take(&mut self.passed)
         }
@@ -173,6 +185,7 @@ mod tests {
         host.request((6, None, 'Z'));
         assert_eq!(std::mem::take(&mut host.passed), "aXYZ");
         assert_eq!([(); 3].map(|()| host.finish_reads()), ["bc", "de", ""]);
+        assert_eq!(host.charged, 40);
         assert!(host.loads.is_empty());
     }
 

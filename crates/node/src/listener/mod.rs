@@ -14,7 +14,6 @@ use axum::Router;
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use futures_util::FutureExt;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -138,8 +137,14 @@ impl Listener {
         let answer = service_fn(|mut request: Request<Incoming>| {
             let call = Arc::new(connection.open_call(uptime()));
             request.extensions_mut().insert(call.clone());
-            let response = self.router.clone().oneshot(request);
-            response.map(|response| Ok::<_, Infallible>(response?.map(|body| ChargedBody::new(body, call))))
+            let router = self.router.clone();
+            async move {
+                if !call.delay().is_zero() {
+                    let _ = Box::pin(timeout(call.delay(), call.excused())).await;
+                }
+                let response = Box::pin(router.oneshot(request)).await?;
+                Ok::<_, Infallible>(response.map(|body| ChargedBody::new(body, call)))
+            }
         });
         let mut builder = Builder::new(TokioExecutor::new());
         builder.http1().max_buf_size(MAX_HEAD_BYTES);

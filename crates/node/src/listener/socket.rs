@@ -59,14 +59,15 @@ impl ChargedSocket {
     /// Gives the time once the socket may be read.
     fn poll_pause(&mut self, context: &mut Context) -> Poll<Duration> {
         loop {
-            if let Some(pause) = &mut self.pause {
-                ready!(pause.as_mut().poll(context));
-            }
+            // Asked first, since a stranger's debt ends when it shows a credential.
             let now = uptime();
             let debt = self.connection.pause(now);
             if debt.is_zero() {
                 (self.pause, self.backoff) = (None, Duration::ZERO);
                 return Poll::Ready(now);
+            }
+            if let Some(pause) = &mut self.pause {
+                ready!(pause.as_mut().poll(context));
             }
             self.backoff = (2 * self.backoff).min(LONGEST_BACKOFF).max(debt);
             self.pause = Some(Box::pin(sleep(self.backoff)));

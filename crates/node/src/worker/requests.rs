@@ -48,7 +48,9 @@ impl Worker {
         if call.may_take_effect() && self.host.unsynced_bytes() > MOST_UNSYNCED_BYTES / 2 {
             return Err(Overload::LogBehind);
         }
-        account.try_work(cost::of_action(&call.action), self.now)?;
+        let is_own_call = !call.awaits_change && self.replies.is_single(reply);
+        account
+            .try_work(cost::of_action(&call.action) + if is_own_call { cost::CALL } else { 0 }, self.now)?;
         let (shedding, flow) = (&mut self.shedding[class_of(account)], account.flow(list));
         match call.awaits_change {
             true => shedding.admit_watching(flow, arrived, self.now),
@@ -71,7 +73,7 @@ impl Worker {
         }
         match presence {
             Presence::Cold => account.charge_work(cost::LOAD, self.now),
-            Presence::Cached { view_bytes: bytes @ RESERVE_FROM_BYTES.. } if call.shows_object() => {
+            Presence::Cached { view_bytes: bytes @ RESERVE_FROM_BYTES.., .. } if call.shows_object() => {
                 if call.awaits_change && self.host.is_at(shard, &call.key, &call.session) {
                     return self.wait_for_change(pending);
                 }
@@ -89,7 +91,10 @@ impl Worker {
     /// Goes on with the requests whose lists have been read.
     pub(super) fn resume_loaded(&mut self) {
         while !self.loads.is_empty() {
-            let ready = self.loads.take_ready(|(shard, key)| self.host.presence(*shard, key));
+            let charge = |household, bytes| {
+                self.node.admission.account(household, self.now).charge_work(cost::of_loaded(bytes), self.now)
+            };
+            let ready = self.loads.take_ready(|(shard, key)| self.host.presence(*shard, key), charge);
             if ready.is_empty() {
                 return;
             }

@@ -61,7 +61,9 @@ impl<O: Object> Cache<O> {
 
     pub fn presence(&self, key: &Key) -> Presence {
         match self.slots.get(key) {
-            Some(slot) => Presence::Cached { view_bytes: slot.object.view_bytes() },
+            Some(slot) => {
+                Presence::Cached { view_bytes: slot.object.view_bytes(), bytes: slot.counted_bytes as usize }
+            }
             None if self.parked.contains_key(key) => Presence::Loading,
             None => Presence::Cold,
         }
