@@ -20,7 +20,7 @@ use crate::listener::WINDOW_BYTES;
 const STOP_READING_AT: usize = 4 << 20;
 /// Once its account has no room.
 const STOP_READING_EARLY_AT: usize = 16 << 10;
-/// For how long a stream may stay stopped while its household is over its share.
+/// For how long a stream may stay stopped with no room for its window.
 const STOPPED_TIMEOUT: Duration = Duration::from_secs(5);
 /// Well below the 4 MiB that gRPC clients take by default.
 pub const MESSAGE_BYTES: usize = 256 << 10;
@@ -117,22 +117,26 @@ impl Outlet {
 
     /// Waits until the client has read enough for more requests to be taken. False if it has gone.
     ///
-    /// Meanwhile its requests pile up in HTTP's window, so a household that has no room for that loses the stream.
+    /// Meanwhile its requests pile up in HTTP's window, so a stream whose household has no room for that is ended. One
+    /// that is read at a limited pace cannot pile up much, and gets some time first.
     pub async fn has_room(&self) -> Result<bool, Overload> {
-        if self.is_stopped() {
-            let account = &self.backlog.account;
-            let (_window, mut since) = (account.hold(WINDOW_BYTES as usize), Instant::now());
-            while self.is_stopped() {
+        let account = &self.backlog.account;
+        let (mut window, mut since) = (None, None);
+        while self.is_stopped() {
+            if window.is_none() {
+                let hold = account.hold(WINDOW_BYTES as usize);
+                let has_time = account.is_limited()
+                    && since.get_or_insert_with(Instant::now).elapsed() < STOPPED_TIMEOUT;
                 match account.check_household_room() {
-                    Err(reason) if since.elapsed() >= STOPPED_TIMEOUT => return Err(reason),
-                    Err(_) => {}
-                    Ok(()) => since = Instant::now(),
+                    Ok(()) => window = Some(hold),
+                    Err(_) if has_time => {}
+                    Err(reason) => return Err(reason),
                 }
-                tokio::select! {
-                    () = self.backlog.room.notified() => {}
-                    () = sleep(STOPPED_TIMEOUT / 4) => {}
-                    () = self.answers.closed() => return Ok(false),
-                }
+            }
+            tokio::select! {
+                () = self.backlog.room.notified() => {}
+                () = sleep(STOPPED_TIMEOUT / 4) => {}
+                () = self.answers.closed() => return Ok(false),
             }
         }
         Ok(!self.answers.is_closed())

@@ -217,7 +217,7 @@ impl Account {
         if is_fair && bytes.get() < *max_bytes { Ok(()) } else { Err(Overload::ConnectionMemory) }
     }
 
-    /// Only refusals that are not read can bring it here, so the next one must end their connection.
+    /// Only what cannot be refused brings it here, such as refusals that are not read. Then its connections must end.
     pub(super) fn is_far_over(&self) -> bool {
         let Ledger { household, bytes, max_bytes } = &*self.0;
         let capacity = household.pools.bytes.capacity();

@@ -203,6 +203,7 @@ impl Connection {
             _ if is_stalled && (input.is_some() || state.account.check_household_room().is_err()) => {
                 Fate::Ends(Closure::Unread)
             }
+            _ if stalled_since.is_some() && state.account.is_far_over() => Fate::Ends(Closure::Unread),
             _ if idle >= timeout + GOODBYE_TIMEOUT => Fate::Ends(Closure::Idle),
             _ if idle >= timeout => Fate::Drains(Closure::Idle),
             _ if input > Some(MAX_STRANGER_INPUT) => Fate::Drains(Closure::Talkative),

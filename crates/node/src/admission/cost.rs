@@ -9,6 +9,10 @@ use trellis_replica::Action;
 pub const CONNECTION_BYTES: usize = 48 << 10;
 /// What an open call or a watch takes, beside its answers.
 pub const CALL_BYTES: usize = 6 << 10;
+/// What a pipeline takes beside that: a batch that is arriving, and the refusals that it may leave unread.
+pub const PIPELINE_BYTES: usize = 128 << 10;
+/// The same for gRPC's health and reflection, whose buffers we cannot see.
+pub const STANDARD_SERVICE_BYTES: usize = 128 << 10;
 /// What is left of a refused call until the refusal is read.
 pub const REFUSAL_BYTES: usize = 2 << 10;
 

@@ -15,7 +15,7 @@ use hyper::body::{Body as HttpBody, Frame};
 use tonic::Status;
 use trellis_api::Error;
 
-use crate::admission::Hold;
+use crate::admission::{Account, Hold};
 use crate::outlet::{MESSAGE_BYTES, Part};
 use crate::{door, errors};
 
@@ -23,8 +23,6 @@ const HEADER_BYTES: usize = 5;
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// Messages that have come while the thread slept are taken as one, up to this much.
 const BYTES_TOGETHER: usize = 256 << 10;
-/// A buffer may grow this far without asking, so that a household at its share is refused request by request.
-const FREE_BYTES: usize = 64 << 10;
 
 /// The messages of a request.
 pub struct Incoming {
@@ -34,11 +32,21 @@ pub struct Incoming {
     /// How much of the buffer has been handed out.
     taken: usize,
     memory: Hold,
+    /// The buffer may grow this far without asking for room.
+    prepaid: usize,
 }
 
 impl Incoming {
-    pub fn new(body: Body, memory: Hold) -> Self {
-        Self { chunks: body.into_data_stream(), has_ended: false, buffer: Vec::new(), taken: 0, memory }
+    pub fn new(body: Body, account: &Account, prepaid: usize) -> Self {
+        let memory = account.hold(0);
+        Self {
+            chunks: body.into_data_stream(),
+            has_ended: false,
+            buffer: Vec::new(),
+            taken: 0,
+            memory,
+            prepaid,
+        }
     }
 
     /// At least one, unless they have ended.
@@ -52,7 +60,7 @@ impl Incoming {
             self.append(chunk)?;
         }
         while !self.has_ended
-            && self.buffer.len() < FREE_BYTES.max(BYTES_TOGETHER * usize::from(self.check_room().is_ok()))
+            && self.buffer.len() < self.prepaid.max(BYTES_TOGETHER * usize::from(self.check_room().is_ok()))
             && let Some(chunk) = self.chunks.next().now_or_never()
         {
             self.append(chunk)?;
@@ -71,7 +79,7 @@ impl Incoming {
             self.has_ended = true;
             return Ok(());
         };
-        if self.buffer.len() >= FREE_BYTES {
+        if self.buffer.len() >= self.prepaid {
             self.check_room()?;
         }
         self.buffer.extend_from_slice(&chunk);
@@ -84,7 +92,7 @@ impl Incoming {
     }
 
     fn charge(&mut self) {
-        self.memory.resize(self.buffer.capacity());
+        self.memory.resize(self.buffer.capacity().saturating_sub(self.prepaid));
     }
 }
 
@@ -163,12 +171,11 @@ mod tests {
     use trellis_api::ErrorCode;
 
     use super::*;
-    use crate::admission::Account;
 
     async fn read(bytes: Vec<u8>, chunk_bytes: usize) -> Result<Vec<Vec<u8>>, ErrorCode> {
         let chunks: Vec<_> = bytes.chunks(chunk_bytes).map(|it| Ok::<_, Infallible>(it.to_vec())).collect();
         let (mut incoming, mut all) =
-            (Incoming::new(Body::from_stream(stream::iter(chunks)), Account::exempt().hold(0)), Vec::new());
+            (Incoming::new(Body::from_stream(stream::iter(chunks)), &Account::exempt(), 0), Vec::new());
         loop {
             match incoming.next().await.map_err(|error| error.code())? {
                 messages if messages.is_empty() => return Ok(all),

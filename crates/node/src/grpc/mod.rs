@@ -22,6 +22,7 @@ use trellis_api::Error;
 use trellis_api::request::Call;
 
 use self::framing::{Incoming, respond};
+use crate::admission::cost;
 use crate::guard::{self, Caller};
 use crate::node::Node;
 use crate::outlet::{Outlet, Part};
@@ -65,7 +66,7 @@ fn refusal(error: Error) -> Response {
 
 /// The one message of a call that is no stream.
 async fn receive<M: Message + Default>(caller: &Caller, body: Body) -> Result<M, Error> {
-    let mut incoming = Incoming::new(body, caller.account.hold(0));
+    let mut incoming = Incoming::new(body, &caller.account, cost::CALL_BYTES / 4);
     let messages = timeout(door::BODY_TIMEOUT, incoming.next()).await.map_err(|_| errors::cut_short())??;
     door::decode(messages.front().ok_or_else(errors::cut_short)?)
 }
@@ -124,7 +125,7 @@ async fn pipeline(caller: Caller, body: Body) -> Response {
 }
 
 async fn take_requests(caller: Caller, body: Body, outlet: Outlet) -> Result<(), Error> {
-    let mut incoming = Incoming::new(body, outlet.account().hold(0));
+    let mut incoming = Incoming::new(body, outlet.account(), cost::PIPELINE_BYTES / 2);
     loop {
         let mut batches = incoming.next().await.map_err(|error| caller.door().refuse(error))?;
         if batches.is_empty() {

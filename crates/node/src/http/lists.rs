@@ -28,10 +28,11 @@ use crate::errors::{self, cut_short, invalid};
 use crate::guard::Caller;
 use crate::node::Node;
 use crate::outlet::Part;
-use crate::side_threads::LONG_BYTES;
 use crate::watch::Watch;
 use crate::worker::uptime;
 
+/// As JSON, even the worst answer of this length takes little more than its call has paid for.
+const SHORT_BYTES: usize = 2 << 10;
 /// Proxies close a connection that has been silent for long.
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
 /// A body is read this far beyond its limit, since a client that is still sending would not see the answer.
@@ -84,7 +85,7 @@ async fn to_json(
     let write = move || {
         let answer = rendered.decode()?;
         drop(rendered);
-        let length = if bytes < LONG_BYTES { bytes + bytes / 4 } else { answers::length(&answer) };
+        let length = if bytes < SHORT_BYTES { bytes + bytes / 4 } else { answers::length(&answer) };
         // Control characters take six bytes each, which is more than was set aside.
         if length > 2 * bytes {
             account.charge_work(cost::of_answer(length - bytes), uptime());

@@ -28,7 +28,7 @@ use tower::ServiceExt;
 
 use self::body::ChargedBody;
 use self::socket::ChargedSocket;
-use crate::admission::{Admission, Connection, Fate, OpenCall};
+use crate::admission::{Admission, Connection, Fate, OpenCall, cost};
 use crate::guard::{self, Refusal};
 use crate::node::Node;
 use crate::worker::uptime;
@@ -39,6 +39,8 @@ pub const WINDOW_BYTES: u32 = 2 << 20;
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// A client would queue silently beyond this, so it is the accounts that must refuse a call first.
 const MAX_STREAMS: u32 = 1 << 20;
+/// A stream is not asked for more of its answer while this much of it waits.
+const MAX_UNSENT_BYTES: usize = 64 << 10;
 const KEEPALIVE: Duration = Duration::from_secs(30);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const REVIEW_EVERY: Duration = Duration::from_millis(2500);
@@ -152,6 +154,7 @@ impl Listener {
             .http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(KEEPALIVE)
+            .max_send_buf_size(MAX_UNSENT_BYTES)
             .max_concurrent_streams(MAX_STREAMS)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES);
@@ -187,11 +190,13 @@ async fn charge_call(
 fn extra_bytes(request: &Request) -> usize {
     const USUAL_HEAD_BYTES: usize = 2048;
     const HEADER_OVERHEAD: usize = 96;
-    /// The standard services of gRPC have buffers that we cannot see.
-    const STANDARD_SERVICE_BYTES: usize = 64 << 10;
     let target = request.uri().path_and_query().map_or("", |it| it.as_str());
     let headers =
         request.headers().iter().map(|(name, value)| HEADER_OVERHEAD + name.as_str().len() + value.len());
     let head = (target.len() + headers.sum::<usize>()).saturating_sub(USUAL_HEAD_BYTES);
-    head + if target.starts_with("/grpc.") { STANDARD_SERVICE_BYTES } else { 0 }
+    head + match request.uri().path() {
+        "/trellis.v1.Lists/Pipeline" => cost::PIPELINE_BYTES,
+        path if path.starts_with("/grpc.") => cost::STANDARD_SERVICE_BYTES,
+        _ => 0,
+    }
 }
