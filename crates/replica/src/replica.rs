@@ -109,7 +109,7 @@ impl Replica {
             crowded: BTreeSet::new(),
             checkpoints: Checkpoints::new(cx),
             damage: Damage::default(),
-            losses: Losses::default(),
+            losses: Losses::new(id),
         }
     }
 

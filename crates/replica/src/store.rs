@@ -62,10 +62,26 @@ impl Hole {
     }
 }
 
-/// What reading all of a shard from the disk has shown.
+/// Where the scrub of a shard goes on. It first checks the parity of the shard's file, and then every row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ScrubCursor {
+    Offset(u64),
+    Row(Table, Vec<u8>),
+}
+
+impl Default for ScrubCursor {
+    fn default() -> Self {
+        Self::Offset(0)
+    }
+}
+
+/// What reading a shard from the disk has shown, or a slice of it.
 #[derive(Debug, Default)]
 pub struct Scrubbed {
     pub bytes: u64,
+    /// None after the last slice.
+    pub next: Option<ScrubCursor>,
+    /// All that the shard has. They come only with the last slice.
     pub holes: Vec<Hole>,
 }
 
@@ -113,6 +129,11 @@ pub trait Store {
 
     /// Reads the whole shard from the disk, mends what the store can mend alone, and records the rest as holes.
     fn scrub(&self, shard: u32) -> Result<Scrubbed, Self::Error>;
+
+    /// Does about `max_bytes` of a scrub. If that meets damage, it does the whole.
+    fn scrub_slice(&self, shard: u32, _from: ScrubCursor, _max_bytes: u64) -> Result<Scrubbed, Self::Error> {
+        self.scrub(shard)
+    }
 
     /// Replaces the holes with this id by `rest`, since all their other keys are now known to read rightly.
     /// Returns the holes that the shard then has. On a full disk they may be the same as before.

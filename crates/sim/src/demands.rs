@@ -1,6 +1,7 @@
 //! What a cluster owes once enough of it is healthy: progress, convergence, rest, and a clean history.
 
 mod backups;
+mod losses;
 mod scenes;
 mod stores;
 
@@ -58,12 +59,6 @@ impl World {
         }
         self.is_founded = true;
         Ok(())
-    }
-
-    /// Rot has taken a list whose edits had not left their node. The history says whether anything else is missing.
-    fn has_lost_its_only_copy(&self) -> bool {
-        let statuses = self.shape.nodes().flat_map(|node| self.statuses(node));
-        self.shape.has(Feature::Holes) && statuses.flat_map(|it| it.shards).any(|shard| shard.damage.is_lost)
     }
 
     /// With pages of one or two outcomes, a replica may need a round trip for each that it lacks.

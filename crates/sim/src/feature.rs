@@ -37,6 +37,8 @@ pub enum Feature {
     Operator,
     /// A backup is taken in the storm or as it ends, and in the end another cluster is restored from it.
     Backups,
+    /// In the end, rot takes rows of one shard at all its replicas, and the operator accepts what is lost.
+    TotalLoss,
 }
 
 impl Feature {
@@ -58,6 +60,7 @@ impl Feature {
             Self::Holes => 0.08,
             Self::Operator => 0.1,
             Self::Backups => 0.1,
+            Self::TotalLoss => 0.05,
         }
     }
 

@@ -69,5 +69,9 @@ pub(crate) fn live(world: &mut World) -> Checked {
     world.run_for(aftermath)?;
     world.stop_sessions();
     world.demand_a_good_end()?;
-    backup.map_or(Ok(()), |backup| world.demand_a_restore(backup))
+    backup.map_or(Ok(()), |backup| world.demand_a_restore(backup))?;
+    if world.shape.has(Feature::TotalLoss) {
+        world.demand_recovery_from_total_loss()?;
+    }
+    Ok(())
 }

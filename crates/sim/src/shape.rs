@@ -202,7 +202,7 @@ impl Shape {
                 self.shards = self.shards.max(dice.one_of(&[1, 3, 5]));
                 self.make_rotten(Kind::RottenBursts, dice);
             }
-            Feature::SlowRefill | Feature::WrongDevices | Feature::Backups => {}
+            Feature::SlowRefill | Feature::WrongDevices | Feature::Backups | Feature::TotalLoss => {}
             Feature::Operator => {
                 let kinds = [Kind::NewAddress, Kind::WrongConfig, Kind::NewMachine, Kind::ClonedFolder];
                 self.stress(dice.one_of(&kinds));

@@ -130,10 +130,14 @@ fn a_node_that_is_cut_off_loses_nothing_to_a_flipped_bit_and_only_a_block_to_wor
     list(&cluster, lost[0]).reaches(WEST, &json!({"tea": 1}));
     wait_for(&cluster, EAST, "knows that no copy is left", |it| it["lost"] == 1);
     list(&cluster, lost[1]).get(EAST, "").expect_error("behind");
+    wait_for(&cluster, WEST, "has been told of lists that it never knew", |it| it["lost"] == 1);
+    list(&cluster, lost[1]).get(WEST, "").expect_error("behind");
+    list(&cluster, lost[1]).post(WEST, "claim", claim(lost[1], "bob")).expect_error("behind");
+    assert_eq!(list(&cluster, LISTS).items(WEST), json!({}));
 
     run(&cluster, WEST, "accept-loss --yes").prints(0, "Accepted");
     wait_until_whole(&cluster);
-    assert_eq!(list(&cluster, lost[1]).items(EAST), json!({}));
+    [EAST, WEST].into_iter().for_each(|node| assert_eq!(list(&cluster, lost[1]).items(node), json!({})));
     assert!(
         store_files(&cluster, EAST).iter().any(|path| path.extension().is_some_and(|it| it == "damaged"))
     );

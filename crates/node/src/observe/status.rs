@@ -118,7 +118,9 @@ impl NodeStatus {
             catching_up: seated(|shard| shard.catching_up),
             forgetful: seated(|shard| shard.has_forgotten),
             refilling: seated(|shard| shard.refilling),
-            damaged: held().filter(|shard| shard.damage.holes + shard.damage.objects > 0).count(),
+            damaged: held()
+                .filter(|shard| shard.damage.holes + shard.damage.objects > 0 || shard.damage.is_lost)
+                .count(),
             lost: held().filter(|shard| shard.damage.is_lost).count(),
             damaged_objects: held().map(|shard| shard.damage.objects).sum(),
             damaged_names: held()

@@ -207,7 +207,7 @@ impl Founding {
                     damage: Default::default(),
                     unsalvaged: Vec::new(),
                     untidy: Vec::new(),
-                    losses: Vec::new(),
+                    losses: Default::default(),
                     passed_edits: 0,
                 };
                 let base = Base { shard: self.shard, generation: 1, horizon, state: Some(state) };

@@ -20,7 +20,7 @@ use crate::object::history::EXPIRY_SLACK_MILLIS;
 use crate::order::offer::Offer;
 use crate::order::raft_log::RaftLog;
 use crate::repair::StoredDamage;
-use crate::repair::losses::Loss;
+use crate::repair::losses::LossRecord;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::history::LoggedRuns;
@@ -57,7 +57,7 @@ pub struct State {
     pub raft: RaftLog,
     pub holds: Vec<Offer>,
     pub damage: StoredDamage,
-    pub losses: Vec<Loss>,
+    pub losses: LossRecord,
     /// The edits that wait to be salvaged.
     pub unsalvaged: Vec<Bytes>,
     pub untidy: Vec<Key>,
@@ -294,7 +294,7 @@ impl<O: Object> Shard<O> {
             raft: replica.group.log().after(replica.group.applied()),
             holds: replica.holds.to_vec(),
             damage: replica.damage.to_stored(),
-            losses: replica.losses.to_vec(),
+            losses: replica.losses.record().clone(),
             unsalvaged: replica.checkpoints.salvage.to_vec(),
             untidy: replica.untidy.keys().cloned().collect(),
             passed_edits: replica.stability.passed_edits(),

@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Point};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::job::{OutcomeRow, decode_outcome, object_key, outcome_rows, shard_end};
+use super::job::{
+    OutcomeRow, decode_outcome, object_key, outcome_key, outcome_rows, outcomes_end, shard_end,
+};
 use crate::host::context::Context;
 use crate::object::history::Kept;
 use crate::object::slot::{Head, Slot, decode_row};
 use crate::shard::Shard;
 use crate::store::{Hole, Store, Table};
-use crate::{Frontier, Outcome, ShardId};
+use crate::{Frontier, Outcome, RequestId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
@@ -77,11 +79,20 @@ impl Digest {
             }
             objects.insert(key, (digest, stored_through));
         }
-        let through = |key: &Key| objects.get(key).map(|(_, position)| *position);
-        for (key, sum) in sum_outcomes(store, shard, oldest_id_millis, through, &mut holes)? {
+        let through = objects.iter().map(|(key, (_, position))| (key.clone(), *position)).collect();
+        for (key, sum) in sum_outcomes(store, shard, oldest_id_millis, &through, &mut holes)? {
             objects.entry(key).and_modify(|(digest, _)| digest.outcomes ^= sum);
         }
         Ok(holes.is_empty().then(|| objects.into_iter().map(|(key, (digest, _))| (key, digest)).collect()))
+    }
+}
+
+impl Frontier {
+    /// Of an object's latest row. It fails if that may be lost.
+    pub fn stored<S: Store>(store: &S, shard: ShardId, key: &Key) -> Result<Self, S::Error> {
+        let row = store.get(Table::Objects, &object_key(shard, key.as_bytes()))?;
+        let front = row.and_then(|row| Some(decode_row(&row).ok()?.0));
+        Ok(front.map(|(head, seen)| Self { turn: head.turn, seen }).unwrap_or_default())
     }
 }
 
@@ -113,38 +124,56 @@ fn outcome_hash(kept: &Kept) -> u64 {
     xxh3_64_with_seed(bytes, xxh3_64_with_seed(&id.0, *stamp) ^ position)
 }
 
-/// For each object that `through` gives a position for, a sum of its stored outcomes up to there and of their index.
-/// It leaves out the ids from before `oldest_id_millis`, and reads all the shard's outcomes.
+/// For each of these objects, a sum of its stored outcomes up to a position, and of their index. It leaves out the ids
+/// from before `oldest_id_millis`. It reads the outcomes of the objects between these too, but of no others.
 pub fn sum_outcomes<S: Store>(
     store: &S,
     shard: ShardId,
     oldest_id_millis: u64,
-    through: impl Fn(&Key) -> Option<u64>,
+    through: &BTreeMap<Key, u64>,
     holes: &mut Vec<Hole>,
 ) -> Result<BTreeMap<Key, u64>, S::Error> {
-    let (mut sums, mut current) = (BTreeMap::<Key, u64>::new(), None::<(Key, Option<u64>)>);
-    holes.extend(store.scan_remains(
-        Table::Outcomes,
-        &object_key(shard, &[])..&shard_end(shard),
-        &mut |row_key, value| {
-            let Some(row) = OutcomeRow::of(row_key, value) else { return ControlFlow::Continue(()) };
-            if current.as_ref().is_none_or(|(key, _)| key.as_bytes() != row.owner) {
-                current = Key::from_bytes(row.owner).map(|key| (key.clone(), through(&key)));
-            }
-            if let Some((key, Some(through))) = &current
-                && row.position <= *through
-                && row.id_millis >= oldest_id_millis
-            {
-                let hash = if row.is_index {
-                    index_hash(row_key, row.position)
-                } else {
-                    outcome_hash(&decode_outcome(value))
-                };
-                *sums.entry(key.clone()).or_default() ^= hash;
-            }
-            ControlFlow::Continue(())
-        },
-    )?);
+    // Outcomes are sorted by the length of their object's name first.
+    let mut ranges = BTreeMap::<usize, (&Key, &Key)>::new();
+    for (key, _) in through.iter().filter(|(_, position)| **position > 0) {
+        ranges.entry(key.as_bytes().len()).or_insert((key, key)).1 = key;
+    }
+    let (mut sums, mut current) = (BTreeMap::new(), None::<(Key, Option<u64>)>);
+    // Of the current object's outcomes, which come before its index: their positions and ids.
+    let mut summed = Vec::<(u64, RequestId)>::new();
+    let mut add = |row_key: &[u8], value: &[u8]| {
+        let row = OutcomeRow::of(row_key, value)?;
+        if current.as_ref().is_none_or(|(key, _)| key.as_bytes() != row.owner) {
+            current = Key::from_bytes(row.owner).map(|key| (key.clone(), through.get(&key).copied()));
+            summed.clear();
+        }
+        let (key, _) = current
+            .as_ref()
+            .filter(|(_, through)| Some(row.position) <= *through && row.id_millis >= oldest_id_millis)?;
+        let hash = if row.is_index {
+            // One that is left of a turn which was lost and given up finds nothing, so replicas may differ in it.
+            let (_, id) =
+                summed[summed.binary_search_by_key(&row.position, |(position, _)| *position).ok()?];
+            row_key.ends_with(&id.0).then(|| index_hash(row_key, row.position))?
+        } else {
+            let kept = decode_outcome(value);
+            summed.push((row.position, kept.outcome.id));
+            outcome_hash(&kept)
+        };
+        *sums.entry(key.clone()).or_default() ^= hash;
+        Some(())
+    };
+    for (first, last) in ranges.into_values() {
+        let rows = outcome_key(shard, first, 0)..outcomes_end(shard, last);
+        holes.extend(store.scan_remains(
+            Table::Outcomes,
+            &rows.start..&rows.end,
+            &mut |row_key, value| {
+                add(row_key, value);
+                ControlFlow::Continue(())
+            },
+        )?);
+    }
     Ok(sums)
 }
 

@@ -138,6 +138,11 @@ fn index_key(shard: ShardId, key: &Key, id: RequestId) -> Vec<u8> {
     bytes
 }
 
+/// Comes after the object's outcomes and their index, and before those of the next.
+pub fn outcomes_end(shard: ShardId, key: &Key) -> Vec<u8> {
+    [index_key(shard, key, RequestId([u8::MAX; 16])), vec![0]].concat()
+}
+
 /// The object's name in the key of an outcome. None for a row of the index.
 pub fn outcome_owner(row_key: &[u8]) -> Option<&[u8]> {
     let (length, rest) = row_key.get(size_of::<ShardId>()..)?.split_first_chunk()?;
@@ -186,7 +191,9 @@ fn find_outcome<E>(
     let Some(pointer) = get(&index_key(shard, key, id))? else { return Ok(None) };
     let position =
         wire::decode(&pointer[size_of::<u64>()..]).expect("the store returns what was written to it");
-    Ok(get(&outcome_key(shard, key, position))?.map(|value| decode_outcome(&value).outcome))
+    let outcome = get(&outcome_key(shard, key, position))?.map(|value| decode_outcome(&value).outcome);
+    // If the turn of this id was lost and given up, another operation may have its position now.
+    Ok(outcome.filter(|outcome| outcome.id == id))
 }
 
 pub fn base_row(shard: ShardId, base: Vec<u8>) -> Row {

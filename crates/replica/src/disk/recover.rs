@@ -59,7 +59,7 @@ impl Replica {
             self.salvage(cx, &wire::decode(&encoded)?);
         }
         self.damage.restore(state.damage)?;
-        self.losses.learn(state.losses);
+        self.losses.merge(state.losses);
         state.untidy.iter().for_each(|key| self.untidy.insert(key));
         self.stability.note_passed_edits(state.passed_edits);
         for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {

@@ -333,10 +333,11 @@ impl<O: Object> Host<O> {
     pub fn finished(&mut self, done: Done) {
         if let JobResult::Repair(result) = &done.result {
             match &**result {
-                RepairResult::Scrubbed(scrubbed) => self.scrubber.note_read(&self.cx, scrubbed.bytes),
+                RepairResult::Scrubbed { scrubbed, .. } => self.scrubber.note_read(&self.cx, scrubbed),
                 RepairResult::Summarized(_) => self.scrubber.note_work_done(&self.cx),
                 _ => {}
             }
+            self.next_tick = self.next_tick.min(self.scrubber.next_slice());
         }
         self.with(done.shard, |shard, cx| {
             shard.note_holes(cx, done.holes);
@@ -533,7 +534,8 @@ impl<O: Object> Host<O> {
         }
         self.release_log(out);
         self.last_tick = now;
-        self.next_tick = now + if restless { TICK } else { IDLE_TICK };
+        self.next_tick =
+            (now + if restless { TICK } else { IDLE_TICK }).min(self.scrubber.next_slice().max(now + TICK));
     }
 
     fn tick_shard(&mut self, at: usize) {

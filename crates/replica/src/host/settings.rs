@@ -69,9 +69,11 @@ pub struct Limits {
     /// The least and the most objects that a catch-up has in flight.
     pub bulk_window: (usize, usize),
     /// The least time between the scrubs of two shards, and what all of a node's hosts may read for them.
+    /// Each byte is read twice, for its parity and for its checksum.
     pub scrub_pause: Duration,
     pub scrub_bytes_per_second: u64,
-    /// Objects that are compared with a peer after each scrub of their shard.
+    pub scrub_slice_bytes: u64,
+    /// Objects that are compared with a peer at one go.
     pub compared_objects: usize,
     /// A lane that carries less than this is not probed.
     pub bytes_between_probes: usize,
@@ -112,8 +114,9 @@ impl Default for Limits {
             max_history_bytes: 4 << 20,
             bulk_window: (256, 4096),
             scrub_pause: Duration::from_secs(1),
-            scrub_bytes_per_second: 2 << 20,
-            compared_objects: 8192,
+            scrub_bytes_per_second: 4 << 20,
+            scrub_slice_bytes: 256 << 10,
+            compared_objects: 256,
             bytes_between_probes: 4096,
             salvage_timeout: Duration::from_secs(600),
             edit_id_life: Duration::from_secs(62),
@@ -157,6 +160,7 @@ impl Limits {
             history_bytes: 1500,
             max_history_bytes: 6000,
             bulk_window: (1, 2),
+            scrub_slice_bytes: 16 << 10,
             compared_objects: 3,
             bytes_between_probes: 100,
             ..Self::default()

@@ -144,6 +144,18 @@ impl Replica {
         self.standing.targets.iter().any(|(_, target)| !target.refilling && is_met(target))
     }
 
+    /// Whether only damaged peers can have more than it has. No catch-up from those is conclusive, and they may be
+    /// waiting for this one in the same way.
+    pub fn has_caught_up_with_all_but_the_damaged(&self) -> bool {
+        let (have, copied) = (self.streams.have(), self.copied());
+        self.tenancy.others().iter().all(|seat| {
+            let Some(source) = self.sources.get(self.tenancy.node(seat)) else { return false };
+            let target = self.standing.targets.iter().find(|(of, _)| *of == seat);
+            let target = target.map_or(&source.progress, |(_, target)| target);
+            source.progress.damaged || have.covers(&target.have) && copied >= target.copied
+        })
+    }
+
     /// Whether replicas that are all refilling have the whole shard between them. They have not if it was lost, or if
     /// its only copy went away before they were filled, and would then show its lists as empty.
     pub fn can_do_without_a_filled_peer(&self, cx: &Context) -> bool {
@@ -153,10 +165,16 @@ impl Replica {
     /// A filled peer that has gone out of reach is not waited for, but only another filled one makes up for it.
     fn has_a_whole_copy(&self, cx: &Context) -> bool {
         let (have, copied) = (self.streams.have(), self.copied());
-        let is_matched = |it: &Progress| !it.refilling && have.covers(&it.have) && copied >= it.copied;
+        // A damaged peer's progress may be lost too, and is then soon matched. A replica with holes of its own can go
+        // on, since those hide whatever it lacks.
+        let is_telling = |it: &Progress| !it.damaged || self.damage.exists();
+        let is_matched =
+            |it: &Progress| !it.refilling && is_telling(it) && have.covers(&it.have) && copied >= it.copied;
         let targets = || self.standing.targets.iter().map(|(_, target)| target);
         targets().chain(self.sources.known.iter().map(|source| &source.progress)).any(is_matched)
-            || targets().all(|target| target.refilling) && self.can_do_without_a_filled_peer(cx)
+            || targets().all(|target| target.refilling)
+                && self.sources.known.iter().all(|source| is_telling(&source.progress))
+                && self.can_do_without_a_filled_peer(cx)
     }
 
     pub(super) fn set_disk_state(&mut self, cx: &mut Context, state: DiskState) {
@@ -346,6 +364,7 @@ impl Replica {
             || answers().any(|it| it.founded || it.log.index > 0 && !it.lacks_its_log)
             || founders >= self.majority()
             || self.damage.is_accepted()
+            || self.standing.is_loss_accepted
     }
 
     /// A majority may have decided things that the rest never heard of. If all of its disks are now empty, going on
@@ -395,6 +414,8 @@ impl Replica {
             .answers
             .iter()
             .map(|(_, answer)| answer.term)
+            // If all logs are lost, terms begin again. No leader of an earlier term would recover these, or end them.
+            .chain(self.holds.to_vec().iter().map(|offer| offer.term))
             .fold(self.group.term().max(least_term), u64::max);
         let raft = self.group.raft_mut();
         raft.become_follower(term, raft::INVALID_ID);
@@ -428,14 +449,19 @@ impl Replica {
     /// It rejoins as a new life, since the answers that it has may speak of those entries.
     pub fn give_up_lost_entries(&mut self, cx: &mut Context) {
         let awaited = self.awaits_acceptance(cx);
-        let is_stuck = self.standing.bar.is_some() || self.standing.disk.lacks_its_log();
+        // The damage may be gone before every seat has answered.
+        let is_damaged = !self.is_rejoined() && self.damage.exists();
+        let is_stuck = self.standing.bar.is_some()
+            || self.standing.disk.lacks_its_log()
+            || is_damaged && !self.standing.disk.founded;
+        let was_accepted = self.standing.is_loss_accepted;
         if is_stuck && self.group.leader().is_none() {
             let DiskState { founded, forgot, .. } = self.standing.disk;
             let forgot = forgot.filter(|_| founded).map(|_| LogEnd::default());
             self.set_disk_state(cx, DiskState { forgot, ..self.standing.disk });
             self.begin_life(cx, self.tenancy.seat);
         }
-        self.standing.is_loss_accepted |= awaited;
+        self.standing.is_loss_accepted = awaited || is_damaged || was_accepted;
     }
 
     fn settle(&mut self, cx: &mut Context) {

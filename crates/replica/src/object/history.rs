@@ -79,6 +79,12 @@ impl History {
         self.index = None;
     }
 
+    /// Drops the outcomes beyond `position`, whose turns have been given up.
+    pub fn cut_back(&mut self, position: u64) {
+        self.recent.retain(|kept| kept.outcome.position <= position);
+        (self.stored_through, self.index) = (self.stored_through.min(position), None);
+    }
+
     fn find_recent(&mut self, id: RequestId) -> Option<&Outcome> {
         let candidates = self.recent.iter().rev().take_while(|kept| kept.newest_id >= rank(id));
         if candidates.clone().nth(UNINDEXED).is_none() {

@@ -112,6 +112,8 @@ impl Tenths {
 pub struct Busy {
     pub delayed: Vec<Delayed>,
     pub salvaging_since: Option<Duration>,
+    /// Requests wait for its repair. Out of memory, it could not refuse them in time while the store is stalled.
+    pub has_waiters_for_repair: bool,
     pub edits: Vec<(Caller, Edit)>,
     pub readers: Vec<Reader>,
     pub asks: VecDeque<Ask>,
@@ -132,6 +134,7 @@ impl Busy {
     pub fn has_waiters(&self) -> bool {
         !self.delayed.is_empty()
             || self.salvaging_since.is_some()
+            || self.has_waiters_for_repair
             || !self.edits.is_empty()
             || !self.readers.is_empty()
             || !self.asks.is_empty()

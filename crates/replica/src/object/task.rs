@@ -61,6 +61,7 @@ pub enum Task {
     Repair,
     /// Its name lies in a hole.
     Examine,
+    NewsOfLosses,
     Testify(NodeId, Option<Case>, Coverage, Vec<Dot>),
     Testimony(NodeId, Option<Case>, Box<Testimony>),
 

@@ -37,10 +37,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Survey(from, question) => self.on_survey(from, question),
             Task::Serve(to, fetch) => self.serve(to, fetch, None),
             Task::HistoryRead(to, run) => self.on_history_read(to, run),
-            Task::Fetched { from, fetched, salvaging } => {
-                self.on_fetched(from, fetched, salvaging);
-                self.advance_repair();
-            }
+            Task::Fetched { from, fetched, salvaging } => self.on_fetched(from, fetched, salvaging),
             Task::Staged(from, through) => self.on_staged(from, through),
             Task::Pull(id) => self.pull(id),
             Task::Seek(frontier) if self.covers(&frontier) => {}
@@ -60,6 +57,7 @@ impl<O: Object> Visit<'_, O> {
 
             Task::Repair => self.advance_repair(),
             Task::Examine => self.examine(),
+            Task::NewsOfLosses => self.on_news_of_losses(),
             Task::Testify(to, case, coverage, short) => self.testify(to, case, coverage, short),
             Task::Testimony(from, case, testimony) => self.on_testimony(from, case, testimony),
 
@@ -71,6 +69,9 @@ impl<O: Object> Visit<'_, O> {
     fn on_request(&mut self, mut caller: Caller, action: Action) {
         if self.replica.tenancy.seat.is_none() {
             return self.refuse(&caller, Refusal::NotHere);
+        }
+        if self.is_orphan() && !matches!(action, Action::Edit { .. }) {
+            return self.refuse(&caller, Refusal::Damaged);
         }
         let lacks_object = self.lacks_object();
         let is_bounded = matches!(action, Action::Edit { only_seen, .. } if only_seen || lacks_object);
@@ -126,7 +127,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Keeps the cache's books after a visit.
-    pub fn finish(self, lists: &mut Lists) {
+    pub fn finish(mut self, lists: &mut Lists) {
+        if self.slot.changed && !self.replica.losses.is_empty() {
+            self.look_for_lost_edits();
+        }
         let Self { replica, cx, slot } = self;
         slot.used = true;
         if std::mem::take(&mut slot.changed) {

@@ -115,7 +115,11 @@ impl<O: Object> Visit<'_, O> {
             let Some((index, entry)) = early.pop(turn) else {
                 early.asked.take_if(|asked| now >= *asked + SEEK_TURN_EVERY);
                 let since = *early.asked.get_or_insert(now);
-                self.hear_from(self.replica.peers_in_reach(self.cx), since);
+                let heard = self.hear_from(self.replica.peers_in_reach(self.cx), since);
+                if heard.covers(self.replica.tenancy.others()) {
+                    // No replica has that turn, so it is lost, and an operator must hear of it.
+                    self.doubt(false);
+                }
                 return;
             };
             self.apply(index, &entry);

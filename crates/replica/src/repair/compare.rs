@@ -1,6 +1,6 @@
 //! Comparing replicas in the background, for the gaps that no checksum shows.
 //!
-//! After each scrub of a shard, a replica sends one peer a page of summaries from its store, and the next page goes
+//! Now and then during the scrub of a shard, a replica sends one peer a page of summaries from its store, and the next page goes
 //! to another. Replicas that take edits are seldom equal, so a summary that differs proves nothing: the peer only
 //! answers with a testimony on that object. Two things are proof. The peer has an edit or an entry that this
 //! replica's progress claims for every object, and the object lacks it. Or both have other contents at one point.
@@ -16,17 +16,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::object::Testimony;
 use super::outcomes::Positions;
+use super::remains::Remains;
 use super::{Coverage, RepairMessage, RepairWork};
-use crate::disk::digest::sum_outcomes;
-use crate::disk::job::{object_key, shard_end};
+use crate::Digest;
 use crate::host::context::Context;
-use crate::object::slot::decode_row;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
-
-use crate::store::{Hole, Store, Table};
-use crate::{Digest, ShardId};
+use crate::store::Store;
 
 /// Each change of a shard pays for so many summaries. Otherwise one claim on a quiet shard would cost a page.
 const SUMMARIES_PER_CHANGE: u64 = 4;
@@ -88,25 +85,19 @@ type Stored = BTreeMap<Key, (u32, u64)>;
 
 /// Also returns the key before which it stopped, if `max` were reached.
 fn read_objects<S: Store>(
-    store: &S,
-    shard: ShardId,
+    remains: &mut Remains<S>,
     (from, end): (&[u8], Option<&[u8]>),
     max: usize,
-    holes: &mut Vec<Hole>,
 ) -> Result<(Stored, Option<Vec<u8>>), S::Error> {
     let (mut objects, mut next) = (Stored::new(), None);
-    let end = end.map_or_else(|| shard_end(shard).to_vec(), |end| object_key(shard, end));
-    holes.extend(store.scan_remains(Table::Objects, &object_key(shard, from)..&end, &mut |key, row| {
-        let name = &key[size_of::<ShardId>()..];
+    remains.objects(remains.keys(from, end), |key, head, object| {
         if objects.len() == max {
-            next = Some(name.to_vec());
+            next = Some(key.as_bytes().to_vec());
             return ControlFlow::Break(());
         }
-        if let (Some(key), Ok(((head, _), object))) = (Key::from_bytes(name), decode_row(row)) {
-            objects.insert(key, (xxh3_64_with_seed(object, head.turn) as u32, head.position));
-        }
+        objects.insert(key, (xxh3_64_with_seed(object, head.turn) as u32, head.position));
         ControlFlow::Continue(())
-    })?);
+    })?;
     Ok((objects, next))
 }
 
@@ -116,16 +107,11 @@ pub struct Summarize {
 }
 
 impl Summarize {
-    pub(super) fn run<S: Store>(
-        self,
-        store: &S,
-        shard: ShardId,
-        holes: &mut Vec<Hole>,
-    ) -> Result<Page, S::Error> {
+    pub(super) fn run<S: Store>(self, remains: &mut Remains<S>) -> Result<Page, S::Error> {
         let Self { mut page, max_objects } = self;
-        let (objects, next) = read_objects(store, shard, (&page.from, None), max_objects, holes)?;
-        let through = |key: &Key| objects.get(key).map(|(_, position)| *position);
-        let sums = sum_outcomes(store, shard, page.oldest_id_millis, through, holes)?;
+        let (objects, next) = read_objects(remains, (&page.from, None), max_objects)?;
+        let through = objects.iter().map(|(key, (_, position))| (key.clone(), *position)).collect();
+        let sums = remains.sum_outcomes(page.oldest_id_millis, &through)?;
         let summary = |(key, (state, position)): (&Key, &(u32, u64))| Summary {
             name: xxh3_64(key.as_bytes()),
             state: *state,
@@ -139,15 +125,10 @@ impl Summarize {
 
 impl Page {
     /// Holds the peer's page against this store.
-    pub(super) fn compare<S: Store>(
-        self,
-        store: &S,
-        shard: ShardId,
-        holes: &mut Vec<Hole>,
-    ) -> Result<Differences, S::Error> {
+    pub(super) fn compare<S: Store>(self, remains: &mut Remains<S>) -> Result<Differences, S::Error> {
         // The peer may lack any number of objects. The rest are found once it has these.
         let max = 2 * self.summaries.len() + 1024;
-        let (own, _) = read_objects(store, shard, (&self.from, self.next.as_deref()), max, holes)?;
+        let (own, _) = read_objects(remains, (&self.from, self.next.as_deref()), max)?;
         let theirs: BTreeMap<u64, &Summary> = self.summaries.iter().map(|it| (it.name, it)).collect();
         let mut differences = Differences { objects: Vec::new(), outcomes: Vec::new() };
         let mut comparable = BTreeMap::new();
@@ -159,8 +140,8 @@ impl Page {
             comparable
                 .extend(summary.filter(|it| (1..=position).contains(&it.position)).map(|it| (key, *it)));
         }
-        let through = |key: &Key| comparable.get(key).map(|it| it.position);
-        let sums = sum_outcomes(store, shard, self.oldest_id_millis, through, holes)?;
+        let through = comparable.iter().map(|(key, it)| (key.clone(), it.position)).collect();
+        let sums = remains.sum_outcomes(self.oldest_id_millis, &through)?;
         for (key, summary) in comparable {
             if sums.get(&key).map_or(0, |sum| *sum as u32) != summary.outcomes {
                 differences.outcomes.push((key, 1..summary.position + 1));
@@ -236,6 +217,11 @@ impl<O: Object> Visit<'_, O> {
             && head.turn < frontier.turn;
         if self.replica.checkpoints.replaying > 0 {
             return;
+        }
+        if self.replica.losses.note_present(self.cx.clock.wall_micros / 1000, &self.slot.key, &frontier.seen)
+        {
+            // Known damage explains that, and the peer's own word of it is on its way.
+            return self.on_news_of_losses();
         }
         if lacks_edit || lacks_entry {
             self.cx.counters.differences_repaired += 1;

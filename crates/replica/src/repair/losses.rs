@@ -1,60 +1,89 @@
-//! Edits that rot has taken before any other replica had them.
+//! What rot has taken before any other replica had it. Each replica tells its peers, before it tells its `have`.
 //!
-//! The shard's `have` goes on counting such an edit. An object that has [retired](crate::object::retired) origins
-//! takes whatever `have` counts for retired, so it would serve the edit's session as if nothing were missing.
-//! So the replica that ends a repair without those edits lists them, and tells its peers before it tells its `have`.
+//! The shard's `have` goes on counting a lost edit, which could mislead in three ways:
+//!
+//! - An object that has [retired](crate::object::retired) origins takes whatever `have` counts for retired, so it
+//!   would serve the edit's session as if nothing were missing.
+//! - If the edit was its object's first, the other replicas would show that object as empty.
+//! - The edit may turn up after all: from a frame that was late, a replaced node or an old disk. No catch-up would
+//!   pass it on, since every replica claims to have it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Origin};
+use trellis_lattice::{Dot, Key, Object, Origin, Point, Seen};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::wire;
+use crate::disk::job::object_key;
+use crate::object::visit::Visit;
+use crate::store::Hole;
+use crate::{Frontier, ShardId, wire};
 
-/// Beyond this the oldest are forgotten, since each checkpoint of the shard holds them all.
-const MOST: usize = 512;
+/// Beyond these the oldest are forgotten, since each checkpoint of the shard holds them all.
+const MAX_NOTES: usize = 512;
+const MAX_ACCEPTED_ORPHANS: usize = 64;
 
-/// One object lacks whatever edits it had among these dots of one origin, and so does every copy of it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Loss {
-    found_at_millis: u64,
-    #[serde(with = "postcard::fixint::le")]
-    name: u64,
+/// Some dots of one origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Span {
     origin: Origin,
     after: u64,
     through: u64,
 }
 
-impl Loss {
-    pub fn new(found_at_millis: u64, key: &Key, after: u64, last: Dot) -> Self {
-        let name = xxh3_64(key.as_bytes());
-        Self { found_at_millis, name, origin: last.origin, after, through: last.number }
+impl Span {
+    /// None if there is no dot after `after` and up to `last`.
+    pub fn between(after: u64, last: Dot) -> Option<Self> {
+        (after < last.number).then_some(Self { origin: last.origin, after, through: last.number })
+    }
+
+    fn has(&self, dot: Dot) -> bool {
+        self.origin == dot.origin && self.after < dot.number && dot.number <= self.through
     }
 }
 
-/// Replicas that have been told the same losses keep the same ones, in whatever order they were told.
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Fate {
+    /// Every copy of the object lacked whatever edits it had among these.
+    Lost(Span),
+    /// Some replica has this edit after all, and so its origin's earlier ones.
+    Found(Dot),
+}
+
+/// Objects of which no replica has anything, not even the names. Only the hole that they left tells which they were.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Orphans {
+    millis: u64,
+    hole: Hole,
+    /// Their edits are among these.
+    spans: Vec<Span>,
+    is_accepted: bool,
+}
+
+/// As it is sent and stored. It only grows, apart from the bounds, so replicas can merge it in any order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LossRecord {
+    /// Each with the Unix millisecond at which it was noted.
+    notes: BTreeSet<(u64, Key, Fate)>,
+    /// By a hash of the hole and its spans.
+    orphans: BTreeMap<u64, Orphans>,
+}
+
 pub struct Losses {
-    newest: BTreeSet<Loss>,
+    shard: ShardId,
+    record: LossRecord,
+    /// The notes once more, since each change of an object looks for its own.
+    by_key: BTreeMap<Key, Vec<Fate>>,
     digest: u64,
 }
 
 impl Losses {
-    pub fn learn(&mut self, losses: impl IntoIterator<Item = Loss>) {
-        let mut losses = losses.into_iter().peekable();
-        if losses.peek().is_some() {
-            self.newest.extend(losses);
-            while self.newest.len() > MOST {
-                self.newest.pop_first();
-            }
-            self.digest = xxh3_64(&wire::encode(&self.newest));
-        }
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, record: LossRecord::default(), by_key: BTreeMap::new(), digest: 0 }
     }
 
-    pub fn includes(&self, key: &Key, dot: Dot) -> bool {
-        let spans = |it: &&Loss| it.origin == dot.origin && it.after < dot.number && dot.number <= it.through;
-        self.newest.iter().filter(spans).any(|it| it.name == xxh3_64(key.as_bytes()))
+    pub fn record(&self) -> &LossRecord {
+        &self.record
     }
 
     /// Zero while there are none.
@@ -62,20 +91,189 @@ impl Losses {
         self.digest
     }
 
-    pub fn to_vec(&self) -> Vec<Loss> {
-        self.newest.iter().cloned().collect()
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.digest == 0
+    }
+
+    /// Returns the objects of which there is news.
+    pub fn merge(&mut self, theirs: LossRecord) -> BTreeSet<Key> {
+        let news = theirs.notes.difference(&self.record.notes).map(|(_, key, _)| key.clone()).collect();
+        self.record.notes.extend(theirs.notes);
+        for (id, orphans) in theirs.orphans {
+            let known = self.record.orphans.entry(id).or_insert_with(|| orphans.clone());
+            known.is_accepted |= orphans.is_accepted;
+            known.millis = known.millis.max(orphans.millis);
+        }
+        self.reindex();
+        news
+    }
+
+    pub fn note_lost(&mut self, millis: u64, key: &Key, spans: impl Iterator<Item = Span>) {
+        let count = self.record.notes.len();
+        self.record.notes.extend(spans.map(|span| (millis, key.clone(), Fate::Lost(span))));
+        if self.record.notes.len() > count {
+            self.reindex();
+        }
+    }
+
+    pub fn note_orphans(&mut self, millis: u64, hole: Hole, spans: Vec<Span>) {
+        let id = xxh3_64(&wire::encode(&(&hole, &spans)));
+        self.record.orphans.entry(id).or_insert(Orphans { millis, hole, spans, is_accepted: false });
+        self.reindex();
+    }
+
+    /// Notes those of an object's edits that pass for lost. Returns whether there were any.
+    pub fn note_present(&mut self, millis: u64, key: &Key, seen: &Seen) -> bool {
+        let found: Vec<Dot> = seen.iter().filter(|dot| self.includes(key, *dot)).collect();
+        if !found.is_empty() {
+            // Whatever the clocks say, it must be forgotten no sooner than the loss.
+            let millis = millis.max(self.record.notes.last().map_or(0, |(newest, ..)| *newest));
+            self.record.notes.extend(found.iter().map(|dot| (millis, key.clone(), Fate::Found(*dot))));
+            self.reindex();
+        }
+        !found.is_empty()
+    }
+
+    pub fn accept(&mut self) {
+        self.record.orphans.values_mut().for_each(|orphans| orphans.is_accepted = true);
+        self.reindex();
+    }
+
+    pub fn awaits_acceptance(&self) -> bool {
+        self.record.orphans.values().any(|orphans| !orphans.is_accepted)
+    }
+
+    /// Whether an object of this name seems to be lost, and no operator has accepted that.
+    pub fn is_orphan(&self, key: &Key) -> bool {
+        self.orphans_named(key).any(|orphans| !orphans.is_accepted)
+    }
+
+    /// Whether the edit is lost, if it was one of this object's.
+    pub fn includes(&self, key: &Key, dot: Dot) -> bool {
+        let named = self.fates(key).any(|fate| matches!(fate, Fate::Lost(span) if span.has(dot)));
+        (named || self.orphans_named(key).flat_map(|it| &it.spans).any(|span| span.has(dot)))
+            && !self.found(key).any(|found| found.origin == dot.origin && found.number >= dot.number)
+    }
+
+    fn found(&self, key: &Key) -> impl Iterator<Item = Dot> {
+        self.fates(key).filter_map(|fate| if let Fate::Found(dot) = fate { Some(dot) } else { None })
+    }
+
+    fn fates(&self, key: &Key) -> impl Iterator<Item = Fate> {
+        self.by_key.get(key).into_iter().flatten().copied()
+    }
+
+    fn orphans_named(&self, key: &Key) -> impl Iterator<Item = &Orphans> {
+        let key = (!self.record.orphans.is_empty()).then(|| object_key(self.shard, key.as_bytes()));
+        self.record.orphans.values().filter(move |it| key.as_ref().is_some_and(|key| it.hole.matches(key)))
+    }
+
+    fn reindex(&mut self) {
+        let LossRecord { notes, orphans } = &mut self.record;
+        while notes.len() > MAX_NOTES {
+            notes.pop_first();
+        }
+        let accepted = orphans.iter().filter(|(_, it)| it.is_accepted).map(|(id, it)| (it.millis, *id));
+        for (_, id) in accepted.collect::<BTreeSet<_>>().into_iter().rev().skip(MAX_ACCEPTED_ORPHANS) {
+            orphans.remove(&id);
+        }
+        self.by_key.clear();
+        for (_, key, fate) in notes.iter() {
+            self.by_key.entry(key.clone()).or_default().push(*fate);
+        }
+        let is_empty = notes.is_empty() && orphans.is_empty();
+        self.digest = if is_empty { 0 } else { xxh3_64(&wire::encode(&self.record)).max(1) };
     }
 }
 
-#[test]
-fn replicas_keep_the_same_newest_losses() {
-    let (key, other) = (Key::from_bytes(b"la").unwrap(), Key::from_bytes(b"lb").unwrap());
-    let dot = |number| Dot { origin: Origin(1), number };
-    let all = (0..=MOST as u64).map(|n| Loss::new(n, &key, n, dot(n + 1)));
-    let (mut rising, mut falling) = (Losses::default(), Losses::default());
-    rising.learn(all.clone());
-    all.rev().for_each(|loss| falling.learn([loss]));
-    assert_eq!(rising.digest(), falling.digest());
-    assert!(!rising.includes(&key, dot(1)) && rising.includes(&key, dot(2)));
-    assert!(!rising.includes(&other, dot(2)) && !rising.includes(&key, dot(MOST as u64 + 2)));
+impl<O: Object> Visit<'_, O> {
+    /// Whether it only seems empty, because all that it had was lost before it left some node.
+    pub fn is_orphan(&self) -> bool {
+        !self.replica.losses.is_empty()
+            && self.replica.losses.is_orphan(&self.slot.key)
+            && self.slot.frontier(Point::Merged) == Frontier::default()
+    }
+
+    /// Tells the peers if the object has an edit that passes for lost.
+    #[cold]
+    pub fn look_for_lost_edits(&mut self) {
+        let millis = self.cx.clock.wall_micros / 1000;
+        // Peers could take nothing from a provisional object that is from before a retirement.
+        if !self.replica.damage.is_provisional(&self.slot.key)
+            && self.replica.losses.note_present(millis, &self.slot.key, self.slot.seen())
+        {
+            self.replica.sources.speak_soon();
+        }
+    }
+
+    /// A peer has told of edits of the object that were lost, or have been found.
+    pub fn on_news_of_losses(&mut self) {
+        self.look_for_lost_edits();
+        let lacks_one = self.replica.losses.found(&self.slot.key).any(|dot| !self.has_merged(dot));
+        if lacks_one && !self.replica.is_refilling() {
+            // Only a provisional object disbelieves the shard's `have`.
+            let is_accepted = self.replica.damage.is_accepted;
+            self.doubt(true);
+            // Nothing more is lost than was.
+            self.replica.damage.is_accepted = is_accepted;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{Table, fingerprint};
+
+    const SHARD: ShardId = ShardId(0);
+
+    fn key(name: &str) -> Key {
+        Key::new('l', name)
+    }
+
+    fn dot(number: u64) -> Dot {
+        Dot { origin: Origin(1), number }
+    }
+
+    #[test]
+    fn replicas_keep_the_same_newest_losses() {
+        let (mut rising, mut falling) = (Losses::new(SHARD), Losses::new(SHARD));
+        for (early, late) in (0..=MAX_NOTES as u64).zip((0..=MAX_NOTES as u64).rev()) {
+            rising.note_lost(early, &key("a"), Span::between(early, dot(early + 1)).into_iter());
+            falling.note_lost(late, &key("a"), Span::between(late, dot(late + 1)).into_iter());
+        }
+        assert_eq!(rising.digest(), falling.digest());
+        assert!(!rising.includes(&key("a"), dot(1)) && rising.includes(&key("a"), dot(2)));
+        assert!(
+            !rising.includes(&key("b"), dot(2)) && !rising.includes(&key("a"), dot(MAX_NOTES as u64 + 2))
+        );
+    }
+
+    #[test]
+    fn an_edit_that_is_found_is_lost_no_more_and_is_news_once() {
+        let (mut here, mut there) = (Losses::new(SHARD), Losses::new(SHARD));
+        here.note_lost(5, &key("a"), Span::between(2, dot(9)).into_iter());
+        there.merge(here.record().clone());
+        let seen = Seen::from_iter([dot(4)]);
+        assert!(there.note_present(1, &key("a"), &seen) && !there.note_present(1, &key("a"), &seen));
+        assert_eq!(here.merge(there.record().clone()), BTreeSet::from([key("a")]));
+        assert!(here.merge(there.record().clone()).is_empty());
+        assert!(!here.includes(&key("a"), dot(4)) && here.includes(&key("a"), dot(5)));
+    }
+
+    #[test]
+    fn orphans_are_known_by_their_hole_until_any_replica_is_told_to_accept_them() {
+        let fingerprints = Some(vec![fingerprint(&object_key(SHARD, key("a").as_bytes()))]);
+        let hole = Hole { id: 1, table: Table::Objects, keys: vec![0]..vec![1], fingerprints };
+        let (mut here, mut there) = (Losses::new(SHARD), Losses::new(SHARD));
+        here.note_orphans(1, hole, Span::between(0, dot(3)).into_iter().collect());
+        there.merge(here.record().clone());
+        assert!(there.is_orphan(&key("a")) && !there.is_orphan(&key("b")));
+        there.accept();
+        there.merge(here.record().clone());
+        here.merge(there.record().clone());
+        assert!(!here.awaits_acceptance() && here.digest() == there.digest());
+        assert!(here.includes(&key("a"), dot(3)), "their sessions are still lost");
+    }
 }

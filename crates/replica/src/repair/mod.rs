@@ -15,13 +15,16 @@
 //!
 //! Each repair ends in one of two ways. A peer that has not lost the same rows has come as far as this replica had.
 //! Or all peers have answered, one of them has every entry, and so the edits that are still missing exist nowhere.
-//! If neither happens, no copy is left, and only an operator ends the wait ([`Replica::accept_loss`]).
+//! Those go into the record of [`losses`]. If neither happens, no copy is left, and only an operator ends the wait
+//! ([`Replica::accept_loss`]). The object then begins a new [`lineage`].
 
 pub mod compare;
+pub mod lineage;
 pub mod losses;
 pub mod names;
 pub mod object;
 pub mod outcomes;
+mod remains;
 pub mod scrub;
 
 use std::collections::BTreeMap;
@@ -34,10 +37,11 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Seen};
 use trellis_mesh::{Lane, NodeId};
 
 use self::compare::{Comparison, Differences, Page};
-use self::losses::Loss;
+use self::losses::LossRecord;
 use self::names::{NameSearch, Names, NamesWanted};
 use self::object::{Provisional, Testimony};
 use self::outcomes::{OutcomeSearch, Positions, Supplied};
+use self::remains::Remains;
 use crate::disk::job::{Job, Work, object_key};
 use crate::host::context::Context;
 use crate::message::Message;
@@ -46,7 +50,7 @@ use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::listing::Mark;
 use crate::spread::stream::Change;
-use crate::store::{Hole, Scrubbed, Store, Table};
+use crate::store::{Hole, ScrubCursor, Scrubbed, Store, Table};
 use crate::{Seat, Seats, ShardId};
 
 /// Beyond the round trip. Each further time that a question is asked, the wait is doubled, up to the longest.
@@ -88,12 +92,16 @@ pub enum RepairMessage {
     Outcomes(Case, Supplied),
     Compare(Page),
     OutcomesDiffer(Vec<Positions>),
-    Losses(Vec<Loss>),
+    Losses(LossRecord),
 }
 
 /// What a repair asks of the store.
 pub enum RepairWork {
-    Scrub,
+    Scrub {
+        from: ScrubCursor,
+        max_bytes: u64,
+        then_compares: bool,
+    },
     Names(names::Scan),
     /// Replaces the holes of each id.
     Narrow(Case, Vec<(u64, Vec<Hole>)>),
@@ -105,7 +113,7 @@ pub enum RepairWork {
 }
 
 pub enum RepairResult {
-    Scrubbed(Scrubbed),
+    Scrubbed { scrubbed: Scrubbed, then_compares: bool },
     Names(NodeId, Case, Names),
     Narrowed(Case, Vec<Hole>),
     Missing(Case, Vec<Positions>),
@@ -127,9 +135,13 @@ impl RepairWork {
         shard: ShardId,
         holes: &mut Vec<Hole>,
     ) -> Result<RepairResult, S::Error> {
+        let remains = &mut Remains::new(store, shard, holes);
         Ok(match self {
-            Self::Scrub => RepairResult::Scrubbed(store.scrub(shard.0)?),
-            Self::Names(scan) => scan.run(store, shard, holes)?,
+            Self::Scrub { from, max_bytes, then_compares } => RepairResult::Scrubbed {
+                scrubbed: store.scrub_slice(shard.0, from, max_bytes)?,
+                then_compares,
+            },
+            Self::Names(scan) => scan.run(remains)?,
             Self::Narrow(case, changes) => {
                 let mut left = Vec::new();
                 for (id, rest) in changes {
@@ -137,11 +149,11 @@ impl RepairWork {
                 }
                 RepairResult::Narrowed(case, left)
             }
-            Self::FindMissing(search) => search.run(store, shard, holes)?,
-            Self::Supply(supply) => supply.run(store, shard, holes)?,
-            Self::StoreOutcomes(restore) => restore.run(store, shard)?,
-            Self::Summarize(summarize) => RepairResult::Summarized(summarize.run(store, shard, holes)?),
-            Self::Compare(from, page) => RepairResult::Compared(from, page.compare(store, shard, holes)?),
+            Self::FindMissing(search) => search.run(remains)?,
+            Self::Supply(supply) => supply.run(remains)?,
+            Self::StoreOutcomes(restore) => restore.run(remains)?,
+            Self::Summarize(summarize) => RepairResult::Summarized(summarize.run(remains)?),
+            Self::Compare(from, page) => RepairResult::Compared(from, page.compare(remains)?),
         })
     }
 }
@@ -161,6 +173,10 @@ impl Retry {
     /// Whether the peer has left enough questions unanswered for another to be worth a try.
     fn is_in_vain(&self) -> bool {
         self.times >= 2
+    }
+
+    fn note_progress(&mut self, now: Duration) {
+        (self.next, self.times) = (self.next.min(now + ASK_AGAIN), 0);
     }
 
     fn note_asked(&mut self, cx: &Context, round_trip: Duration) {
@@ -251,7 +267,7 @@ impl Damage {
         self.holes.values().flatten().any(hides_objects) || !self.objects.keys().all(is_orphan)
     }
 
-    pub fn status(&self) -> DamageStatus {
+    fn status(&self) -> DamageStatus {
         let is_lost = !self.orphaned_holes.is_empty()
             || self.objects.values().any(Provisional::is_lost)
             || self.name_search.as_ref().is_some_and(NameSearch::is_lost)
@@ -298,6 +314,10 @@ impl Replica {
     /// only, and takes effect for each part of it once every other seat has answered.
     pub fn accept_loss(&mut self, cx: &mut Context) {
         self.give_up_lost_entries(cx);
+        if self.losses.awaits_acceptance() {
+            self.losses.accept();
+            self.want_checkpoint(cx);
+        }
         if self.damage.exists() {
             (self.damage.is_accepted, self.damage.case) = (true, None);
             self.damage.orphaned_holes.clear();
@@ -315,11 +335,36 @@ impl Replica {
         self.sources.speak_soon();
     }
 
+    /// Whether a replica that has lost its base, or never had one, has learnt as much of the shard as it can for now.
+    fn knows_shard(&self) -> bool {
+        // Without a log it knows nothing of what was decided, and any empty disk would pass for having it all.
+        let has_log = self.standing.disk.founded && self.copied() > 0;
+        self.tenancy.seat.is_none()
+            || !self.is_refilling()
+            || self.has_caught_up_with_a_peer()
+            || has_log && self.has_caught_up_with_all_but_the_damaged()
+            // Every peer is then heard, whatever the mark.
+            || self.damage.is_accepted
+    }
+
+    /// How far this replica can speak for a peer's mark. An empty disk has all of a mark that was lost too.
+    fn coverage(&self, wanted: &Mark) -> Coverage {
+        let most = match (self.is_refilling(), self.standing.disk.founded) {
+            (true, false) => Coverage::Behind,
+            (true, true) => Coverage::Entries,
+            (false, _) => Coverage::Everything,
+        };
+        Coverage::of(&self.mark(), wanted).min(most)
+    }
+
+    pub fn damage_status(&self) -> DamageStatus {
+        let status = self.damage.status();
+        DamageStatus { is_lost: status.is_lost || self.losses.awaits_acceptance(), ..status }
+    }
+
     /// A mark that is taken later than the loss covers more, so it is safe to wait for one that is complete.
     fn open_case(&mut self, cx: &mut Context) {
-        let knows_shard =
-            || self.tenancy.seat.is_none() || !self.is_refilling() || self.has_caught_up_with_a_peer();
-        if self.damage.case.is_none() && self.checkpoints.replaying == 0 && knows_shard() {
+        if self.damage.case.is_none() && self.checkpoints.replaying == 0 && self.knows_shard() {
             let mut mark = self.mark();
             mark.have.join(&self.damage.strays);
             self.damage.case = Some((Case(cx.rng.random()), mark));
@@ -424,16 +469,31 @@ impl<O: Object> Shard<O> {
         }
     }
 
+    fn on_losses(&mut self, cx: &mut Context, record: LossRecord) {
+        let losses = &mut self.replica.losses;
+        let before = losses.digest();
+        let mut news = losses.merge(record);
+        if losses.digest() == before {
+            return;
+        }
+        // An orphan that has turned up here has only just done so, or this replica would have given its name.
+        news.extend(
+            self.cache.slots.values().map(|slot| &slot.key).filter(|key| losses.is_orphan(key)).cloned(),
+        );
+        self.replica.tasks.extend(news.into_iter().map(|key| (key, Task::NewsOfLosses)));
+        self.replica.want_checkpoint(cx);
+    }
+
     pub fn on_repair(&mut self, cx: &mut Context, from: NodeId, message: RepairMessage) {
         match message {
-            RepairMessage::Losses(losses) => self.replica.losses.learn(losses),
+            RepairMessage::Losses(record) => self.on_losses(cx, record),
             // Until the log is replayed, objects lack some of what the replica's progress says that they have.
             _ if self.replica.checkpoints.replaying > 0 || !cx.can_load() => {}
             RepairMessage::Inspect(case, key, mark) => {
                 let own = self.replica.mark();
                 let lacked = mark.have.iter().filter(|dot| !own.have.has(*dot));
                 let short = lacked.map(|dot| Dot { number: own.have.get(dot.origin), ..dot }).collect();
-                self.run(cx, &key, Task::Testify(from, Some(case), Coverage::of(&own, &mark), short));
+                self.run(cx, &key, Task::Testify(from, Some(case), self.replica.coverage(&mark), short));
             }
             RepairMessage::Testimony(case, key, testimony) => {
                 self.run(cx, &key, Task::Testimony(from, case, Box::new(testimony)));
@@ -452,10 +512,12 @@ impl<O: Object> Shard<O> {
             return;
         }
         match result {
-            RepairResult::Scrubbed(Scrubbed { holes, .. }) => {
+            RepairResult::Scrubbed { scrubbed: Scrubbed { next: None, holes, .. }, .. } => {
                 self.set_holes(cx, holes);
                 self.replica.begin_comparison(cx);
             }
+            RepairResult::Scrubbed { then_compares: true, .. } => self.replica.begin_comparison(cx),
+            RepairResult::Scrubbed { .. } => {}
             RepairResult::Names(to, case, names) if to == cx.settings.node => {
                 self.on_names(cx, to, case, names)
             }

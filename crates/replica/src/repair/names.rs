@@ -4,21 +4,23 @@
 //! shows it to be sound. Once a checkpoint has recorded that, the hole hides nothing more and the store may forget
 //! it. A peer cannot speak for the keys within its own holes, so what is left of a hole is its meet with theirs.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Object};
+use trellis_lattice::{Dot, Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
+use super::losses::Span;
+use super::remains::Remains;
 use super::{Case, Coverage, RepairMessage, RepairResult, RepairWork, Retry, next_seat};
-use crate::disk::job::{object_key, shard_end};
+use crate::Seats;
+use crate::disk::job::object_key;
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::listing::Mark;
 use crate::store::{Hole, Store, Table, fingerprint};
-use crate::{Seats, ShardId};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NamesWanted {
@@ -50,30 +52,21 @@ pub struct Scan {
 }
 
 impl Scan {
-    pub(super) fn run<S: Store>(
-        self,
-        store: &S,
-        shard: ShardId,
-        holes: &mut Vec<Hole>,
-    ) -> Result<RepairResult, S::Error> {
+    pub(super) fn run<S: Store>(self, remains: &mut Remains<S>) -> Result<RepairResult, S::Error> {
         let Self { to, case, within, max_names, mut names } = self;
-        let (from, end) = (object_key(shard, &names.from), shard_end(shard).to_vec());
+        let (shard, Range { start: from, end }) = (remains.shard(), remains.keys(&names.from, None));
         let start = within.iter().map(|hole| &hole.keys.start).min().map_or(&from, |first| first.max(&from));
         let end = within.iter().map(|hole| &hole.keys.end).max().map_or(&end, |last| last.min(&end));
-        let mut count = 0;
-        names.holes = store.scan_remains(Table::Objects, start..end, &mut |key, _| {
-            let name = &key[size_of::<ShardId>()..];
-            if count == max_names {
-                names.next = Some(name.to_vec());
+        let full = names.keys.len() + max_names;
+        names.holes = remains.objects(start.clone()..end.clone(), |key, _, _| {
+            if names.keys.len() == full {
+                names.next = Some(key.as_bytes().to_vec());
                 return ControlFlow::Break(());
             }
-            if within.iter().any(|hole| hole.matches(key)) {
-                names.keys.extend(Key::from_bytes(name));
-                count += 1;
-            }
+            let stored = object_key(shard, key.as_bytes());
+            names.keys.extend(within.iter().any(|hole| hole.matches(&stored)).then_some(key));
             ControlFlow::Continue(())
         })?;
-        holes.extend(names.holes.iter().cloned());
         Ok(RepairResult::Names(to, case, names))
     }
 }
@@ -169,6 +162,20 @@ fn meet(own: &[Hole], theirs: &[Hole]) -> Vec<Hole> {
 }
 
 impl Replica {
+    /// The peers have never heard of what these holes hide. They are told, lest they show those objects as empty.
+    fn note_orphans(&mut self, cx: &Context, ids: Vec<u64>) {
+        let Some((_, mark)) = &self.damage.case else { return };
+        // None of them can have gone further on this replica's word, which it has withheld until now.
+        let spread = |origin| self.sources.known.iter().map(|it| it.progress.have.get(origin)).max();
+        let unspread = |last: Dot| Span::between(spread(last.origin).unwrap_or(0), last);
+        let spans: Vec<Span> = mark.have.iter().filter_map(unspread).collect();
+        for hole in self.damage.holes_of(Table::Objects).filter(|hole| ids.contains(&hole.id)) {
+            self.losses.note_orphans(cx.clock.wall_micros / 1000, hole.clone(), spans.clone());
+        }
+        self.damage.orphaned_holes.extend(ids);
+        self.sources.speak_soon();
+    }
+
     pub(super) fn send_names(&self, cx: &mut Context, to: NodeId, case: Case, mut names: Names) {
         if names.server == self.origin {
             // Those hide only what no other replica has.
@@ -191,7 +198,7 @@ impl<O: Object> Shard<O> {
         let provisional = replica.damage.objects.keys().filter(|_| to != cx.settings.node);
         let in_memory = cached.map(|slot| &slot.key).chain(provisional).filter(|_| from.is_empty());
         let keys = in_memory.filter(is_within).cloned().collect();
-        let (coverage, server) = (Coverage::of(&replica.mark(), &mark), replica.origin);
+        let (coverage, server) = (replica.coverage(&mark), replica.origin);
         let names = Names { from, next: None, keys, holes: Vec::new(), coverage, server };
         let max_names = cx.settings.limits.listed_objects;
         replica.run_repair(cx, RepairWork::Names(Scan { to, case, within, max_names, names }));
@@ -264,7 +271,11 @@ impl<O: Object> Shard<O> {
             }
         }
         if search.asking.is_none() && search.stored_by.is_none() {
-            let peer = in_reach.minus(search.answered).iter().next().filter(|_| !search.hidden.is_empty());
+            let peer = in_reach
+                .minus(search.answered)
+                .iter()
+                .next()
+                .filter(|_| !search.hidden.is_empty() || damage.is_accepted);
             let node =
                 if search.has_own_names { peer.map(|seat| replica.tenancy.node(seat)) } else { Some(me) };
             search.asking =
@@ -306,7 +317,7 @@ impl<O: Object> Shard<O> {
             search.ended = Some((pause, is_lost));
             let orphaned = rests.iter().filter(|(_, (_, is_orphaned))| *is_orphaned).map(|(id, _)| *id);
             if is_same && orphaned.clone().next().is_some() {
-                self.replica.damage.orphaned_holes.extend(orphaned);
+                self.replica.note_orphans(cx, orphaned.collect());
                 self.replica.want_checkpoint(cx);
                 self.checkpoint(cx);
             } else if !is_same {

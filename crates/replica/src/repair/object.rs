@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Object, Point, Seen};
 use trellis_mesh::{Health, Lane, NodeId};
 
-use super::losses::Loss;
+use super::lineage::lineage_of;
+use super::losses::Span;
 use super::{Case, Coverage, RepairMessage, Retry};
 use crate::disk::job::object_key;
 use crate::disk::record::Record;
@@ -24,6 +25,7 @@ use crate::object::task::{Replay, Task};
 use crate::object::visit::Visit;
 use crate::order::entry::Entry;
 use crate::replica::{Replica, node_of};
+use crate::spread::fetch::Fetched;
 use crate::spread::stream::Change;
 use crate::store::Table;
 use crate::{Action, Digest, Frontier, Refusal, Seat, Seats};
@@ -43,6 +45,21 @@ pub struct Testimony {
     coverage: Coverage,
     /// How far it has come with each origin of which it lacks some of the asker's mark. None if its own copy is lost.
     short: Option<Vec<Dot>>,
+    is_refilling: bool,
+}
+
+impl Testimony {
+    fn is_sound(&self) -> bool {
+        self.short.is_some()
+    }
+}
+
+enum Finding {
+    Pending,
+    /// The object has all that any replica has of what it lost.
+    Whole,
+    /// The same, but turns may be missing, and an operator has accepted that.
+    GivenUp,
 }
 
 #[derive(Default)]
@@ -51,7 +68,7 @@ pub struct Provisional {
     is_usable: bool,
     /// All peers have answered, and none has a copy that could stand in.
     is_lost: bool,
-    /// A peer has other contents at the same point, and the rest must say who is right.
+    /// A peer has other contents at the same point, or an edit that passed for lost. So no one peer's word will do.
     is_disputed: bool,
     testimonies: [Option<Box<Testimony>>; Seat::MOST],
     retry: Retry,
@@ -144,6 +161,9 @@ impl<O: Object> Visit<'_, O> {
                 }
                 self.replica.checkpoints.replaying -= 1;
             }
+            Task::Fetched { from, fetched, salvaging } => {
+                self.on_fetched_while_provisional(from, fetched, salvaging)
+            }
             _ if self.provisional().is_usable => return Some(task),
             // Raft must not wait for it, or one lost object would stop its shard. So it counts as applied.
             Task::Apply(index, entry) => {
@@ -177,7 +197,6 @@ impl<O: Object> Visit<'_, O> {
             | Task::Touch
             | Task::Serve(..)
             | Task::HistoryRead(..)
-            | Task::Fetched { .. }
             | Task::Staged(..)
             | Task::Pull(_)
             | Task::Seek(_)
@@ -186,6 +205,7 @@ impl<O: Object> Visit<'_, O> {
             | Task::Unfindable(_)
             | Task::Repair
             | Task::Examine
+            | Task::NewsOfLosses
             | Task::Testify(..)
             | Task::Testimony(..)
             | Task::Salvage => return Some(task),
@@ -204,12 +224,12 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Makes a sound object provisional, since a peer has shown that it lacks something or differs.
-    pub(super) fn doubt(&mut self, is_disputed: bool) {
-        self.replica.note_new_damage(self.cx);
-        self.replica
-            .damage
-            .objects
-            .insert(self.slot.key.clone(), Provisional { is_disputed, ..Provisional::default() });
+    pub fn doubt(&mut self, is_disputed: bool) {
+        if !self.replica.damage.is_provisional(&self.slot.key) {
+            self.replica.note_new_damage(self.cx);
+        }
+        let own = self.replica.damage.objects.entry(self.slot.key.clone()).or_default();
+        own.is_disputed |= is_disputed;
         self.slot.changed = true;
     }
 
@@ -222,7 +242,8 @@ impl<O: Object> Visit<'_, O> {
         };
         let digest = Digest::of(&self.slot.head, &self.slot.object);
         let short = (!self.replica.damage.is_provisional(&self.slot.key)).then_some(short);
-        let testimony = Testimony { digest, index: self.slot.head.index, coverage, short };
+        let (index, is_refilling) = (self.slot.head.index, self.replica.is_refilling());
+        let testimony = Testimony { digest, index, coverage, short, is_refilling };
         let lane = if case.is_some() { Lane::Order } else { Lane::Bulk };
         self.replica.send_repair(
             self.cx,
@@ -230,6 +251,12 @@ impl<O: Object> Visit<'_, O> {
             lane,
             RepairMessage::Testimony(case, self.slot.key.clone(), testimony),
         );
+    }
+
+    /// What the peers said before the object came to another lineage no longer holds.
+    pub fn note_new_lineage(&mut self) {
+        self.replica.damage.objects.get_mut(&self.slot.key).into_iter().for_each(Provisional::forget_answers);
+        self.slot.history.cut_back(self.slot.head.position);
     }
 
     pub fn on_testimony(&mut self, from: NodeId, case: Option<Case>, testimony: Box<Testimony>) {
@@ -244,6 +271,18 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// Takes a peer's answer. One that brings nothing must not be asked for again at once, or answers would multiply.
+    fn on_fetched_while_provisional(&mut self, from: NodeId, fetched: Box<Fetched>, salvaging: bool) {
+        let now = self.cx.now();
+        let before = (self.slot.frontier(Point::Merged), self.is_storing_history());
+        self.on_fetched(from, fetched, salvaging);
+        if before != (self.slot.frontier(Point::Merged), self.is_storing_history()) {
+            // A long history takes many answers, and one that is missed must not cost the longest wait.
+            self.provisional().retry.note_progress(now);
+            self.advance_repair();
+        }
+    }
+
     /// Looks at how the repair stands, and asks for what it lacks.
     pub fn advance_repair(&mut self) {
         if !self.replica.damage.is_provisional(&self.slot.key) {
@@ -252,18 +291,22 @@ impl<O: Object> Visit<'_, O> {
         self.replica.open_case(self.cx);
         if self.replica.damage.case.is_some() && self.cx.can_write() {
             self.merge_waiting_changes(true);
-            if self.weigh_testimonies() {
-                return self.finish_repair();
+            match self.weigh_testimonies() {
+                Finding::Pending => self.ask_for_testimonies(),
+                Finding::Whole => return self.finish_repair(),
+                Finding::GivenUp => {
+                    self.give_up_lost_turns();
+                    return self.finish_repair();
+                }
             }
-            self.ask_for_testimonies();
         }
         self.release_waiting();
     }
 
-    /// Returns whether the object has all that any replica has of what it lost.
-    fn weigh_testimonies(&mut self) -> bool {
+    fn weigh_testimonies(&mut self) -> Finding {
         let (others, in_reach) = (self.replica.tenancy.others(), self.replica.peers_in_reach(self.cx));
-        let testimonies = self.provisional().testimonies.clone();
+        let (testimonies, is_accepted) =
+            (self.provisional().testimonies.clone(), self.replica.damage.is_accepted);
         let testimonies: Vec<_> =
             others.iter().filter_map(|seat| Some((seat, &**testimonies[seat.index()].as_ref()?))).collect();
         let testimonies = testimonies.iter().copied();
@@ -271,14 +314,22 @@ impl<O: Object> Visit<'_, O> {
             self.discard();
         }
         let merged = testimonies.clone().filter(|(_, it)| self.covers(&it.digest.frontier));
-        let best = merged.clone().map(|(_, it)| it.coverage).max().unwrap_or(Coverage::Behind);
+        // If the log is lost too, so is the mark, and a peer with an empty disk has all of that.
+        let is_blind = is_accepted && self.replica.damage.case.as_ref().is_some_and(|(_, it)| it.index == 0);
+        let telling = merged.clone().filter(|(_, it)| !(is_blind && it.is_refilling));
+        let best = telling.map(|(_, it)| it.coverage).max().unwrap_or(Coverage::Behind);
         let index = merged.clone().map(|(_, it)| it.index).fold(self.slot.head.index, u64::max);
         let heard: Seats = merged.map(|(seat, _)| seat).collect();
+        // A provisional object can merge nothing from before its retirements, and would wait for those for ever.
+        let is_outdated =
+            |it: &Testimony| it.digest.frontier.seen.retirements() < self.slot.seen().retirements();
+        let outdated: Seats =
+            testimonies.clone().filter(|(_, it)| is_outdated(it)).map(|(seat, _)| seat).collect();
         // Listings go by it, and the entry that would have set it is not coming again.
         self.slot.changed |= std::mem::replace(&mut self.slot.head.index, index) < index;
 
         // The best copy alone is usually enough, and each that is asked sends the whole object.
-        let ahead = testimonies.filter(|(seat, _)| in_reach.minus(heard).has(*seat));
+        let ahead = testimonies.filter(|(seat, _)| in_reach.minus(heard).minus(outdated).has(*seat));
         let best_ahead = ahead.clone().max_by_key(|(_, it)| (it.coverage, it.digest.frontier.turn));
         let asks_all = self.provisional().retry.is_in_vain();
         let asked: Seats =
@@ -287,7 +338,7 @@ impl<O: Object> Visit<'_, O> {
             self.hear_from(asked, self.cx.now().saturating_sub(super::ASK_AGAIN));
         }
 
-        let (has_heard_all, is_accepted) = (heard.covers(others), self.replica.damage.is_accepted);
+        let has_heard_enough = heard.or(outdated).covers(others);
         if best > Coverage::Behind {
             self.take_waiting_entries();
         }
@@ -295,10 +346,17 @@ impl<O: Object> Visit<'_, O> {
         let well = in_reach.and(self.replica.seats_at_least(self.cx, Health::Well));
         let own = self.provisional();
         let has_turns = best > Coverage::Behind && own.entries.is_empty() && !may_be_orphan;
-        let is_whole = has_turns && (has_heard_all || best == Coverage::Everything && !own.is_disputed);
+        let is_whole = has_turns
+            && (heard.covers(others) || best == Coverage::Everything && !own.is_disputed && !is_accepted);
         own.is_usable |= has_turns && heard.covers(well);
-        own.is_lost = has_heard_all && !own.is_usable && best == Coverage::Behind;
-        is_whole || has_heard_all && is_accepted
+        own.is_lost = has_heard_enough && !own.is_usable && best == Coverage::Behind;
+        match () {
+            _ if is_whole => Finding::Whole,
+            _ if !(has_heard_enough && is_accepted) => Finding::Pending,
+            _ if best == Coverage::Behind => Finding::GivenUp,
+            // Some peer has its turns. Only edits are given up.
+            _ => Finding::Whole,
+        }
     }
 
     /// Whether a row of this name seems to be lost, and yet nobody has anything of the object. It is then not empty,
@@ -351,17 +409,26 @@ impl<O: Object> Visit<'_, O> {
                 short.iter().find(|it| it.origin == last.origin).map_or(last.number, |it| it.number)
             };
             let after = shortfalls.clone().map(reached).fold(self.merged_through(last.origin), u64::max);
-            let now = self.cx.clock.wall_micros / 1000;
-            (after < last.number).then(|| Loss::new(now, &self.slot.key, after, last))
+            Span::between(after, last)
         };
-        let losses: Vec<_> = mark.have.iter().filter_map(lost).collect();
-        self.replica.losses.learn(losses);
+        let spans: Vec<Span> = mark.have.iter().filter_map(lost).collect();
+        self.replica.losses.note_lost(self.cx.clock.wall_micros / 1000, &self.slot.key, spans.into_iter());
+    }
+
+    /// Goes on from the best that any replica has left.
+    fn give_up_lost_turns(&mut self) {
+        let lineage = lineage_of(self.slot.head.turn);
+        let has_begun_it = |it: &Testimony| it.is_sound() && lineage_of(it.digest.frontier.turn) == lineage;
+        if lineage == 0 || !self.provisional().testimonies.iter().flatten().any(|it| has_begun_it(it)) {
+            self.begin_lineage();
+        }
     }
 
     fn finish_repair(&mut self) {
         self.note_losses();
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;
+        self.slot.busy().has_waiters_for_repair = false;
         let is_own = |encoded: &&Bytes| {
             let dot = Change::from_bytes(encoded).dot;
             node_of(dot.origin) == self.cx.settings.node && !self.has(dot)
@@ -373,6 +440,11 @@ impl<O: Object> Visit<'_, O> {
         self.replica.sources.speak_soon();
         // An older row may have had edits that no peer has.
         self.note_strays();
+        if self.replica.damage.is_accepted && self.slot.frontier(Point::Merged) != Frontier::default() {
+            // The progress that spoke of it may have been lost with it, and then no catch-up would bring it.
+            self.touch();
+        }
+        own.entries.into_iter().for_each(|(index, entry)| self.on_committed(index, entry));
         own.waiting.into_iter().for_each(|(_, task)| self.run(task));
     }
 
@@ -430,5 +502,6 @@ impl<O: Object> Visit<'_, O> {
                 _ => self.provisional().waiting.push((since, task)),
             }
         }
+        self.slot.busy().has_waiters_for_repair = !self.provisional().waiting.is_empty();
     }
 }

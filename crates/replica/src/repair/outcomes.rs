@@ -13,13 +13,11 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
+use super::remains::Remains;
 use super::{Case, RepairMessage, RepairResult, RepairWork, Retry, next_seat};
-use crate::disk::job::{
-    decode_outcome, load, object_key, outcome_key, outcome_owner, outcome_rows, shard_end,
-};
+use crate::disk::job::{decode_outcome, outcome_key, outcome_owner, outcome_rows};
 use crate::host::context::Context;
 use crate::object::history::{EXPIRY_SLACK_MILLIS, Kept};
-use crate::object::slot::decode_row;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::store::{Hole, Store, Table};
@@ -128,23 +126,16 @@ pub struct FindMissing {
 }
 
 impl FindMissing {
-    pub(super) fn run<S: Store>(
-        self,
-        store: &S,
-        shard: ShardId,
-        met: &mut Vec<Hole>,
-    ) -> Result<RepairResult, S::Error> {
+    pub(super) fn run<S: Store>(self, remains: &mut Remains<S>) -> Result<RepairResult, S::Error> {
         let Self { case, holes, mut stored_through } = self;
-        let (first, end) = (object_key(shard, &[]), shard_end(shard));
-        met.extend(store.scan_remains(Table::Objects, &first..&end, &mut |key, row| {
-            if let (Some(key), Ok(((head, _), _))) = (Key::from_bytes(&key[first.len()..]), decode_row(row)) {
-                let through = stored_through.entry(key).or_default();
-                *through = head.position.max(*through);
-            }
+        let shard = remains.shard();
+        remains.objects(remains.keys(&[], None), |key, head, _| {
+            let through = stored_through.entry(key).or_default();
+            *through = head.position.max(*through);
             ControlFlow::Continue(())
-        })?);
+        })?;
         let (mut present, mut rows) = (BTreeMap::<Key, Vec<u64>>::new(), Vec::new());
-        met.extend(store.scan_remains(Table::Outcomes, &first..&end, &mut |key, value| {
+        remains.scan(Table::Outcomes, remains.keys(&[], None), &mut |key, value| {
             if let Some(key) = outcome_owner(key).and_then(Key::from_bytes) {
                 let kept = decode_outcome(value);
                 let [_, index] = outcome_rows(shard, &key, &kept);
@@ -152,8 +143,8 @@ impl FindMissing {
                 present.entry(key).or_default().push(kept.outcome.position);
             }
             ControlFlow::Continue(())
-        })?);
-        store.write(rows)?;
+        })?;
+        remains.store().write(rows)?;
         let mut missing = Vec::new();
         for (key, through) in stored_through {
             for absent in absent(1..through + 1, present.get(&key).into_iter().flatten().copied()) {
@@ -183,20 +174,14 @@ pub struct Supply {
 }
 
 impl Supply {
-    pub(super) fn run<S: Store>(
-        self,
-        store: &S,
-        shard: ShardId,
-        holes: &mut Vec<Hole>,
-    ) -> Result<RepairResult, S::Error> {
+    pub(super) fn run<S: Store>(self, remains: &mut Remains<S>) -> Result<RepairResult, S::Error> {
         let Self { to, case, mut max_bytes, mut supplied } = self;
         for (key, positions) in &supplied.asked {
             // The row first: outcomes are stored with it or before it.
-            let row = load(store, shard, key, holes)?.into_row();
-            let stored = row.and_then(|row| Some(decode_row(&row).ok()?.0.0.position)).unwrap_or(0);
+            let stored = remains.head(key)?.map_or(0, |head| head.position);
             let mut unknown = vec![positions.clone()];
             if max_bytes > 0 && !positions.is_empty() {
-                let stretch = read_stretch(store, shard, (key, positions.clone()), max_bytes, holes)?;
+                let stretch = remains.outcomes(key, positions.clone(), max_bytes)?;
                 max_bytes = max_bytes.saturating_sub(stretch.bytes);
                 let present = stretch.outcomes.iter().map(|kept| kept.outcome.position);
                 unknown = stretch.doubtful;
@@ -222,8 +207,8 @@ pub struct Restore {
 }
 
 impl Restore {
-    pub(super) fn run<S: Store>(self, store: &S, shard: ShardId) -> Result<RepairResult, S::Error> {
-        let (mut rows, mut unexplained) = (Vec::new(), 0);
+    pub(super) fn run<S: Store>(self, remains: &mut Remains<S>) -> Result<RepairResult, S::Error> {
+        let (store, shard, mut rows, mut unexplained) = (remains.store(), remains.shard(), Vec::new(), 0);
         for (key, kept) in &self.outcomes {
             let mut was_absent = false;
             for row in outcome_rows(shard, key, kept) {
@@ -236,8 +221,7 @@ impl Restore {
             }
             if was_absent && kept.outcome.id.unix_millis() >= self.horizon {
                 // The object may have been copied from a peer that had rightly dropped it.
-                let row = load(store, shard, key, &mut Vec::new())?.into_row();
-                let head = row.and_then(|row| Some(decode_row(&row).ok()?.0.0));
+                let head = remains.head(key)?;
                 unexplained += u64::from(head.is_some_and(|head| !head.is_too_old(kept.outcome.id)));
             }
         }

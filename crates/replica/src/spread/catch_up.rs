@@ -14,6 +14,7 @@ use rand::Rng;
 use trellis_lattice::{Dot, Key, Object};
 use trellis_mesh::{Health, Lane, NodeId};
 
+use super::fetch::Fetched;
 use super::listing::{Mark, Query, Reply};
 use super::pull::{Bookmark, Broken, Need, Pull};
 use crate::Seat;
@@ -98,6 +99,12 @@ impl CatchUp {
     pub fn note_extra(&mut self, cx: &Context, key: &Key) {
         if self.active.is_some() {
             self.extras.insert(key.clone(), cx.now());
+        }
+    }
+
+    pub fn note_state_at(&mut self, node: NodeId, fetched: &Fetched) {
+        if let Some(pull) = self.active.as_mut().filter(|pull| pull.source() == node) {
+            pull.follow_source(&fetched.key, fetched.turn, &fetched.seen);
         }
     }
 

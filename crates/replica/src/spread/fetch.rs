@@ -21,6 +21,7 @@ use crate::object::history::Kept;
 use crate::object::retired::Unspoken;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
+use crate::repair::lineage::lineage_of;
 use crate::{Frontier, MAX_COUNT, Seat, Seats};
 
 /// However many requests wait on an object, it is fetched at most this often.
@@ -235,7 +236,7 @@ impl<O: Object> Visit<'_, O> {
     /// The object for a peer that is turns behind, without what the peer has if that can be done.
     fn object_for(&mut self, to: NodeId, theirs: &Frontier) -> Option<(Bytes, Option<Frontier>)> {
         // A peer that has nothing takes the whole faster.
-        if !theirs.seen.is_empty() {
+        if !theirs.seen.is_empty() && lineage_of(theirs.turn) == lineage_of(self.slot.head.turn) {
             let (had, mut is_possible) = (theirs.seen.meet(self.slot.seen()), false);
             let bytes =
                 self.cx.bytes(|out| is_possible = self.slot.object.difference(theirs.turn, &had, out));
@@ -296,6 +297,7 @@ impl<O: Object> Visit<'_, O> {
             }
             self.note_for_retiring(seat, echo.sent, fetched.turn, &fetched.seen);
         }
+        self.replica.catch_up.note_state_at(from, &fetched);
         if changed {
             self.replica.log_baselines(self.cx, &fetched.baselines);
             self.log(&Record::Fetched(fetched));
@@ -351,6 +353,9 @@ impl<O: Object> Visit<'_, O> {
                     self.slot.object.merge(&self.cx.bytes(|out| theirs.unagreed(out)), &self.retired())?;
                 }
             }
+        }
+        if lineage_of(self.slot.head.turn) > lineage_of(before.turn) {
+            self.note_new_lineage();
         }
         if !before.seen.covers(self.slot.seen()) {
             self.note_strays();

@@ -217,7 +217,7 @@ impl<O: Object> Visit<'_, O> {
         if self.is_being_pulled() {
             self.pull_further();
         }
-        if self.slot.busy().has_waiters() {
+        if self.slot.busy().has_waiters() || self.replica.damage.is_provisional(&self.slot.key) {
             let fetch = self.fetch(false, Lane::Order);
             self.replica.send(self.cx, from, Lane::Order, &fetch);
         }

@@ -164,7 +164,7 @@ impl Replica {
         for node in self.correspondents(cx) {
             let wants_reply = !self.agrees_with(node, &mine);
             if mine.losses != 0 && self.sources.get(node).is_none_or(|it| it.progress.losses != mine.losses) {
-                self.send_repair(cx, node, Lane::Live, RepairMessage::Losses(self.losses.to_vec()));
+                self.send_repair(cx, node, Lane::Live, RepairMessage::Losses(self.losses.record().clone()));
             }
             let source = self.sources.known.iter_mut().find(|source| source.node == node);
             if source.is_some_and(|source| std::mem::take(&mut source.owed_reply)) || wants_reply {

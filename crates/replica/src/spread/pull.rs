@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Origin};
+use trellis_lattice::{Key, Origin, Seen};
 use trellis_mesh::NodeId;
 
 use super::listing::{Cursor, Heading, ListingId, Mark, Page, Pass, Query, Scope, Summary};
+use crate::Frontier;
 use crate::host::queues::poll_after;
+use crate::repair::lineage::lineage_of;
 
 /// How far a catch-up has come: the objects before this key have reached this mark.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,6 +150,18 @@ impl Pull {
         self.in_flight.get(key).map(|it| &it.summary)
     }
 
+    /// The source's copy has come this far. After a loss, no replica may remember which dots it has retired or given up
+    /// since it was listed, and then none would ever cover the listing.
+    pub fn follow_source(&mut self, key: &Key, turn: u64, seen: &Seen) {
+        let listed = self.in_flight.get_mut(key).map(|it| &mut it.summary.frontier);
+        let is_outdated = |listed: &&mut Frontier| {
+            (lineage_of(listed.turn), listed.seen.retirements()) < (lineage_of(turn), seen.retirements())
+        };
+        if let Some(listed) = listed.filter(is_outdated) {
+            (listed.turn, listed.seen) = (turn, seen.clone());
+        }
+    }
+
     pub fn note_asked(&mut self, key: &Key, now: Duration) {
         self.in_flight.get_mut(key).into_iter().for_each(|it| it.asked = Some(now));
     }
@@ -255,7 +269,6 @@ impl Pull {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Frontier;
 
     const LISTING: ListingId = ListingId { server: Origin(7), number: 1 };
     const NOW: Duration = Duration::from_secs(1);

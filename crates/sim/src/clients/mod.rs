@@ -18,7 +18,7 @@ use trellis_api::response::Answer as ApiAnswer;
 use trellis_api::{ReadRequest, RemoveRequest};
 use trellis_check::history::{self, Attempt, Route};
 use trellis_check::workload;
-use trellis_lattice::{Key, counter, list};
+use trellis_lattice::{Key, Seen, counter, list};
 use trellis_mesh::NodeId;
 use trellis_replica::{Action, Answer, Frontier, Refusal, Request, RequestId, ShardId, Ticket};
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,6 +49,8 @@ pub struct Clients {
     pub decided: BTreeSet<(Key, RequestId)>,
     /// The last that each node gave for each object.
     pub tokens: BTreeMap<(Key, NodeId), Frontier>,
+    /// For each object, covers the edits that were acknowledged.
+    pub acknowledged: BTreeMap<Key, Seen>,
     pub books: BTreeMap<Key, Books>,
     /// While set, any failure or unheard region ends the run.
     pub expect_perfection: bool,
@@ -126,6 +128,7 @@ impl Clients {
                 .collect(),
             decided: BTreeSet::new(),
             tokens: BTreeMap::new(),
+            acknowledged: BTreeMap::new(),
             clock_errors: sessions.iter().map(|_| dice.one_of(&errors)).collect(),
             keys,
             expect_perfection: false,
@@ -338,6 +341,9 @@ impl World {
         );
         if let Some(token) = token {
             self.clients.tokens.insert((request.key.clone(), node), token.clone());
+        }
+        if let Answer::Edited { token } = &answer {
+            self.clients.acknowledged.entry(request.key.clone()).or_default().join(&token.seen);
         }
         let is_acceptable = !self.clients.expect_perfection || is_perfect(&request.action, &answer);
         demand!(is_acceptable, format!("a healthy cluster fell short: {kind}"), "{request:?}: {answer:?}");

@@ -201,7 +201,7 @@ impl World {
         Ok(())
     }
 
-    fn add_at(&mut self, node: NodeId, key: &Key) -> Ticket {
+    pub(super) fn add_at(&mut self, node: NodeId, key: &Key) -> Ticket {
         let (list, id) = (key.name().into(), self.new_id().to_string());
         let (item, amount) =
             (format!("staple{}", self.dice.within(0..=7)), self.dice.within(1 << 20..=1 << 24));

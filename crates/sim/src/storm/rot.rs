@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use trellis_check::history::Fault;
 use trellis_mesh::NodeId;
+use trellis_replica::ShardId;
 use trellis_storage::{Disk, SimulatedDisk};
 
 use crate::dice::Dice;
@@ -38,17 +39,38 @@ impl World {
                 shard.is_some_and(|shard| (shard + region + self.shape.lists) % regions < regions / 2)
             };
             let Some((name, length)) = self.dice.any(self.files_of(node, is_prone)) else { continue };
-            let bytes = SECTOR << self.dice.within(1..=10);
-            // The end of a file has its newest rows, its manifest and the shard's base.
-            let start = if self.dice.chance(0.3) {
-                length.saturating_sub(bytes)
-            } else {
-                self.dice.number() % length
-            };
-            self.rot(node, &name, start..length.min(start + bytes));
+            let burst = self.draw_burst(length);
+            self.rot(node, &name, burst);
             self.trace.counts.add("world: bursts of damage", 1);
             self.note_damage(node);
         }
+    }
+
+    /// Spoils one shard's file on each of these disks. Replicas write much alike, so at one distance from the end it
+    /// is often the same rows.
+    pub fn rot_alike(&mut self, nodes: &[NodeId], shard: ShardId) {
+        let prefix = format!("shard-{}.", shard.0);
+        let mut from_end = None;
+        for &node in nodes {
+            for (name, length) in
+                self.files_of(node, |it| it.starts_with(&prefix) && !it.ends_with("damaged"))
+            {
+                if from_end.is_none() || self.dice.chance(0.1) {
+                    let burst = self.draw_burst(length);
+                    from_end = Some((length - burst.start, length - burst.end));
+                }
+                let (start, end) = from_end.expect("just drawn");
+                self.rot(node, &name, length.saturating_sub(start)..length.saturating_sub(end).max(1));
+            }
+        }
+    }
+
+    fn draw_burst(&mut self, length: u64) -> Range<u64> {
+        let bytes = SECTOR << self.dice.within(1..=10);
+        // The end of a file has its newest rows, its manifest and the shard's base.
+        let start =
+            if self.dice.chance(0.3) { length.saturating_sub(bytes) } else { self.dice.number() % length };
+        start..length.min(start + bytes)
     }
 
     /// Wipes out the files of all its shards, while it runs.

@@ -78,6 +78,22 @@ impl World {
         Ok(())
     }
 
+    /// An operator gives up terms and turns of which no trace may be left, so they may be had again.
+    pub fn forget_terms_and_turns(&mut self) {
+        self.leaders.clear();
+        self.agreed_states.first.clear();
+    }
+
+    /// How far the node's copy of an object has come, going by its memory and its disk rather than its word.
+    /// None if the latest row is lost and memory has nothing.
+    pub fn copy_at(&self, node: NodeId, key: &Key) -> Option<Frontier> {
+        let (process, shard) = (self.machine(node).process()?, self.shard_of(key));
+        match process.hosts[shard.host(self.shape.hosts)].peek(shard, key) {
+            Some((turn, object)) => Some(Frontier { turn, seen: object.seen(Point::Merged).clone() }),
+            None => Frontier::stored(&process.store, shard, key).ok(),
+        }
+    }
+
     /// A token may leave a dot out only if that was agreed before a retirement that the token includes.
     pub fn token_covers(&self, key: &Key, token: &Frontier, session: &Frontier) -> bool {
         let number =

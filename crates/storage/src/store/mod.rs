@@ -39,7 +39,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use trellis_replica::store::{Hole, Row, Scrubbed, Store, Table, Visitor};
+use trellis_replica::store::{Hole, Row, ScrubCursor, Scrubbed, Store, Table, Visitor};
 
 use crate::disk::{FileDisk, SharedDisk};
 use cache::Cache;
@@ -397,6 +397,22 @@ impl ObjectStore {
         Ok(holes)
     }
 
+    /// Checks that the next start would find the shard's file.
+    fn scrub_names(&self, number: u32) -> Result<(), StoreError> {
+        match self.catalog.scrub() {
+            Err(StoreError::Full) => {}
+            mended => _ = self.damaged_files.fetch_add(mended?.into(), Relaxed),
+        }
+        // An open file can still be read after it has lost its name.
+        if let Some(shard) = self.shard(number)
+            && self.disk.open(&shard.file.id.name()).is_err()
+            && self.shard(number).is_some_and(|now| now.file.id == shard.file.id)
+        {
+            shard.file.note_flaw();
+        }
+        Ok(())
+    }
+
     /// Returns the shard's new size.
     fn commit(&self, old: &Shard, new: Shard) -> Result<u64, StoreError> {
         let written = new.written.expect("only what has been written is committed");
@@ -483,24 +499,29 @@ impl Store for ObjectStore {
     }
 
     fn scrub(&self, number: u32) -> Result<Scrubbed, StoreError> {
-        match self.catalog.scrub() {
-            Err(StoreError::Full) => {}
-            mended => _ = self.damaged_files.fetch_add(mended?.into(), Relaxed),
-        }
+        self.scrub_names(number)?;
         let Some(shard) = self.shard(number) else { return Ok(Scrubbed::default()) };
-        // An open file can still be read after it has lost its name, but not after the next start.
-        if self.disk.open(&shard.file.id.name()).is_err()
-            && self.shard(number).is_some_and(|now| now.file.id == shard.file.id)
-        {
-            shard.file.note_flaw();
-        }
         let (bytes, mut holes) = shard.scrub(&self.cache)?;
         self.scrubbed_bytes.fetch_add(bytes, Relaxed);
         drop(shard);
         if self.in_turn(number, || self.rewrite_if(number, |shard| shard.file.is_flawed()))? {
             holes = self.shard(number).iter().flat_map(|shard| shard.holes().cloned()).collect();
         }
-        Ok(Scrubbed { bytes, holes })
+        Ok(Scrubbed { bytes, next: None, holes })
+    }
+
+    fn scrub_slice(&self, number: u32, from: ScrubCursor, max_bytes: u64) -> Result<Scrubbed, StoreError> {
+        if from == ScrubCursor::default() {
+            self.scrub_names(number)?;
+        }
+        let Some(shard) = self.shard(number) else { return Ok(Scrubbed::default()) };
+        let (bytes, next) = shard.scrub_slice(&self.cache, from, max_bytes)?;
+        self.scrubbed_bytes.fetch_add(bytes, Relaxed);
+        if shard.file.is_flawed() {
+            drop(shard);
+            return self.scrub(number);
+        }
+        Ok(Scrubbed { bytes, holes: shard.holes().filter(|_| next.is_none()).cloned().collect(), next })
     }
 
     fn narrow(&self, number: u32, id: u64, rest: Vec<Hole>) -> Result<Vec<Hole>, StoreError> {

@@ -150,13 +150,12 @@ impl ShardFile {
         (*found == self.checksum(payload, offset)).then_some(payload)
     }
 
-    /// Reads a stripe from the disk itself, not from the kernel's cache, and notes a flaw unless it adds up.
-    pub(super) fn scrub(&self, stripe: Stripe) -> Result<(), StoreError> {
-        self.file.uncache(stripe.start..stripe.end(self.sizes.page_bytes));
-        for group in stripe.groups(stripe.start..stripe.data_end, self.sizes.page_bytes) {
-            if self.syndrome(&group)?.iter().any(|byte| *byte != 0) {
-                self.note_flaw();
-            }
+    /// Reads a group from the disk itself, not from the kernel's cache, and notes a flaw unless it adds up.
+    pub(super) fn scrub(&self, group: &Group) -> Result<(), StoreError> {
+        self.file.uncache(group.data.clone());
+        self.file.uncache(group.parity..group.parity + self.sizes.page_bytes);
+        if self.syndrome(group)?.iter().any(|byte| *byte != 0) {
+            self.note_flaw();
         }
         Ok(())
     }

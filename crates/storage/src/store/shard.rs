@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trellis_replica::store::{Hole, Row, Table, Visitor};
+use trellis_replica::store::{Hole, Row, ScrubCursor, Table, Visitor};
 
 use super::cache::Cache;
 use super::gap::{Gap, hidden_runs};
@@ -289,16 +289,62 @@ impl Shard {
 
     /// Reads all that counts from the disk. Returns how many bytes that was, and every hole.
     pub(super) fn scrub(&self, cache: &Cache) -> Result<(u64, Vec<Hole>), StoreError> {
-        let (mut bytes, mut holes) = (0, Vec::new());
-        for stripe in &self.manifest.stripes {
-            self.file.scrub(*stripe)?;
-            bytes += stripe.end(self.file.sizes.page_bytes) - stripe.start;
-        }
+        let ((bytes, _), mut holes) = (self.check_parity(0, u64::MAX)?, Vec::new());
         for table in TABLES {
             let everything = (table, Walk::default(), Trust::Sound);
             let _ = self.scan(cache, everything, &mut holes, &mut |_, _| ControlFlow::Continue(()))?;
         }
         Ok((bytes, holes))
+    }
+
+    /// Reads about `max_bytes`, and notes a flaw in the file if anything is wrong with them. Returns how many bytes it
+    /// was, and where to go on. A file that replaces this one meanwhile was checked as it was copied.
+    pub(super) fn scrub_slice(
+        &self,
+        cache: &Cache,
+        from: ScrubCursor,
+        max_bytes: u64,
+    ) -> Result<(u64, Option<ScrubCursor>), StoreError> {
+        let (mut bytes, (first, mut start)) = match from {
+            ScrubCursor::Row(table, key) => (0, (table, key)),
+            ScrubCursor::Offset(offset) => match self.check_parity(offset, max_bytes)? {
+                (bytes, Some(next)) => return Ok((bytes, Some(ScrubCursor::Offset(next)))),
+                (bytes, None) => (bytes, (TABLES[0], Vec::new())),
+            },
+        };
+        // Two wrong pages can cancel in their parity, so the rows' checksums must be checked too.
+        for table in TABLES.into_iter().filter(|table| *table >= first) {
+            let (walk, mut next) = (Walk { start: &start, ..Walk::default() }, None);
+            let _ =
+                self.scan(cache, (table, walk, Trust::Outdated), &mut Vec::new(), &mut |key, value| {
+                    if bytes >= max_bytes {
+                        next = Some(ScrubCursor::Row(table, key.to_vec()));
+                        return ControlFlow::Break(());
+                    }
+                    bytes += (key.len() + value.len()) as u64;
+                    ControlFlow::Continue(())
+                })?;
+            if next.is_some() {
+                return Ok((bytes, next));
+            }
+            start.clear();
+        }
+        Ok((bytes, None))
+    }
+
+    /// Of the groups from this offset on. Returns how many bytes it read, and the offset at which it stopped early.
+    fn check_parity(&self, from: u64, max_bytes: u64) -> Result<(u64, Option<u64>), StoreError> {
+        let (page, mut bytes) = (self.file.sizes.page_bytes, 0);
+        for stripe in self.manifest.stripes.iter().filter(|stripe| stripe.data_end > from) {
+            for group in stripe.groups(from.max(stripe.start)..stripe.data_end, page) {
+                if bytes >= max_bytes {
+                    return Ok((bytes, Some(group.data.start)));
+                }
+                self.file.scrub(&group)?;
+                bytes += group.data.end - group.data.start + page;
+            }
+        }
+        Ok((bytes, None))
     }
 
     /// The shard with the holes of this id replaced by `rest`, synced.

@@ -1,0 +1,180 @@
+//! Data that has no copy left, and the operator who gives it up.
+//!
+//! An operator who believed every report of a loss would hide a repair that had merely given up. So the world looks
+//! at the replicas' memory and disks for itself.
+
+use trellis_lattice::{Key, list};
+use trellis_mesh::NodeId;
+use trellis_replica::store::{Store, Table};
+use trellis_replica::{Action, Answer, Frontier, ShardId, View};
+
+use super::{LOOK_EVERY, TIME_TO_DECIDE, TIME_TO_NOTICE};
+use crate::dice::ms;
+use crate::failure::{Checked, demand};
+use crate::feature::Feature;
+use crate::world::{Ailment, Forgetting, Input, Step, Trouble, World};
+
+impl World {
+    /// Whether some replica reports a loss, and each shard of which that is said has really had one.
+    ///
+    /// A storm leaves a majority of each shard's stores whole, so all that it can take is edits that had not spread.
+    pub(super) fn has_lost_its_only_copy(&self) -> bool {
+        let statuses = self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards);
+        let mut reported = statuses.filter(|status| status.damage.is_lost).map(|it| it.shard).peekable();
+        self.shape.has(Feature::Holes)
+            && reported.peek().is_some()
+            && reported.all(|shard| self.keys_of(shard).iter().any(|key| self.has_no_whole_copy(key)))
+    }
+
+    /// Whether rot has hit the object, and no node has all of its acknowledged edits any more.
+    fn has_no_whole_copy(&self, key: &Key) -> bool {
+        let row_key = [&self.shard_of(key).0.to_be_bytes(), key.as_bytes()].concat();
+        let processes = self.shape.nodes().filter_map(|node| self.machine(node).process());
+        let mut holes = processes.flat_map(|process| process.store.holes());
+        let mut left = Frontier::default();
+        self.shape.nodes().filter_map(|node| self.copy_at(node, key)).for_each(|copy| left.join(&copy));
+        let seen = self.clients.acknowledged.get(key).cloned().unwrap_or_default();
+        !self.token_covers(key, &left, &Frontier { turn: 0, seen })
+            && (holes.any(|hole| hole.table == Table::Objects && hole.matches(&row_key))
+                // The disk that had the hole may be gone by now.
+                || self.shape.nodes().any(|node| self.machine(node).has_forgotten || self.is_guest(node) || self.is_gone(node)))
+    }
+
+    fn keys_of(&self, shard: ShardId) -> Vec<Key> {
+        self.clients.keys.iter().filter(|key| self.shard_of(key) == shard).cloned().collect()
+    }
+
+    /// Rot hits one shard at every replica. Until the operator accepts that, no list may show an older state.
+    /// Afterwards all replicas must be alike again, and a list that still had a whole copy must be as it was.
+    pub fn demand_recovery_from_total_loss(&mut self) -> Checked {
+        self.clients.expect_perfection = false;
+        let first = self.clients.keys[0].clone();
+        let (shard, replicas) = (self.shard_of(&first), self.replicas_of(&first));
+        self.use_new_lists(shard, &replicas)?;
+        let before = self.demand_convergence()?;
+        let before: Vec<_> = self.clients.keys.iter().cloned().zip(before).collect();
+        let latest: Vec<_> =
+            before.iter().map(|(key, _)| self.copy_at(self.replicas_of(key)[0], key)).collect();
+        for &node in &replicas {
+            self.checkpoint(node, shard)?;
+        }
+        self.rot_every_replica(shard, &replicas)?;
+        for _ in 0..self.dice.within(1..=4) {
+            let pause = self.dice.up_to(ms(2000));
+            self.run_for(pause)?;
+            self.demand_nothing_older(&before, &replicas)?;
+        }
+
+        let is_whole = |((key, _), latest): &(&(Key, View), Option<Frontier>)| {
+            self.replicas_of(key).iter().any(|node| latest.is_some() && self.copy_at(*node, key) == *latest)
+        };
+        let spared: Vec<_> = before.iter().zip(latest).filter(is_whole).map(|(it, _)| it.clone()).collect();
+        self.trace.counts.add("world: lists lost everywhere", (before.len() - spared.len()) as u64);
+        self.accept_until_whole(shard, &replicas)?;
+        let after = self.demand_convergence()?;
+        for (key, view) in &spared {
+            let now = self.clients.keys.iter().position(|it| it == key).map(|at| &after[at]);
+            demand!(now == Some(view), "a list with a whole copy was given up", "{key:?}: {view:?}\n{now:?}");
+        }
+        for key in self.keys_of(shard).iter().filter(|key| key.kind() == Some(list::KIND)).take(8) {
+            let node = self.dice.one_of(&replicas);
+            let undecided = self.claim_at(key, &[node], TIME_TO_DECIDE)?;
+            demand!(undecided.is_empty(), "no order after a loss", "{key:?}\n{}", self.describe_nodes());
+        }
+        self.demand_rest()?;
+        self.demand_convergence()?;
+        self.demand_no_alarms()
+    }
+
+    /// Lists that have only a claim, only an edit, or a few of each, some of them in an earlier write to the stores.
+    fn use_new_lists(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
+        let keys = (0..).map(|number| Key::new(list::KIND, &format!("new{number}")));
+        let keys: Vec<_> = keys.filter(|key| self.shard_of(key) == shard).take(4).collect();
+        self.clients.keys.extend(keys.iter().cloned());
+        self.clients.shards.extend(keys.iter().map(|_| shard));
+        for _ in 0..self.dice.within(2..=10) {
+            let (key, node) = (self.dice.one_of(&keys), self.dice.one_of(replicas));
+            if self.dice.chance(0.6) {
+                self.claim_at(&key, &[node], TIME_TO_DECIDE)?;
+            } else {
+                let ticket = self.add_at(node, &key);
+                self.await_answer(ticket)?;
+            }
+            if self.dice.chance(0.3) {
+                self.checkpoint(node, shard)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Mostly the nodes then start again, and one may come back with an empty disk.
+    fn rot_every_replica(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
+        self.trace.event(self.now(), || format!("TOTAL LOSS in {shard:?}"));
+        let share = self.dice.one_of(&[1.0, 1.0, 1.0, 0.5]);
+        for &node in replicas {
+            if self.dice.chance(share) {
+                self.begin(Trouble::Node(node, Ailment::Down))?;
+            }
+        }
+        self.rot_alike(replicas, shard);
+        self.heal()?;
+        let node = self.dice.one_of(replicas);
+        if self.dice.chance(0.4) && self.can_forget(node, Forgetting::Wipe) {
+            let pause = self.dice.up_to(ms(3000));
+            self.run_for(pause)?;
+            self.begin(Trouble::Node(node, Ailment::Down))?;
+            self.forget(node, Forgetting::Wipe);
+            self.heal()?;
+        }
+        Ok(())
+    }
+
+    fn demand_nothing_older(&mut self, before: &[(Key, View)], replicas: &[NodeId]) -> Checked {
+        let asked: Vec<_> = before.iter().map(|it| (it, self.dice.one_of(replicas))).collect();
+        let tickets: Vec<_> =
+            asked.iter().map(|((key, _), node)| self.ask(*node, key, Action::Read)).collect();
+        for (((key, view), node), ticket) in asked.into_iter().zip(tickets) {
+            let answer = self.await_answer(ticket)?;
+            let is_older =
+                matches!(&answer, Answer::Shown { view: shown, unverified: false, .. } if shown != view);
+            demand!(!is_older, "a lost list was shown", "{key:?} at n{}: {answer:?}\nfor {view:?}", node.0);
+        }
+        Ok(())
+    }
+
+    /// The operator's word covers only the damage that is known, so it is given again for what is found later.
+    fn accept_until_whole(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
+        self.forget_terms_and_turns();
+        self.trace.counts.add("demand: recovery from a total loss", 1);
+        let deadline = self.now() + 2 * self.time_to_recover();
+        loop {
+            self.trace.event(self.now(), || "ACCEPT LOSS".into());
+            let mut delay = ms(0);
+            for node in self.dice.shuffled(self.shape.nodes()) {
+                self.plan(node, delay, Step::Input(Input::AcceptLoss));
+                delay += self.dice.up_to(ms(100));
+            }
+            let is_settled = |world: &World| replicas.iter().all(|node| world.is_settled(*node, shard));
+            self.run_for(delay)?;
+            if self.run_until(LOOK_EVERY, 5 * TIME_TO_NOTICE, is_settled)?
+                && self.are_stores_whole(shard, replicas)
+            {
+                return self.demand_settling();
+            }
+            demand!(self.now() < deadline, "an accepted loss did not end", "{}", self.describe_nodes());
+            self.run_for(TIME_TO_NOTICE)?;
+        }
+    }
+
+    /// A node that ran throughout may not have met its damage yet, so it is told.
+    fn are_stores_whole(&mut self, shard: ShardId, replicas: &[NodeId]) -> bool {
+        let mut are_whole = true;
+        for &node in replicas {
+            let scrubbed = self.machine(node).process().and_then(|it| it.store.scrub(shard.0).ok());
+            let holes = scrubbed.map(|it| it.holes).unwrap_or_default();
+            are_whole &= holes.is_empty();
+            self.with_host(node, shard, |host| host.note_holes(holes));
+        }
+        are_whole
+    }
+}

@@ -1,0 +1,76 @@
+//! Bugs around holes in the object store, their repair, and losses that an operator accepts.
+
+use trellis_sim::{Feature, sweep, tell};
+
+#[test]
+fn replicas_are_alike_again_after_any_loss_that_is_accepted() {
+    let sweep = sweep(0..24, &[Feature::TotalLoss], 2);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.counts.get("world: lists lost everywhere") > 0);
+}
+
+#[test]
+fn an_edit_that_passed_for_lost_and_then_arrives_at_one_replica_reaches_all() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1   -> ok
+        wait 2000
+        drop Change from south
+        hold Change from south to north
+        drop List Fetch Resend Progress from west central north east to south
+        bob@south add eggs 1  -> ok
+        wait 2000
+        ruin south
+        cat@south read        -> milk 1
+        await south settled
+        deliver Change from south to north
+        heal
+        wait 5000
+        dan@south read        -> eggs 1, milk 1
+    ",
+    );
+}
+
+#[test]
+fn a_request_that_waits_for_a_repair_is_answered_in_time_though_the_store_stalls() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1  -> ok
+        wait 2000
+        drop Repair to south
+        ruin south
+        bob@south read
+        wait 1000
+        stall south
+        bob -> behind
+    ",
+    );
+}
+
+#[test]
+fn a_lost_list_with_a_long_history_is_fetched_without_a_pause_for_each_page() {
+    let claims =
+        "ann@west claim milk session -> won 1\nann@west release milk session -> released\n".repeat(100);
+    tell(&format!(
+        "
+        with tiny limits
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1  -> ok
+        {claims}
+        wait 2000
+        drop Repair to south
+        ruin south
+        bob@south read       -> behind
+        wait 20000                               # so that it asks only seldom
+        pass Repair
+        await Fetch from south
+        wait 4000
+        bob@south read       -> milk 1
+    "
+    ));
+}
