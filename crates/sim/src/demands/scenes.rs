@@ -176,6 +176,8 @@ impl World {
     /// Whatever the clocks said for a while, claims work again within seconds of their being right.
     pub(super) fn demand_order_after_a_leap(&mut self) -> Checked {
         self.clients.expect_perfection = false;
+        // A lane that was narrow in the storm may still carry nothing new, and that is no fault of the clocks.
+        self.run_for(self.longest_queue())?;
         let key = self.clients.keys[0].clone();
         let nodes = self.dice.shuffled(self.replicas_of(&key));
         for trouble in self.leap_clocks(nodes[0]) {

@@ -108,6 +108,15 @@ impl World {
         }
     }
 
+    /// How long it takes until all that has been sent so far has arrived.
+    pub fn longest_queue(&self) -> Duration {
+        self.last_arrivals
+            .iter()
+            .flatten()
+            .max()
+            .map_or(Duration::ZERO, |last| last.saturating_sub(self.now()))
+    }
+
     /// New packets on these links no longer queue behind those that a lag still holds.
     pub fn reconnect(&mut self, links: Links) {
         for (at, last) in self.last_arrivals.iter_mut().enumerate() {
