@@ -60,7 +60,7 @@ impl Feature {
             Self::Holes => 0.08,
             Self::Operator => 0.1,
             Self::Backups => 0.1,
-            Self::TotalLoss => 0.05,
+            Self::TotalLoss => 0.0,
         }
     }
 
