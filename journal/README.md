@@ -34,6 +34,7 @@ Start with the first two.
 | [returning-clients](returning-clients.md) | Going back to a restarted node by degrees |
 | [truthful-clients](truthful-clients.md) | What a client library may call final, and how its watch and its tokens keep up with its session |
 | [security](security.md) | Signed credentials, checked at the door, and one switch for all of it |
+| [narrow-credentials](narrow-credentials.md) | A signing key that mints no admin, mistakes that fail closed, and keeping web pages from an open node |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [backups](backups.md) | Copying one replica, and knowing that it is whole |
 | **Checking** | |

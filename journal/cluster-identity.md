@@ -74,6 +74,38 @@ Each of these was first seen on five real processes of 16 shards, with 32 claime
 | The old machine's name resolves to itself | It never found its twin, and both served | A node that loses a link asks a neighbour to look at its address |
 | Two machines join under one name at once | One replaced the other, and was then refused for it | One that is still entering counts as running |
 
+## Old machines
+
+5 January 2027. One case was left of the fourth slip above. With the new machines started two seconds apart, four had formed a
+majority before the fifth began. Its old machine then took its number, and the real folder stepped aside as a copy. No data was
+lost, but stopping the old machines left a region without a node.
+
+When it enters, such a machine cannot be told from one whose disk was replaced, and that must need no operator.
+
+| Option | Why not |
+|---|---|
+| Ask the others where their configs list the node | When one node moves, only its own config changes |
+| Give the number back to the folder | The empty disk may have voted. Two such swaps at once are two forgetful disks, where rejoining allows for one |
+| **The folder retires as a copy, and then takes the name under its new number** | Chosen. Its seats come by ordinary moves, and the old machine hands over like any that was replaced |
+
+The folder has saved its new number before it asks for the name, so a crash in between leaves the old machine serving. It
+outranks only a twin with another disk id, which entered empty within a day, and only if it has itself been given a new address.
+The price: an old disk that is started elsewhere within that day, only for its edits, becomes the node again.
+
+If most old machines have entered, the map has no majority and nobody can retire. The folders then wait, say why, and carry on
+under their own numbers once the old machines stop.
+
+**A sibling.** An old machine that was refused is started again by its service manager every two seconds, and would have
+replaced the node at its next restart. The map now remembers the addresses that each name has left.
+
+**A wrong guess:** that the last slip of the table was fixed. It came back once, on a busy machine. The likely cause, which a test now
+forces: a node drops the questions that reach it just as it finds its place. The namesake asked for the name, got an answer a moment later, and
+exited, and the map then gave the name to it. It now asks twice, and does not leave while its plea may yet be granted.
+
+**A suspicion that was wrong:** that a new address deadlocks three regions. On real processes of 16 shards, 37 runs moved one,
+two or all nodes of one to seven regions. Another 44, in two, three and five regions, swapped two addresses, moved a node while
+another was down, after a power cut or during a move of shards, or replaced a machine. All ordered again within five seconds.
+
 ## Silence
 
 The first node to return from a region's outage was given all the region's shards, since the others had been silent for long

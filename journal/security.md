@@ -16,6 +16,8 @@ the million, by a service that is not ours, and checked for each of 1.2 million 
 We chose the last, as JSON Web Tokens rather than a shorter format of our own, so that any language can mint them.
 HS256 rather than a public key, because every node holds the cluster's secret anyway.
 
+There are two keys since [credentials were narrowed](narrow-credentials.md).
+
 ## Where the check is
 
 The signature is checked once for each HTTP request or gRPC call. A pipeline is one call, so its operations pay only

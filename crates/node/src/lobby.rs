@@ -62,7 +62,8 @@ pub async fn wait(
     let (tls, signer) = security.map(|(tls, signer)| (tls, Arc::new(signer))).unzip();
     let intent = reception.config().intent();
     let (way, has_arrived) = (intent.way, watch::Sender::new(false));
-    let arrival = Arrival { reception, data, intent, obstacle: watch::Sender::new(None) };
+    let arrival =
+        Arrival { reception, data, intent, obstacle: watch::Sender::new(None), pleaded_at: None.into() };
     let (obstacle, answerer) = (arrival.obstacle.subscribe(), reception.clone());
     let lobby =
         Lobby { reception: reception.clone(), signer, obstacle, has_arrived: has_arrived.subscribe() };

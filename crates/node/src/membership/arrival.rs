@@ -4,12 +4,13 @@
 //! answers, it starts. One without a history waits until it meets its cluster, or until an operator founds one.
 //! The decisions are `trellis_map`'s. This asks the questions, and saves the result.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryFutureExt};
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -30,6 +31,8 @@ pub const ASK_PATIENCE: Duration = Duration::from_secs(1);
 /// For those who can do nothing without an answer.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
 const JOIN_PATIENCE: Duration = Duration::from_secs(120);
+/// A steward keeps a wish for two seconds, and may take five to write the map.
+const PLEA_LIFE: Duration = Duration::from_secs(8);
 const BETWEEN_ROUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 const MAX_CONTACTS: usize = 8;
 
@@ -53,6 +56,8 @@ pub struct Arrival<'a> {
     pub intent: Intent,
     /// Why it is still waiting, once it has had to.
     pub obstacle: watch::Sender<Option<String>>,
+    /// When this empty folder last asked for a number.
+    pub pleaded_at: Cell<Option<Instant>>,
 }
 
 /// One round's outcome.
@@ -315,8 +320,10 @@ impl Arrival<'_> {
     /// One that has only just been given the number does not know it yet, and must not be replaced for that.
     async fn has_namesake(&self, map: &ClusterMap, node: NodeId) -> bool {
         let Some(listed) = map.member(node) else { return false };
-        let answer = self.reception.ask(&Contact::Peer(listed.peer.clone()), None, ASK_PATIENCE).await;
-        answer.is_ok_and(|Answer { from, .. }| {
+        let contact = Contact::Peer(listed.peer.clone());
+        let ask = || self.reception.ask(&contact, None, ASK_PATIENCE);
+        // A node drops the questions that reach it just as it finds its place.
+        ask().or_else(|_| ask()).await.is_ok_and(|Answer { from, .. }| {
             let is_entering = matches!(from.role, Role::Newcomer | Role::Founder { .. })
                 && from.process != self.reception.process
                 && from.member.name == listed.name;
@@ -335,13 +342,17 @@ impl Arrival<'_> {
             && self.has_namesake(map, node).await
         {
             let (name, region) = (me.name.clone(), me.region.clone());
-            bail!("{}, or stop the one that is running", Refusal::NameTaken { name, region });
+            let refusal = format!("{}, or stop the one that is running", Refusal::NameTaken { name, region });
+            // If this process left now and its plea were then granted, the name would have no machine at all.
+            let may_yet_be_granted = self.pleaded_at.get().is_some_and(|at| at.elapsed() < PLEA_LIFE);
+            return if may_yet_be_granted { Ok(Step::Wait(refusal)) } else { Err(anyhow!(refusal)) };
         }
         match entry {
             Ok(Entry::Take(place)) => Ok(Step::Arrive(place)),
             Ok(Entry::Ask(change)) => {
                 if let Some(member) = members.iter().choose(&mut rand::rng()) {
                     let _ = self.reception.ask(member, Some(Plea::Change(change)), SURVEY_PATIENCE).await;
+                    self.pleaded_at.set(Some(Instant::now()));
                 }
                 Ok(Step::Wait(AWAITING_MAP.into()))
             }
