@@ -102,9 +102,9 @@ impl CatchUp {
         }
     }
 
-    pub fn note_state_at(&mut self, node: NodeId, fetched: &Fetched) {
+    pub fn note_merged_from(&mut self, node: NodeId, fetched: &Fetched) {
         if let Some(pull) = self.active.as_mut().filter(|pull| pull.source() == node) {
-            pull.follow_source(&fetched.key, fetched.turn, &fetched.seen);
+            pull.note_merged(&fetched.key, fetched.turn, fetched.seen.retirements());
         }
     }
 

@@ -297,7 +297,7 @@ impl<O: Object> Visit<'_, O> {
             }
             self.note_for_retiring(seat, echo.sent, fetched.turn, &fetched.seen);
         }
-        self.replica.catch_up.note_state_at(from, &fetched);
+        self.replica.catch_up.note_merged_from(from, &fetched);
         if changed {
             self.replica.log_baselines(self.cx, &fetched.baselines);
             self.log(&Record::Fetched(fetched));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Origin, Seen};
+use trellis_lattice::{Key, Origin};
 use trellis_mesh::NodeId;
 
 use super::listing::{Cursor, Heading, ListingId, Mark, Page, Pass, Query, Scope, Summary};
@@ -150,15 +150,13 @@ impl Pull {
         self.in_flight.get(key).map(|it| &it.summary)
     }
 
-    /// The source's copy has come this far. After a loss, no replica may remember which dots it has retired or given up
-    /// since it was listed, and then none would ever cover the listing.
-    pub fn follow_source(&mut self, key: &Key, turn: u64, seen: &Seen) {
-        let listed = self.in_flight.get_mut(key).map(|it| &mut it.summary.frontier);
-        let is_outdated = |listed: &&mut Frontier| {
-            (lineage_of(listed.turn), listed.seen.retirements()) < (lineage_of(turn), seen.retirements())
-        };
-        if let Some(listed) = listed.filter(is_outdated) {
-            (listed.turn, listed.seen) = (turn, seen.clone());
+    /// The source's copy has been merged, at this turn and after so many retirements. After a loss, no replica may
+    /// remember which dots it has retired or given up since it was listed. None would then ever cover the listing.
+    pub fn note_merged(&mut self, key: &Key, turn: u64, retirements: u64) {
+        if let Some(listed) = self.in_flight.get_mut(key).map(|it| &mut it.summary.frontier)
+            && (lineage_of(listed.turn), listed.seen.retirements()) < (lineage_of(turn), retirements)
+        {
+            *listed = Frontier::default();
         }
     }
 
@@ -338,6 +336,18 @@ mod tests {
         assert_eq!(pull.bookmark().map(|it| it.key), Some("c".into()));
         finish_objects(&mut pull, 1);
         assert_eq!(pull.bookmark(), Some(Bookmark { key: "d".into(), reached: Mark::default() }));
+    }
+
+    #[test]
+    fn a_copy_from_after_a_retirement_stands_for_whatever_was_listed_before_it() {
+        let mut pull = halfway(None);
+        let key = pull.start(Need::Soon).expect("one is queued");
+        pull.in_flight.values_mut().for_each(|it| it.summary.frontier.turn = 5);
+        let wanted_turn = |pull: &Pull| pull.wanted(&key).map(|it| it.frontier.turn);
+        pull.note_merged(&key, 4, 0);
+        assert_eq!(wanted_turn(&pull), Some(5));
+        pull.note_merged(&key, 6, 1);
+        assert_eq!(wanted_turn(&pull), Some(0));
     }
 
     #[test]
