@@ -203,8 +203,9 @@ fn a_backup_names_the_regions_that_it_could_not_hear() {
 #[test]
 fn a_secured_cluster_gives_a_backup_only_to_an_admin() {
     let cluster = Cluster::launch(ClusterConfig { secured: true, ..Cluster::config() });
-    for rights in ["write", "admin"] {
-        let credential = trellis(cluster.dir(), &format!("credential {rights} --secret-file secret")).stdout;
+    for (rights, scope) in [("write", " --all-lists"), ("admin", "")] {
+        let credential =
+            trellis(cluster.dir(), &format!("credential {rights}{scope} --secret-file secret")).stdout;
         fs::write(cluster.dir().join(rights), credential).unwrap();
     }
     let flags = " --ca certs/ca.crt --credential-file";
