@@ -35,7 +35,7 @@ pub fn of_action(action: &Action) -> u64 {
 
 /// Copying, rendering and encrypting.
 pub fn of_answer(bytes: usize) -> u64 {
-    bytes as u64 / 256
+    bytes as u64 / 128
 }
 
 /// Decoding a list that was read, and the neighbours' lists that it pushes out of the cache.

@@ -153,7 +153,14 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn view(&mut self, point: Point) -> View {
+        /// A longer view would be copied twice, and would leave the host's scratch buffer that long.
+        const MAX_COPIED_BYTES: usize = 64 << 10;
         let write = |out: &mut Vec<u8>| self.slot.object.view(point, out);
+        if self.slot.object.view_bytes() > MAX_COPIED_BYTES {
+            let mut bytes = Vec::new();
+            write(&mut bytes);
+            return View { position: self.slot.head.position, bytes: bytes.into() };
+        }
         let leaves_now = self.cx.outbox.is_synced(self.slot.written_in);
         let bytes = if leaves_now { self.cx.passing_bytes(write) } else { self.cx.bytes(write) };
         View { position: self.slot.head.position, bytes }
