@@ -18,7 +18,7 @@ const HAS_ID: u8 = 1 << 3;
 const NUMBERED: u8 = 1 << 4;
 const BY_NUMBER: u8 = 1 << 5;
 const ONLY_SEEN: u8 = 1 << 6;
-const IS_ECHO: u8 = 1 << 7;
+const IS_VOID: u8 = 1 << 7;
 const LONG_STEP: u64 = 3;
 /// The forms of a decrease. The commonest takes all from one increase. The others count its parts.
 const BLIND: u64 = 0;
@@ -132,7 +132,7 @@ impl Coder {
         let EditName { id, numbered, by_number } = row.name;
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
         let naming = flag(id != 0, HAS_ID) | flag(numbered.is_some(), NUMBERED) | flag(by_number, BY_NUMBER);
-        out.put_byte(row.kind as u8 | naming | flag(row.only_seen, ONLY_SEEN) | flag(row.is_echo, IS_ECHO));
+        out.put_byte(row.kind as u8 | naming | flag(row.only_seen, ONLY_SEEN) | flag(row.is_void, IS_VOID));
         self.put_dot(out, row.dot);
         if id != 0 {
             out.put(&id.to_le_bytes());
@@ -173,7 +173,7 @@ impl Coder {
     fn read(&mut self, reader: &mut Reader) -> Result<Row, Malformed> {
         let (head, dot) = (reader.byte()?, self.read_dot(reader)?);
         let kind = *KINDS.get(usize::from(head & KIND)).ok_or(Malformed)?;
-        let (only_seen, is_echo) = (head & ONLY_SEEN != 0, head & IS_ECHO != 0);
+        let (only_seen, is_void) = (head & ONLY_SEEN != 0, head & IS_VOID != 0);
         let id = if head & HAS_ID == 0 { 0 } else { reader.fixed()? };
         let numbered = (head & NUMBERED != 0).then(|| self.writers.read(reader)).transpose()?;
         let numbered = numbered.map(|(writer, number)| Numbered { writer, number });
@@ -182,7 +182,7 @@ impl Coder {
         let depth = self.depth.wrapping_add(step);
         let saw = self.read_changes(reader, count, self.expected(dot, only_seen))?;
         let detail = match kind {
-            Kind::Fold if !is_echo => Detail::Fold(read_summed(reader)?),
+            Kind::Fold if !is_void => Detail::Fold(read_summed(reader)?),
             Kind::Change if amount < 0 => {
                 self.read_decrease(reader, amount, expected_had(&saw, only_seen))?
             }
@@ -191,7 +191,7 @@ impl Coder {
             Kind::Remove if amount != 0 => return Err(Malformed),
             _ => Detail::None,
         };
-        let row = Row { dot, depth, kind, amount, name, only_seen, is_echo, saw, detail };
+        let row = Row { dot, depth, kind, amount, name, only_seen, is_void, saw, detail };
         self.remember(&row);
         Ok(row)
     }

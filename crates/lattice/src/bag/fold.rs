@@ -123,7 +123,7 @@ impl Pass<'_> {
         }
         let increases =
             inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(rows[edit.row].increases()));
-        let newest = summed().filter(|row| !row.is_echo).max_by_key(|row| row.place())?;
+        let newest = summed().filter(|row| !row.is_void).max_by_key(|row| row.place())?;
         let fold = Row {
             dot: newest.dot,
             depth: newest.depth,
@@ -131,7 +131,7 @@ impl Pass<'_> {
             amount: amount.try_into().ok()?,
             name: EditName::default(),
             only_seen: false,
-            is_echo: false,
+            is_void: false,
             saw: dots,
             detail: Detail::Fold(Box::new(Summed { increases, spans: spans_of(summed()) })),
         };

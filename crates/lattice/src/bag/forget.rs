@@ -63,7 +63,7 @@ impl Pass<'_> {
                 Detail::Blind(_) | Detail::Fold(_) => false,
             };
             has_effect
-                && !row.is_echo
+                && !row.is_void
                 && earlier.iter().all(follows)
                 && self.awaited(row).next().is_none()
                 && !cx.is_cleared(row, u64::MAX)
@@ -154,7 +154,7 @@ impl Pass<'_> {
                 if !stays[at] && copies(at).any(|copy| copy.is_removal() && spent.may_be_known_to(cx, copy)) {
                     stays[at] = true;
                 }
-                has_grown |= stays[at] && !stands[at] && (row.counts() || row.is_echo) && spent.include(row);
+                has_grown |= stays[at] && !stands[at] && (row.counts() || row.is_void) && spent.include(row);
             }
             if !has_grown {
                 return stays;

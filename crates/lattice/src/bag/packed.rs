@@ -14,7 +14,7 @@ pub(super) const KINDS: [Kind; 6] =
     [Kind::Add, Kind::Change, Kind::Set, Kind::Remove, Kind::Count, Kind::Fold];
 const KIND: u8 = 7;
 /// In place of the kind, which then follows the name.
-const ECHO: u8 = 6;
+const VOID: u8 = 6;
 const HAS_ID: u8 = 1 << 3;
 const NUMBERED: u8 = 1 << 4;
 const BY_NUMBER: u8 = 1 << 5;
@@ -56,7 +56,7 @@ impl<'a> Coder<'a> {
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
         let has_saw = !saw.is_empty() || row.only_seen;
         let naming = flag(id != 0, HAS_ID) | flag(numbered.is_some(), NUMBERED) | flag(by_number, BY_NUMBER);
-        let kind = if row.is_echo { ECHO } else { row.kind as u8 };
+        let kind = if row.is_void { VOID } else { row.kind as u8 };
         out.put_byte(kind | naming | flag(same_writer, SAME_WRITER) | flag(has_saw, HAS_SAW));
         if id != 0 {
             out.put(&id.to_le_bytes());
@@ -68,7 +68,7 @@ impl<'a> Coder<'a> {
             out.put_number(number);
             self.writer = writer;
         }
-        if row.is_echo {
+        if row.is_void {
             out.put_byte(row.kind as u8);
         }
         out.put_number(row.depth.wrapping_sub(std::mem::replace(&mut self.depth, row.depth)));
@@ -180,8 +180,8 @@ impl<'a> Coder<'a> {
     #[inline]
     pub fn read_content(&mut self, reader: &mut Reader, dot: Dot) -> Result<Row, Malformed> {
         let (head, name) = self.read_name(reader)?;
-        let is_echo = head & KIND == ECHO;
-        let kind = if is_echo { reader.byte()? } else { head & KIND };
+        let is_void = head & KIND == VOID;
+        let kind = if is_void { reader.byte()? } else { head & KIND };
         let kind = *KINDS.get(usize::from(kind)).ok_or(Malformed)?;
         self.depth = self.depth.wrapping_add(reader.number()?);
         let amount = if kind == Kind::Remove { 0 } else { reader.signed()? };
@@ -191,13 +191,13 @@ impl<'a> Coder<'a> {
             saw.add(Dot { number: dot.number.saturating_sub(1), ..dot });
         }
         let detail = match kind {
-            Kind::Fold if is_echo => return Err(Malformed),
+            Kind::Fold if is_void => return Err(Malformed),
             Kind::Fold => Detail::Fold(read_summed(reader)?),
             Kind::Change if amount < 0 => self.read_decrease(reader)?,
             Kind::Add | Kind::Set if amount < 1 => return Err(Malformed),
             _ => Detail::None,
         };
-        Ok(Row { dot, depth: self.depth, kind, amount, name, only_seen, is_echo, saw, detail })
+        Ok(Row { dot, depth: self.depth, kind, amount, name, only_seen, is_void, saw, detail })
     }
 
     fn read_decrease(&self, reader: &mut Reader) -> Result<Detail, Malformed> {

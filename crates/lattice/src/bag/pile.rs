@@ -7,7 +7,7 @@ use super::row::{Context, Detail, Kind, Row};
 use super::sum::Scene;
 use super::tally::Tally;
 use crate::wire::clamp;
-use crate::{Point, Seen};
+use crate::{EditName, Point, Seen};
 
 /// An item with more rows than this is *tall*: it is kept unpacked, with running tallies.
 pub(super) const TALL: usize = 32;
@@ -34,7 +34,7 @@ impl Summary {
             stands: self.stands || row.counts(),
         };
         match (row.kind, &row.detail) {
-            _ if row.is_echo => None,
+            _ if row.is_void => None,
             (Kind::Remove | Kind::Set, _) => Some(Self { quantity: row.amount, stands: row.counts() }),
             (Kind::Add | Kind::Change, Detail::None) => Some(plus(row.amount)),
             (Kind::Change, Detail::Named { parts, overdraft }) => {
@@ -53,8 +53,8 @@ impl Summary {
         let parts = new.parts();
         for row in rows.by_ref() {
             let is_twin = new.twin_key().is_some() && row.twin_key() == new.twin_key();
-            // A fold may have summed rows around some that are still here, and an echo's worth is that of another row.
-            if is_twin || row.is_echo || row.kind == Kind::Fold {
+            // A fold may have summed rows around some that are still here, and a void row's worth is not its own.
+            if is_twin || row.is_void || row.kind == Kind::Fold {
                 return None;
             }
             if row.depth >= new.depth || !cx.knows(new, &row) || cx.knows(&row, new) {
@@ -170,14 +170,18 @@ impl<'a> Pile<'a> {
         }
     }
 
+    /// Also says whether a removal follows the edit with this name, by their writer's numbers.
     #[inline]
-    pub fn extent(self) -> Extent {
+    pub fn extent(self, name: EditName) -> (Extent, bool) {
         match self {
-            Self::Tall(tall) => tall.extent.clone(),
+            Self::Tall(tall) => (tall.extent.clone(), tall.merged.removals().follow(name)),
             Self::Packed(packed) => {
-                let mut extent = Extent::default();
-                packed.rows().for_each(|row| extent.include(&row));
-                extent
+                let (mut extent, mut is_removed) = (Extent::default(), false);
+                for row in packed.rows() {
+                    extent.include(&row);
+                    is_removed |= row.is_removal() && row.name.follows(name) == Some(true);
+                }
+                (extent, is_removed)
             }
         }
     }

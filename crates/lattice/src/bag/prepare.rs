@@ -4,7 +4,7 @@ use super::collect::Collected;
 use super::names::{self, Found, NameIndex};
 use super::packed::Coder;
 use super::pile::{Extent, Pile, Summary};
-use super::row::{Blind, Context, Detail, Kind, Row};
+use super::row::{Blind, Detail, Kind, Row};
 use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS};
 use crate::wire::Put;
 use crate::{Dot, EditName, Point, Rejected, Seen, Submission};
@@ -22,7 +22,7 @@ impl Bag {
         let found = self.find(name, is_decrease);
         let cx = self.context();
         let (summary, pile) = self.shelf.get(item, cx.merged);
-        let Extent { dots, depth } = pile.extent();
+        let (Extent { dots, depth }, is_removed) = pile.extent(name);
         let mut row = Row {
             dot: Dot { origin: submission.origin, number: u64::MAX },
             depth: depth.saturating_add(1),
@@ -30,7 +30,8 @@ impl Bag {
             amount,
             name,
             only_seen: false,
-            is_echo: false,
+            // Behind a number that is its only name, the removal waits for this row.
+            is_void: is_removed && amount != 0 && !name.by_number,
             saw: dots,
             detail: Detail::None,
         };
@@ -70,7 +71,7 @@ impl Bag {
             let has_gap = name.numbered.is_some_and(|it| found.has_gap_below(it.number));
             let has_past = submission.covers_session && !submission.lacks_object && !has_gap;
             let knows_all = !row.only_seen && name.numbered.is_none_or(|it| found.highest < it.number);
-            let named = has_past.then(|| name_increases(cx, pile, &row, knows_all)).flatten();
+            let named = has_past.then(|| self.name_increases(pile, &row, knows_all)).flatten();
             let blind = || Blind { had, turn: submission.turn, shrunk: 0, summed: 0 };
             row.detail = named.unwrap_or_else(|| Detail::Blind(Box::new(blind())));
         }
@@ -120,17 +121,31 @@ impl Bag {
                 tally.standing().iter().any(|edit| scene.copies(edit).any(is_missed))
             })
     }
-}
 
-fn name_increases(cx: Context, pile: Pile, decrease: &Row, knows_all: bool) -> Option<Detail> {
-    let (parts, overdraft) = pile.tally(cx, Point::Merged, |scene, tally| {
-        if !tally.allows_naming() {
-            return None;
-        }
-        if knows_all {
-            return tally.parts_for(scene, -decrease.amount);
-        }
-        tally.parts_known_to(scene, decrease)
-    })?;
-    Some(Detail::Named { parts, overdraft: if decrease.only_seen { 0 } else { overdraft } })
+    fn name_increases(&self, pile: Pile, decrease: &Row, knows_all: bool) -> Option<Detail> {
+        pile.tally(self.context(), Point::Merged, |scene, tally| {
+            let (parts, overdraft) = match knows_all {
+                _ if !tally.allows_naming() => return None,
+                true => tally.parts_for(scene, -decrease.amount)?,
+                false => tally.parts_known_to(scene, decrease)?,
+            };
+            // Its writer's removal may be a repeat, whose first copy took more. The decrease came after that copy too,
+            // and must not die with what it took.
+            let is_repeat = |row: &&Row| {
+                row.only_seen
+                    && decrease.name.follows(row.name) == Some(true)
+                    && !self.collected().is_old(row.dot)
+            };
+            let may_be_taken = |removal: &Row| {
+                let mut named = parts.iter().filter_map(|(dot, _)| tally.increase(scene, *dot));
+                named.any(|at| {
+                    let increase = &scene.rows[tally.standing()[at].row];
+                    !increase.name.is_same(removal.name) && !scene.cx.knows(increase, removal)
+                })
+            };
+            let is_sure = !tally.removers(scene).filter(is_repeat).any(may_be_taken);
+            is_sure
+                .then_some(Detail::Named { parts, overdraft: if decrease.only_seen { 0 } else { overdraft } })
+        })
+    }
 }

@@ -28,10 +28,9 @@ pub(super) struct Row {
     pub amount: i64,
     pub name: EditName,
     pub only_seen: bool,
-    /// A repeat of a numbered edit that came after its first copy could be forgotten, by way of an old or empty disk.
-    /// Counting it could count the edit twice. Dropping it would lose the decreases and removals that saw only this copy.
-    /// So it does nothing itself, and stands for its first copy if that is still there.
-    pub is_echo: bool,
+    /// Its amount never counts. It is an [echo](Self::is_echo), or a later removal of its writer had taken it before
+    /// it arrived. Such a removal is kept only as long as its id, and may be forgotten while this row is on its way.
+    pub is_void: bool,
     /// The item's rows that its replica or its session had seen, or with `only_seen` its token alone.
     /// Of a fold: the rows that it sums.
     pub saw: Seen,
@@ -113,13 +112,21 @@ impl Row {
         (self.depth, self.dot)
     }
 
+    /// A repeat of a numbered edit that came after its first copy could be forgotten, by way of an old or empty disk.
+    /// Counting it could count the edit twice. Dropping it would lose the decreases and removals that saw only this copy.
+    /// So it does nothing itself, and stands for its first copy if that is still there.
+    #[inline]
+    pub fn is_echo(&self) -> bool {
+        self.is_void && self.name.by_number
+    }
+
     pub fn is_removal(&self) -> bool {
-        matches!(self.kind, Kind::Set | Kind::Remove) && !self.is_echo
+        matches!(self.kind, Kind::Set | Kind::Remove) && !self.is_echo()
     }
 
     /// Whether it adds to the quantity or takes from it, until it is removed.
     pub fn counts(&self) -> bool {
-        (self.amount != 0 || self.kind == Kind::Fold) && !self.is_echo
+        (self.amount != 0 || self.kind == Kind::Fold) && !self.is_void
     }
 
     pub fn increases(&self) -> i64 {
@@ -132,7 +139,7 @@ impl Row {
 
     /// Makes it an echo, and says whether it is worth keeping as one.
     pub fn become_echo(&mut self) -> bool {
-        self.is_echo = true;
+        self.is_void = true;
         self.amount != 0
     }
 

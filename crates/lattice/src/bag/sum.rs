@@ -374,7 +374,7 @@ mod tests {
                 amount,
                 name,
                 only_seen: false,
-                is_echo: false,
+                is_void: false,
                 saw,
                 detail: Detail::None,
             }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::regain::{Shrunk, Taking};
 use super::row::{Context, Detail, Kind, Parts, Row};
 use super::sum::{Knowledge, Scene, Standing, Sum};
-use crate::{Dot, Origin, Seen};
+use crate::{Dot, EditName, Origin, Seen};
 
 /// A decrease that would have to name more increases than this goes blind, so that no row is large.
 const MAX_PARTS: usize = 16;
@@ -68,8 +68,12 @@ impl Removals {
                 dot.number <= if hand(row) != 0 && hand(row) == first.1 { second.0 } else { first.0 }
             })
         };
-        let is_below = |it: crate::Numbered| self.numbers.get(&it.writer).is_some_and(|top| *top > it.number);
-        row.dots().all(by_another_hand) || row.name.numbered.is_some_and(is_below)
+        row.dots().all(by_another_hand) || self.follow(row.name)
+    }
+
+    /// Whether one of them has a higher number of the same writer.
+    pub fn follow(&self, name: EditName) -> bool {
+        name.numbered.is_some_and(|it| self.numbers.get(&it.writer).is_some_and(|top| *top > it.number))
     }
 }
 
@@ -103,7 +107,7 @@ pub(super) struct Tally {
 impl Tally {
     pub fn of(scene: Scene, members: impl Iterator<Item = usize>) -> Self {
         let mut members: Vec<_> = members.collect();
-        members.sort_unstable_by_key(|at| (scene.rows[*at].is_echo, scene.rows[*at].place()));
+        members.sort_unstable_by_key(|at| (scene.rows[*at].is_void, scene.rows[*at].place()));
         let mut tally = Self::default();
         members.iter().for_each(|at| tally.enrol(scene, *at));
         for row in members.into_iter().filter(|at| scene.rows[*at].counts()) {
@@ -128,15 +132,23 @@ impl Tally {
     fn echoes_of_sum(&self, scene: Scene, fold: &Row) -> Vec<usize> {
         let is_summed = |at: &usize| {
             let row = &scene.rows[*at];
-            row.is_echo
+            row.is_echo()
                 && row.name.numbered.zip(fold.summed()).is_some_and(|(name, summed)| summed.has(name))
-                && self.twins(scene, *at).iter().all(|twin| scene.rows[*twin].is_echo)
+                && self.twins(scene, *at).iter().all(|twin| scene.rows[*twin].is_void)
         };
         self.members.iter().copied().filter(is_summed).collect()
     }
 
     pub fn value(&self) -> i128 {
         self.sum.value()
+    }
+
+    pub fn removals(&self) -> &Removals {
+        &self.removals
+    }
+
+    pub fn removers<'a>(&'a self, scene: Scene<'a>) -> impl Iterator<Item = &'a Row> {
+        self.removers.iter().map(move |at| &scene.rows[*at])
     }
 
     pub fn standing(&self) -> &[Standing] {
@@ -158,20 +170,20 @@ impl Tally {
         if let Some(key) = row.twin_key() {
             let copies = self.copies.entry(key).or_default();
             copies.push(at);
-            self.has_twins |= copies.len() > 1 || row.is_echo;
+            self.has_twins |= copies.len() > 1 || row.is_echo();
         }
         if row.is_removal() {
             self.removals.include(scene.cx, row);
             self.removers.push(at);
         }
-        if row.is_echo {
+        if row.is_echo() {
             self.spent.push(at);
         }
     }
 
     fn note_spent(&mut self, scene: Scene, edit: &Standing) {
         self.spent
-            .extend(edit.copies().filter(|at| scene.rows[*at].increases() > 0 && !scene.rows[*at].is_echo));
+            .extend(edit.copies().filter(|at| scene.rows[*at].increases() > 0 && !scene.rows[*at].is_void));
     }
 
     /// Takes in more rows, each after those that its replica had. Most cost next to nothing, a removal costs in
@@ -180,7 +192,7 @@ impl Tally {
         let (mut is_stale, mut has_new_twin) = (false, false);
         for at in new {
             self.enrol(scene, at);
-            has_new_twin |= self.twins(scene, at).len() > 1 || scene.rows[at].is_echo;
+            has_new_twin |= self.twins(scene, at).len() > 1 || scene.rows[at].is_echo();
             let (row, edit) = (&scene.rows[at], Standing { row: at, twins: Vec::new(), worth: 0 });
             is_stale |=
                 has_new_twin || row.is_removal() || row.amount > 0 && self.known_to_bounded.may_know(row);
@@ -293,7 +305,7 @@ impl Tally {
     }
 
     /// The standing increase that has this dot, or has summed it.
-    fn increase(&self, scene: Scene, dot: Dot) -> Option<usize> {
+    pub fn increase(&self, scene: Scene, dot: Dot) -> Option<usize> {
         let fold = self.fold.filter(|at| scene.rows[self.standing[*at].row].saw.has(dot));
         self.increases.get(&dot).copied().or(fold.filter(|_| !self.unsummed.contains(&dot)))
     }
@@ -348,12 +360,12 @@ impl Tally {
             .filter(|at| among(**at) && rows[**at].increases() > 0 && is_spent(&rows[**at]));
         // Every other replica had the removal of a first copy that is forgotten, or has shrunk the decrease for it.
         let saw = |at: usize| {
-            let is_orphan = || rows[at].is_echo && self.twins(scene, at).iter().all(|it| rows[*it].is_echo);
+            let is_orphan = || rows[at].is_void && self.twins(scene, at).iter().all(|it| rows[*it].is_void);
             cx.knows(decrease, &rows[at]) && (rows[at].dot.origin == decrease.dot.origin || !is_orphan())
         };
         let (mut sum, mut earlier) = (0_i64, None);
         for &at in spent.filter(|at| saw(**at)) {
-            let past = || self.removers.iter().map(|at| &rows[*at]).filter(|row| cx.had(decrease, row));
+            let past = || self.removers(scene).filter(|row| cx.had(decrease, row));
             let earlier = earlier.get_or_insert_with(|| Removals::among(cx, past()));
             let twins = self.twins(scene, at);
             let is_first = twins.iter().find(|twin| saw(**twin)).is_none_or(|it| *it == at);

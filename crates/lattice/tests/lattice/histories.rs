@@ -494,6 +494,7 @@ const STORIES: &[(&str, &[i64])] = &[
     ("phone +5 a; ann remove a; ann +1 a; heal; tidy; again 0 d; bob -1 d", &[1]),
     ("phone +5 a; heal; tidy; again 0 d; read bob d; ann remove a; ann +1 a; bob -1 b", &[1]),
     ("phone +2 a; checkout a; read phone a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 0]),
+    ("phone =3 b; tidy; library =1 b; again 1 a empty; forget library; library -1 a", &[0]),
     // The token names a retirement that the replica has yet to take.
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),

@@ -9,6 +9,11 @@ fn by_number(number: u64) -> Manner {
     Manner { name: EditName::new(None, Some(Numbered::new("phone", number))), ..Manner::default() }
 }
 
+fn beside_an_id(number: u64) -> Manner {
+    let name = EditName::new(Some(&number.to_le_bytes()), Some(Numbered::new("phone", number)));
+    Manner { name, ..Manner::default() }
+}
+
 fn add(list: &mut Replica, item: &str, quantity: i64, manner: &Manner) -> Option<Rejected> {
     list.try_edit(&Edit::Add { item, quantity }.encode(), manner).err()
 }
@@ -127,10 +132,6 @@ fn a_decrease_of_a_late_copy_takes_from_the_sum_that_has_the_first() {
 
 #[test]
 fn a_number_beside_an_id_does_not_stand_for_a_lower_one_that_is_yet_to_come() {
-    let beside_an_id = |number: u64| Manner {
-        name: EditName::new(Some(&number.to_le_bytes()), Some(Numbered::new("phone", number))),
-        ..Manner::default()
-    };
     for early in [[by_number(1), beside_an_id(3)], [beside_an_id(3), by_number(1)]] {
         let mut list = Replica::new(list::KIND, 1);
         assert_eq!(add(&mut list, "milk", 1, &early[0]), None);
@@ -141,6 +142,31 @@ fn a_number_beside_an_id_does_not_stand_for_a_lower_one_that_is_yet_to_come() {
         assert_eq!(add(&mut list, "milk", 10, &by_number(2)), None);
         assert_eq!(add(&mut list, "milk", 1, &by_number(1)), Some(Rejected::Repeated));
         assert_eq!(list.items()["milk"], 12);
+    }
+}
+
+/// The cut waits only for what was made before the removal had reached every replica.
+#[test]
+fn an_edit_that_its_writers_removal_overtook_stays_removed_once_that_is_forgotten() {
+    let overtaken = [
+        Edit::Add { item: "milk", quantity: 5 },
+        Edit::Change { item: "milk", by: -5 },
+        Edit::Set { item: "milk", quantity: 5 },
+    ];
+    for (edit, others) in overtaken.into_iter().flat_map(|edit| [(edit, 0), (edit, 40)]) {
+        let mut list = Replica::new(list::KIND, 1);
+        (0..others).for_each(|_| drop(list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode())));
+        assert_eq!(remove(&mut list, "milk", &beside_an_id(2)), None);
+        let mut slow = list.copy(2);
+        let late = slow.try_edit(&edit.encode(), &beside_an_id(1)).unwrap();
+        assert_eq!(slow.try_edit(&edit.encode(), &beside_an_id(1)).err(), Some(Rejected::Repeated));
+
+        list.collect(Replica::whole_cut);
+        list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+        list.receive(&late);
+        assert_eq!(list.items()["milk"], 1, "{edit:?}");
+        list.collect(Replica::whole_cut);
+        assert_eq!((list.items()["milk"], list.object.garbage()), (1, Garbage::None));
     }
 }
 

@@ -203,6 +203,8 @@ impl<'a> Item<'a> {
 struct Oracle {
     facts: BTreeMap<String, Vec<Fact>>,
     learnt: usize,
+    /// What the last collection had.
+    old: Seen,
     log: Vec<Decided>,
     /// By what was bought, the count of retirements, and the facts of one item.
     quantities: HashMap<(Seen, usize, Vec<Dot>), i64>,
@@ -256,7 +258,17 @@ impl Oracle {
             parts: None,
         };
         if amount < 0 && has_past() {
-            fact.parts = Item::of(&known, &self.log[..=*turn]).parts_for(&fact);
+            // Unless it names an increase that another copy of its writer's recent removal may have taken.
+            let is_own = |it: &&Fact| it.numbered.zip(*numbered).is_some_and(|(a, b)| a.writer == b.writer);
+            let is_repeat =
+                |it: &&Fact| it.is_removal && it.only_seen && fact.knows(it) && !self.old.has(it.dot);
+            let repeats: Vec<_> = known.iter().filter(is_own).filter(is_repeat).collect();
+            let is_sure = |(dot, _): &(Option<Dot>, i64)| {
+                let mut named = known.iter().filter(|up| Some(up.dot) == *dot);
+                named.all(|up| repeats.iter().all(|it| it.name == up.name || up.knows(it)))
+            };
+            let parts = Item::of(&known, &self.log[..=*turn]).parts_for(&fact);
+            fact.parts = parts.filter(|parts| parts.iter().all(is_sure));
         }
         self.facts.entry(item.to_owned()).or_default().push(fact);
     }
@@ -312,9 +324,9 @@ impl Oracle {
 
 /// The script's collections are not safe, so each gives way to one of a cluster at rest, or to none.
 fn follow(script: Script) {
-    let (facts, quantities) = Default::default();
+    let (facts, old, quantities) = Default::default();
     let (mut world, mut oracle) =
-        (World::new(list::KIND), Oracle { facts, learnt: 0, log: vec![Decided::default()], quantities });
+        (World::new(list::KIND), Oracle { facts, learnt: 0, old, log: vec![Decided::default()], quantities });
     for (at, next) in script {
         match next {
             Move::ProposeCollection { lag: lag @ ..8 } => {
@@ -324,6 +336,7 @@ fn follow(script: Script) {
                 let folds = !oracle.has_regained(&world.members[0].replica.ever_seen());
                 let unfolded = [None, Some(0), Some(4), Some(32)][lag as usize % 4].filter(|_| folds);
                 world.collect_at_rest(unfolded, |world, member| oracle.check(world, member));
+                oracle.old = world.members[0].replica.ever_seen();
             }
             Move::ProposeCollection { .. } => {}
             next => world.play([(at, next)], |world, member| oracle.check(world, member)),
