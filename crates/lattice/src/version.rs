@@ -10,6 +10,18 @@ pub struct Origin(#[serde(with = "postcard::fixint::le")] pub u64);
 impl Origin {
     /// No replica's. Its dots count an object's retirements, and each stands for all that was retired up to it.
     pub const RETIRED: Self = Self(u64::MAX);
+    /// No replica may draw an origin with this bit.
+    pub const SHADOW_BIT: u64 = 1 << 47;
+
+    #[inline]
+    pub(crate) fn is_shadow(self) -> bool {
+        self.0 & Self::SHADOW_BIT != 0 && self != Self::RETIRED
+    }
+
+    /// The one whose shadow it is.
+    pub(crate) fn original(self) -> Self {
+        Self(self.0 & !Self::SHADOW_BIT)
+    }
 }
 
 /// One edit. An origin numbers its edits from 1 across all the objects of a shard,
@@ -23,6 +35,12 @@ pub struct Dot {
 impl Dot {
     pub fn is_edit(&self) -> bool {
         self.origin != Origin::RETIRED
+    }
+
+    /// The same edit, merged without its origin's earlier ones because one of those is lost.
+    /// An edit that saw a dot has seen its shadow, but a state that has the shadow does not have the dot.
+    pub fn shadow(self) -> Self {
+        Self { origin: Origin(self.origin.0 | Origin::SHADOW_BIT), ..self }
     }
 }
 

@@ -47,7 +47,8 @@ pub use request::{
     View,
 };
 
-pub use wire::{describe_batch, describe_frame, is_message_name, message_name, split};
+pub use replica::node_of;
+pub use wire::{Fact, describe_batch, describe_frame, facts_of_batch, is_message_name, message_name, split};
 
 /// No term, index or count of starts gets this far, so counting on from one below it cannot overflow.
 const MAX_COUNT: u64 = 1 << 62;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Origin, Seen};
 use trellis_mesh::Lane;
@@ -12,6 +13,7 @@ use crate::host::paging::{Paging, Topic};
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
 use crate::life::succession::Promises;
+use crate::order::fragments::Link;
 use crate::order::group::RaftMessage;
 use crate::order::offer::{Attempt, Offer, Report, Verdict};
 use crate::repair::RepairMessage;
@@ -36,7 +38,8 @@ pub enum Message<'a> {
     Fetched {
         fetched: Box<Fetched>,
         /// The sender has edits of this object from behind damage in its log, which are not in it yet.
-        salvaging: bool,
+        /// These are the ones that the asker lacks.
+        salvaging: Option<Vec<Bytes>>,
     },
     /// Each with the asker's number for its catch-up.
     List(u64, Query),
@@ -71,6 +74,10 @@ pub enum Message<'a> {
         lives: Digest,
         holds: Vec<Offer>,
     },
+
+    /// Asks for all the Raft entries that a peer has after this index, in its log or behind a hole.
+    AskLinks(u64),
+    Links(Vec<Link>),
 
     Rejoin(Vec<Life>),
     Rejoined(Box<Rejoined>),
@@ -109,9 +116,11 @@ impl Message<'_> {
             Self::Fetched { fetched, .. } => Some(Topic::Other(xxh3_64(fetched.key.as_bytes()))),
             Self::Verdict(_, verdict) => Some(Topic::Other(xxh3_64(&verdict.id.0))),
             Self::Raft(_, message) => Some(message.topic()),
-            Self::Recalled { .. } | Self::Rejoined(_) | Self::Listed(..) | Self::Progress(..) => {
-                Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes())))
-            }
+            Self::Recalled { .. }
+            | Self::Links(_)
+            | Self::Rejoined(_)
+            | Self::Listed(..)
+            | Self::Progress(..) => Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes()))),
             _ => None,
         }
     }

@@ -16,6 +16,7 @@ use crate::life::tenancy::Tenancy;
 use crate::message::Message;
 use crate::object::task::Task;
 use crate::order::election::Election;
+use crate::order::fragments::Fragments;
 use crate::order::group::Group;
 use crate::order::holds::Holds;
 use crate::order::recall::Office;
@@ -59,6 +60,7 @@ pub struct Replica {
     pub disowned: Disowned,
 
     pub group: Group,
+    pub fragments: Fragments,
     pub election: Election,
     pub office: Office,
     pub holds: Holds,
@@ -77,7 +79,7 @@ pub fn node_of(origin: Origin) -> NodeId {
 }
 
 fn new_origin(cx: &mut Context) -> Origin {
-    let chance = cx.rng.random::<u64>() >> (64 - ORIGIN_NODE_SHIFT);
+    let chance = cx.rng.random::<u64>() >> (64 - ORIGIN_NODE_SHIFT) & !Origin::SHADOW_BIT;
     Origin(u64::from(cx.settings.node.0) << ORIGIN_NODE_SHIFT | chance)
 }
 
@@ -101,6 +103,7 @@ impl Replica {
             strays: Strays::default(),
             disowned: Disowned::default(),
             group: Group::new(cx.settings.regions, &cx.settings.limits),
+            fragments: Fragments::default(),
             election: Election::default(),
             office: Office::default(),
             holds: Holds::new(cx),

@@ -117,6 +117,8 @@ impl<O: Object> Shard<O> {
             (Message::Lives(lives), _) => replica.on_lives(cx, from, &lives),
 
             (Message::Raft(lives, message), _) => replica.on_raft(cx, from, lives, message),
+            (Message::AskLinks(after), Some(_)) => replica.on_ask_links(cx, from, after),
+            (Message::Links(links), Some(seat)) => replica.on_links(cx, seat, links),
             (Message::Recall { term, lives }, _) => replica.on_recall(cx, from, term, lives),
             (Message::Recalled { term, lives, holds }, _) => {
                 replica.on_recalled(cx, from, term, lives, holds)
@@ -142,6 +144,8 @@ impl<O: Object> Shard<O> {
                 | Message::Paging(_)
                 | Message::Probe(..)
                 | Message::Probed(..)
+                | Message::AskLinks(_)
+                | Message::Links(_)
                 | Message::Offer(_)
                 | Message::Report(..)
                 | Message::Stale(..),
@@ -271,6 +275,7 @@ impl<O: Object> Shard<O> {
         self.unable_since = self.awaits_leader.then(|| self.unable_since.unwrap_or(cx.now()));
         if changed || overdue || self.awaits_leader {
             self.replica.tick_rejoin(cx, arrived);
+            self.replica.tick_fragments(cx);
             self.replica.tick_election(cx, arrived);
         }
         if changed || overdue {

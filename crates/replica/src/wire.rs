@@ -122,6 +122,36 @@ pub fn describe_batch(batch: &[u8]) -> String {
     describe::<(u64, Record)>(batch)
 }
 
+/// What a record of the log holds that other logs may hold too. A test that damages logs goes by these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fact {
+    Edit(trellis_lattice::Dot),
+    Entry {
+        term: u64,
+        index: u64,
+    },
+    Hold(u64),
+    /// That a Raft log had come so far.
+    Reached,
+}
+
+pub fn facts_of_batch(batch: &[u8]) -> Vec<(ShardId, Fact)> {
+    let mut facts = Vec::new();
+    for (shard, piece) in split(batch).flatten() {
+        match decode::<(u64, Record)>(body(piece)).map(|(_, record)| record) {
+            Ok(Record::Change(change)) => facts.push((shard, Fact::Edit(change.dot))),
+            Ok(Record::Reached(_)) => facts.push((shard, Fact::Reached)),
+            Ok(Record::Hold(offer)) => facts.push((shard, Fact::Hold(offer.attempt().0))),
+            Ok(Record::Entries { after, entries }) => {
+                let entries = entries.into_iter().zip(after.index + 1..);
+                facts.extend(entries.map(|((term, _), index)| (shard, Fact::Entry { term, index })));
+            }
+            _ => {}
+        }
+    }
+    facts
+}
+
 fn describe<'a, T: Deserialize<'a> + Debug>(bytes: &'a [u8]) -> String {
     let words = |piece: Result<(ShardId, &'a [u8]), Malformed>| match piece
         .and_then(|(shard, piece)| Ok((shard, decode::<T>(body(piece))?)))

@@ -48,7 +48,10 @@ impl World {
             if !self.run_until(LOOK_EVERY, TIME_TO_NOTICE, moved_on)? {
                 self.vouch_where_a_region_is_gone();
             }
-            let is_stuck = |world: &World| moved_on(world) || world.has_lost_its_only_copy();
+            let began = self.now();
+            let is_stuck = |world: &World| {
+                moved_on(world) || world.has_lost_its_only_copy() || world.awaits_a_lost_entry(began)
+            };
             let deadline = self.now() + self.time_to_recover() - TIME_TO_NOTICE;
             if self.run_until(LOOK_EVERY, deadline - self.now(), is_stuck)? && !moved_on(self) {
                 self.trace.counts.add("world: losses accepted", 1);
@@ -59,6 +62,14 @@ impl World {
         }
         self.is_founded = true;
         Ok(())
+    }
+
+    /// The wait gives the replicas time to pool what they have, as any operator's would.
+    fn awaits_a_lost_entry(&self, since: Duration) -> bool {
+        let mut shards = self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards);
+        self.log_holes.may_need_acceptance()
+            && self.now() > since + TIME_TO_DECIDE
+            && shards.any(|shard| shard.has_forgotten && !shard.ordering)
     }
 
     /// With pages of one or two outcomes, a replica may need a round trip for each that it lacks.

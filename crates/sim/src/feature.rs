@@ -39,6 +39,8 @@ pub enum Feature {
     Backups,
     /// In the end, rot takes rows of one shard at all its replicas, and the operator accepts what is lost.
     TotalLoss,
+    /// Logs get holes, on any number of disks at once. Only the last copy of an entry or a hold is spared.
+    LogHoles,
 }
 
 impl Feature {
@@ -61,6 +63,7 @@ impl Feature {
             Self::Operator => 0.1,
             Self::Backups => 0.1,
             Self::TotalLoss => 0.0,
+            Self::LogHoles => 0.1,
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use trellis_check::workload::Mix;
 use trellis_mesh::NodeId;
 use trellis_replica::Limits;
+use trellis_storage::{LogOptions, Stripes};
 
 use crate::dice::{Dice, ms};
 use crate::feature::Feature;
@@ -34,6 +35,8 @@ pub struct Shape {
     pub hosts: usize,
 
     pub tiny_limits: bool,
+    /// Without it, one flipped bit makes a hole.
+    pub log_parity: bool,
     pub cache_bytes: usize,
     pub checkpoint_every: Duration,
     /// The log is kept this long, so only a short one lets a run free any of it.
@@ -83,6 +86,7 @@ impl Shape {
             shards: 1,
             hosts: 1,
             tiny_limits: false,
+            log_parity: false,
             cache_bytes: 1 << 24,
             checkpoint_every: ms(30_000),
             edit_id_life: ms(65_000),
@@ -129,6 +133,7 @@ impl Shape {
             shards: dice.one_of(&[1, 1, 2, 3]),
             hosts: dice.one_of(&[1, 1, 2]),
             tiny_limits: dice.chance(0.75),
+            log_parity: false,
             cache_bytes: dice.one_of(&[0, 2000, 20_000, 1 << 24]),
             checkpoint_every: dice.span(ms(150), ms(30_000)),
             edit_id_life: dice.one_of(&[ms(65_000), ms(2000)]),
@@ -197,10 +202,22 @@ impl Shape {
                 (self.rest, self.fault_gap) = (self.rest.max(ms(300)) * 6, self.fault_gap.max(ms(1000)) * 4);
                 self.faults.push(Kind::Crash);
             }
-            Feature::Rot => self.make_rotten(Kind::RottenPages, dice),
+            Feature::Rot => {
+                self.log_parity = true;
+                self.make_rotten(Kind::RottenPages, dice);
+            }
             Feature::Holes => {
                 self.shards = self.shards.max(dice.one_of(&[1, 3, 5]));
                 self.make_rotten(Kind::RottenBursts, dice);
+            }
+            // A store's hole, or a node that is given up, may have the one copy that the logs' holes leave.
+            Feature::LogHoles if [Feature::Holes, Feature::Operator].iter().any(|it| self.has(*it)) => {
+                self.features.pop();
+            }
+            Feature::LogHoles => {
+                self.faults.retain(|kind| *kind != Kind::Replace);
+                self.log_parity = dice.chance(0.4);
+                self.stress(Kind::LogHoles);
             }
             Feature::SlowRefill | Feature::WrongDevices | Feature::Backups | Feature::TotalLoss => {}
             Feature::Operator => {
@@ -257,6 +274,11 @@ impl Shape {
         (self.tiny_limits, self.old_tokens) = (true, dice.one_of(&[0.02, 0.2]));
         (self.storm, self.rest) = (ms(25_000), self.rest.max(ms(200)));
         (self.fault_gap, self.longest_fault) = (dice.span(ms(1000), ms(5000)), dice.span(ms(150), ms(1500)));
+    }
+
+    pub fn log_options(&self) -> LogOptions {
+        let tiny = LogOptions::tiny(self.hosts);
+        LogOptions { stripes: Stripes { has_parity: self.log_parity, ..tiny.stripes }, ..tiny }
     }
 
     pub fn limits(&self) -> Limits {

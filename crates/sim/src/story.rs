@@ -32,6 +32,7 @@
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch\|accept-loss NODE` | the map's other changes; the operator's word for a disk, or for a loss |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
+//! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text |
 //! | `backup` | takes one, which must have all that was acknowledged |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
@@ -58,6 +59,7 @@ use trellis_replica::{Seat, ShardId, Ticket};
 use crate::clients::api_answer;
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure, demand};
+use crate::feature::Feature;
 use crate::shape::{REGIONS, Shape};
 use crate::trace::Detail;
 use crate::world::{Ailment, Forgetting, Hazard, Input, Links, Step, Trouble, World};
@@ -90,6 +92,10 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     for line in opening {
         match line.split_whitespace().collect::<Vec<_>>()[1..] {
             ["tiny", "limits"] => shape.tiny_limits = true,
+            ["log", "holes"] => {
+                // A checkpoint would let go of what the story means to erase.
+                (shape.features, shape.checkpoint_every) = (vec![Feature::LogHoles], ms(3_600_000));
+            }
             ["no", "cache"] => shape.cache_bytes = 0,
             ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,
             [sessions, "sessions"] => shape.sessions_per_object = number(sessions)?,
@@ -255,6 +261,17 @@ impl Teller {
                     "the story went otherwise",
                     "the backup is not whole"
                 );
+                return Ok(());
+            }
+            ["erase", text, nodes @ ..] => {
+                for name in nodes {
+                    let is_erased = self.world.erase_from_log(self.node(name)?, text);
+                    demand!(
+                        is_erased,
+                        "the story went otherwise",
+                        "{name} has lost no {text}, or would not notice"
+                    );
+                }
                 return Ok(());
             }
             ["rest"] => return self.world.demand_rest(),

@@ -33,7 +33,7 @@ fn try_recover<D: Disk>(disk: D, options: LogOptions) -> Result<(Log<D>, Reading
     let (log, recovery) = Log::recover(disk, options, &mut |reading, bytes| {
         let number = bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
         assert!(bytes.is_empty() || bytes == batch(number), "batch {number} came back changed");
-        readings.push((reading, number));
+        readings.extend((reading != Reading::Last).then_some((reading, number)));
     })?;
     assert_eq!(recovery.damaged, readings.contains(&DAMAGE));
     Ok((log, readings))
@@ -228,7 +228,9 @@ fn any_missing_file_is_damage() {
     let (mut log, _) = recover(SimulatedDisk::new(1), 1);
     commit(&mut log, 0, 1..40);
     let mut disk = log.into_disk();
-    for (name, _) in disk.list().unwrap().iter().filter(|(name, _)| !name.ends_with("spare")) {
+    for (name, _) in
+        disk.list().unwrap().iter().filter(|(name, _)| !name.ends_with("spare") && name != "last")
+    {
         let mut disk = disk.clone();
         disk.remove(name).unwrap();
         assert!(recover(disk, 1).1.contains(&DAMAGE), "without {name}");
@@ -487,4 +489,42 @@ fn the_scrub_mends_any_page_and_reports_a_hole_once() {
     assert_eq!(recover_with_parity(log.disk_mut().clone()).1, replayed(1..=20));
     spoil(log.disk_mut(), &pages[0], 2);
     assert_eq!(scrub(&mut log), [Scrubbed::Hole]);
+}
+
+#[test]
+fn what_was_written_after_a_damaged_stretch_is_not_replayed_once_that_has_lost_more() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+    commit(&mut log, 0, 1..=20);
+    let mut disk = log.into_disk();
+    let pages = a_full_stripe(&mut disk);
+    spoil(&mut disk, &pages[0], 1);
+    let (mut log, _) = recover(disk, 1);
+    commit(&mut log, 0, [21]);
+    let (log, readings) = recover(log.into_disk(), 1);
+    assert_eq!(readings.last(), Some(&(Reading::Replay, 21)));
+    let mut disk = log.into_disk();
+    spoil(&mut disk, &pages[5], 1);
+    assert!(recover(disk, 1).1.ends_with(&[DAMAGE, (Reading::Salvage, 21)]));
+}
+
+#[test]
+fn each_hosts_last_batch_outlives_a_hole_at_the_end_unless_more_was_written() {
+    let last_batches = |mut disk: SimulatedDisk| {
+        pages(&mut disk)
+            .iter()
+            .filter(|(name, _)| name.ends_with(".log"))
+            .for_each(|it| spoil(&mut disk, it, 1));
+        let mut last = Vec::new();
+        let mut visit =
+            |reading, bytes: &[u8]| last.extend((reading == Reading::Last).then(|| bytes.to_vec()));
+        Log::recover(disk, options(2, true), &mut visit).unwrap();
+        last
+    };
+    let (mut log, _) = try_recover(SimulatedDisk::new(1), options(2, true)).unwrap();
+    commit(&mut log, 0, 1..=3);
+    commit(&mut log, 1, 4..=9);
+    log.seal().unwrap();
+    assert_eq!(last_batches(log.disk_mut().clone()), [batch(3), batch(9)]);
+    commit(&mut log, 1, [10]);
+    assert_eq!(last_batches(log.into_disk()), [[0; 0]; 0]);
 }

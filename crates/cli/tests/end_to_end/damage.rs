@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::ControlFlow;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
@@ -392,4 +393,129 @@ fn five_damaged_logs_show_no_list_from_before_the_damage() {
             })
         });
     }
+}
+
+/// Zeroes so many pages of the log, from each one that has the text. Returns how many had it.
+fn zero_log_pages(cluster: &Cluster, node: &str, text: &str, pages: usize) -> usize {
+    let mut hits = 0;
+    for entry in fs::read_dir(cluster.node(node).unwrap().data.join("log")).unwrap() {
+        let path = entry.unwrap().path();
+        // A node that runs may have recycled it meanwhile.
+        let (Ok(bytes), Ok(file)) = (fs::read(&path), fs::File::options().write(true).open(&path)) else {
+            continue;
+        };
+        let places = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(text.as_bytes()));
+        for at in places.filter(|_| path.extension().is_some_and(|it| it == "log")) {
+            file.write_all_at(&vec![0; pages * PAGE], (at / PAGE * PAGE) as u64).unwrap();
+            hits += 1;
+        }
+    }
+    hits
+}
+
+/// Writes more than two pages to the log of every node in reach, so that no hole reaches from before it to after it.
+fn pad_logs(cluster: &Cluster, nodes: &[&str], round: usize) {
+    let padding = List::new(cluster, format!("padding-{round}"));
+    let items: serde_json::Map<_, _> = (0..40).map(|n| (format!("{n:0250}"), json!(1))).collect();
+    items.keys().for_each(|item| _ = padding.add(nodes[0], item, 1));
+    nodes.iter().for_each(|node| padding.reaches(node, &Value::Object(items.clone())));
+}
+
+fn shopper(number: usize) -> String {
+    format!("the-shopper-of-list-{number}")
+}
+
+/// Each of three lists gets a claim that only these three nodes have, with pages between one claim and the next.
+fn claims_of_a_bare_majority(cluster: &Cluster, near: [&str; 3]) {
+    (0..3).for_each(|n| _ = list(cluster, n).add(WEST, &item(n), 1));
+    (0..3).for_each(|n| _ = list(cluster, n).settles_on(json!({item(n): 1})));
+    cluster.cut_until_known(&["south", "east"]);
+    for n in 0..3 {
+        pad_logs(cluster, &near, n);
+        assert_eq!(list(cluster, n).claim(WEST, &item(n), &shopper(n))["outcome"]["verdict"], "won");
+    }
+    pad_logs(cluster, &near, 3);
+    near.into_iter().for_each(|node| cluster.kill(node).unwrap());
+}
+
+#[test]
+fn logs_with_holes_beyond_parity_are_pieced_together_from_one_copy_of_each_claim() {
+    let (cluster, near) = (one_shard(), [WEST, CENTRAL, NORTH]);
+    claims_of_a_bare_majority(&cluster, near);
+    for (n, node) in (0..3).flat_map(|n| [(n, near[n]), (n, near[(n + 1) % 3])]) {
+        zero_log_pages(&cluster, node, &shopper(n), 2);
+    }
+    cluster.heal();
+    near.into_iter().for_each(|node| cluster.start(node).unwrap());
+    for n in 0..3 {
+        assert_eq!(list(&cluster, n).claim(EAST, &item(n), "bob")["outcome"]["holder"], shopper(n));
+    }
+    wait_until_whole(&cluster);
+}
+
+#[test]
+fn accepting_the_loss_of_one_entry_costs_no_later_claim() {
+    let (cluster, near) = (one_shard(), [WEST, CENTRAL, NORTH]);
+    claims_of_a_bare_majority(&cluster, near);
+    near.into_iter().for_each(|node| _ = zero_log_pages(&cluster, node, &shopper(0), 2));
+    cluster.heal();
+    near.into_iter().for_each(|node| cluster.start(node).unwrap());
+    for node in near {
+        wait_for(&cluster, node, "has rejoined", |it| it["rejoining"] == 0);
+    }
+    // A checkpoint may have saved the entry.
+    let reply = list(&cluster, 0).post(EAST, "claim", claim(0, "bob"));
+    assert!(!reply.is_ok() || reply["outcome"]["holder"] == shopper(0), "{reply:?}");
+    assert_eq!(run(&cluster, WEST, "accept-loss --yes").code, Some(0));
+    for n in 1..3 {
+        assert_eq!(list(&cluster, n).claim(EAST, &item(n), "bob")["outcome"]["holder"], shopper(n));
+    }
+}
+
+#[test]
+fn a_lone_log_loses_nothing_to_one_page_and_only_their_own_edits_to_more() {
+    let cluster = one_shard();
+    cluster.cut_until_known(&["east"]);
+    for n in 0..3 {
+        list(&cluster, 0).add(EAST, &item(n), 1);
+        pad_logs(&cluster, &[EAST], n);
+    }
+    list(&cluster, 0).add(EAST, &item(3), 1);
+    cluster.kill(EAST).unwrap();
+    zero_log_pages(&cluster, EAST, &item(3), 1);
+    cluster.restart(EAST);
+    assert_eq!(list(&cluster, 0).items(EAST), json!({item(0): 1, item(1): 1, item(2): 1, item(3): 1}));
+
+    for n in 4..7 {
+        pad_logs(&cluster, &[EAST], n);
+        list(&cluster, 0).add(EAST, &item(n), 1);
+    }
+    cluster.kill(EAST).unwrap();
+    zero_log_pages(&cluster, EAST, &item(5), 2);
+    cluster.heal();
+    cluster.start(EAST).unwrap();
+    eventually("every other edit has spread", || {
+        when(list(&cluster, 0).items(WEST), |items| [0, 1, 2, 3, 4, 6].iter().all(|n| items[item(*n)] == 1))
+    });
+}
+
+#[test]
+fn a_hole_that_the_scrub_has_found_in_the_log_costs_nothing_in_a_crash() {
+    let cluster = one_shard();
+    cluster.cut_until_known(&["east"]);
+    // A checkpoint may let go of a round before the scrub gets to it.
+    let mut rounds = 0;
+    eventually("the scrub finds a hole", || {
+        list(&cluster, rounds).add(EAST, &item(rounds), 1);
+        pad_logs(&cluster, &[EAST], rounds);
+        zero_log_pages(&cluster, EAST, &item(rounds), 2);
+        rounds += 1;
+        when(get(&cluster.url(EAST, "/metrics")), |it| !it.text.contains("trellis_log_damage_total 0"))
+    });
+    eventually("the log is let go of", || {
+        when(get(&cluster.url(EAST, "/metrics")), |it| it.text.contains("trellis_log_bytes 0"))
+    });
+    cluster.kill(EAST).unwrap();
+    cluster.restart(EAST);
+    (0..rounds).for_each(|n| assert_eq!(list(&cluster, n).items(EAST), json!({item(n): 1})));
 }

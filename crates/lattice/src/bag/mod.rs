@@ -10,7 +10,8 @@
 //! - [`dense`] is the shorter form in which a long pile is stored;
 //! - [`delta`] takes differences and joins them;
 //! - [`collect`] drops what no replica needs any more, by [`forget`] and [`fold`];
-//! - [`retired`] keeps the version vectors short.
+//! - [`retired`] keeps the version vectors short;
+//! - [`shadow`] saves an edit whose predecessor is lost.
 
 mod collect;
 mod delta;
@@ -24,6 +25,7 @@ mod prepare;
 mod regain;
 mod retired;
 mod row;
+mod shadow;
 mod shelf;
 mod sum;
 mod tally;
@@ -36,6 +38,7 @@ pub(crate) use packed::name_of_change;
 use retired::Retired;
 pub(crate) use row::Kind;
 use row::{Clear, Context, Row};
+pub use shadow::shadow_of_change;
 use shelf::Shelf;
 
 use crate::points::Points;
@@ -217,6 +220,11 @@ impl Bag {
         }
         if let Some(old) = old {
             self.shelf.repack(&old, &self.seen.merged);
+            // The tallies of tall piles have left out what their rows know of a shadow that was not there.
+            if self.seen.merged.iter().any(|dot| dot.origin.is_shadow() && old.get(dot.origin) == 0) {
+                let (cx, shelf) = self.shelf_mut();
+                shelf.rebuild(cx);
+            }
         }
     }
 }

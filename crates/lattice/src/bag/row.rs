@@ -176,7 +176,8 @@ impl Context<'_> {
     /// The last dot of `origin` that `seen` covers.
     #[inline]
     pub fn reach(self, seen: &Seen, origin: Origin) -> u64 {
-        self.retired.reach(seen, origin)
+        let by_original = if origin.is_shadow() { self.retired.reach(seen, origin.original()) } else { 0 };
+        self.retired.reach(seen, origin).max(by_original)
     }
 
     #[inline]
@@ -185,12 +186,15 @@ impl Context<'_> {
         has(row.dot) && (row.kind != Kind::Fold || row.saw.iter().all(has))
     }
 
-    /// The dots that `row` saw, with those that a retirement stands for.
+    /// The dots that `row` saw, with those that a retirement stands for, and their shadows.
     pub fn saw<'a>(self, row: &'a Row) -> impl Iterator<Item = Dot> + 'a
     where
         Self: 'a,
     {
-        let dots = row.saw.iter().chain(self.retired.stood_for(&row.saw));
+        let shadows = self.merged.iter().filter(|dot| dot.origin.is_shadow());
+        let shadows = shadows.map(move |dot| Dot { number: self.reach(&row.saw, dot.origin), ..dot });
+        let dots =
+            row.saw.iter().chain(self.retired.stood_for(&row.saw)).chain(shadows.filter(|it| it.number > 0));
         dots.take(if row.kind == Kind::Fold { 0 } else { usize::MAX })
     }
 

@@ -71,6 +71,7 @@ fn take(host: &mut Host, store: &ObjectStore, parcels: Receiver<Parcel>) -> Resu
                 match reading {
                     Reading::Replay => host.replay(batch)?,
                     Reading::Salvage => host.salvage(batch),
+                    Reading::Last => host.read_last_batch(batch),
                 }
             }
         }

@@ -206,6 +206,8 @@ impl Founding {
                     holds: Vec::new(),
                     damage: Default::default(),
                     unsalvaged: Vec::new(),
+                    fragments: Vec::new(),
+                    fragments_end: LogEnd::default(),
                     untidy: Vec::new(),
                     losses: Default::default(),
                     passed_edits: 0,

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Seen};
@@ -10,15 +9,16 @@ use trellis_lattice::{Key, Object, Seen};
 use super::job::{Job, Work, base_row, object_key, outcome_rows};
 use super::record::Record;
 use super::recover::Chain;
-use super::salvage::Salvage;
+use super::salvage::{Remains, Salvage};
 use crate::host::context::Context;
 use crate::host::prefetch::prefetch_objects;
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
 use crate::object::cache::Evicted;
 use crate::object::history::EXPIRY_SLACK_MILLIS;
+use crate::order::fragments::Link;
 use crate::order::offer::Offer;
-use crate::order::raft_log::RaftLog;
+use crate::order::raft_log::{LogEnd, RaftLog};
 use crate::repair::StoredDamage;
 use crate::repair::losses::LossRecord;
 use crate::replica::Replica;
@@ -59,7 +59,9 @@ pub struct State {
     pub damage: StoredDamage,
     pub losses: LossRecord,
     /// The edits that wait to be salvaged.
-    pub unsalvaged: Vec<Bytes>,
+    pub unsalvaged: Vec<(Key, Remains)>,
+    pub fragments: Vec<Link>,
+    pub fragments_end: LogEnd,
     pub untidy: Vec<Key>,
     pub passed_edits: u64,
 }
@@ -296,6 +298,8 @@ impl<O: Object> Shard<O> {
             damage: replica.damage.to_stored(),
             losses: replica.losses.record().clone(),
             unsalvaged: replica.checkpoints.salvage.to_vec(),
+            fragments: replica.fragments.to_vec(),
+            fragments_end: replica.fragments.end(),
             untidy: replica.untidy.keys().cloned().collect(),
             passed_edits: replica.stability.passed_edits(),
         };

@@ -30,8 +30,9 @@ pub enum Record<'a> {
         after: u64,
     },
 
+    /// They replace whatever followed that entry.
     Entries {
-        first: u64,
+        after: LogEnd,
         entries: Vec<Logged>,
     },
     Hard(Hard),
@@ -48,6 +49,8 @@ pub enum Record<'a> {
     Present(u64),
     /// Outcomes that went to the store ahead of their object.
     History(Key, Run),
+    /// How far the Raft log has come. It is no part of a generation, and is only for a start that finds a hole before it.
+    Reached(LogEnd),
     /// How far a catch-up has come. No checkpoint keeps it, so it is written again in each generation.
     Bookmark(Option<Bookmark>),
 }

@@ -5,6 +5,7 @@ use trellis_lattice::{Malformed, Object};
 
 use super::checkpoint::Base;
 use super::record::Record;
+use crate::BatchId;
 use crate::host::context::Context;
 use crate::life::tenancy::Presence;
 use crate::object::cache::Evicted;
@@ -13,7 +14,6 @@ use crate::object::visit::Visit;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::stream::Change;
-use crate::{BatchId, wire};
 
 /// No shard lives to count this far, so counting on from one that passes cannot overflow.
 fn plausible(generation: u64) -> Result<u64, Malformed> {
@@ -55,9 +55,11 @@ impl Replica {
         self.standing.disk = state.disk;
         (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
         cx.expiry.corroborate(state.present);
-        for encoded in state.unsalvaged {
-            self.salvage(cx, &wire::decode(&encoded)?);
+        for (key, remains) in state.unsalvaged {
+            self.restore_remains(&key, remains)?;
         }
+        self.fragments.extend(state.fragments);
+        self.fragments.note_reached(state.fragments_end);
         self.damage.restore(state.damage)?;
         self.losses.merge(state.losses);
         state.untidy.iter().for_each(|key| self.untidy.insert(key));
@@ -81,6 +83,11 @@ impl Replica {
 impl<O: Object> Shard<O> {
     pub fn replay(&mut self, cx: &mut Context, generation: u64, record: Record) -> Result<(), Malformed> {
         let replica = &mut self.replica;
+        replica.weigh_hole(Some(generation));
+        if let Record::Reached(end) = record {
+            replica.note_reached(end);
+            return Ok(());
+        }
         if generation < replica.checkpoints.stored {
             return Ok(());
         }
@@ -88,8 +95,11 @@ impl<O: Object> Shard<O> {
         let checkpoints = &mut replica.checkpoints;
         checkpoints.note_write(BatchId(0));
         // A checkpoint that the store has lost may have held what was in the damage.
-        if checkpoints.has_gap && matches!(record, Record::Continues(_, tag) if tag != checkpoints.latest_tag)
-        {
+        let follows_gap = match record {
+            Record::Continues(_, tag) => tag == checkpoints.latest_tag,
+            _ => generation == checkpoints.generation,
+        };
+        if checkpoints.has_gap && !follows_gap {
             checkpoints.chain = Chain::Broken;
         }
         if checkpoints.chain != Chain::Whole
@@ -141,7 +151,9 @@ impl<O: Object> Shard<O> {
                     replica.replay_on(key.clone(), Replay::Entry(Box::new(entry)));
                 }
             }
-            Record::Entries { first, entries } => replica.group.log_mut().append(first, entries)?,
+            Record::Entries { after, entries } => {
+                replica.group.log_mut().append(after.index.saturating_add(1), entries)?
+            }
             Record::Hard(hard) if hard.commit > replica.group.log().end().index => return Err(Malformed),
             Record::Hard(hard) => {
                 replica.group.log_mut().hard = hard;
@@ -150,6 +162,7 @@ impl<O: Object> Shard<O> {
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
             Record::Present(millis) => cx.expiry.corroborate(millis),
+            Record::Reached(_) => {}
             Record::Disk(state) => replica.standing.disk = state,
         }
         Ok(())

@@ -1,35 +1,80 @@
-//! Edits from behind damage in the log.
+//! What lies behind a hole in the log.
 //!
-//! What comes before the damage is simply an old disk, and peers make up for the rest, except for this
-//! node's own edits that never left it. Once the replica has caught up, each of those that no peer has is
-//! merged after all, unless it built on an edit of the same object that was destroyed. Made again under a
-//! new dot, it would escape the removals that have seen it, and itself remove what it never saw.
+//! What comes before the hole is simply an old disk. What follows cannot be replayed, since it builds on what is lost. But
+//! other logs may have holes too, so nothing that is whole is thrown away. Holds are kept, and Raft's entries become
+//! [`fragments`](crate::order::fragments). Changes, and objects that were fetched, wait here.
 //!
-//! Until then they are acknowledged but in no object. So an object that is asked for goes first, and this replica
+//! Once the replica has caught up, each change that no peer has is merged after all. If it builds on one that is lacking,
+//! the peers are asked, and each also tells what waits there. If they all lack it, the change is merged as a
+//! [shadow](trellis_lattice::Dot::shadow). So a hole costs only the edits that were in it and nowhere else.
+//!
+//! Until then those edits are acknowledged but in no object. So an object that is asked for goes first, and this replica
 //! does not pass for heard on it meanwhile.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trellis_lattice::{Dot, EditName, Key, Object};
+use raft::Storage;
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Dot, EditName, Key, Malformed, Object, Point, Seen, shadow_of_change};
 
 use super::record::Record;
-use crate::BatchId;
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::order::raft_log::LogEnd;
+use crate::order::fragments::Link;
+use crate::order::raft_log::{Hard, LogEnd};
 use crate::replica::{Replica, node_of};
+use crate::shard::Shard;
+use crate::spread::fetch::{Body, Fetched};
 use crate::spread::stream::Change;
+use crate::{BatchId, wire};
 
 const OBJECTS_AT_ONCE: usize = 1024;
-const ASK_FOR_TURN_EVERY: Duration = Duration::from_secs(1);
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// For a replaced node to hand over. What it brings later is merged beside the shadows, as a repeat would be.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What start-up has seen of holes in the log, as far as one shard goes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Hole {
+    #[default]
+    None,
+    /// It does not matter if the next record is older than the shard's checkpoint.
+    Passed,
+    Matters,
+}
+
+/// What waits to be merged into one object.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Remains {
+    changes: BTreeMap<Dot, Bytes>,
+    /// Oldest first.
+    fetched: Vec<Fetched>,
+}
+
+impl Remains {
+    /// The first change of each origin. The others build on those.
+    fn heads(&self) -> Vec<Dot> {
+        let next_origin = |dot: &Dot| {
+            let later = self.changes.range((Excluded(Dot { number: u64::MAX, ..*dot }), Unbounded));
+            later.map(|(dot, _)| *dot).next()
+        };
+        std::iter::successors(self.changes.keys().next().copied(), next_origin).collect()
+    }
+
+    fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        self.changes.values().map(|encoded| Change::from_bytes(encoded))
+    }
+}
 
 #[derive(Default)]
 pub struct Salvage {
-    /// Each object's edits, oldest first, until their fate is settled.
-    edits: BTreeMap<Key, VecDeque<Bytes>>,
+    hole: Hole,
+    /// Until their fate is settled.
+    objects: BTreeMap<Key, Remains>,
     /// The objects whose turn has not come.
     unbegun: Vec<Key>,
     /// Where in the Raft log each term began, as far as the salvaged records show.
@@ -38,15 +83,72 @@ pub struct Salvage {
 
 impl Salvage {
     pub fn is_done(&self) -> bool {
-        self.edits.is_empty()
+        self.objects.is_empty()
     }
 
-    pub fn to_vec(&self) -> Vec<Bytes> {
-        self.edits.values().flatten().cloned().collect()
+    pub fn to_vec(&self) -> Vec<(Key, Remains)> {
+        self.objects.iter().map(|(key, remains)| (key.clone(), remains.clone())).collect()
+    }
+
+    /// For a shard of which nothing comes before the hole, in the store or the log.
+    pub fn begin_behind_hole(&mut self) {
+        self.hole = Hole::Matters;
+    }
+}
+
+impl<O: Object> Shard<O> {
+    /// Takes a record from a stretch of the log that has holes.
+    pub fn salvage(&mut self, cx: &mut Context, generation: u64, record: Record) {
+        self.replica.weigh_hole(Some(generation));
+        if self.replica.checkpoints.salvage.hole == Hole::Matters {
+            self.replica.salvage_record(cx, generation, record);
+        } else if self.replay(cx, generation, record).is_err() {
+            self.replica.note_hole();
+        }
     }
 }
 
 impl Replica {
+    /// It may have held records of any shard.
+    pub fn note_hole(&mut self) {
+        match &mut self.checkpoints.salvage.hole {
+            Hole::Matters => self.standing.disk.is_open_ended = true,
+            hole => *hole = Hole::Passed,
+        }
+    }
+
+    /// Lets a later start tell what a hole before this point has taken of the Raft log, if anything.
+    pub fn write_reached(&self, cx: &mut Context) {
+        if self.is_open() && self.tenancy.seat.is_some() && !self.standing.disk.is_open_ended {
+            let end = self.group.log().end().max(self.fragments.end());
+            cx.outbox.write(self.id, self.checkpoints.generation, &Record::Reached(end));
+        }
+    }
+
+    /// No hole before this record has hidden an entry beyond `end`.
+    pub fn note_reached(&mut self, end: LogEnd) {
+        if self.standing.disk.forgot.is_some() || self.checkpoints.salvage.hole == Hole::Matters {
+            self.standing.disk.is_open_ended = false;
+            self.fragments.note_reached(end);
+            self.note_term(end.term);
+        }
+    }
+
+    /// Settles whether the last hole matters, by the generation of the shard's next record, if it has one.
+    pub fn weigh_hole(&mut self, generation: Option<u64>) {
+        let checkpoints = &mut self.checkpoints;
+        if checkpoints.salvage.hole != Hole::Passed {
+            return;
+        }
+        if generation.is_some_and(|it| it < checkpoints.stored) {
+            checkpoints.salvage.hole = Hole::None;
+        } else {
+            (checkpoints.salvage.hole, checkpoints.has_gap) = (Hole::Matters, true);
+            self.standing.disk.is_open_ended = true;
+            self.note_forgotten();
+        }
+    }
+
     /// This disk has lost records of the shard, or may have.
     pub fn note_forgotten(&mut self) {
         self.standing.disk.forgot.get_or_insert_default();
@@ -77,49 +179,83 @@ impl Replica {
 
     /// Takes what it can from a record that cannot be replayed.
     ///
-    /// Rejoining allows for one forgetful disk. With several, the others may not know of an operation that was decided,
-    /// and would give its turn away again. So holds are kept, and no log that lacks a known commit gets a vote.
+    /// With several damaged disks, the others may not know of an operation that was decided, and would give its turn
+    /// away again. So holds and entries are kept, and no log that lacks a known commit gets a vote.
     pub fn salvage_record(&mut self, cx: &Context, generation: u64, record: Record) {
+        if let Record::Reached(end) = record {
+            return self.note_reached(end);
+        }
+        if generation < self.checkpoints.stored || self.tenancy.is_gone() {
+            return;
+        }
+        self.checkpoints.note_write(BatchId(0));
         match record {
-            Record::Change(change) => self.salvage(cx, &change),
-            _ if generation < self.checkpoints.stored || self.tenancy.is_gone() => {}
+            Record::Change(change) => self.salvage(&change),
+            Record::History(key, run) => self.checkpoints.logged_runs.add(key, run),
+            Record::Baseline(dots) => self.baselines.restore(dots),
+            Record::Fetched(mut fetched) => {
+                self.checkpoints.logged_runs.complete(&mut fetched);
+                self.remains_of(&fetched.key.clone()).fetched.push(*fetched);
+            }
             Record::Hold(offer) if offer.bid.is_some() => _ = self.holds.insert(offer, true, cx.now()),
-            Record::Entries { first, entries } => {
+            Record::Entries { after, entries } => {
                 let terms = &mut self.checkpoints.salvage.terms;
-                terms.retain(|began| began.index < first);
+                terms.retain(|began| began.index < after.index);
+                terms.push(after);
+                let indexes = (1..).map(|nth| after.index.saturating_add(nth));
                 terms.extend(
-                    entries.iter().zip(first..).map(|((term, _), index)| LogEnd { term: *term, index }),
+                    entries.iter().zip(indexes).map(|((term, _), index)| LogEnd { term: *term, index }),
                 );
                 terms.dedup_by_key(|began| began.term);
+                self.fragments.extend(Link::chain(after, entries));
+                self.note_forgotten();
+                self.note_reached(self.fragments.end());
             }
             Record::Hard(hard) => {
-                let began = self.checkpoints.salvage.terms.iter().rfind(|began| began.index <= hard.commit);
-                let committed = began.map(|began| LogEnd { term: began.term, index: hard.commit });
+                let (log, terms) = (self.group.log(), &self.checkpoints.salvage.terms);
+                let term = match terms.iter().rfind(|began| began.index <= hard.commit) {
+                    Some(began) => began.term,
+                    None => log.term(log.hard.commit).unwrap_or_default(),
+                };
+                let committed = (term > 0).then_some(LogEnd { term, index: hard.commit });
                 self.standing.disk.forgot = self.standing.disk.forgot.max(committed);
+                self.note_term(hard.term);
+            }
+            Record::Snapshot { start, .. } => {
+                self.standing.disk.forgot = self.standing.disk.forgot.max(Some(start));
+                self.note_reached(start);
             }
             _ => {}
         }
     }
 
-    pub fn salvage(&mut self, cx: &Context, change: &Change) {
-        if node_of(change.dot.origin) == cx.settings.node && !self.tenancy.is_gone() {
-            // The log keeps it until a checkpoint does.
-            self.checkpoints.note_write(BatchId(0));
-            let Salvage { edits, unbegun, .. } = &mut self.checkpoints.salvage;
-            let edits = edits.entry(change.key.clone()).or_default();
-            if edits.is_empty() {
-                unbegun.push(change.key.clone());
-            }
-            // Both a checkpoint and the log may have it. An origin's dots rise, so a new one is soon known for new.
-            let same_origin = edits
-                .iter()
-                .rev()
-                .map(|it| Change::from_bytes(it).dot)
-                .filter(|dot| dot.origin == change.dot.origin);
-            if !same_origin.take_while(|dot| dot.number >= change.dot.number).any(|dot| dot == change.dot) {
-                edits.push_back(change.to_bytes());
-            }
+    /// If every replica forgot a term, it could have a second leader, whose entries would pass for the first one's.
+    fn note_term(&mut self, term: u64) {
+        let hard = &mut self.group.log_mut().hard;
+        if term > hard.term && term < crate::MAX_COUNT {
+            *hard = Hard { term, vote: raft::INVALID_ID, ..*hard };
         }
+    }
+
+    fn remains_of(&mut self, key: &Key) -> &mut Remains {
+        // The log keeps them until a checkpoint does.
+        self.checkpoints.note_write(BatchId(0));
+        let Salvage { objects, unbegun, .. } = &mut self.checkpoints.salvage;
+        objects.entry(key.clone()).or_insert_with(|| {
+            unbegun.push(key.clone());
+            Remains::default()
+        })
+    }
+
+    pub fn salvage(&mut self, change: &Change) {
+        self.remains_of(&change.key).changes.insert(change.dot, change.to_bytes());
+    }
+
+    /// Takes what a checkpoint has kept.
+    pub fn restore_remains(&mut self, key: &Key, remains: Remains) -> Result<(), Malformed> {
+        remains.changes.values().try_for_each(|encoded| wire::decode::<Change>(encoded).map(drop))?;
+        *self.remains_of(key) = remains;
+        Ok(())
     }
 
     pub fn tick_salvage(&mut self, cx: &Context) {
@@ -127,12 +263,18 @@ impl Replica {
         if self.checkpoints.salvage.unbegun.is_empty() || !caught_up || !cx.can_write() {
             return;
         }
-        let (have, Salvage { edits, unbegun, .. }) = (self.streams.have(), &mut self.checkpoints.salvage);
-        while edits.len().saturating_sub(unbegun.len()) < OBJECTS_AT_ONCE
+        let (have, Salvage { objects, unbegun, .. }) = (self.streams.have(), &mut self.checkpoints.salvage);
+        while objects.len().saturating_sub(unbegun.len()) < OBJECTS_AT_ONCE
             && let Some(key) = unbegun.pop()
         {
-            if edits.get(&key).into_iter().flatten().all(|it| have.has(Change::from_bytes(it).dot)) {
-                edits.remove(&key);
+            // `have` also counts what the store has lost, and what could therefore not be replayed.
+            let is_here = |dot: &Dot| have.has(*dot) && !self.losses.includes(&key, *dot);
+            let is_whole = !self.damage.is_provisional(&key);
+            if objects
+                .get(&key)
+                .is_none_or(|it| is_whole && it.fetched.is_empty() && it.changes.keys().all(is_here))
+            {
+                objects.remove(&key);
             } else {
                 self.tasks.push_back((key, Task::Salvage));
             }
@@ -141,22 +283,52 @@ impl Replica {
 }
 
 impl<O: Object> Visit<'_, O> {
+    fn is_salvaged(&self, dot: Dot) -> bool {
+        self.can_show(dot) || self.has(dot.shadow())
+    }
+
+    /// The changes that this disk has, and that the object has yet to get back.
+    fn unmerged(&self) -> impl Iterator<Item = Change<'_>> {
+        let behind_hole = self.replica.checkpoints.salvage.objects.get(&self.slot.key);
+        let behind_rot = self.replica.own_unmerged_changes(self.cx, &self.slot.key);
+        let changes = behind_hole.into_iter().flat_map(Remains::changes);
+        changes
+            .chain(behind_rot.map(|encoded| Change::from_bytes(encoded)))
+            .filter(|it| !self.is_salvaged(it.dot))
+    }
+
+    /// Of any origin. A peer's edit may have no other copy left.
+    pub fn unmerged_dots(&self) -> impl Iterator<Item = Dot> {
+        self.unmerged().map(|change| change.dot)
+    }
+
     /// The edits that were acknowledged here, and that the object has yet to get back.
     pub fn unsalvaged(&self) -> impl Iterator<Item = (Option<EditName>, Dot)> {
-        let edits = self.replica.checkpoints.salvage.edits.get(&self.slot.key).into_iter().flatten();
-        let edits = edits.chain(self.replica.own_unmerged_changes(self.cx, &self.slot.key));
-        let changes = edits.map(|encoded| Change::from_bytes(encoded));
-        changes
-            .map(|change| (EditName::of_change(change.payload), change.dot))
-            .filter(|(_, dot)| !self.has(*dot))
+        let own = self.unmerged().filter(|change| node_of(change.dot.origin) == self.cx.settings.node);
+        own.map(|change| (EditName::of_change(change.payload), change.dot))
     }
 
     pub fn awaits_salvage(&self) -> bool {
-        self.unsalvaged().next().is_some()
+        self.unmerged().next().is_some()
+    }
+
+    /// For a peer that has merged `seen`. None if nothing waits here.
+    pub fn unmerged_for_peer(&self, seen: &Seen) -> Option<Vec<Bytes>> {
+        let lacked = || self.unmerged().filter(|it| !seen.has(it.dot)).map(|it| it.to_bytes()).collect();
+        self.awaits_salvage().then(lacked)
+    }
+
+    /// Two replicas may each have what the other's changes build on. And if both make shadows, they must make the same.
+    pub fn pool_unmerged(&mut self, changes: &[Bytes]) {
+        if let Some(remains) = self.replica.checkpoints.salvage.objects.get_mut(&self.slot.key) {
+            let changes = changes.iter().filter_map(|it| wire::decode::<Change>(it).ok());
+            let changes = changes.filter(|it| it.key == self.slot.key && it.dot.is_edit());
+            remains.changes.extend(changes.map(|it| (it.dot, it.to_bytes())));
+        }
     }
 
     pub fn begin_salvage(&mut self) {
-        if self.replica.checkpoints.salvage.edits.contains_key(&self.slot.key) {
+        if self.replica.checkpoints.salvage.objects.contains_key(&self.slot.key) {
             self.slot.busy().salvaging_since.get_or_insert(self.cx.now());
             self.advance_salvage();
         }
@@ -166,50 +338,128 @@ impl<O: Object> Visit<'_, O> {
         // A provisional object cannot tell which edits it has had.
         let may_go_on = self.cx.can_write() && !self.replica.damage.is_provisional(&self.slot.key);
         let Some(since) = self.slot.busy().salvaging_since.filter(|_| may_go_on) else { return };
-        let key = self.slot.key.clone();
-        let mut edits = self.replica.checkpoints.salvage.edits.remove(&key).unwrap_or_default();
-        while edits.front().is_some_and(|encoded| self.rescue(&Change::from_bytes(encoded), since)) {
-            edits.pop_front();
+        let (key, before) = (self.slot.key.clone(), self.slot.frontier(Point::Merged));
+        let mut remains = self.replica.checkpoints.salvage.objects.remove(&key).unwrap_or_default();
+        while self.merge_what_fits(&mut remains) {}
+        if !remains.changes.is_empty() && self.is_the_rest_lost(&remains, since) {
+            remains.changes().for_each(|change| self.merge_as_shadow(&change));
+            remains.changes.clear();
         }
-        if edits.is_empty() {
+        if !before.seen.covers(self.slot.seen()) {
+            self.touch();
+        }
+        // What is left of the fetched ones builds on something that the peers have, or else nobody.
+        if remains.changes.is_empty()
+            && (remains.fetched.is_empty() || self.is_the_rest_lost(&remains, since))
+        {
             self.slot.busy().salvaging_since = None;
         } else {
-            self.replica.checkpoints.salvage.edits.insert(key, edits);
+            self.replica.checkpoints.salvage.objects.insert(key, remains);
         }
     }
 
-    /// Says whether the edit's fate is settled.
-    fn rescue(&mut self, change: &Change, since: Duration) -> bool {
-        if self.has(change.dot) {
-            return true;
-        }
-        if self.covers(&change.author) {
-            self.replica.write(self.cx, &Record::Change(change.clone()));
-            self.merge_change(change);
-            self.touch();
-            self.cx.counters.salvaged_edits += 1;
-        } else {
-            // Some peer may yet have what it built on, and so may a replaced node that has not handed over.
-            let others = self.replica.tenancy.others();
-            let is_in_time = self.cx.since(since) < self.cx.settings.limits.salvage_timeout;
-            let awaits_replaced = match self.replica.tenancy.seat {
-                Some(_) => self.replica.may_yet_be_handed_edits(self.cx),
-                // A replaced node hands over only after this. It must not wait for itself, or for ever for another.
-                None => {
-                    is_in_time && self.replica.tenancy.predecessors().any(|it| it != self.cx.settings.node)
+    /// Says whether there was anything.
+    fn merge_what_fits(&mut self, remains: &mut Remains) -> bool {
+        let before = remains.changes.len() + remains.fetched.len();
+        remains.fetched.retain(|fetched| !self.rescue_fetched(fetched));
+        for mut dot in remains.heads() {
+            while self.rescue(&Change::from_bytes(&remains.changes[&dot])) {
+                remains.changes.remove(&dot);
+                match remains.changes.range(dot..).next() {
+                    Some((next, _)) if next.origin == dot.origin => dot = *next,
+                    _ => break,
                 }
-            };
-            if awaits_replaced || !self.hear_from(others, since).covers(others) {
-                return false;
             }
-            // A turn that was decided in one round trip may be in no peer's object yet, only among their holds.
-            if self.slot.head.turn < change.author.turn && is_in_time {
-                // Raft brings that turn only to a seat, so a node that has lost its own must keep asking.
-                self.hear_at_leisure(others, self.cx.now().saturating_sub(ASK_FOR_TURN_EVERY));
-                return false;
+        }
+        remains.changes.len() + remains.fetched.len() < before
+    }
+
+    /// Says whether the object now has it.
+    fn rescue(&mut self, change: &Change) -> bool {
+        if !self.is_salvaged(change.dot) && self.covers_session(&change.author) {
+            self.log(&Record::Change(change.clone()));
+            self.merge_change(change);
+            self.cx.counters.salvaged_edits += 1;
+        }
+        self.is_salvaged(change.dot)
+    }
+
+    /// The same for a peer's answer. It fits as it would if it had only now come.
+    fn rescue_fetched(&mut self, fetched: &Fetched) -> bool {
+        let head = &self.slot.head;
+        let fits = match fetched.body {
+            _ if head.turn >= fetched.turn && self.has_all(&fetched.seen) => return true,
+            // The outcomes that were stored ahead of it may have been in the hole.
+            Body::Whole { after, .. } => after <= head.position,
+            _ => fetched.turn <= head.turn,
+        };
+        let is_merged = fits && self.merge_fetched(fetched).is_ok();
+        if is_merged {
+            self.replica.log_baselines(self.cx, &fetched.baselines);
+            self.log(&Record::Fetched(Box::new(fetched.clone())));
+        }
+        is_merged
+    }
+
+    /// Asks for what the remains build on, and says whether it is known to be nowhere.
+    fn is_the_rest_lost(&mut self, remains: &Remains, since: Duration) -> bool {
+        // Some peer may yet have it, and so may a replaced node that has not handed over.
+        let others = self.replica.tenancy.others();
+        let is_in_time = self.cx.since(since) < self.cx.settings.limits.salvage_timeout;
+        let is_awaited = match self.replica.tenancy.seat {
+            // So may an entry that is yet to be pieced together or committed.
+            Some(_) => {
+                let is_early = self.cx.since(since) < PREDECESSOR_TIMEOUT;
+                is_early && self.replica.may_yet_be_handed_edits(self.cx) || !self.replica.has_its_log_back()
             }
-            self.cx.counters.unsalvageable_edits += 1;
+            // Seats make shadows without a replaced node's answer, so it lets them go first, or theirs could differ.
+            // It hands over only after this, and must not wait for itself, or for ever for another.
+            None => {
+                let lives = self.slot.busy().fetching.whole_lives;
+                others.iter().any(|seat| lives[seat.index()].is_none())
+                    || is_in_time && self.replica.tenancy.predecessors().any(|it| it != self.cx.settings.node)
+            }
+        };
+        if is_awaited && self.replica.tenancy.seat.is_none() {
+            self.hear_at_leisure(others, self.cx.now().saturating_sub(ASK_AGAIN));
+        }
+        if !self.hear_from(others, since).covers(others) || is_awaited {
+            return false;
+        }
+        // A turn that was decided in one round trip may be in no peer's object yet, only among their holds.
+        let mut turns = remains.changes().map(|change| change.author.turn);
+        if is_in_time && turns.any(|turn| turn > self.slot.head.turn) && self.may_yet_get_turns() {
+            // Raft brings that turn only to a seat, so a node that has lost its own must keep asking.
+            self.hear_at_leisure(others, self.cx.now().saturating_sub(ASK_AGAIN));
+            return false;
         }
         true
+    }
+
+    /// After an operator has accepted their loss, none is coming.
+    fn may_yet_get_turns(&self) -> bool {
+        !self.replica.fragments.has_lost_entries()
+    }
+
+    /// A shadow that is lost in turn has none of its own.
+    fn merge_as_shadow(&mut self, change: &Change) {
+        if change.payload.is_empty() || self.is_salvaged(change.dot) {
+            return;
+        }
+        let (dot, author) = (change.dot.shadow(), self.slot.frontier(Point::Merged));
+        match shadow_of_change(
+            change.payload,
+            change.dot,
+            (&change.author.seen, change.author.turn),
+            &author.seen,
+        ) {
+            Ok(payload) if dot != change.dot => {
+                let shadow = Change { key: change.key.clone(), dot, author, payload: &payload };
+                self.log(&Record::Change(shadow.clone()));
+                self.merge_change(&shadow);
+                self.cx.counters.shadowed_edits += 1;
+            }
+            _ => self.cx.counters.unsalvageable_edits += 1,
+        }
     }
 }

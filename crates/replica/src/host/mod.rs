@@ -25,6 +25,7 @@ use self::context::Context;
 use self::prefetch::{Batch, Input, Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
 use crate::disk::checkpoint::Base;
 use crate::disk::job::JobResult;
+use crate::disk::record::Record;
 use crate::message::Message;
 use crate::repair::RepairResult;
 use crate::repair::scrub::Scrubber;
@@ -38,6 +39,8 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(25);
+/// How soon after any record each shard notes how far its Raft log has come.
+const NOTE_REACHED_EVERY: Duration = Duration::from_millis(250);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
 pub struct Host<O> {
@@ -62,6 +65,8 @@ pub struct Host<O> {
     founded_by: Option<BatchId>,
     scrubber: Scrubber,
     log_so_far: LogSoFar,
+    /// The last batch that ended with those notes, and when that was.
+    noted_reached: (BatchId, Duration),
 }
 
 /// What start-up has been shown of the log.
@@ -90,6 +95,7 @@ impl<O: Object> Host<O> {
             founded_by: None,
             scrubber: Scrubber::default(),
             log_so_far: LogSoFar::Nothing,
+            noted_reached: Default::default(),
         }
     }
 
@@ -138,21 +144,28 @@ impl<O: Object> Host<O> {
         Ok(())
     }
 
-    /// In place of `replay`, for the batches that follow damage in the log.
+    /// In place of `replay`, for the batches that follow damage in the log. An empty one stands for a hole.
     pub fn salvage(&mut self, batch: &[u8]) {
         let is_bare = batch.is_empty() && self.log_so_far != LogSoFar::Batches;
         self.log_so_far = if is_bare { LogSoFar::OnlyDamage } else { LogSoFar::Batches };
         if batch.is_empty() {
-            // The place of the damage, which may have held records of any shard.
-            for shard in self.shards.iter_mut().flatten() {
-                shard.replica.note_forgotten();
-                shard.replica.checkpoints.has_gap = true;
-            }
+            self.shards.iter_mut().flatten().for_each(|shard| shard.replica.note_hole());
         }
         for (id, piece) in wire::split(batch).flatten() {
             if let Ok((generation, record)) = wire::decode(wire::body(piece)) {
-                self.create(id);
-                self.with(id, |shard, cx| shard.replica.salvage_record(cx, generation, record));
+                if self.shard(id).is_none() && self.create(id) {
+                    self.with(id, |shard, _| shard.replica.checkpoints.salvage.begin_behind_hole());
+                }
+                self.with(id, |shard, cx| shard.salvage(cx, generation, record));
+            }
+        }
+    }
+
+    /// Start-up, after a damaged log: a spare copy of some host's last batch, which may have been in a hole.
+    pub fn read_last_batch(&mut self, batch: &[u8]) {
+        for (_, piece) in wire::split(batch).flatten() {
+            if matches!(wire::decode(wire::body(piece)), Ok((0u64.., Record::Reached(_)))) {
+                self.salvage(piece);
             }
         }
     }
@@ -361,7 +374,21 @@ impl<O: Object> Host<O> {
         self.pull();
         self.shrink_cache();
         self.flush_shards();
+        self.write_reached();
         self.cx.outbox.flush(self.cx.now(), out);
+    }
+
+    /// Holes at the same place in a majority's logs could otherwise take a quiet shard's last claims without a trace.
+    fn write_reached(&mut self) {
+        let (batch, at) = self.noted_reached;
+        if self.cx.outbox.newest() == batch {
+            return;
+        }
+        if self.cx.now() < at + NOTE_REACHED_EVERY {
+            return self.next_tick = self.next_tick.min(at + NOTE_REACHED_EVERY);
+        }
+        self.shards.iter().flatten().for_each(|shard| shard.replica.write_reached(&mut self.cx));
+        self.noted_reached = (self.cx.outbox.newest(), self.cx.now());
     }
 
     /// Takes in the long messages that have come whole, and asks for more pages of the others.

@@ -40,7 +40,11 @@ counters! {
     touches,
     /// Edits rescued from behind damage in the log.
     salvaged_edits,
-    /// Edits from behind damage in the log that were lost with an edit on which they built.
+    /// Edits that were rescued though an edit on which they built is lost.
+    shadowed_edits,
+    /// Raft entries from behind holes in logs that were put back in this replica's.
+    entries_pieced_together,
+    /// Edits that were whole, and could be rescued neither way.
     unsalvageable_edits,
     /// Objects asked of peers on behalf of a request or a change.
     fetches,

@@ -6,15 +6,19 @@
 //! The opposite danger: its own disk is good, a *peer's* is old and brings back a dead rival, and the rival takes
 //! the place of a decided hold. So a hold gives way only on evidence that one old disk cannot have made up.
 
-use crate::Seat;
+use std::collections::BTreeMap;
+
 use crate::order::holds::{Holds, possibly_decided};
-use crate::order::offer::Offer;
+use crate::order::offer::{Attempt, Offer};
+use crate::{Seat, Seats};
 
 /// What one peer has said that it holds.
 pub struct Answer<'a> {
     pub seat: Seat,
     /// It knows what its seat has promised. If not, that it lacks an offer proves nothing.
     pub founded: bool,
+    /// Its log has a hole. What it holds counts, and what it lacks does not unless it is `founded`.
+    pub has_hole: bool,
     pub holds: &'a [Offer],
 }
 
@@ -31,14 +35,18 @@ impl Adopter<'_> {
     pub fn offers_to_adopt(&self, answers: &[Answer]) -> Option<Vec<Offer>> {
         // Too few would let two rivals pass. A replica gets here with too few only once all have answered.
         let too_few = answers.iter().filter(|answer| answer.founded).count() < self.answers_needed;
-        let counted = answers.iter().filter(|answer| answer.founded || too_few);
+        let counted = answers.iter().filter(|answer| answer.founded || too_few && !answer.has_hole);
         let held: Vec<_> = counted.map(|answer| (answer.seat, answer.holds)).collect();
         let is_refuted_twice = |own: &Offer| {
             let lacks = |offers: &[Offer]| offers.iter().all(|offer| offer.attempt() != own.attempt());
             held.iter().filter(|(seat, offers)| own.witnesses.has(*seat) && lacks(offers)).count() >= 2
         };
         let mut adopted = Vec::new();
-        for offer in possibly_decided(&held).into_iter().filter(|offer| offer.witnesses.has(self.seat)) {
+        let offers = match too_few && answers.iter().any(|answer| answer.has_hole) {
+            true => self.unrefuted(answers, &held),
+            false => possibly_decided(&held),
+        };
+        for offer in offers.into_iter().filter(|offer| offer.witnesses.has(self.seat)) {
             match self.holds.at(&offer.key, offer.term, offer.turn()).map(|own| &own.offer) {
                 Some(own) if own.attempt() == offer.attempt() => {}
                 // The old disk may be that of the one witness which lacks this replica's own hold.
@@ -53,6 +61,25 @@ impl Adopter<'_> {
             }
         }
         Some(adopted)
+    }
+
+    /// With holes in several logs, a decided offer may be left on a single disk. So any offer will do that no witness
+    /// among the `sound` lacks. Of rivals that pass, the decided one was on more disks than the other can ever have been.
+    fn unrefuted(&self, answers: &[Answer], sound: &[(Seat, &[Offer])]) -> Vec<Offer> {
+        let own = self.holds.to_vec();
+        let mut holders = BTreeMap::<Attempt, (&Offer, Seats)>::new();
+        for (seat, offers) in answers.iter().map(|it| (it.seat, it.holds)).chain([(self.seat, &own[..])]) {
+            for offer in offers {
+                let (_, seats) = holders.entry(offer.attempt()).or_insert((offer, Seats::NONE));
+                *seats = seats.with(seat);
+            }
+        }
+        let sound: Seats = sound.iter().map(|(seat, _)| *seat).collect();
+        let mut passed: Vec<_> =
+            holders.into_values().filter(|(offer, seats)| seats.covers(offer.witnesses.and(sound))).collect();
+        passed.sort_by_key(|(_, seats)| seats.len());
+        let by_turn = passed.into_iter().map(|(offer, _)| ((&offer.key, offer.term, offer.turn()), offer));
+        BTreeMap::from_iter(by_turn).into_values().cloned().collect()
     }
 }
 
@@ -69,8 +96,12 @@ mod tests {
         own.iter().for_each(|offer| _ = holds.insert((*offer).clone(), true, Duration::ZERO));
         let held: Vec<Vec<Offer>> =
             answers.iter().map(|(_, it)| it.iter().copied().cloned().collect()).collect();
-        let answer =
-            |at: usize| Answer { seat: Seat(at as u8 + 1), founded: answers[at].0, holds: &held[at] };
+        let answer = |at: usize| Answer {
+            seat: Seat(at as u8 + 1),
+            founded: answers[at].0,
+            has_hole: false,
+            holds: &held[at],
+        };
         let adopter = Adopter { seat: Seat(0), holds: &holds, peers: 4, answers_needed: 3 };
         let offers = adopter.offers_to_adopt(&Vec::from_iter((0..answers.len()).map(answer)))?;
         Some(offers.iter().map(|offer| offer.attempt().0).collect())
@@ -93,6 +124,25 @@ mod tests {
         let a = &offer(1);
         assert_eq!(adopted(&[], &[(true, &[a]), (true, &[a]), (true, &[a]), (false, &[])]), Some(vec![1]));
         assert_eq!(adopted(&[], &[(true, &[a]), (true, &[a]), (false, &[]), (false, &[])]), Some(vec![]));
+    }
+
+    #[test]
+    fn a_log_with_a_hole_refutes_nothing_and_of_two_rivals_the_one_on_more_disks_stays() {
+        let adopted = |held: [&[Offer]; 4], sound: u8| {
+            let answer = |(seat, holds)| Answer {
+                seat: Seat(seat),
+                founded: seat == sound,
+                has_hole: seat != sound,
+                holds,
+            };
+            let adopter = Adopter { seat: Seat(0), holds: &Holds::default(), peers: 4, answers_needed: 3 };
+            let offers = adopter.offers_to_adopt(&Vec::from_iter((1..).zip(held).map(answer))).unwrap();
+            Vec::from_iter(offers.iter().map(|offer| offer.attempt().0))
+        };
+        let (a, b) = (&[offer(1)][..], &[offer(2)][..]);
+        assert_eq!(adopted([&[], a, &[], &[]], 0), [1]);
+        assert_eq!(adopted([&[], a, &[], &[]], 1), [0; 0]);
+        assert_eq!((adopted([a, a, b, &[]], 0), adopted([a, b, b, &[]], 0)), (vec![1], vec![2]));
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //! count. This allows for one forgetful disk in a shard at a time.
 //!
 //! A disk that has never been part of the shard says so, and until it has rejoined its answer counts
-//! only if all have answered.
+//! only if all have answered. So does one that knows of a hole in its log.
 //! That is why empty disks cannot found a second one behind a cut. Nor can they when all
 //! have been emptied: see [`Replica::has_history_to_continue`].
 
@@ -41,7 +41,12 @@ pub struct Rejoined {
     log: LogEnd,
     /// As far as its seat's log may ever have come.
     promised: LogEnd,
-    /// Its disk has never been a full member.
+    /// The last of the entries that it has from behind holes.
+    fragments_end: LogEnd,
+    /// Its log has a hole, so it may have held an offer that it lacks.
+    has_hole: bool,
+    is_open_ended: bool,
+    /// Its disk has never been a full member, or has a hole.
     is_blank: bool,
     is_as_restored: bool,
     /// See [`DiskState::lacks_its_log`].
@@ -54,6 +59,13 @@ pub struct Rejoined {
     baseline: Option<BaselineId>,
 }
 
+impl Rejoined {
+    /// Whether its log tells how far the shard had come.
+    fn has_entries(&self) -> bool {
+        self.log.index > 0 && !self.lacks_its_log || self.fragments_end.index > 0
+    }
+}
+
 /// What a disk has been in its node's present tenancy. Survives restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskState {
@@ -63,6 +75,8 @@ pub struct DiskState {
     pub filled: bool,
     /// It is known to have lost records, and has not yet made up for them. They had this entry as committed.
     pub forgot: Option<LogEnd>,
+    /// Nothing after the last hole in its log tells how far Raft's log had come.
+    pub is_open_ended: bool,
     /// The `since` of the tenancy in which it was founded. It outlasts that tenancy only if the node was down when
     /// it ended, for then the disk still has all that the seat promised.
     pub founded_in: Option<u64>,
@@ -130,6 +144,11 @@ impl Replica {
             && self.standing.verified
             && !self.is_refilling()
             && !self.checkpoints.is_salvaging()
+    }
+
+    /// Whether its Raft log has all that it may have had before this start.
+    pub fn has_its_log_back(&self) -> bool {
+        self.is_rejoined() && self.standing.bar.is_none() && self.fragments.is_empty()
     }
 
     pub fn is_refilling(&self) -> bool {
@@ -241,13 +260,17 @@ impl Replica {
         let forgotten = self.standing.disk.forgot.unwrap_or_default();
         let mut progress = self.progress();
         let baseline = self.abbreviate_for(cx, from, Lane::Order, &mut progress.have);
+        let has_hole = self.standing.disk.forgot.is_some();
         let answer = Rejoined {
             lives: self.lives.all().to_vec(),
-            founded: self.standing.disk.founded || self.is_rejoined() || self.is_founder(cx),
+            founded: (self.standing.disk.founded || self.is_founder(cx)) && !has_hole || self.is_rejoined(),
             term: self.group.term(),
             log: if is_inheriting { self.promised_log() } else { self.own_log() }.max(forgotten),
             promised: self.promised_log().max(forgotten),
-            is_blank: !self.standing.disk.founded,
+            fragments_end: self.fragments.end(),
+            has_hole,
+            is_open_ended: self.standing.disk.is_open_ended,
+            is_blank: !self.standing.disk.founded || has_hole,
             is_as_restored: self.is_as_restored(),
             lacks_its_log: self.standing.disk.lacks_its_log(),
             founder: self.is_founder(cx),
@@ -324,8 +347,9 @@ impl Replica {
         let mut uninformed = uninformed.chain((!self.standing.disk.founded).then_some(me));
         let is_complete = answers.len() == self.tenancy.others().len()
             && !uninformed.any(|seat| self.may_yet_inherit(cx, seat));
-        (is_complete && self.has_history_to_continue(cx) && !self.awaits_acceptance(cx))
-            .then(|| answers.iter().map(|(_, it)| it.log).max().unwrap_or_default())
+        (is_complete && self.has_history_to_continue(cx) && !self.awaits_acceptance(cx)).then(|| {
+            answers.iter().map(|(_, it)| it.log.max(it.fragments_end)).fold(self.fragments.end(), Ord::max)
+        })
     }
 
     /// Rejoins, bound by what the seat may have promised before. A life that has already can only lower its bar.
@@ -360,32 +384,39 @@ impl Replica {
         let answers = || self.standing.answers.iter().map(|(_, answer)| answer);
         let founders = answers().filter(|it| it.founder).count() + usize::from(self.is_founder(cx));
         self.standing.disk.founded
-            || self.group.log().end().index > 0 && !self.standing.disk.lacks_its_log()
-            || answers().any(|it| it.founded || it.log.index > 0 && !it.lacks_its_log)
+            || self.has_entries()
+            || answers().any(|it| it.founded || it.has_entries())
             || founders >= self.majority()
             || self.damage.is_accepted()
             || self.standing.is_loss_accepted
     }
 
-    /// A majority may have decided things that the rest never heard of. If all of its disks are now empty, going on
+    /// A majority may have decided things that the rest never heard of. If all of its disks are now empty, or
+    /// cannot tell how far they had come, going on
     /// from the rest could give items a second winner, so only an operator may say so.
     pub fn awaits_acceptance(&self, cx: &Context) -> bool {
         let Standing { answers, disk, is_loss_accepted, .. } = &self.standing;
-        let knows_nothing = |it: &Rejoined| !it.founded && (it.log.index == 0 || it.lacks_its_log);
-        let has_log = self.group.log().end().index > 0 && !disk.lacks_its_log();
-        let is_empty = !(disk.founded || self.is_rejoined() || self.is_founder(cx) || has_log);
+        let knows_nothing = |it: &Rejoined| !it.founded && !it.has_entries();
+        let is_founded = (disk.founded || self.is_founder(cx)) && disk.forgot.is_none();
+        let is_empty = !(is_founded || self.is_rejoined() || self.has_entries());
         let empty = answers.iter().filter(|(_, it)| knows_nothing(it)).count() + usize::from(is_empty);
         // A restore may fill a single region, and leave the others to copy from it.
         // One of those may have rejoined already, and can get no log until enough have for an election.
         let has_source = self.is_as_restored() || answers.iter().any(|(_, it)| it.is_as_restored);
         let fits = |it: &Rejoined| knows_nothing(it) || it.is_as_restored || has_source && it.log.index == 0;
         let is_restore = (is_empty || self.is_as_restored()) && answers.iter().all(|(_, it)| fits(it));
+        let is_unsure = |it: &&(Seat, Rejoined)| !it.1.founded && it.1.is_open_ended && it.1.has_entries();
+        let unsure = answers.iter().filter(is_unsure).count() + usize::from(disk.is_open_ended && !is_empty);
         let is_accepted = *is_loss_accepted || self.damage.is_accepted();
         !self.is_rejoined()
             && answers.len() == self.tenancy.others().len()
-            && empty >= self.majority()
+            && empty + unsure >= self.majority()
             && !is_restore
             && !is_accepted
+    }
+
+    fn has_entries(&self) -> bool {
+        self.group.log().end().index > 0 && !self.standing.disk.lacks_its_log() || !self.fragments.is_empty()
     }
 
     /// Its log is as a restore leaves it: no election has been held since.
@@ -403,7 +434,12 @@ impl Replica {
             answers_needed: self.answers_needed(),
         };
         let answers = self.standing.answers.iter();
-        let answers = answers.map(|(seat, it)| Answer { seat: *seat, founded: it.founded, holds: &it.holds });
+        let answers = answers.map(|(seat, it)| Answer {
+            seat: *seat,
+            founded: it.founded,
+            has_hole: it.has_hole,
+            holds: &it.holds,
+        });
         adopter.offers_to_adopt(&answers.collect::<Vec<_>>())
     }
 
@@ -446,22 +482,30 @@ impl Replica {
     }
 
     /// On an operator's word that the committed entries which this disk has lost are on no other either.
-    /// It rejoins as a new life, since the answers that it has may speak of those entries.
     pub fn give_up_lost_entries(&mut self, cx: &mut Context) {
-        let awaited = self.awaits_acceptance(cx);
         // The damage may be gone before every seat has answered.
         let is_damaged = !self.is_rejoined() && self.damage.exists();
+        self.standing.is_loss_accepted |= self.awaits_acceptance(cx) || is_damaged;
+        if self.knows_of_fragments() && !self.can_order(cx) {
+            self.fragments.accept_loss();
+        } else {
+            self.lower_bar(cx);
+        }
+    }
+
+    /// It rejoins as a new life, since the answers that it has may speak of the entries that are given up.
+    pub fn lower_bar(&mut self, cx: &mut Context) {
         let is_stuck = self.standing.bar.is_some()
             || self.standing.disk.lacks_its_log()
-            || is_damaged && !self.standing.disk.founded;
-        let was_accepted = self.standing.is_loss_accepted;
+            || !self.is_rejoined() && self.damage.exists() && !self.standing.disk.founded;
         if is_stuck && self.group.leader().is_none() {
-            let DiskState { founded, forgot, .. } = self.standing.disk;
+            let (DiskState { founded, forgot, .. }, is_accepted) =
+                (self.standing.disk, self.standing.is_loss_accepted);
             let forgot = forgot.filter(|_| founded).map(|_| LogEnd::default());
-            self.set_disk_state(cx, DiskState { forgot, ..self.standing.disk });
+            self.set_disk_state(cx, DiskState { forgot, is_open_ended: false, ..self.standing.disk });
             self.begin_life(cx, self.tenancy.seat);
+            self.standing.is_loss_accepted = is_accepted;
         }
-        self.standing.is_loss_accepted = awaited || is_damaged || was_accepted;
     }
 
     fn settle(&mut self, cx: &mut Context) {
@@ -472,13 +516,14 @@ impl Replica {
         let met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
         let alone = in_reach.is_empty() && !self.tenancy.others().is_empty();
         *verified |= !alone && targets.iter().all(|(seat, target)| met(target) || !in_reach.has(*seat));
-        let (DiskState { founded, filled, forgot, founded_in }, has_log) =
+        let (DiskState { founded, filled, forgot, founded_in, is_open_ended }, has_log) =
             (self.standing.disk, self.standing.bar.is_none());
         let has_objects = self.standing.verified && self.follows_streams() && self.has_a_whole_copy(cx);
         self.set_disk_state(
             cx,
             DiskState {
                 founded: founded || has_log,
+                is_open_ended: is_open_ended && !has_log,
                 filled: filled || has_objects,
                 forgot: forgot.filter(|_| !has_log || !self.standing.verified),
                 founded_in: self

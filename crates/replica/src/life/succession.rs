@@ -156,7 +156,7 @@ impl Replica {
         }
         let first = log.start.index.max(own.commit) + 1;
         let entries: Vec<_> = (first..).map_while(|index| log.get(index).cloned()).collect();
-        self.write(cx, &Record::Entries { first, entries: entries.clone() });
+        self.write(cx, &Record::Entries { after: self.group.log().before(first), entries: entries.clone() });
         self.write(cx, &Record::Hard(hard));
         self.group.log_mut().append(first, entries).expect("they follow its start");
         self.group.log_mut().hard = hard;

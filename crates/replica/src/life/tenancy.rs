@@ -125,6 +125,7 @@ impl Replica {
 
     pub fn place(&mut self, cx: &mut Context, tenants: &[Tenant]) {
         // The log has been read by now.
+        self.weigh_hole(None);
         self.checkpoints.logged_runs = Default::default();
         for (seat, (old, new)) in self.tenancy.seats().iter().zip(self.tenancy.tenants.iter().zip(tenants)) {
             if new.since > old.since && Some(seat) != self.tenancy.seat {

@@ -31,7 +31,7 @@ pub enum Task {
     Fetched {
         from: NodeId,
         fetched: Box<Fetched>,
-        salvaging: bool,
+        salvaging: Option<Vec<Bytes>>,
     },
     /// A page of fetched outcomes, up to this position, is in the store.
     Staged(NodeId, u64),

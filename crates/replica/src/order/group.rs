@@ -404,7 +404,7 @@ impl Replica {
             let entries: Vec<Logged> =
                 ready.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect();
             self.group.log_mut().append(first, entries.iter().cloned()).expect("Raft appends without gaps");
-            self.write(cx, &Record::Entries { first, entries });
+            self.write(cx, &Record::Entries { after: self.group.log().before(first), entries });
         }
         let messages = [ready.take_messages(), ready.take_persisted_messages()];
         let mut rest = self.group.node.advance(ready);

@@ -16,6 +16,7 @@ pub mod ask;
 pub mod early_appends;
 pub mod election;
 pub mod entry;
+pub mod fragments;
 pub mod group;
 pub mod holds;
 pub mod lead;

@@ -65,6 +65,11 @@ impl RaftLog {
         self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
     }
 
+    /// The entry before `first`, which must be in the log or at its start.
+    pub fn before(&self, first: u64) -> LogEnd {
+        LogEnd { term: self.term(first - 1).expect("it has that entry"), index: first - 1 }
+    }
+
     /// Replaces whatever is at `first` and after.
     pub fn append(&mut self, first: u64, entries: impl IntoIterator<Item = Logged>) -> Result<(), Malformed> {
         if first <= self.start.index || first > self.end().index + 1 {

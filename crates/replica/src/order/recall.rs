@@ -10,7 +10,7 @@ use std::time::Duration;
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Health, Lane, NodeId};
 
-use super::entry::Command;
+use super::entry::{Command, Entry};
 use super::group::Urgency;
 use super::holds::possibly_decided;
 use super::offer::Offer;
@@ -29,6 +29,8 @@ pub struct Office {
     term: u64,
     since: Duration,
     stage: Stage,
+    /// Entries that followed lost ones, by object and oldest first.
+    stranded: BTreeMap<Key, Vec<Entry>>,
 }
 
 #[derive(Default)]
@@ -86,6 +88,7 @@ impl Replica {
                 term,
                 since: cx.now(),
                 stage: Stage::Recalling { asked: None, answers: Vec::new() },
+                stranded: BTreeMap::new(),
             };
         }
         let (majority, others) = (self.majority(), self.tenancy.others());
@@ -133,6 +136,10 @@ impl Replica {
         for offer in offers {
             by_object.entry(offer.key.clone()).or_default().push(offer);
         }
+        for entry in self.fragments.stranded() {
+            by_object.entry(entry.key.clone()).or_default();
+            self.office.stranded.entry(entry.key.clone()).or_default().push(entry);
+        }
         self.office.stage = Stage::Recovering(by_object.len());
         let term = self.office.term;
         self.tasks.extend(by_object.into_iter().map(|(key, offers)| (key, Task::Recover(term, offers))));
@@ -166,22 +173,22 @@ impl Replica {
 }
 
 impl<O: Object> Visit<'_, O> {
-    pub fn recover(&mut self, term: u64, mut offers: Vec<Offer>) {
+    pub fn recover(&mut self, term: u64, offers: Vec<Offer>) {
         if !self.replica.holds_office() || self.replica.office.term != term {
             return;
         }
-        offers.sort_by_key(Offer::turn);
-        for offer in offers {
+        let seats = self.replica.tenancy.seats();
+        let stranded = self.replica.office.stranded.remove(&self.slot.key).into_iter().flatten();
+        let held = offers.iter().map(|offer| (offer.entry(seats, Seats::NONE), offer.parent()));
+        let mut entries: Vec<_> = stranded.map(|entry| (entry, None)).chain(held).collect();
+        entries.sort_by_key(|(entry, _)| entry.turn);
+        for (entry, parent) in entries {
             // A turn that this replica has taken may have come to it by word of mouth, not by Raft.
-            let (taken, (tail, tip)) = (offer.turn() <= self.slot.head.turn, self.tail());
-            if taken || offer.turn() == tail + 1 && offer.parent().is_none_or(|parent| tip == Some(parent)) {
+            let (taken, (tail, tip)) = (entry.turn <= self.slot.head.turn, self.tail());
+            if taken || entry.turn == tail + 1 && parent.is_none_or(|parent| tip == Some(parent)) {
                 self.cx.counters.offers_recovered += 1;
                 let mut desk = std::mem::take(self.desk().expect("it leads"));
-                self.propose(
-                    &mut desk,
-                    offer.entry(self.replica.tenancy.seats(), Seats::NONE),
-                    Urgency::Awaited,
-                );
+                self.propose(&mut desk, entry, Urgency::Awaited);
                 self.slot.busy().desk = Some(desk);
             }
         }

@@ -56,7 +56,7 @@ impl<O: Object> Visit<'_, O> {
                 && offer.witnesses.without(me).iter().any(|seat| lives.origin(seat) == origin)
         };
         // An asker names itself as unheard instead.
-        let unsalvaged = self.unsalvaged().filter(|_| me != offer.operation.asker).map(|(_, dot)| dot);
+        let unsalvaged = self.unmerged_dots().filter(|_| me != offer.operation.asker);
         let edits = self.slot.seen().iter().filter(|dot| !spoken_for(dot.origin)).chain(unsalvaged);
         edits.filter(|dot| !offer.seen.has(*dot)).collect()
     }

@@ -429,12 +429,8 @@ impl<O: Object> Visit<'_, O> {
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;
         self.slot.busy().has_waiters_for_repair = false;
-        let is_own = |encoded: &&Bytes| {
-            let dot = Change::from_bytes(encoded).dot;
-            node_of(dot.origin) == self.cx.settings.node && !self.has(dot)
-        };
-        let lost = own.changes.iter().filter(is_own).count();
-        self.cx.counters.unsalvageable_edits += lost as u64;
+        // What they built on is lost, unless a peer finds it behind damage of its own.
+        own.changes.iter().for_each(|encoded| self.replica.salvage(&Change::from_bytes(encoded)));
         self.slot.changed |= self.slot.frontier(Point::Merged) != Default::default();
         self.replica.checkpoints.repaired_by = self.replica.want_checkpoint(self.cx);
         self.replica.sources.speak_soon();
@@ -445,6 +441,7 @@ impl<O: Object> Visit<'_, O> {
             self.touch();
         }
         own.entries.into_iter().for_each(|(index, entry)| self.on_committed(index, entry));
+        self.begin_salvage();
         own.waiting.into_iter().for_each(|(_, task)| self.run(task));
     }
 

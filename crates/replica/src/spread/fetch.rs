@@ -224,7 +224,7 @@ impl<O: Object> Visit<'_, O> {
             is_partial: self.replica.is_unusable(&slot.key),
             body,
         };
-        let salvaging = self.awaits_salvage();
+        let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
         self.replica.send(
             self.cx,
             to,
@@ -262,7 +262,8 @@ impl<O: Object> Visit<'_, O> {
             && !self.cx.outbox.uploads.has_room_for(to)
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, fetched: Box<Fetched>, salvaging: bool) {
+    pub fn on_fetched(&mut self, from: NodeId, fetched: Box<Fetched>, salvaging: Option<Vec<Bytes>>) {
+        self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
         let (echo, server) = (fetched.echo, fetched.server);
         // It waited for its object, and damage was found meanwhile. It may leave out outcomes that are lost now.
         if echo.asker != self.replica.origin {
@@ -293,7 +294,7 @@ impl<O: Object> Visit<'_, O> {
             let fetching = &mut self.slot.busy().fetching;
             if fetching.answered[seat.index()] < Some(echo.sent) {
                 fetching.answered[seat.index()] = Some(echo.sent);
-                fetching.whole_lives[seat.index()] = (!salvaging).then_some(server);
+                fetching.whole_lives[seat.index()] = salvaging.is_none().then_some(server);
             }
             self.note_for_retiring(seat, echo.sent, fetched.turn, &fetched.seen);
         }

@@ -42,6 +42,8 @@ pub struct Progress {
     pub passed_edits: u64,
     /// Its log was damaged, and had the entries up to here as committed.
     pub forgot_through: u64,
+    /// It has Raft entries from behind a hole, which fit no log yet.
+    pub has_fragments: bool,
     /// The digest of the [`losses`](crate::repair::losses) that it knows.
     pub losses: u64,
     pub wants_reply: bool,
@@ -113,6 +115,7 @@ impl Replica {
             accounted_for: self.is_accounted_for(),
             passed_edits: self.stability.passed_edits(),
             forgot_through: self.forgot_through(),
+            has_fragments: !self.fragments.is_empty(),
             losses: self.losses.digest(),
             wants_reply: false,
         }

@@ -67,7 +67,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn try_view(&mut self, caller: &Caller) -> Option<Answer> {
-        if self.replica.have_all_forgotten(self.cx) {
+        // A sound disk shows nothing older than it did before.
+        let has_lost_state = self.replica.standing.disk.forgot.is_some() || self.replica.is_refilling();
+        if has_lost_state && self.replica.have_all_forgotten(self.cx) {
             return Some(Answer::Refused(Refusal::Behind));
         }
         if !self.covers_session(&caller.session) {

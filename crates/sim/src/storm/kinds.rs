@@ -44,6 +44,7 @@ pub enum Kind {
     ClockLeap,
     RottenPages,
     RottenBursts,
+    LogHoles,
     NewAddress,
     WrongConfig,
     NewMachine,
@@ -155,6 +156,7 @@ impl World {
                 self.rot_bursts(victim);
                 return Ok(());
             }
+            Kind::LogHoles => return self.make_log_holes(victim),
             Kind::Pause => ail(Ailment::Paused),
             Kind::SlowLog => ail(Ailment::SlowLog(self.dice.span(ms(20), ms(1000)))),
             Kind::SlowStore => ail(Ailment::SlowStore(self.dice.span(ms(20), ms(3000)))),

@@ -2,12 +2,14 @@
 
 mod clocks;
 mod kinds;
+mod log_holes;
 mod operator;
 mod rot;
 
 use std::collections::BTreeSet;
 
 pub use kinds::Kind;
+pub use log_holes::LogHoles;
 use trellis_mesh::NodeId;
 
 use crate::dice::ms;
@@ -51,7 +53,8 @@ impl Storm {
 impl World {
     /// Whether every shard may meet with a disk that forgets at any moment, so that no other must.
     pub fn is_rotting(&self) -> bool {
-        self.storm.raging && self.shape.faults.contains(&Kind::RottenBursts)
+        self.storm.raging
+            && self.shape.faults.iter().any(|it| matches!(it, Kind::RottenBursts | Kind::LogHoles))
     }
 
     pub fn begin_storm(&mut self) {

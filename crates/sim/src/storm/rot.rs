@@ -14,7 +14,7 @@ use crate::dice::Dice;
 use crate::world::World;
 
 /// The unit in which a simulated disk fails to read, and the smallest page that a store has.
-const SECTOR: u64 = 64;
+pub(super) const SECTOR: u64 = 64;
 
 impl World {
     /// Spoils one page of one file, on the victim's disk and perhaps on every other.
@@ -86,7 +86,7 @@ impl World {
         self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
     }
 
-    fn victims_of_rot(&mut self, victim: NodeId) -> Vec<NodeId> {
+    pub(super) fn victims_of_rot(&mut self, victim: NodeId) -> Vec<NodeId> {
         let share = self.dice.one_of(&[0.0, 0.5, 1.0]);
         self.shape.nodes().filter(|node| *node == victim || self.dice.chance(share)).collect()
     }
@@ -104,7 +104,12 @@ impl World {
     }
 }
 
-fn spoil(disk: &mut SimulatedDisk, name: &str, bytes: Range<u64>, dice: &mut Dice) -> &'static str {
+pub(super) fn spoil(
+    disk: &mut SimulatedDisk,
+    name: &str,
+    bytes: Range<u64>,
+    dice: &mut Dice,
+) -> &'static str {
     let (noise, first) = (dice.number(), bytes.start);
     match dice.within(0..=3) {
         0 => {

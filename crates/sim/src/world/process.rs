@@ -9,7 +9,7 @@ use trellis_map::ClusterMap;
 use trellis_mesh::{Condition, Mesh, NodeId, Now, Region};
 use trellis_replica::{BatchId, Done, Host, Job, Output, Request, Settings, ShardStatus};
 use trellis_storage::{
-    Log, LogError, LogOptions, ObjectStore, Reading, Recovery, SharedSimulatedDisk, SimulatedDisk,
+    Log, LogError, ObjectStore, Reading, Recovery, Scrubbed, SharedSimulatedDisk, SimulatedDisk,
 };
 
 use super::store::{self, store_failed};
@@ -94,11 +94,11 @@ impl Process {
                 match how {
                     Reading::Replay => replayed = replayed.and(host.replay(batch)),
                     Reading::Salvage => host.salvage(batch),
+                    Reading::Last => host.read_last_batch(batch),
                 }
             }
         };
-        let (log, recovery) =
-            Log::recover(disk, LogOptions::tiny(shape.hosts), &mut read).map_err(log_failed)?;
+        let (log, recovery) = Log::recover(disk, shape.log_options(), &mut read).map_err(log_failed)?;
         replayed.map_err(unreadable("log batch"))?;
         let mut process = Self {
             id,
@@ -204,6 +204,9 @@ impl Process {
         if self.syncing_since.is_none() && self.slowest_sync.is_none() {
             self.log.seal().map_err(log_failed)?;
             self.tend_log()?;
+        }
+        if self.log.scrub().map_err(log_failed)? == Scrubbed::Hole {
+            self.tell_all(Host::outrun_log_damage);
         }
         let condition = Condition {
             finished_sync: self.slowest_sync.take(),

@@ -3,6 +3,7 @@
 mod disks;
 mod holes;
 mod ids;
+mod logs;
 mod moving;
 mod ordering;
 mod spreading;

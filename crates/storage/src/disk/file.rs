@@ -12,7 +12,7 @@ use super::{Disk, OpenFile, Space};
 use crate::reclaim;
 use crate::small_file::ensure_unmoved;
 
-/// The log works on five files at a time: its head and tail, a segment, a spare and one that it scrubs.
+/// The log works on six files at a time: three small ones, a segment, a spare and one that it scrubs.
 const MOST_OPEN_FILES: usize = 8;
 
 pub struct FileDisk {

@@ -62,6 +62,11 @@ impl Group {
         self.batches.clear();
     }
 
+    /// Each batch, with its host.
+    pub(super) fn contents(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        self.batches.iter().map(|(host, _)| *host).zip(split(&self.bytes[HEADER_BYTES..]))
+    }
+
     pub(super) fn frame_bytes(&self) -> u64 {
         self.bytes.len().next_multiple_of(ALIGNMENT) as u64
     }
@@ -109,14 +114,17 @@ impl<'a> Frame<'a> {
     }
 
     pub(super) fn batches(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = self.body;
-        std::iter::from_fn(move || {
-            let (length, after) = rest.split_first_chunk()?;
-            let batch;
-            (batch, rest) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            Some(batch)
-        })
+        split(self.body)
     }
+}
+
+fn split(mut body: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (length, after) = body.split_first_chunk()?;
+        let batch;
+        (batch, body) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Some(batch)
+    })
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use crate::disk::{Disk, read_or_zeros};
 
 pub(super) const NAME: &str = "head";
 const FORMAT: u64 = 1;
-const COPY_BYTES: usize = 48;
+const COPY_BYTES: usize = 56;
 const SECOND_COPY: u64 = 4096;
 const NONE: u64 = u64::MAX;
 
@@ -25,17 +25,19 @@ pub(super) struct Head {
 }
 
 /// From the earliest damage to where the log went on after it. What follows was written by runs that had
-/// not replayed this stretch, so it continues what comes before.
+/// been shown just these frames of it, so it continues them only for as long as no other is lost or comes back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Stretch {
     pub(super) from: u64,
     /// `None` until a recovery has stepped over it.
     pub(super) until: Option<u64>,
+    /// A digest of which frames that recovery could read in it.
+    pub(super) intact: u64,
 }
 
 impl Stretch {
     pub(super) fn open(from: u64) -> Option<Self> {
-        Some(Self { from, until: None })
+        Some(Self { from, until: None, intact: 0 })
     }
 
     pub(super) fn reaches(self, position: u64) -> bool {
@@ -80,7 +82,7 @@ impl Head {
 
     fn encode(&self) -> Vec<u8> {
         let (from, until) = self.salvage.map_or((NONE, NONE), |it| (it.from, it.until.unwrap_or(NONE)));
-        let words = [FORMAT, self.start, self.reached, from, until];
+        let words = [FORMAT, self.start, self.reached, from, until, self.salvage.map_or(0, |it| it.intact)];
         let mut bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes.repeat(2)
@@ -88,7 +90,7 @@ impl Head {
 
     fn decode(copy: &[u8; COPY_BYTES]) -> Result<Option<Self>, LogError> {
         let (words, _) = copy.as_chunks();
-        let [format, start, reached, from, until, checksum] =
+        let [format, start, reached, from, until, intact, checksum] =
             std::array::from_fn(|i| u64::from_le_bytes(words[i]));
         if checksum != xxh3_64(&copy[..COPY_BYTES - 8]) {
             return Ok(None);
@@ -96,7 +98,8 @@ impl Head {
         if format > FORMAT {
             return Err(LogError::NewerFormat(format));
         }
-        let salvage = (from != NONE).then_some(Stretch { from, until: (until != NONE).then_some(until) });
+        let salvage =
+            (from != NONE).then_some(Stretch { from, until: (until != NONE).then_some(until), intact });
         let sane = start <= reached
             && reached <= LAST_POSITION
             && salvage

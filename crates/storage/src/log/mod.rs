@@ -9,6 +9,7 @@
 
 mod frame;
 mod head;
+mod last_batches;
 mod recovery;
 mod scrub;
 mod segments;
@@ -26,6 +27,7 @@ pub use writer::{LogEvent, LogStats, LogWriter};
 use crate::disk::{Disk, is_out_of_room};
 use frame::Group;
 use head::Head;
+use last_batches::LastBatches;
 use scrub::Scrub;
 use segments::Segments;
 use stripe::{OpenStripe, TAIL};
@@ -110,6 +112,7 @@ pub struct Log<D> {
     open: OpenStripe,
     is_tail_synced: bool,
     scrub: Scrub,
+    last_batches: LastBatches,
     /// The newest batch of each host in the frame that is written but not synced.
     unsynced: Vec<(usize, u64)>,
     written_end: u64,
@@ -139,6 +142,7 @@ impl<D: Disk> Log<D> {
             open,
             is_tail_synced: true,
             scrub: Scrub::starting_at(head.reached),
+            last_batches: LastBatches::new(options.hosts, head.reached),
             unsynced: Vec::new(),
             written_end: head.reached,
             synced_end: head.reached,
@@ -183,6 +187,7 @@ impl<D: Disk> Log<D> {
             self.unsynced.retain(|(other, _)| *other != host);
             self.unsynced.push((host, id));
         }
+        self.queued.contents().for_each(|(host, batch)| self.last_batches.note(host, batch));
         self.written_end += self.queued.frame_bytes();
         self.queued.clear();
         Ok(true)
@@ -231,6 +236,9 @@ impl<D: Disk> Log<D> {
     pub fn seal(&mut self) -> Result<(), LogError> {
         if !std::mem::replace(&mut self.is_tail_synced, true) {
             self.disk.sync(TAIL)?;
+        }
+        if self.unsynced.is_empty() {
+            unless_out_of_room(self.last_batches.save(&mut self.disk, self.synced_end, self.options.salt))?;
         }
         let head = self.current_head();
         if head != self.head {

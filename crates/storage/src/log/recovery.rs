@@ -10,8 +10,11 @@
 use std::io;
 use std::ops::Range;
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use super::frame::{ALIGNMENT, Frame};
 use super::head::{self, Head, Stretch};
+use super::last_batches::LastBatches;
 use super::segments::{Segment, Segments};
 use super::stripe::{Finding, OpenStripe, Stripes, TAIL, Trailer};
 use super::{LAST_POSITION, Log, LogError, LogOptions, unless_out_of_room};
@@ -24,6 +27,8 @@ pub enum Reading {
     Replay,
     /// It is intact, but something before it is lost. An empty batch marks the place of each loss.
     Salvage,
+    /// It is a copy of the last batch that some host wrote, and is shown after all others if the log is damaged.
+    Last,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,12 +57,21 @@ impl<D: Disk> Log<D> {
         let mut files = Files { disk: &mut disk, options, tail, mended_pages: 0 };
         if head.salvage.is_some() {
             // New damage widens the stretch, so it must be found before any batch is shown.
-            head = Reader::new(head, &mut |_, _| {}).read(&mut files, &mut segments)?.head;
+            let Reader { head: widened, intact, .. } =
+                Reader::new(head, &mut |_, _| {}).read(&mut files, &mut segments)?;
+            head.salvage = widened
+                .salvage
+                .and_then(|it| if it.intact == intact { Some(it) } else { Stretch::open(it.from) });
         }
-        let Reader { mut head, position: end, mut recovery, unreadable, .. } =
+        let Reader { mut head, position: end, mut recovery, unreadable, intact, .. } =
             Reader::new(head, visit).read(&mut files, &mut segments)?;
         if head.salvage.is_some_and(|stretch| stretch.until.is_none()) {
             unless_out_of_room(keep_remains(files.disk, &segments, options.stripes, &unreadable))?;
+        }
+        if recovery.damaged {
+            LastBatches::load(files.disk, end, options.salt)?
+                .iter()
+                .for_each(|batch| visit(Reading::Last, batch));
         }
         let open = match segments.written.back_mut() {
             Some(last) => files.reopen(last, end)?,
@@ -71,10 +85,10 @@ impl<D: Disk> Log<D> {
             disk.sync(&last.name)?;
         }
         head.reached = end;
-        if let Some(Stretch { from, until: until @ None }) = &mut head.salvage {
+        if let Some(Stretch { from, until: until @ None, intact: shown }) = &mut head.salvage {
             // Step over all that was ever used, and past the damage so that a release can clear it.
             head.reached = end.max(*from).max(last.map_or(0, |last| last.start)) + ALIGNMENT as u64;
-            *until = Some(head.reached);
+            (*until, *shown) = (Some(head.reached), intact);
         }
         let resumable = last.is_some_and(|last| {
             head.salvage.is_none_or(|stretch| !stretch.reaches(last.start + 1))
@@ -240,12 +254,21 @@ struct Reader<'a> {
     position: u64,
     recovery: Recovery,
     unreadable: Vec<Range<u64>>,
+    /// See [`Stretch::intact`].
+    intact: u64,
     visit: &'a mut dyn FnMut(Reading, &[u8]),
 }
 
 impl<'a> Reader<'a> {
     fn new(head: Head, visit: &'a mut dyn FnMut(Reading, &[u8])) -> Self {
-        Self { head, position: head.start, recovery: Recovery::default(), unreadable: Vec::new(), visit }
+        Self {
+            head,
+            position: head.start,
+            recovery: Recovery::default(),
+            unreadable: Vec::new(),
+            intact: 0,
+            visit,
+        }
     }
 
     fn read(mut self, files: &mut Files<impl Disk>, segments: &mut Segments) -> Result<Self, LogError> {
@@ -280,6 +303,9 @@ impl<'a> Reader<'a> {
         }
         let is_salvaged = stretch.is_some_and(|stretch| stretch.reaches(frame.end));
         let reading = if is_salvaged { Reading::Salvage } else { Reading::Replay };
+        if is_salvaged {
+            self.intact = xxh3_64_with_seed(&frame.position.to_le_bytes(), self.intact);
+        }
         for batch in frame.batches() {
             (self.visit)(reading, batch);
             self.recovery.batches += 1;
@@ -297,8 +323,9 @@ impl<'a> Reader<'a> {
                 self.head.salvage =
                     Stretch::open(known.map_or(self.position, |it| it.from.min(self.position)));
             }
-            // Less than that is only the step that a recovery takes past a damaged stretch.
-            if position - self.position > ALIGNMENT as u64 {
+            // The step that a recovery took past the stretch hides nothing.
+            let is_step = position - self.position <= ALIGNMENT as u64;
+            if !is_step || self.head.salvage.is_some_and(|stretch| stretch.until != Some(position)) {
                 self.mark_hole();
             }
             self.report_damage();

@@ -1,0 +1,316 @@
+//! Piecing a Raft log together from logs that have holes.
+//!
+//! A replica's Raft log ends at the first hole in its disk's log. If that is so for all that had a committed entry, none
+//! may lead, though the entry is whole behind the holes. So each keeps the entries that it finds there as [`Link`]s, and
+//! while there is no leader the replicas pool them.
+//!
+//! Some links are of entries that were overwritten inside a hole, and nothing tells which. That does no harm. A term and
+//! an index name one entry, and each link names the entry before it. So any chain of links is the beginning of some
+//! leader's log, and a replica that swaps its own log for a chain that is *more up to date* is where that leader's
+//! appends could have brought it. Raft's election does the rest.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::Storage;
+use serde::{Deserialize, Serialize};
+use trellis_mesh::{Lane, NodeId};
+
+use super::entry::{Command, Entry};
+use super::raft_log::{Hard, LogEnd, Logged, RaftLog};
+use crate::disk::record::Record;
+use crate::host::context::Context;
+use crate::message::Message;
+use crate::replica::Replica;
+use crate::{MAX_COUNT, Seat, Seats, wire};
+
+/// Also how long an election may take before the peers are first asked.
+const ASK_EVERY: Duration = Duration::from_millis(750);
+/// One would do for this replica. The others give its peers time, since any of them may be the one that can piece its log together.
+const ROUNDS_TO_POOL: u32 = 3;
+
+/// One entry, apart from its log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    at: LogEnd,
+    previous_term: u64,
+    command: Bytes,
+}
+
+impl Link {
+    /// For entries that follow one another.
+    pub fn chain(after: LogEnd, entries: impl IntoIterator<Item = Logged>) -> impl Iterator<Item = Self> {
+        entries.into_iter().scan(after, |previous, (term, command)| {
+            let at = LogEnd { term, index: previous.index.saturating_add(1) };
+            Some(Self { at, previous_term: std::mem::replace(previous, at).term, command })
+        })
+    }
+
+    fn of_log(log: &RaftLog, after: u64) -> impl Iterator<Item = Self> {
+        let index = after.clamp(log.start.index, log.end().index);
+        let entries = (index + 1..).map_while(|index| log.get(index).cloned());
+        Self::chain(LogEnd { term: log.term(index).unwrap_or_default(), index }, entries)
+    }
+
+    fn previous(&self) -> LogEnd {
+        LogEnd { term: self.previous_term, index: self.at.index - 1 }
+    }
+
+    fn is_possible(&self) -> bool {
+        let LogEnd { term, index } = self.at;
+        (self.previous_term.max(1)..MAX_COUNT).contains(&term) && (1..MAX_COUNT).contains(&index)
+    }
+}
+
+/// An operator's word that the entries which no replica has are to be given up.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Acceptance {
+    #[default]
+    None,
+    /// Before the replicas have pooled what they have, it would give up entries that are still whole.
+    Given,
+    InForce,
+    /// All that could be saved of what followed those entries is back in the log.
+    CarriedOut,
+}
+
+#[derive(Default)]
+pub struct Fragments {
+    /// In this order, each comes after the one that it names.
+    links: BTreeMap<LogEnd, Link>,
+    /// This replica's log had come so far, whether that entry is among the links or not.
+    reached: LogEnd,
+    acceptance: Acceptance,
+    next_ask: Option<Duration>,
+    /// Who has answered the last question, and how many all have answered since this log last grew.
+    answered: Seats,
+    rounds: u32,
+}
+
+impl Fragments {
+    pub fn is_empty(&self) -> bool {
+        self.links.is_empty() && self.reached.index == 0
+    }
+
+    pub fn note_reached(&mut self, end: LogEnd) {
+        self.reached = self.reached.max(end);
+    }
+
+    pub fn to_vec(&self) -> Vec<Link> {
+        self.links.values().cloned().collect()
+    }
+
+    pub fn extend(&mut self, links: impl IntoIterator<Item = Link>) {
+        self.links.extend(links.into_iter().filter(Link::is_possible).map(|link| (link.at, link)));
+    }
+
+    /// Some log has come this far, so a leader with less might lack a committed entry.
+    pub fn end(&self) -> LogEnd {
+        let last = self.links.keys().next_back().copied().unwrap_or_default().max(self.reached);
+        if self.acceptance == Acceptance::InForce { LogEnd::default() } else { last }
+    }
+
+    pub fn accept_loss(&mut self) {
+        self.acceptance = Acceptance::Given;
+    }
+
+    pub fn has_lost_entries(&self) -> bool {
+        self.acceptance == Acceptance::CarriedOut
+    }
+
+    fn is_accepted(&self) -> bool {
+        matches!(self.acceptance, Acceptance::Given | Acceptance::InForce)
+    }
+
+    /// The most up to date chain, if it beats the log and leaves what is committed alone: the entry of the log that it
+    /// follows, and its own entries.
+    fn better_than(&self, log: &RaftLog) -> Option<(LogEnd, Vec<Logged>)> {
+        let is_root = |at: LogEnd| at.index >= log.hard.commit && log.term(at.index) == Ok(at.term);
+        let mut rooted = BTreeMap::new();
+        for link in self.links.values() {
+            if is_root(link.previous()) || rooted.contains_key(&link.previous()) {
+                rooted.insert(link.at, link);
+            }
+        }
+        let best = rooted.values().next_back().filter(|link| link.at > log.end())?;
+        let before = |link: &&&Link| rooted.get(&link.previous()).filter(|_| !is_root(link.previous()));
+        let chain: Vec<_> = std::iter::successors(Some(best), before).collect();
+        let entries = chain.iter().rev().map(|link| (link.at.term, link.command.clone()));
+        Some((chain.last()?.previous(), entries.collect()))
+    }
+
+    /// Once a loss is accepted, the entries that follow the lost ones, oldest first. They are for a new leader to propose
+    /// again, or all that was decided after one lost entry would be lost with it.
+    pub fn stranded(&self) -> Vec<Entry> {
+        let mut links = Vec::new();
+        let mut latest = LogEnd { term: u64::MAX, index: u64::MAX };
+        for link in self.links.values().rev().filter(|_| self.is_accepted()) {
+            if link.at.term <= latest.term && link.at.index <= latest.index {
+                latest = link.previous();
+                links.push(link);
+            }
+        }
+        let entry = |link: &&Link| match wire::decode(&link.command) {
+            Ok(Command::Take(entry)) => Some(*entry),
+            _ => None,
+        };
+        links.iter().rev().filter_map(entry).collect()
+    }
+
+    /// Drops the links that the log has committed, and those that a later leader has recovered or done without.
+    fn prune(&mut self, log: &RaftLog) {
+        let committed =
+            LogEnd { term: log.term(log.hard.commit).unwrap_or_default(), index: log.hard.commit };
+        self.links
+            .retain(|at, _| at.term >= log.era && (at.term != committed.term || at.index > committed.index));
+        if log.end() >= self.reached {
+            self.reached = LogEnd::default();
+        }
+    }
+}
+
+impl Replica {
+    /// While the shard has no leader, asks the peers for links.
+    pub fn tick_fragments(&mut self, cx: &mut Context) {
+        if !self.fragments.is_empty() {
+            self.fragments.prune(self.group.log());
+        }
+        if self.can_order(cx) {
+            self.fragments.rounds = 0;
+            if self.fragments.is_accepted() && self.fragments.is_empty() {
+                self.fragments.acceptance = Acceptance::CarriedOut;
+            }
+        }
+        if !self.may_piece_together(cx) {
+            return self.fragments.next_ask = None;
+        }
+        if cx.now() >= *self.fragments.next_ask.get_or_insert(cx.now() + ASK_EVERY) {
+            let others = self.tenancy.others();
+            self.fragments.next_ask = Some(cx.now() + ASK_EVERY + self.round_trip(cx, others));
+            let answered = std::mem::take(&mut self.fragments.answered);
+            self.fragments.rounds += u32::from(answered.and(self.standing.rejoined).covers(others));
+            self.tell(cx, others, &Message::AskLinks(self.group.log().hard.commit));
+            self.piece_together(cx);
+        }
+        if self.fragments.acceptance == Acceptance::Given && self.fragments.rounds >= ROUNDS_TO_POOL {
+            self.fragments.acceptance = Acceptance::InForce;
+            self.lower_bar(cx);
+        }
+    }
+
+    pub fn knows_of_fragments(&self) -> bool {
+        !self.fragments.is_empty() || self.sources.known.iter().any(|source| source.progress.has_fragments)
+    }
+
+    /// A sound replica takes part too, since it may be the only one that has trimmed its log past a hole.
+    /// One that has not rejoined does not: an empty disk would come to pass for one that knows the shard's history.
+    fn may_piece_together(&self, cx: &Context) -> bool {
+        (self.knows_of_fragments() || self.fragments.is_accepted())
+            && self.is_rejoined()
+            && self.group.leading_term().is_none()
+            && !self.can_order(cx)
+            && cx.can_write()
+    }
+
+    pub fn on_ask_links(&mut self, cx: &mut Context, from: NodeId, after: u64) {
+        let loose = self.fragments.links.values().filter(|link| link.at.index > after).cloned();
+        let links = Link::of_log(self.group.log(), after).chain(loose).collect();
+        self.send(cx, from, Lane::Order, &Message::Links(links));
+    }
+
+    pub fn on_links(&mut self, cx: &mut Context, from: Seat, links: Vec<Link>) {
+        if self.may_piece_together(cx) {
+            self.fragments.answered = self.fragments.answered.with(from);
+            let log = self.group.log();
+            self.fragments
+                .extend(links.into_iter().filter(|link| log.term(link.at.index) != Ok(link.at.term)));
+            self.piece_together(cx);
+        }
+    }
+
+    fn piece_together(&mut self, cx: &mut Context) {
+        // Whatever Raft has done so far must reach the log before it starts afresh.
+        self.drive_raft(cx);
+        let (Some(seat), Some((after, entries))) =
+            (self.tenancy.seat, self.fragments.better_than(self.group.log()))
+        else {
+            return;
+        };
+        self.fragments.rounds = 0;
+        cx.counters.entries_pieced_together += entries.len() as u64;
+        // What is overwritten may be the last copy of a part of a still better chain.
+        self.fragments.extend(Link::of_log(self.group.log(), after.index));
+        let log = self.group.log_mut();
+        // This term's leader may have been told that the overwritten entries are here, and would commit their successors.
+        let least_term = log.hard.term + u64::from(after != log.end());
+        log.append(after.index + 1, entries.iter().cloned()).expect("they follow one of its entries");
+        let term = least_term.max(log.end().term);
+        if term > log.hard.term {
+            log.hard = Hard { term, vote: raft::INVALID_ID, ..log.hard };
+        }
+        let hard = log.hard;
+        self.write(cx, &Record::Entries { after, entries });
+        self.write(cx, &Record::Hard(hard));
+        self.group.restart(seat);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn end(term: u64, index: u64) -> LogEnd {
+        LogEnd { term, index }
+    }
+
+    fn logged(terms: &[u64]) -> Vec<Logged> {
+        terms.iter().map(|term| (*term, Bytes::new())).collect()
+    }
+
+    /// Index 5 of term 1 is in the objects, and 6 and 7 are of term 2.
+    fn log(commit: u64) -> RaftLog {
+        let mut log = RaftLog::default();
+        log.skip_to(end(1, 5), 1);
+        log.append(6, logged(&[2, 2])).unwrap();
+        log.hard.commit = commit;
+        log
+    }
+
+    fn pool(pieces: &[(LogEnd, &[u64])]) -> Fragments {
+        let mut fragments = Fragments::default();
+        pieces.iter().for_each(|(after, terms)| fragments.extend(Link::chain(*after, logged(terms))));
+        fragments
+    }
+
+    #[test]
+    fn pieces_join_where_each_names_the_one_before() {
+        let (near, far) = ((end(2, 7), &[2, 3][..]), (end(3, 9), &[3][..]));
+        assert_eq!(pool(&[far]).better_than(&log(5)), None);
+        assert_eq!(pool(&[far, near]).better_than(&log(5)), Some((end(2, 7), logged(&[2, 3, 3]))));
+    }
+
+    #[test]
+    fn a_piece_does_not_join_an_entry_that_was_overwritten_in_the_hole() {
+        let after_the_hole = (end(3, 7), &[3][..]);
+        assert_eq!(pool(&[after_the_hole]).better_than(&log(5)), None);
+        let better = pool(&[after_the_hole, (end(2, 6), &[3]), (end(2, 7), &[2, 2, 2])]).better_than(&log(5));
+        assert_eq!(better, Some((end(2, 6), logged(&[3, 3]))));
+    }
+
+    #[test]
+    fn no_chain_replaces_a_committed_entry_or_a_log_that_is_more_up_to_date() {
+        assert_eq!(pool(&[(end(2, 6), &[3])]).better_than(&log(7)), None);
+        assert_eq!(pool(&[(end(1, 5), &[1, 1, 1, 1])]).better_than(&log(5)), None);
+    }
+
+    #[test]
+    fn links_go_once_they_are_committed_or_a_later_term_has_opened() {
+        let (mut fragments, mut log) = (pool(&[(end(2, 6), &[2, 2]), (end(3, 9), &[3])]), log(7));
+        fragments.prune(&log);
+        assert_eq!(Vec::from_iter(fragments.links.keys().copied()), [end(2, 8), end(3, 10)]);
+        log.era = 4;
+        fragments.prune(&log);
+        assert!(fragments.is_empty());
+    }
+}

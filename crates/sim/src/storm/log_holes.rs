@@ -1,0 +1,224 @@
+//! Holes in the logs of many disks at once.
+//!
+//! The checker is told of no loss but that of the edits which were in a hole and in no other log. A hole is never made
+//! where it would leave a majority without one entry or one hold, so no outcome may ever be lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use trellis_check::history::{Attempt, Fault};
+use trellis_lattice::Dot;
+use trellis_mesh::NodeId;
+use trellis_replica::{Fact, ShardId, facts_of_batch, node_of};
+use trellis_storage::{Disk, Log, Reading, SimulatedDisk};
+
+use super::rot::{SECTOR, spoil};
+use crate::failure::Checked;
+use crate::feature::Feature;
+use crate::world::{Ailment, Trouble, World};
+
+type Facts = BTreeSet<(ShardId, Fact)>;
+
+#[derive(Default)]
+pub struct LogHoles {
+    /// When each edit was first logged. It goes by its shadow, which is its own shadow too.
+    made: BTreeMap<(ShardId, Dot), Duration>,
+    /// On how many disks each has been lost.
+    lost: BTreeMap<(ShardId, Fact), usize>,
+    may_need_acceptance: bool,
+    /// Every replica has had an entry. Before that, a log with a hole looks like one that has lost everything.
+    may_begin: bool,
+}
+
+impl LogHoles {
+    /// Whether some entry is in no log any more, or a log has lost all sign of how far it had come. No outcome is lost,
+    /// but the replicas cannot know that.
+    pub fn may_need_acceptance(&self) -> bool {
+        self.may_need_acceptance
+    }
+}
+
+/// What a start would find in a log.
+struct Contents {
+    facts: Facts,
+    last_batch: Vec<u8>,
+    batches: usize,
+    holes: usize,
+    /// Nothing after its last hole says how far some shard had come.
+    is_open_ended: bool,
+}
+
+impl World {
+    pub fn note_logged(&mut self, batch: &[u8]) {
+        let now = self.now();
+        for fact in self.shape.has(Feature::LogHoles).then(|| facts_of_batch(batch)).into_iter().flatten() {
+            if let (shard, Fact::Edit(dot)) = fact {
+                self.log_holes.made.entry((shard, dot.shadow())).or_insert(now);
+            }
+        }
+    }
+
+    /// Spoils a stretch of the victim's log and perhaps of every other. Most of those nodes crash first.
+    pub(super) fn make_log_holes(&mut self, victim: NodeId) -> Checked {
+        let mut shards = self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards);
+        let has_entries =
+            self.shape.nodes().all(|node| self.is_running(node)) && shards.all(|it| it.applied > 0);
+        drop(shards);
+        self.log_holes.may_begin |= self.is_founded && has_entries;
+        if !self.log_holes.may_begin {
+            return Ok(());
+        }
+        let crash_share = self.dice.one_of(&[0.5, 1.0, 1.0]);
+        for node in self.victims_of_rot(victim) {
+            let is_syncing = self.machine(node).process().is_some_and(|it| it.syncing_since.is_some());
+            if is_syncing || self.dice.chance(crash_share) {
+                self.afflict(Trouble::Node(node, Ailment::Down))?;
+            }
+            for _ in 0..self.dice.one_of(&[1, 1, 3]) {
+                self.make_log_hole(node);
+            }
+        }
+        Ok(())
+    }
+
+    fn make_log_hole(&mut self, node: NodeId) {
+        let mut disk = self.machine_mut(node).disk().clone();
+        let mut segments = segments_of(&mut disk);
+        let newest = segments.split_off(segments.len().saturating_sub(self.dice.one_of(&[1, 3, usize::MAX])));
+        let Some((name, length)) = self.dice.any(newest) else { return };
+        let start = self.dice.number() % length / SECTOR * SECTOR;
+        let bytes = start..length.min(start + (SECTOR << self.dice.within(0..=5)));
+        let how = spoil(&mut disk, &name, bytes.clone(), &mut self.dice);
+        let Some(lost) = self.lost_by(node, &disk) else { return };
+        let copies_to_spare = self.shape.regions - self.shape.majority();
+        let may_go = |fact: &(ShardId, Fact)| {
+            matches!(fact.1, Fact::Edit(_)) || self.log_holes.lost.get(fact).unwrap_or(&0) < &copies_to_spare
+        };
+        if lost.iter().all(may_go) {
+            self.trace
+                .event(self.now(), || format!("n{}'s {name}: {how} in {bytes:?}, with {lost:?}", node.0));
+            self.install_damaged_log(node, disk, lost);
+        }
+    }
+
+    /// Wipes out the frames that have this text, in the log of a node that is down.
+    pub fn erase_from_log(&mut self, node: NodeId, text: &str) -> bool {
+        let mut disk = self.machine_mut(node).disk().clone();
+        for (name, length) in segments_of(&mut disk) {
+            let mut bytes = vec![0; length as usize];
+            disk.read(&name, 0, &mut bytes).expect("a story's disk has no bad sectors");
+            let places = (0..length).filter(|at| bytes[*at as usize..].starts_with(text.as_bytes()));
+            places.for_each(|at| disk.garble(&name, at..at + 1, |_, _| 0));
+        }
+        let lost = self.lost_by(node, &disk).filter(|lost| !lost.is_empty());
+        lost.map(|lost| self.install_damaged_log(node, disk, lost)).is_some()
+    }
+
+    /// None if the loss could pass for a torn write. That is an old disk, of which only one at a time is allowed for.
+    fn lost_by(&mut self, node: NodeId, damaged: &SimulatedDisk) -> Option<Facts> {
+        let (sound, is_running) =
+            (self.machine_mut(node).disk().clone(), self.machine(node).process().is_some());
+        let [before, after] = [sound, damaged.clone()].map(|mut disk| {
+            // A later loss of power may take the tail's parity, and the head's word for how far the log got.
+            if is_running {
+                let _ = disk.remove("tail");
+            }
+            self.contents_of(node, disk)
+        });
+        let is_noticed = after.last_batch == before.last_batch || !is_running && after.holes > before.holes;
+        (after.batches == before.batches || is_noticed).then(|| &before.facts - &after.facts)
+    }
+
+    fn contents_of(&self, node: NodeId, disk: SimulatedDisk) -> Contents {
+        let mut contents = Contents {
+            facts: Facts::new(),
+            last_batch: Vec::new(),
+            batches: 0,
+            holes: 0,
+            is_open_ended: false,
+        };
+        let (mut shards, mut reached) = (BTreeSet::new(), BTreeSet::new());
+        let mut read = |reading, batch: &[u8]| {
+            let (ends, facts): (Vec<_>, _) =
+                facts_of_batch(batch).into_iter().partition(|it| it.1 == Fact::Reached);
+            shards.extend(ends.iter().chain(&facts).map(|(shard, _)| *shard));
+            reached.extend(ends.iter().map(|(shard, _)| *shard));
+            if batch.is_empty() {
+                contents.holes += 1;
+                reached.clear();
+            } else if reading != Reading::Last {
+                contents.facts.extend(facts);
+                (contents.last_batch, contents.batches) = (batch.to_vec(), contents.batches + 1);
+            }
+        };
+        let mut roomy = disk;
+        roomy.set_capacity(u64::MAX);
+        Log::recover(roomy, self.shape.log_options(), &mut read).expect("a copy of a disk does not fail");
+        let is_seated = |shard: &ShardId| shards.contains(shard) || self.map.is_seated(node, *shard);
+        let is_open_ended = self.map.shard_ids().filter(is_seated).any(|shard| !reached.contains(&shard));
+        Contents { is_open_ended: is_open_ended && contents.holes > 0, ..contents }
+    }
+
+    fn install_damaged_log(&mut self, node: NodeId, disk: SimulatedDisk, mut lost: Facts) {
+        self.trace.counts.add("world: holes in logs", 1);
+        let is_open_ended = self.contents_of(node, disk.clone()).is_open_ended;
+        *self.machine_mut(node).disk() = disk;
+        let is_first_entry = |(_, fact): &(ShardId, Fact)| matches!(fact, Fact::Entry { index: 1, .. });
+        self.log_holes.may_need_acceptance |= is_open_ended || lost.iter().any(is_first_entry);
+        lost.iter().for_each(|fact| *self.log_holes.lost.entry(*fact).or_default() += 1);
+        self.note_damaged_disk(node, self.now());
+        for other in self.shape.nodes().filter(|other| *other != node) {
+            if !lost.is_empty() && !self.is_gone(other) {
+                let mut disk = self.machine_mut(other).disk().clone();
+                if self.machine(other).process().is_some() {
+                    disk.lose_power();
+                }
+                lost = &lost - &self.contents_of(other, disk).facts;
+            }
+        }
+        for (shard, fact) in lost {
+            match fact {
+                Fact::Edit(dot) => self.excuse_edit(shard, dot),
+                Fact::Entry { .. } => self.log_holes.may_need_acceptance = true,
+                Fact::Hold(_) | Fact::Reached => {}
+            }
+        }
+    }
+
+    /// A history names no dots, so this excuses the requests that were under way at its node when it was made.
+    /// A repeat of one is acknowledged on the strength of the first copy, and so is excused too.
+    fn excuse_edit(&mut self, shard: ShardId, dot: Dot) {
+        let made = self.log_holes.made[&(shard, dot.shadow())];
+        if made >= self.spread_until {
+            self.trace.counts.add("world: sole copies of edits in holes", 1);
+            self.note_damaged_disk(node_of(dot.origin), made);
+            let (name, attempts) = (self.shape.name_of(node_of(dot.origin)), &self.history.attempts);
+            let is_first = |it: &&Attempt| {
+                it.route.node == name && (it.sent_us..=it.answered_us).contains(&(made.as_micros() as u64))
+            };
+            let is_repeat = |first: &Attempt, it: &Attempt| {
+                (&first.list, &first.id, &first.numbered) == (&it.list, &it.id, &it.numbered)
+                    && (!it.id.is_empty() || it.numbered.is_some())
+            };
+            let firsts: Vec<_> = attempts.iter().filter(is_first).collect();
+            let repeats = attempts.iter().filter(|it| firsts.iter().any(|first| is_repeat(first, it)));
+            let excuse = |it: &Attempt| Fault::DiskDamaged {
+                node: it.route.node.clone(),
+                since_us: it.sent_us,
+                at_us: it.sent_us,
+            };
+            repeats.map(excuse).collect::<Vec<_>>().into_iter().for_each(|fault| self.history.push(fault));
+        }
+    }
+
+    fn note_damaged_disk(&mut self, node: NodeId, at: Duration) {
+        let (since_us, at_us) = (at.as_micros() as u64, at.as_micros() as u64);
+        self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
+    }
+}
+
+/// Oldest first.
+fn segments_of(disk: &mut SimulatedDisk) -> Vec<(String, u64)> {
+    let files = disk.list().expect("a simulated disk can be listed");
+    files.into_iter().filter(|(name, length)| name.ends_with(".log") && *length > 0).collect()
+}

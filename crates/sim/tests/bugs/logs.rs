@@ -1,0 +1,290 @@
+//! Holes in logs, beyond what parity mends. Each costs at most its own records, and nothing that another log has.
+
+use trellis_sim::tell;
+
+/// Three shoppers claim an item each, on a list of their own, so that each claim lies in frames of its own.
+const THREE_CLAIMS: &str = "
+    annie@west:0 claim milk session   -> won 1 | won 1, unheard south east
+    wait 600
+    bobby@west:1 claim eggs session   -> won 1 | won 1, unheard south east
+    wait 600
+    cathy@west:2 claim tea session    -> won 1 | won 1, unheard south east
+    wait 600
+    danny@west:2 add rice 1           -> ok
+    wait 600
+    danny@west:2 claim rice session   -> won 1 | won 1, unheard south east
+    wait 600
+";
+
+fn with_three_claims(before: &str, after: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 3 lists
+        annie@west:0 add milk 1  -> ok
+        bobby@west:1 add eggs 1  -> ok
+        cathy@west:2 add tea 1   -> ok
+        wait 1000
+        {before}
+        {THREE_CLAIMS}
+        {after}
+    "
+    ));
+}
+
+const ALL_STAND: &str = "
+    heal
+    settle
+    rest
+    eve@east:0 claim milk  -> lost to annie
+    fay@east:1 claim eggs  -> lost to bobby
+    gus@east:2 claim tea   -> lost to cathy
+";
+
+#[test]
+fn five_logs_with_holes_in_different_places_are_pieced_together() {
+    let damage = "
+        crash west central north south east
+        erase annie west central
+        erase bobby north south
+        erase cathy east west
+    ";
+    with_three_claims("", &format!("{damage}{ALL_STAND}"));
+}
+
+#[test]
+fn claims_of_a_bare_majority_are_pieced_together_from_one_copy_each() {
+    let damage = "
+        crash west central north
+        erase annie west central
+        erase bobby central north
+        erase cathy north west
+    ";
+    with_three_claims("cut south east\nwait 3000", &format!("{damage}{ALL_STAND}"));
+}
+
+#[test]
+fn two_logs_with_holes_do_not_make_a_majority_with_two_that_missed_the_claim() {
+    tell(
+        "
+        with log holes
+        annie@west add milk 1  -> ok
+        wait 1000
+        cut south east
+        wait 3000
+        drop Raft.Heartbeat
+        annie@west claim milk  -> won 1, unheard south east
+        bob@west add eggs 1    -> ok
+        wait 200
+        crash west central north
+        erase annie west central
+        pass Raft.Heartbeat
+        reconnect
+        mend west central
+        wait 8000
+        eve@east claim milk    -> no_majority
+        heal
+        settle
+        rest
+        eve@east claim milk    -> lost to annie
+    ",
+    );
+}
+
+#[test]
+fn a_claim_that_was_only_held_survives_on_the_one_disk_that_has_kept_it() {
+    tell(
+        "
+        with log holes
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft.Append
+        annie@west claim milk  -> won 1
+        bob@west add eggs 1    -> ok
+        wait 200
+        crash west central north south east
+        erase annie west central north south
+        heal
+        settle
+        rest
+        eve@east claim milk    -> lost to annie
+    ",
+    );
+}
+
+#[test]
+fn two_nodes_behind_a_cut_make_up_for_each_others_holes_in_one_list() {
+    tell(
+        "
+        with log holes
+        cut west central
+        wait 3000
+        ann@west add apples 1   -> ok
+        wait 200
+        ann@west add bread 1    -> ok
+        wait 200
+        ann@west add cheese 1   -> ok
+        wait 200
+        ann@west add dates 1    -> ok
+        wait 200
+        ann@west add eggs 1     -> ok
+        wait 500
+        crash west central
+        erase apples west
+        erase bread central
+        erase cheese west
+        erase dates central
+        heal
+        settle
+        ann@east read           -> apples 1, bread 1, cheese 1, dates 1, eggs 1
+    ",
+    );
+}
+
+#[test]
+fn an_edit_whose_last_copy_was_fetched_behind_a_hole_is_saved() {
+    tell(
+        "
+        with log holes
+        cut west central
+        wait 3000
+        cat@central add tea 1  -> ok
+        wait 500
+        drop Change to central
+        ann@west add apples 1  -> ok
+        ann@central read       -> apples 1, tea 1
+        ann@west add bread 1   -> ok
+        wait 200
+        crash west central
+        erase apples west
+        erase tea central
+        heal
+        settle
+        ann@east read          -> apples 1, bread 1, tea 1
+    ",
+    );
+}
+
+#[test]
+fn a_lost_edit_takes_no_later_one_with_it_and_its_session_is_told() {
+    tell(
+        "
+        with log holes
+        bob@west add milk 5     -> ok
+        wait 500
+        cut west
+        ann@west add apples 1   -> ok
+        wait 50
+        bob@west add eggs 6     -> ok
+        bob@west change eggs -2 -> ok
+        bob@west change milk -1 -> ok
+        bob@west add tea 1      -> ok
+        bob@west remove tea     -> ok
+        crash west
+        erase apples west
+        heal
+        settle
+        rest
+        cat@east read           -> eggs 4, milk 4
+        ann@east read           -> session_lost
+    ",
+    );
+}
+
+#[test]
+fn a_removal_that_saw_an_edit_takes_it_though_its_predecessor_is_lost() {
+    let removal = "bob@east remove eggs seen -> ok";
+    for (before, after) in [("bob@east remove eggs -> ok", ""), (removal, ""), ("", removal)] {
+        tell(&format!(
+            "
+            with log holes
+            cut west
+            ann@west add apples 1  -> ok
+            wait 50
+            bob@west add eggs 6    -> ok
+            dan@west add tea 1     -> ok
+            {before}
+            crash west
+            erase apples west
+            heal
+            settle
+            rest
+            {after}
+            cat@north read ordered  -> tea 1
+        "
+        ));
+    }
+}
+
+#[test]
+fn a_replaced_node_that_stays_away_does_not_keep_another_regions_edits_hidden() {
+    tell(
+        "
+        with log holes
+        with two nodes a region
+        crash east
+        dismiss east
+        wait 8000
+        cut west
+        ann@west add apples 1  -> ok
+        wait 50
+        bob@west add eggs 6    -> ok
+        crash west
+        erase apples west
+        reconnect
+        mend west
+        wait 15000
+        cat@north read         -> eggs 6
+    ",
+    );
+}
+
+#[test]
+fn an_edit_that_is_acknowledged_after_unnoticed_rot_in_the_store_survives_a_crash() {
+    tell(
+        "
+        with checkpoints every 150
+        cut east
+        ann@east add milk 1  -> ok
+        wait 2000
+        ruin east
+        bob@east add eggs 6  -> ok
+        crash east
+        heal
+        settle
+        rest
+        cat@west read        -> eggs 6 | eggs 6, milk 1
+    ",
+    );
+}
+
+#[test]
+fn a_last_claim_that_is_in_a_hole_in_every_log_is_not_lost_without_a_word() {
+    // After a pause each log says how far it had come. Without one, none can.
+    for pause in ["wait 1000", "bob@west add eggs 1 -> ok\nwait 100"] {
+        let story = format!(
+            "
+            with log holes
+            bob@west add milk 1    -> ok
+            wait 1000
+            cut south east
+            wait 3000
+            annie@west claim milk  -> won 1, unheard south east
+            {pause}
+            crash west central north
+            copy north
+            erase annie west central north
+            heal
+            wait 8000
+            eve@east claim milk    -> no_majority | overloaded
+            crash north
+            rollback north
+            heal
+            settle
+            rest
+            eve@east claim milk    -> lost to annie
+        "
+        );
+        tell(&story);
+    }
+}
