@@ -55,6 +55,7 @@ fn a_replica_that_has_dropped_its_store_does_not_pass_for_heard_without_the_edit
     ] {
         tell(&format!(
             "
+            with log holes
             bob@east add milk 1   -> ok
             wait 500
             drop live west
@@ -62,6 +63,7 @@ fn a_replica_that_has_dropped_its_store_does_not_pass_for_heard_without_the_edit
             drop bulk east central north south from west  # so that its catch-up never ends
             ann@west add eggs 6   -> ok
             crash west
+            erase milk west
             unstore west
             mend west
             wait 5000
@@ -75,11 +77,13 @@ fn a_replica_that_has_dropped_its_store_does_not_pass_for_heard_without_the_edit
 fn a_retry_is_not_acknowledged_for_a_first_copy_that_salvage_may_lose() {
     tell(
         "
+        with log holes
         ann@east add milk 1  -> ok
         wait 500
         cut west
         bob@west add eggs 6  -> ok               # it builds on the milk
         crash west
+        erase milk west
         unstore west
         mend west
         cat@west add tea 1   -> ok

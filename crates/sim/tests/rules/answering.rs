@@ -100,11 +100,13 @@ fn a_witness_that_has_not_heard_of_a_restart_reports_the_edits_of_the_life_that_
 fn a_witness_reports_an_edit_that_is_in_its_log_and_not_yet_back_in_its_list() {
     tell(
         "
+        with log holes
         bob@east add milk 1   -> ok
         wait 500
         drop Change from north
         ann@north add eggs 6  -> ok              # it builds on the milk, which north will lack
         crash north
+        erase milk north
         unstore north
         drop Change Listed Fetched to north
         mend north
