@@ -272,7 +272,12 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Takes a peer's answer. One that brings nothing must not be asked for again at once, or answers would multiply.
-    fn on_fetched_while_provisional(&mut self, from: NodeId, fetched: Box<Fetched>, salvaging: bool) {
+    fn on_fetched_while_provisional(
+        &mut self,
+        from: NodeId,
+        fetched: Box<Fetched>,
+        salvaging: Option<Vec<Bytes>>,
+    ) {
         let now = self.cx.now();
         let before = (self.slot.frontier(Point::Merged), self.is_storing_history());
         self.on_fetched(from, fetched, salvaging);
