@@ -163,6 +163,7 @@ impl World {
         self.trace.counts.add("world: holes in logs", 1);
         let is_open_ended = self.contents_of(node, disk.clone()).is_open_ended;
         *self.machine_mut(node).disk() = disk;
+        self.machine_mut(node).has_forgotten = true;
         let is_first_entry = |(_, fact): &(ShardId, Fact)| matches!(fact, Fact::Entry { index: 1, .. });
         self.log_holes.may_need_acceptance |= is_open_ended || lost.iter().any(is_first_entry);
         lost.iter().for_each(|fact| *self.log_holes.lost.entry(*fact).or_default() += 1);
