@@ -3,6 +3,10 @@
 //! A busy item keeps its newest 32 edits from every region, and [packed](super::packed) those would outweigh the rest
 //! of its list. A tall item is only ever read whole, so each row can be written against those before it: a number as its
 //! distance from the last of its origin or writer, and what it saw as the change from what its origin saw last.
+//! An origin's first row names one of the rows just before it to take that from. Origins that follow each other at
+//! one replica see much the same, while those of several replicas may differ in hundreds of dots.
+
+use std::collections::VecDeque;
 
 use foldhash::HashMap;
 
@@ -20,6 +24,8 @@ const BY_NUMBER: u8 = 1 << 5;
 const ONLY_SEEN: u8 = 1 << 6;
 const IS_VOID: u8 = 1 << 7;
 const LONG_STEP: u64 = 3;
+/// A first row chooses among the pasts of so many rows, once the item has more origins than that.
+const RECENT_ROWS: usize = 12;
 /// The forms of a decrease. The commonest takes all from one increase. The others count its parts.
 const BLIND: u64 = 0;
 const ONE_PART: u64 = 1;
@@ -103,19 +109,24 @@ struct Coder {
     depth: u64,
     /// What each origin's last row saw, and that row itself.
     pasts: HashMap<Origin, Seen>,
-    last_origin: Origin,
+    /// Of the last rows, newest first.
+    recent: VecDeque<Origin>,
 }
 
 impl Coder {
     fn new(seen: &Seen) -> Self {
         let (mut origins, writers, pasts) = (Counters::default(), Counters::default(), HashMap::default());
         seen.iter().for_each(|dot| _ = origins.learn(dot.origin.0));
-        Self { origins, writers, depth: 0, pasts, last_origin: Origin::RETIRED }
+        Self { origins, writers, depth: 0, pasts, recent: VecDeque::new() }
     }
 
-    /// What the row with this dot is likely to have seen.
-    fn expected(&self, dot: Dot, only_seen: bool) -> Seen {
-        let past = self.pasts.get(&dot.origin).or_else(|| self.pasts.get(&self.last_origin));
+    fn has_choice(&self, dot: Dot) -> bool {
+        self.pasts.len() > RECENT_ROWS && !self.pasts.contains_key(&dot.origin)
+    }
+
+    /// What the row with this dot is likely to have seen. If it is its origin's first, going by the row so far `back`.
+    fn expected(&self, dot: Dot, only_seen: bool, back: usize) -> Seen {
+        let past = self.pasts.get(&dot.origin).or_else(|| self.pasts.get(self.recent.get(back)?));
         let mut expected = past.cloned().unwrap_or_default();
         if !only_seen {
             expected.set(Dot { number: dot.number.saturating_sub(1), ..dot });
@@ -125,7 +136,9 @@ impl Coder {
 
     fn remember(&mut self, row: &Row) {
         self.pasts.insert(row.dot.origin, row.saw.iter().chain([row.dot]).collect());
-        (self.depth, self.last_origin) = (row.depth, row.dot.origin);
+        self.depth = row.depth;
+        self.recent.truncate(RECENT_ROWS - 1);
+        self.recent.push_front(row.dot.origin);
     }
 
     fn put(&mut self, out: &mut Vec<u8>, row: &Row) {
@@ -139,7 +152,13 @@ impl Coder {
         }
         numbered.inspect(|it| self.writers.put(out, it.writer, it.number));
         out.put_signed(row.amount);
-        let changes = row.saw.changes_from(&self.expected(row.dot, row.only_seen));
+        let choices = if self.has_choice(row.dot) { RECENT_ROWS } else { 1 };
+        let changes = |back| (back, row.saw.changes_from(&self.expected(row.dot, row.only_seen, back)));
+        let (back, changes) =
+            (0..choices).map(changes).min_by_key(|(_, it)| it.len()).expect("there is a choice");
+        if choices > 1 {
+            out.put_byte(back as u8);
+        }
         put_with_step(out, changes.len() as u64, row.depth.wrapping_sub(self.depth));
         changes.into_iter().for_each(|dot| self.put_dot(out, dot));
         match &row.detail {
@@ -178,9 +197,11 @@ impl Coder {
         let numbered = (head & NUMBERED != 0).then(|| self.writers.read(reader)).transpose()?;
         let numbered = numbered.map(|(writer, number)| Numbered { writer, number });
         let name = EditName { id, numbered, by_number: head & BY_NUMBER != 0 && numbered.is_some() };
-        let (amount, (count, step)) = (reader.signed()?, read_with_step(reader)?);
+        let amount = reader.signed()?;
+        let back = if self.has_choice(dot) { reader.byte()?.into() } else { 0 };
+        let (count, step) = read_with_step(reader)?;
         let depth = self.depth.wrapping_add(step);
-        let saw = self.read_changes(reader, count, self.expected(dot, only_seen))?;
+        let saw = self.read_changes(reader, count, self.expected(dot, only_seen, back))?;
         let detail = match kind {
             Kind::Fold if !is_void => Detail::Fold(read_summed(reader)?),
             Kind::Change if amount < 0 => {

@@ -144,6 +144,19 @@ fn an_item_that_is_changed_in_every_life_grows_only_in_proportion() {
     changed_in_every_life(u64::MAX);
 }
 
+#[test]
+fn so_does_one_whose_replicas_are_each_many_lives_behind_the_others() {
+    let mut regions = [1, 2, 3, 4].map(|origin| list_of(0).copy(origin));
+    for life in 5..265 {
+        let region = &mut regions[life as usize % 4];
+        *region = region.copy(life);
+        region.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+    }
+    let all = regions.iter().fold(list_of(0), |all, region| all.join(region));
+    assert_eq!(all.copy(1000).items()["milk"], 260);
+    assert!(all.bytes().len() < 260 * 40, "{} bytes", all.bytes().len());
+}
+
 fn changed_in_every_life(retires_every: u64) {
     let mut list = list_of(0);
     for life in 1..=260_u64 {

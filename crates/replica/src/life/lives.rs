@@ -114,7 +114,7 @@ impl Replica {
                 // What Raft has yet to send was said under the lives known so far.
                 self.drive_raft(cx);
                 self.lives.set(seat, life);
-                self.baselines.tell_again(node_of(life.origin));
+                self.baselines.note_incarnation(life.origin);
                 self.disregard(cx, seat);
             }
         }

@@ -255,6 +255,11 @@ impl Replica {
 
     pub fn on_rejoin(&mut self, cx: &mut Context, from: NodeId, lives: &[Life]) {
         self.learn_lives(cx, lives);
+        // An empty disk counts its lives from 1 again, so its new one is not learnt until it has had an answer.
+        lives
+            .iter()
+            .filter(|it| it.node() == Some(from))
+            .for_each(|it| self.baselines.note_incarnation(it.origin));
         let Some(me) = self.tenancy.seat.filter(|_| self.standing.announced) else { return };
         let is_inheriting = self.may_yet_inherit(cx, me);
         let forgotten = self.standing.disk.forgot.unwrap_or_default();

@@ -22,7 +22,6 @@ use crate::life::lives::Digest;
 use crate::message::Message;
 use crate::object::task::Task;
 use crate::replica::Replica;
-use crate::spread::progress::Source;
 use crate::spread::resend;
 use crate::{Limits, MAX_COUNT, Seat, ShardId, wire};
 
@@ -55,6 +54,25 @@ pub struct RaftMessage {
     /// Comes with a snapshot.
     era: u64,
     entries: Vec<Logged>,
+    /// Comes with the answers that may make a leader send a snapshot.
+    copy: Option<Copying>,
+}
+
+/// The index that a follower's objects have reached, and the one that they are being brought to.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Copying {
+    done: u64,
+    under_way: u64,
+}
+
+impl Copying {
+    /// Where to put a snapshot, in a log that can give these. The follower must copy the objects anyway, so it is
+    /// spared the entries whose effect comes with them.
+    fn snapshot_index(self, start: u64, applied: u64) -> u64 {
+        // A copy that is done and suffices goes first, or one copy might follow another for ever.
+        let copy = if self.done >= start { self.done } else { self.under_way };
+        copy.min(applied).max(start)
+    }
 }
 
 impl RaftMessage {
@@ -125,6 +143,7 @@ pub struct Group {
     append_bytes: u64,
     early: EarlyAppends<(NodeId, Digest, RaftMessage)>,
     allowances: [LogAllowance; Seat::MOST],
+    copies: [Copying; Seat::MOST],
 }
 
 impl Group {
@@ -144,6 +163,7 @@ impl Group {
             snapshot_era: 0,
             early: EarlyAppends::default(),
             allowances: Default::default(),
+            copies: Default::default(),
         }
     }
 
@@ -317,7 +337,8 @@ impl Replica {
             return cx.counters.messages_rejected += 1;
         };
         self.standing.rejoined = self.standing.rejoined.with(seat);
-        let RaftMessage { term, at, commit, reject, era, entries, .. } = message;
+        let RaftMessage { term, at, commit, reject, era, entries, copy, .. } = message;
+        copy.inspect(|copy| self.group.copies[seat.index()] = *copy);
         let mut message = eraftpb::Message {
             msg_type: kind,
             from: raft_id(seat),
@@ -437,15 +458,6 @@ impl Replica {
         self.holds.release_before(self.group.log().era);
     }
 
-    /// The seat must copy the objects anyway, so it is spared the entries whose effect comes with them.
-    fn snapshot_for(&self, seat: Seat, start: LogEnd) -> LogEnd {
-        let Some(Source { progress, .. }) = self.sources.get(self.tenancy.node(seat)) else { return start };
-        // A copy that is done and suffices goes before one that is under way, or the seat might never have either.
-        let copy = if progress.copied >= start.index { Some(progress.copied) } else { progress.copying_to };
-        let index = copy.unwrap_or(0).min(self.group.applied()).max(start.index);
-        self.group.log().term(index).map_or(start, |term| LogEnd { term, index })
-    }
-
     fn send_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
         assert!(self.is_rejoined(), "invariant: a replica has no say in Raft until it has rejoined");
         let (Some(to), Some(kind)) =
@@ -455,9 +467,9 @@ impl Replica {
         };
         let (mut at, mut era) = (LogEnd { term: message.log_term, index: message.index }, 0);
         if message.msg_type == MessageType::MsgSnapshot {
-            let metadata = message.get_snapshot().get_metadata();
-            let start = LogEnd { term: metadata.term, index: metadata.index };
-            (at, era) = (self.snapshot_for(to, start), self.group.log().era);
+            let log = self.group.log();
+            let index = self.group.copies[to.index()].snapshot_index(log.start.index, self.group.applied());
+            (at, era) = (log.term(index).map_or(log.start, |term| LogEnd { term, index }), log.era);
             // It is a few bytes. If the follower cannot take it yet, the next probe sends another.
             self.group.node.report_snapshot(message.to, SnapshotStatus::Failure);
         }
@@ -465,7 +477,10 @@ impl Replica {
             return self.group.node.report_unreachable(message.to);
         }
         let is_acknowledgement = message.msg_type == MessageType::MsgAppendResponse;
+        let is_answer = message.reject || message.msg_type == MessageType::MsgHeartbeatResponse;
+        let copy = || Copying { done: self.copied(), under_way: self.catch_up.target_index().unwrap_or(0) };
         let message = RaftMessage {
+            copy: is_answer.then(copy),
             kind: kind as u8,
             term: message.term,
             at,
@@ -540,6 +555,7 @@ fn a_message_is_impossible_if_its_terms_go_back_or_its_numbers_could_overflow() 
         commit: 0,
         reject: None,
         era: 0,
+        copy: None,
         entries: entries.iter().map(|term| (*term, Default::default())).collect(),
     };
     assert!(
@@ -565,4 +581,10 @@ fn nothing_counts_as_applied_from_the_first_entry_on_whose_object_is_still_being
     assert_eq!(group.applied(), 7);
     group.unapplied.extend([4, 6]);
     assert_eq!(group.applied(), 3);
+}
+
+#[test]
+fn a_snapshot_is_put_where_the_follower_is_or_will_be_and_within_the_log() {
+    let index = |(done, under_way)| Copying { done, under_way }.snapshot_index(10, 20);
+    assert_eq!([(0, 0), (0, 5), (0, 15), (12, 15), (25, 0)].map(index), [10, 10, 15, 12, 20]);
 }

@@ -95,7 +95,10 @@ impl Replica {
         }
 
         // A witness that is behind a retirement would report the retired dots as news, and slow down every claim.
-        let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some();
+        // And one that is being refilled would have to copy the whole object again.
+        let is_refilling =
+            |seat| self.sources.get(self.tenancy.node(seat)).is_some_and(|it| it.progress.refilling);
+        let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some() || is_refilling(seat);
         let seats = self.tenancy.seats();
         let all_follow = self.voters(cx, Health::Well) == seats && !seats.iter().any(is_behind);
         if all_follow && !self.is_moving() {

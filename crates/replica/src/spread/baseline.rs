@@ -9,21 +9,24 @@
 //! message and says so. An object's row names a baseline until the shard's own `have` covers that.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Seen};
+use trellis_lattice::{Dot, Origin, Seen};
 use trellis_mesh::{Lane, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
-use crate::replica::Replica;
+use crate::replica::{Replica, node_of};
 use crate::wire;
 
 /// Besides those that rows name. Each peer has one at a time, and one that is forgotten is sent again.
 const MAX_KNOWN: usize = 16;
 const MAX_TOLD: usize = 64;
+/// Beyond the round trip. Messages that were sent before the last complaint arrived are no reason for another.
+const COMPLAIN_AGAIN: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaselineId(#[serde(with = "postcard::fixint::le")] u64);
@@ -40,6 +43,10 @@ pub struct Baselines {
     /// The last to be used comes last.
     known: Vec<Known>,
     told: VecDeque<(NodeId, BaselineId)>,
+    /// The incarnation of each peer that they were told to.
+    listeners: Vec<Origin>,
+    /// The peers that have just been asked to tell theirs again, and when they may be asked next.
+    complaints: Vec<(NodeId, Duration)>,
 }
 
 struct Known {
@@ -120,7 +127,23 @@ impl Baselines {
         self.get(id).cloned()
     }
 
-    /// The peer has started again, or has lacked one.
+    /// Each complaint makes the peer send its baselines once more.
+    fn may_complain(&mut self, peer: NodeId, now: Duration, round_trip: Duration) -> bool {
+        self.complaints.retain(|(_, next)| now < *next);
+        let may = self.complaints.iter().all(|(node, _)| *node != peer);
+        self.complaints.extend(may.then_some((peer, now + round_trip + COMPLAIN_AGAIN)));
+        may
+    }
+
+    /// A peer that has started again has forgotten what it was told.
+    pub fn note_incarnation(&mut self, origin: Origin) {
+        if !self.listeners.contains(&origin) {
+            self.listeners.retain(|known| node_of(*known) != node_of(origin));
+            self.listeners.push(origin);
+            self.tell_again(node_of(origin));
+        }
+    }
+
     pub fn tell_again(&mut self, peer: NodeId) {
         self.told.retain(|(node, _)| *node != peer);
     }
@@ -170,7 +193,7 @@ impl Replica {
     /// Whether a message that names these can be read. If not, asks its sender to tell them again.
     pub fn knows_baselines(&mut self, cx: &mut Context, from: NodeId, ids: &[BaselineId]) -> bool {
         let knows_all = ids.iter().all(|id| self.baselines.touch(*id));
-        if !knows_all {
+        if !knows_all && self.baselines.may_complain(from, cx.now(), cx.peers.link(from).round_trip) {
             self.send(cx, from, Lane::Order, &Message::UnknownBaseline);
         }
         knows_all
@@ -202,8 +225,6 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use trellis_lattice::Origin;
-
     use super::*;
 
     fn origins(count: u64, number: u64) -> Seen {
@@ -223,6 +244,14 @@ mod tests {
             ids.extend(id.filter(|id| !ids.contains(id)));
         }
         assert_eq!(ids.len(), 49);
+    }
+
+    #[test]
+    fn a_burst_of_unreadable_messages_brings_one_complaint_to_each_peer() {
+        let mut baselines = Baselines::default();
+        let complains =
+            |(peer, at)| baselines.may_complain(NodeId(peer), Duration::from_millis(at), Duration::ZERO);
+        assert_eq!([(1, 0), (1, 100), (2, 100), (1, 300)].map(complains), [true, false, true, true]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use trellis_lattice::{Dot, Key, Object};
+use trellis_lattice::{Dot, Key, Object, Origin};
 use trellis_mesh::{Health, Lane, NodeId};
 
 use super::fetch::Fetched;
@@ -69,6 +69,11 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn pull(&self) -> Option<&Pull> {
         self.active.as_ref()
+    }
+
+    /// All that this incarnation had of the object is here, as of a question that was sent at `sent`.
+    pub fn note_lister_merged(&mut self, key: &Key, server: Origin, sent: Duration) {
+        self.active.iter_mut().for_each(|pull| pull.note_lister_merged(key, server, sent));
     }
 
     /// Takes a bookmark from the log.
@@ -406,7 +411,6 @@ impl<O: Object> Shard<O> {
     pub fn on_listed(&mut self, cx: &mut Context, from: NodeId, id: u64, reply: Reply) {
         let is_ours = |pull: &mut Pull| (pull.id(), pull.source()) == (id, from);
         let Some(mut pull) = self.replica.catch_up.active.take_if(is_ours) else { return };
-        let had_target = pull.target().is_some();
         let taken = self.take_reply(cx, &mut pull, reply);
         let (replica, is_listed) = (&mut self.replica, pull.is_listed());
         replica.catch_up.active = Some(pull);
@@ -414,10 +418,6 @@ impl<O: Object> Shard<O> {
             Ok(false) => {}
             Ok(true) => {
                 cx.counters.pages_listed += 1;
-                if !had_target && replica.group.awaited_snapshot().is_some() {
-                    // The leader chooses its snapshot by that, and keeps the entries that follow.
-                    replica.sources.speak_soon();
-                }
                 replica.catch_up.note_progress(cx);
                 if is_listed {
                     replica.query(cx, Query::End);
@@ -501,8 +501,9 @@ impl<O: Object> Visit<'_, O> {
     /// Ticks the object off, if it has all that was listed.
     fn finish_pulling(&mut self) -> bool {
         let wanted = self.replica.catch_up.active.as_ref().and_then(|pull| pull.wanted(&self.slot.key));
-        let has_it = wanted
-            .is_some_and(|wanted| self.covers(&wanted.frontier) && self.slot.head.index >= wanted.index);
+        let has_it = wanted.is_some_and(|wanted| {
+            !wanted.is_abridged && self.covers(&wanted.frontier) && self.slot.head.index >= wanted.index
+        });
         if let Some(pull) = self.replica.catch_up.active.as_mut().filter(|_| has_it) {
             pull.note_done(&self.slot.key);
             self.replica.catch_up.note_progress(self.cx);

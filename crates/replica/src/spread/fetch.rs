@@ -55,6 +55,8 @@ pub struct Fetched {
     pub server: Origin,
     /// With a whole object, this and the baselines also cover what the object has retired.
     pub seen: Seen,
+    /// On the way, `seen` lacks the whole object's own version vector, since that is long and is in the object too.
+    pub is_abridged: bool,
     pub baselines: SmallVec<[BaselineId; 1]>,
     pub turn: u64,
     pub index: u64,
@@ -204,19 +206,21 @@ impl<O: Object> Visit<'_, O> {
         } else {
             Body::Nothing
         };
-        let Unspoken { dots: mut seen, baselines } = if matches!(body, Body::Whole { beyond: None, .. }) {
-            self.retired_for_peer()
-        } else {
-            Unspoken::default()
-        };
+        let is_whole = matches!(body, Body::Whole { beyond: None, .. });
+        let Unspoken { dots: mut seen, baselines } =
+            if is_whole { self.retired_for_peer() } else { Unspoken::default() };
         self.replica.tell_baselines(self.cx, to, fetch.lane, &baselines);
         let slot = &*self.slot;
-        seen.join(slot.seen());
+        let is_abridged = is_whole && slot.seen().iter().len() > self.cx.settings.limits.spelled_origins;
+        if !is_abridged {
+            seen.join(slot.seen());
+        }
         let fetched = Fetched {
             key: fetch.key,
             echo: fetch.echo,
             server: self.replica.origin,
             seen,
+            is_abridged,
             baselines,
             turn: slot.head.turn,
             index: slot.head.index,
@@ -262,8 +266,13 @@ impl<O: Object> Visit<'_, O> {
             && !self.cx.outbox.uploads.has_room_for(to)
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, fetched: Box<Fetched>, salvaging: Option<Vec<Bytes>>) {
+    pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>, salvaging: Option<Vec<Bytes>>) {
         self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
+        if let (true, Body::Whole { object, .. }) = (std::mem::take(&mut fetched.is_abridged), &fetched.body)
+        {
+            let Ok(theirs) = O::decode(&self.slot.key, object) else { return };
+            fetched.seen.join(theirs.seen(Point::Merged));
+        }
         let (echo, server) = (fetched.echo, fetched.server);
         // It waited for its object, and damage was found meanwhile. It may leave out outcomes that are lost now.
         if echo.asker != self.replica.origin {
@@ -288,6 +297,9 @@ impl<O: Object> Visit<'_, O> {
             return self.ask_again_at_once(from);
         }
         let Ok(changed) = self.merge_fetched(&fetched) else { return };
+        if !fetched.is_partial {
+            self.replica.catch_up.note_lister_merged(&self.slot.key, server, echo.sent);
+        }
         if let Some(seat) =
             self.replica.tenancy.seat_of(from).filter(|_| self.slot.busy.is_some() && !fetched.is_partial)
         {

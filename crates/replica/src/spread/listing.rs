@@ -94,11 +94,13 @@ pub struct Summary {
     pub key: Key,
     pub frontier: Frontier,
     pub index: u64,
+    /// The version vector is left out, so the asker must fetch the object from the lister, whatever it has.
+    pub is_abridged: bool,
 }
 
 impl Summary {
     fn new(key: Key, head: &Head, seen: Seen) -> Self {
-        Self { key, frontier: Frontier { turn: head.turn, seen }, index: head.index }
+        Self { key, frontier: Frontier { turn: head.turn, seen }, index: head.index, is_abridged: false }
     }
 }
 
@@ -201,7 +203,19 @@ impl Listing {
             Some(next) => Some(Cursor { pass: Pass::Memory, key: next.key.as_bytes().to_vec() }),
             None => (self.last_pass == Pass::Store).then_some(Cursor { pass: Pass::Store, key: start }),
         };
-        Page { listing: self.id, heading, from, next, objects }
+        self.abridge(Page { listing: self.id, heading, from, next, objects }, limits)
+    }
+
+    /// A long version vector could only spare a fetch, and an asker that has copied nothing yet will need that anyway.
+    fn abridge(&self, mut page: Page, limits: &Limits) -> Page {
+        if self.is_conclusive && self.selection.scope.since.index == 0 {
+            for long in
+                page.objects.iter_mut().filter(|it| it.frontier.seen.iter().len() > limits.spelled_origins)
+            {
+                (long.frontier.seen, long.is_abridged) = (Seen::default(), true);
+            }
+        }
+        page
     }
 }
 
@@ -257,7 +271,7 @@ impl Replica {
         listing.is_scanning = false;
         page.objects
             .retain(|stored| listing.in_memory.binary_search_by(|it| it.key.cmp(&stored.key)).is_err());
-        let pull = listing.pull;
+        let (pull, page) = (listing.pull, listing.abridge(page, &cx.settings.limits));
         self.send(cx, to, Lane::Bulk, &Message::Listed(pull, Reply::Page(page)));
     }
 

@@ -38,6 +38,8 @@ pub struct Pull {
     /// What earlier sources have brought the objects before the scope up to.
     earlier: Option<Mark>,
     listing: Option<(ListingId, Heading)>,
+    /// When its first page came.
+    listed_at: Duration,
     /// Every object before this has been named. None once all have.
     next_page: Option<Cursor>,
     page_asked: Option<Duration>,
@@ -67,6 +69,7 @@ impl Pull {
             source,
             earlier,
             listing: None,
+            listed_at: now,
             next_page: Some(Cursor { pass: Pass::Memory, key: start.clone() }),
             page_asked: None,
             queues: Default::default(),
@@ -124,6 +127,9 @@ impl Pull {
         if self.next_page.as_ref() != Some(&page.from) {
             return Ok(false);
         }
+        if self.listing.is_none() {
+            self.listed_at = now;
+        }
         self.listing = self.listing.take().or(page.heading.map(|heading| (page.listing, heading)));
         let is_ours = self.listing.as_ref().is_some_and(|(listing, _)| *listing == page.listing);
         if !is_ours || page.next.as_ref().is_some_and(|next| *next <= page.from) {
@@ -162,6 +168,16 @@ impl Pull {
 
     pub fn note_asked(&mut self, key: &Key, now: Duration) {
         self.in_flight.get_mut(key).into_iter().for_each(|it| it.asked = Some(now));
+    }
+
+    /// An abridged summary is met only by the lister's own answer, and only by one that is no older than the listing.
+    pub fn note_lister_merged(&mut self, key: &Key, server: Origin, sent: Duration) {
+        if sent >= self.listed_at
+            && self.listing.as_ref().is_some_and(|(listing, _)| listing.server == server)
+            && let Some(it) = self.in_flight.get_mut(key)
+        {
+            it.summary.is_abridged = false;
+        }
     }
 
     pub fn note_answer(&mut self, now: Duration) {
@@ -280,7 +296,8 @@ mod tests {
     }
 
     fn page(from: Cursor, names: &[&str], next: Option<Cursor>) -> Page {
-        let summary = |name| Summary { key: key(name), frontier: Frontier::default(), index: 0 };
+        let summary =
+            |name| Summary { key: key(name), frontier: Frontier::default(), index: 0, is_abridged: true };
         let heading = Some(Heading {
             to: Mark { index: 9, ..Mark::default() },
             last_pass: Pass::Store,
@@ -348,6 +365,17 @@ mod tests {
         assert_eq!(wanted_turn(&pull), Some(5));
         pull.note_merged(&key, 6, 1);
         assert_eq!(wanted_turn(&pull), Some(0));
+    }
+
+    #[test]
+    fn an_abridged_summary_is_met_by_no_earlier_answer_and_by_no_other_incarnation() {
+        let mut pull = halfway(None);
+        let key = pull.start(Need::Soon).expect("one is queued");
+        let is_met = |(server, sent)| {
+            pull.note_lister_merged(&key, Origin(server), sent);
+            pull.wanted(&key).is_some_and(|it| !it.is_abridged)
+        };
+        assert_eq!([(7, NOW / 2), (8, NOW), (7, NOW)].map(is_met), [false, false, true]);
     }
 
     #[test]
