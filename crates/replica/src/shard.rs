@@ -88,7 +88,9 @@ impl<O: Object> Shard<O> {
             (Message::Resend(dot), _) => replica.on_resend(cx, from, dot),
             (Message::Progress(progress, baseline), _) => replica.on_progress(cx, from, progress, baseline),
             (Message::Baseline(dots), _) => _ = replica.baselines.learn(dots),
-            (Message::UnknownBaseline, _) => replica.baselines.tell_again(from),
+            (Message::UnknownBaseline, _) => {
+                replica.baselines.tell_again(from, cx.now(), cx.peers.link(from).round_trip)
+            }
             (Message::Fetch(fetch), _) if cx.can_load() || self.cache.get(&fetch.key).is_some() => {
                 self.run(cx, &fetch.key.clone(), Task::Serve(from, Box::new(fetch)));
             }

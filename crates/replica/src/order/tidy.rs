@@ -95,16 +95,21 @@ impl Replica {
         }
 
         // A witness that is behind a retirement would report the retired dots as news, and slow down every claim.
-        // And one that is being refilled would have to copy the whole object again.
-        let is_refilling =
-            |seat| self.sources.get(self.tenancy.node(seat)).is_some_and(|it| it.progress.refilling);
-        let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some() || is_refilling(seat);
+        let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some();
         let seats = self.tenancy.seats();
         let all_follow = self.voters(cx, Health::Well) == seats && !seats.iter().any(is_behind);
-        if all_follow && !self.is_moving() {
+        if all_follow && !self.is_moving() && self.all_seats_are_filled(cx) {
             self.tasks
                 .extend(self.crowded.iter().take(RETIREMENTS_A_TICK).map(|key| (key.clone(), Task::Retire)));
         }
+    }
+
+    /// A seat that is being refilled cannot agree to a retirement soon, and after one would copy the whole object again.
+    fn all_seats_are_filled(&self, cx: &Context) -> bool {
+        let is_refilling =
+            |seat| self.sources.get(self.tenancy.node(seat)).is_some_and(|it| it.progress.refilling);
+        self.voters(cx, Health::Ailing) == self.tenancy.seats()
+            && !self.tenancy.others().iter().any(is_refilling)
     }
 
     /// Whether its progress names every edit that it holds or has acknowledged.
@@ -249,7 +254,9 @@ impl<O: Object> Visit<'_, O> {
 
     /// What can be retired, with the dot of that retirement, once all have answered and a turn is `free`.
     pub fn advance_retiring(&mut self, retiring: &mut Option<Retiring>, free: bool) -> Option<Seen> {
-        retiring.take_if(|retiring| retiring.is_overdue(self.cx.now()));
+        retiring.take_if(|retiring| {
+            retiring.is_overdue(self.cx.now()) || !self.replica.all_seats_are_filled(self.cx)
+        });
         let others = self.replica.tenancy.others();
         let (awaited, since) = retiring.as_ref()?.awaited(others);
         if retiring.as_ref()?.may_ask(self.cx.now()) {

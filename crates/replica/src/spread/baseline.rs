@@ -25,8 +25,8 @@ use crate::wire;
 /// Besides those that rows name. Each peer has one at a time, and one that is forgotten is sent again.
 const MAX_KNOWN: usize = 16;
 const MAX_TOLD: usize = 64;
-/// Beyond the round trip. Messages that were sent before the last complaint arrived are no reason for another.
-const COMPLAIN_AGAIN: Duration = Duration::from_millis(250);
+/// Beyond the round trip.
+const IN_FLIGHT_FOR: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaselineId(#[serde(with = "postcard::fixint::le")] u64);
@@ -42,11 +42,9 @@ pub struct Baselines {
     own: Option<BaselineId>,
     /// The last to be used comes last.
     known: Vec<Known>,
-    told: VecDeque<(NodeId, BaselineId)>,
+    told: VecDeque<(NodeId, BaselineId, Duration)>,
     /// The incarnation of each peer that they were told to.
     listeners: Vec<Origin>,
-    /// The peers that have just been asked to tell theirs again, and when they may be asked next.
-    complaints: Vec<(NodeId, Duration)>,
 }
 
 struct Known {
@@ -118,21 +116,13 @@ impl Baselines {
     }
 
     /// The baseline, if it has yet to be sent there.
-    fn tell(&mut self, peer: NodeId, id: BaselineId) -> Option<Seen> {
-        if self.told.contains(&(peer, id)) {
+    fn tell(&mut self, peer: NodeId, id: BaselineId, now: Duration) -> Option<Seen> {
+        if self.told.iter().any(|told| (told.0, told.1) == (peer, id)) {
             return None;
         }
-        self.told.push_front((peer, id));
+        self.told.push_front((peer, id, now));
         self.told.truncate(MAX_TOLD);
         self.get(id).cloned()
-    }
-
-    /// Each complaint makes the peer send its baselines once more.
-    fn may_complain(&mut self, peer: NodeId, now: Duration, round_trip: Duration) -> bool {
-        self.complaints.retain(|(_, next)| now < *next);
-        let may = self.complaints.iter().all(|(node, _)| *node != peer);
-        self.complaints.extend(may.then_some((peer, now + round_trip + COMPLAIN_AGAIN)));
-        may
     }
 
     /// A peer that has started again has forgotten what it was told.
@@ -140,12 +130,13 @@ impl Baselines {
         if !self.listeners.contains(&origin) {
             self.listeners.retain(|known| node_of(*known) != node_of(origin));
             self.listeners.push(origin);
-            self.tell_again(node_of(origin));
+            self.told.retain(|(node, ..)| *node != node_of(origin));
         }
     }
 
-    pub fn tell_again(&mut self, peer: NodeId) {
-        self.told.retain(|(node, _)| *node != peer);
+    /// The peer has lacked one. It complains of every message that overtook those which were told just now.
+    pub fn tell_again(&mut self, peer: NodeId, now: Duration, round_trip: Duration) {
+        self.told.retain(|(node, _, at)| *node != peer || now < *at + round_trip + IN_FLIGHT_FOR);
     }
 }
 
@@ -153,7 +144,7 @@ impl Replica {
     /// Call it before sending a message that names these, by the same lane so that they arrive first.
     pub fn tell_baselines(&mut self, cx: &mut Context, to: NodeId, lane: Lane, ids: &[BaselineId]) {
         for id in ids {
-            if let Some(dots) = self.baselines.tell(to, *id) {
+            if let Some(dots) = self.baselines.tell(to, *id, cx.now()) {
                 self.send(cx, to, lane, &Message::Baseline(dots));
             }
         }
@@ -193,7 +184,7 @@ impl Replica {
     /// Whether a message that names these can be read. If not, asks its sender to tell them again.
     pub fn knows_baselines(&mut self, cx: &mut Context, from: NodeId, ids: &[BaselineId]) -> bool {
         let knows_all = ids.iter().all(|id| self.baselines.touch(*id));
-        if !knows_all && self.baselines.may_complain(from, cx.now(), cx.peers.link(from).round_trip) {
+        if !knows_all {
             self.send(cx, from, Lane::Order, &Message::UnknownBaseline);
         }
         knows_all
@@ -247,11 +238,20 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_of_unreadable_messages_brings_one_complaint_to_each_peer() {
-        let mut baselines = Baselines::default();
-        let complains =
-            |(peer, at)| baselines.may_complain(NodeId(peer), Duration::from_millis(at), Duration::ZERO);
-        assert_eq!([(1, 0), (1, 100), (2, 100), (1, 300)].map(complains), [true, false, true, true]);
+    fn a_peer_is_told_again_when_it_restarts_or_complains_but_not_of_what_is_on_its_way() {
+        let (mut baselines, peer, at) = (Baselines::default(), NodeId(0), Duration::from_millis);
+        let id = baselines.learn(origins(20, 5));
+        let mut told = Vec::new();
+        for (now, incarnation, complains) in
+            [(0, 1, false), (100, 1, true), (300, 1, false), (400, 1, true), (410, 2, false)]
+        {
+            baselines.note_incarnation(Origin(incarnation));
+            if complains {
+                baselines.tell_again(peer, at(now), Duration::ZERO);
+            }
+            told.extend(baselines.tell(peer, id, at(now)).map(|_| now));
+        }
+        assert_eq!(told, [0, 400, 410]);
     }
 
     #[test]
