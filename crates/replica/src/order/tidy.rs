@@ -29,6 +29,8 @@ use crate::{Seat, Seats, remove_rare};
 /// Objects beyond this many wait for their next edit or ordered operation.
 const MAX_LISTED: usize = 1024;
 const RETIREMENTS_A_TICK: usize = 16;
+/// One restart is often followed by another, which would waste the questions of a retirement and leave more to retire.
+const CALM_BEFORE_RETIRING: Duration = Duration::from_secs(3);
 const COLLECTIONS_A_TICK: usize = 64;
 /// Sweeps begin at most this many times in the life of an edit's id.
 const SWEEPS_PER_LIFE: u32 = 32;
@@ -44,6 +46,7 @@ pub struct Untidy {
     sweep: Option<Bound<Key>>,
     wants_sweep: bool,
     next_sweep: Duration,
+    retires_from: Duration,
 }
 
 impl Untidy {
@@ -97,8 +100,9 @@ impl Replica {
         // A witness that is behind a retirement would report the retired dots as news, and slow down every claim.
         let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some();
         let seats = self.tenancy.seats();
-        let all_follow = self.voters(cx, Health::Well) == seats && !seats.iter().any(is_behind);
-        if all_follow && !self.is_moving() && self.all_seats_are_filled(cx) {
+        if self.voters(cx, Health::Well) != seats || !self.all_seats_are_filled(cx) {
+            self.untidy.retires_from = cx.now() + CALM_BEFORE_RETIRING;
+        } else if cx.now() >= self.untidy.retires_from && !seats.iter().any(is_behind) && !self.is_moving() {
             self.tasks
                 .extend(self.crowded.iter().take(RETIREMENTS_A_TICK).map(|key| (key.clone(), Task::Retire)));
         }
