@@ -389,3 +389,30 @@ fn claims_that_come_while_a_long_entry_is_on_its_way_do_not_each_repeat_its_edit
     "
     ));
 }
+
+#[test]
+fn a_replica_lists_what_it_copied_before_a_restart_and_has_not_read_since() {
+    let adds = lines(40, |n| format!("s{n}@west:{n} add milk 1 -> ok"));
+    tell(&format!(
+        "
+        with 40 lists
+        with tiny limits
+        with checkpoints every 200
+        cut south
+        crash east
+        {adds}
+        {LONG_CUT}
+        mend east
+        wait 2900
+        crash east
+        mend east
+        await east settled
+        wait 1000
+        reconnect
+        cut south from west central north
+        drop Any from west central north to south
+        wait 15000
+        ann@south:0 read   -> milk 1
+    "
+    ));
+}

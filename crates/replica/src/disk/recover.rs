@@ -130,13 +130,12 @@ impl<O: Object> Shard<O> {
             Record::Baseline(dots) => replica.baselines.restore(dots),
             // Objects that it had ticked off may be among those that are lost.
             Record::Bookmark(bookmark) => {
+                bookmark.iter().for_each(|it| replica.checkpoints.restored.cover(&it.reached));
                 replica.catch_up.restore(bookmark.filter(|_| !replica.damage.exists()))
             }
             Record::CaughtUp(mark) => {
                 replica.catch_up.restore(None);
-                let restored = &mut replica.checkpoints.restored;
-                restored.seen.join(&mark.have);
-                restored.index = restored.index.max(mark.index);
+                replica.checkpoints.restored.cover(&mark);
                 replica.caught_up(&mark);
             }
             Record::Hold(offer) if offer.bid.is_none() => return Err(Malformed),

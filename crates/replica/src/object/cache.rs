@@ -11,6 +11,7 @@ use super::slots::Slots;
 use super::task::Task;
 use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
+use crate::spread::listing::Mark;
 use crate::{Answer, Map, Presence, Refusal, ShardId};
 
 const EVICTION_LOOKS: usize = 64;
@@ -40,6 +41,14 @@ pub struct Lists {
 pub struct Evicted {
     pub seen: Seen,
     pub index: u64,
+}
+
+impl Evicted {
+    /// Objects in the store have come this far, and may never be read in. A listing must not leave them out.
+    pub fn cover(&mut self, mark: &Mark) {
+        self.seen.join(&mark.have);
+        self.index = self.index.max(mark.index);
+    }
 }
 
 impl<O: Object> Cache<O> {
