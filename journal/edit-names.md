@@ -82,14 +82,9 @@ interleaved, and demands that any two states with the same edits show the same. 
 
 ## Known limits
 
+Blind decreases, late copies, gaps and the size of a tall item [were changed afterwards](late-copies-and-gaps.md).
+
 - An item at or below zero is kept until it is removed or bought. It counts towards the list's bytes, and no read or claim carries it.
 - A fetch across a collection sends the whole object, with the last minute or two of removed rows.
 - A collection counts a tall item several times over, on its shard's thread, about every eight seconds while the item is changed.
-- Edits behind a gap in a writer's numbers do not count towards the list's bytes, and nothing that came after one is summed until the gap is filled.
-- An item that several regions changed at once keeps the last 32 edits of each, since a token may lack just those of one. With four
-  regions a list is then 5,260 bytes against a fresh one's 1,676, and the target of twice is missed. A row takes 29 bytes, 9 of them its writer
-  and number. Writing its vector as differences would save about 7. Only with the writer gone too, as the contract allows once the id has
-  expired, would the target be in reach; but repeated removes now rely on those numbers.
-- A numbered add that is repeated after a minute, at a cut-off node on an old disk, is voided when the two copies meet. A decrease or
-  removal made there on top of it is lost with it. That breaks a promise, and is open.
 - The fold of an item keeps one dot for each life that changed it.

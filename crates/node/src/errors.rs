@@ -71,7 +71,8 @@ pub fn refused(refusal: Refusal) -> Error {
         ),
         Refusal::TooLarge => {
             let message = "the list is full, with 50,000 items, 16 MiB of items (those at zero too) or 4 MiB of claims; \
-                 remove or release some, or check it out";
+                 remove or release some, or check it out. Or the edit has a number and no id, and the list holds 65,536 writers, \
+                 or 16,384 edits that wait for a lower number; send the missing numbers first, or give an id";
             (ErrorCode::TooLarge, message)
         }
         Refusal::Overloaded => return Overload::ListWaiters.into(),

@@ -81,6 +81,10 @@ impl Collected {
         self.writers.through(writer)
     }
 
+    pub fn writers(&self) -> &Writers {
+        &self.writers
+    }
+
     pub fn seal(&self, item: &[u8]) -> Option<&Seen> {
         self.seals.get(item).map(|seal| &seal.seen)
     }

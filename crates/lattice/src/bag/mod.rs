@@ -56,6 +56,8 @@ pub const ITEM_OVERHEAD: usize = 64;
 /// A bag that stores this many edits behind gaps in their writers' numbers takes no more such, except removes.
 /// With the longest names they take about 5 MiB.
 pub const MAX_BEHIND_GAPS: usize = 16_384;
+/// Nor does one that remembers this many writers take another. They take about 1 MiB.
+pub const MAX_WRITERS: usize = 65_536;
 
 #[inline]
 pub(crate) fn is_name(bytes: &[u8]) -> bool {

@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashSet};
 use super::collect::Collected;
 use super::packed::Label;
 use super::shelf::Shelf;
-use crate::{EditName, Seen};
+use crate::{EditName, Numbered, Seen};
 
 /// What a bag knows of one name.
 #[derive(Clone, Copy, Default)]
@@ -126,7 +126,10 @@ impl NameIndex {
 
     pub fn note(&mut self, name: EditName, collected: &Collected) {
         self.keys.extend(name.key());
-        if let Some(it) = name.numbered {
+        // A collection lets no lapsed number close a gap of such a writer, so none may hide it here.
+        let hides_gap =
+            |it: &Numbered| Naming::of(name) == Naming::Lapsed && collected.writers().remembers(it.writer);
+        if let Some(it) = name.numbered.filter(|it| !hides_gap(it)) {
             let forgotten = || Numbers::through(collected.forgotten_through(it.writer));
             let numbers = self.writers.entry(it.writer).or_insert_with(forgotten);
             self.behind_gaps -= numbers.behind_gap;

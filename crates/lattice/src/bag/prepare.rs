@@ -5,7 +5,7 @@ use super::names::{self, Found, NameIndex};
 use super::packed::Coder;
 use super::pile::{Extent, Pile, Summary};
 use super::row::{Blind, Detail, Kind, Row};
-use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS};
+use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_WRITERS};
 use crate::wire::Put;
 use crate::{Dot, EditName, Point, Rejected, Seen, Submission};
 
@@ -42,7 +42,7 @@ impl Bag {
             return Err(Rejected::Repeated);
         }
         self.check_room(item, summary, amount)?;
-        if kind != Kind::Remove && self.overfills_gaps(name, found) {
+        if kind != Kind::Remove && !self.has_room_for_number(name, found) {
             return Err(Rejected::TooLarge);
         }
 
@@ -95,10 +95,14 @@ impl Bag {
         self.names.get_or_insert_with(index).find(name, forgotten)
     }
 
-    /// No collection may drop a row behind a gap, even if it does nothing. An edit that narrows a gap is always taken.
-    fn overfills_gaps(&self, name: EditName, found: Found) -> bool {
-        let is_behind_gap = name.by_number && name.numbered.is_some_and(|it| found.has_gap_below(it.number));
-        is_behind_gap && self.names.as_ref().is_some_and(|index| index.behind_gaps() >= MAX_BEHIND_GAPS)
+    /// A writer's number is kept for 30 days, and so is a row behind a gap, even one that does nothing. An edit that
+    /// narrows a known writer's gap is always taken.
+    fn has_room_for_number(&self, name: EditName, found: Found) -> bool {
+        let Some(it) = name.numbered.filter(|_| name.by_number) else { return true };
+        let (writers, behind_gaps) =
+            (self.collected().writers(), self.names.as_ref().map_or(0, |it| it.behind_gaps()));
+        (behind_gaps < MAX_BEHIND_GAPS || !found.has_gap_below(it.number))
+            && (writers.len() < MAX_WRITERS || writers.remembers(it.writer))
     }
 
     fn check_room(&self, item: &[u8], before: Summary, amount: i64) -> Result<(), Rejected> {

@@ -41,6 +41,15 @@ impl Writers {
         self.get(writer).map_or(0, |it| it.through)
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether the writer has named an edit by its number alone.
+    pub fn remembers(&self, writer: u64) -> bool {
+        self.get(writer).is_some_and(|it| it.day.is_some())
+    }
+
     /// Whether a number alone names this edit, and the writer's number stands for it.
     pub fn stands_for(&self, name: EditName) -> bool {
         let is_within = |it: crate::Numbered| {

@@ -13,7 +13,7 @@ pub use operation::{Operation, Outcome, Verdict};
 pub use view::{Claims, Items, View};
 
 use crate::bag::{Bag, Kind, is_name};
-pub use crate::bag::{ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME};
+pub use crate::bag::{ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS};
 use crate::table::{self, Rows, Stamp, Table};
 use crate::wire::{Put, Reader, clamp, is_text};
 use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission};

@@ -90,6 +90,8 @@ fn only_so_many_edits_are_stored_behind_gaps_and_filling_one_makes_room() {
     let last = 2 + list::MAX_BEHIND_GAPS as u64;
     (3..=last).for_each(|number| assert_eq!(change(&mut list, number), None));
     assert_eq!(change(&mut list, last + 1), Some(Rejected::TooLarge));
+    // A far higher number beside an id hides no gap when it lapses.
+    assert_eq!(add(&mut list, "tea", 1, &beside_an_id(10 * last)), None);
     collect_on_day(&mut list, 100);
     list.reload();
     assert!(list.bytes().len() < 5 << 20);
@@ -101,6 +103,23 @@ fn only_so_many_edits_are_stored_behind_gaps_and_filling_one_makes_room() {
     assert_eq!([1, 2, last + 1, last + 9].map(|number| change(&mut list, number)), [None; 4]);
     collect_on_day(&mut list, 100);
     assert!(list.bytes().len() < 400);
+}
+
+#[test]
+fn only_so_many_writers_are_remembered_at_a_time() {
+    let mut list = Replica::new(list::KIND, 1);
+    let change = |list: &mut Replica, writer: usize, number: u64| {
+        let name = EditName::new(None, Some(Numbered::new(&writer.to_string(), number)));
+        let edit = Edit::Change { item: "milk", by: 0 }.encode();
+        list.try_edit(&edit, &Manner { name, ..Manner::default() }).err()
+    };
+    (1..=list::MAX_WRITERS).for_each(|writer| assert_eq!(change(&mut list, writer, 1), None));
+    collect_on_day(&mut list, 100);
+    assert!(list.bytes().len() < 1 << 20);
+    assert_eq!((change(&mut list, 0, 1), change(&mut list, 1, 2)), (Some(Rejected::TooLarge), None));
+    assert_eq!(add(&mut list, "milk", 1, &beside_an_id(1)), None);
+    collect_on_day(&mut list, 132);
+    assert_eq!(change(&mut list, 0, 1), None);
 }
 
 #[test]

@@ -1,0 +1,90 @@
+# Late copies, gaps and blind decreases
+
+2027-01-05
+
+This follows [edits with names](edit-names.md), and mends five faults in that design. Times are from one core of a busy machine, and are rough.
+
+## A repeat at an old disk
+
+A phone's numbered add of 5 was over a minute old everywhere. It was sent again to a cut-off node on an old disk, and a decrease
+or a remove followed there. When the copies met, the second was dropped as a repeat. The later edit had seen only that one,
+so the list showed 5 where 4 or nothing was due.
+
+The late copy is now kept as an *echo*: a row that counts nothing, and is a twin of the first copy if that is still there. A fold
+keeps the lowest and highest number of each writer that it has summed, so an echo also finds its first copy inside a sum.
+
+Set aside: keeping the copy only if its first is there. A fold's range grows, so two replicas could decide differently, and would
+then differ for good. Whether a row is kept must not depend on when it arrives. Only its meaning may.
+
+The simulator found a relative. A session's `remove` overtook its `add`, and was forgotten with its id while the add was on
+its way, which then counted. An edit that is already removed when it is taken now says so itself.
+
+## Gaps
+
+Rows behind a gap in a writer's numbers cannot be dropped for 30 days, and counted for nothing: 75,000 changes by 0 left 30 MiB in an
+empty list. Now 16,384 are taken and the rest refused. Writers were unbounded in the same way, and are now held to 65,536. Neither counts
+against the items' 16 MiB, since removing items would then make no room. A `remove` is never refused, so those still pile up behind a gap.
+
+One such row also kept every edit that had seen it from being summed. Now the fold goes around it, and takes the amount that
+leaves the total as it was. That is not quite exact. The missing edit comes after the summed ones, and before the row that they saw,
+and in such a cycle a sum may forgive other decreases than its parts would. So up to 128 edits wait instead, and only more are summed.
+With five sessions changing one item 200 times a second behind a gap, on real processes, a backup stayed at 195 KB from the 85th second on.
+
+## A blind decrease
+
+A decrease at a replica behind its session shrank by all that was removed of what it saw. So one removed unit ended any number of
+them: 6,000 changes of ±1 by a roaming session, beside a removal of the first add, left 2,906 where 30 were due.
+
+| Option | |
+|---|---|
+| Name its increases as its past arrives | Each name needs those of all earlier blind decreases, in their own pasts. That is the square of a busy item's edits, with or without a removal. |
+| Name it in the entry that agrees on it | The same edits would show differently before and after that entry. |
+| Let it never take more than is left | It would lose its overdraft, and `5 ‖ (-3, +7)` would give 12. |
+| **Shrink it, then let it regain what is left of all that it saw** | Chosen (`bag/regain.rs`). It needs only sums, which folding keeps, and costs nothing unless a removal was concurrent. |
+
+A later decrease may have named what it would regain. It yields to those, and while it holds anything that it regained, new
+decreases go blind as well.
+
+Where a removal is concurrent with many blind decreases, the cost is still their square, as it was before:
+
+| Changes | The removal arrives, before → now | All collections, before → now |
+|---|---|---|
+| 500 | 5-14 → 4-10 ms | 17-39 → 33-64 ms |
+| 2,000 | 0.1 → 0.1 s | 0.26 → 0.6 s |
+| 6,000 | 0.9 → 0.7-1.2 s | 2.4 → 5 s |
+
+## What an old disk cannot do
+
+A `remove` at an old disk may have seen only some of the edits that the others have since summed. It leaves the sum, as the rule for a
+node that could not get the list says. Taking just its part is impossible in a list whose size does not grow with its past:
+
+Let *k* sessions each add 1 to an item, one after another. Then any subset of them remove their own add, with `only_seen` and no token. A
+disk was copied after the *j*-th add, and takes a `remove`. The right quantity is the number of adds after the *j*-th that were not removed. The
+disk knows nothing of the subset, whatever it sends along, and the others do not know *j* in advance. The answers for all *j*
+spell out the subset, so the others must keep *k* bits, for as long as an old disk may return.
+
+Letting the removal carry the amount that it saw would be wrong in the worse direction. After add 5, a copy of the disk, -5 and +5, it would take an
+add that it never saw.
+
+A blind decrease at such a disk has the same trouble. If it saw an add that was removed and forgotten, it should end. If it saw none, it
+should count. Telling these apart takes a mark for every item that was ever removed. It counts.
+
+## A busy item's size
+
+An item keeps the last 32 edits of each region that changed it at once, at 29 bytes each. With four regions the list of
+`scenarios/tombstones.toml` was 3.1 times a fresh one. Dropping the writer once an id has expired would have saved 9 bytes, but a session's late
+`remove` finds its own adds by it.
+
+A tall item is only ever read whole, so it is now stored with each number as a difference (`bag/dense.rs`). Ordinary items are packed as before.
+A kept edit takes under 12 bytes, 2 of them its share of 32 writers' names. The scenario's test now gives TOMB times.
+Its lists have 20 items and their claims. A smaller list has the same 1.4 KB beside it, and so a larger ratio.
+
+## How we know that it is right
+
+`tests/lattice/oracle.rs` gives the one view that each replica must show, for many items and at both points, from the rules taken
+literally. It follows collections only at rest. `histories.rs` covers those that race with edits, against the looser specification, and now
+has histories with an old disk and with partial removals. 400,000 with an old disk found two more faults: a decrease that shrank for
+an echo and for its first copy, and one that named an increase which the other copy of its writer's `set` had taken.
+
+A decrease that names its increases does not know which a blind one has taken. If it names one that the blind one used up, beside
+a concurrent increase, and a removal takes just the first, both decreases end where one should.
