@@ -28,7 +28,7 @@ against the items' 16 MiB, since removing items would then make no room. A `remo
 One such row also kept every edit that had seen it from being summed. Now the fold goes around it, and takes the amount that
 leaves the total as it was. That is not quite exact. The missing edit comes after the summed ones, and before the row that they saw,
 and in such a cycle a sum may forgive other decreases than its parts would. So up to 128 edits wait instead, and only more are summed.
-With five sessions changing one item 200 times a second behind a gap, on real processes, a backup stayed at 195 KB from the 85th second on.
+With five sessions changing one item 200 times a second behind a gap, on real processes, a backup stayed near 200 KB from the 85th second on.
 
 ## A blind decrease
 
@@ -76,15 +76,15 @@ An item keeps the last 32 edits of each region that changed it at once, at 29 by
 `remove` finds its own adds by it.
 
 A tall item is only ever read whole, so it is now stored with each number as a difference (`bag/dense.rs`). Ordinary items are packed as before.
-A kept edit takes under 12 bytes, 2 of them its share of 32 writers' names. The scenario's test now gives TOMB times.
+A kept edit takes under 12 bytes, 2 of them its share of 32 writers' names. The scenario's test now gives 1.3 to 1.5 times, in two runs.
 Its lists have 20 items and their claims. A smaller list has the same 1.4 KB beside it, and so a larger ratio.
 
 ## How we know that it is right
 
 `tests/lattice/oracle.rs` gives the one view that each replica must show, for many items and at both points, from the rules taken
 literally. It follows collections only at rest. `histories.rs` covers those that race with edits, against the looser specification, and now
-has histories with an old disk and with partial removals. 400,000 with an old disk found two more faults: a decrease that shrank for
-an echo and for its first copy, and one that named an increase which the other copy of its writer's `set` had taken.
+has histories with an old disk and with partial removals. 400,000 with an old disk found more faults: a decrease that shrank for
+an echo and for its first copy, and ones that named an increase which a removal had taken through a copy that their replica lacked.
 
 A decrease that names its increases does not know which a blind one has taken. If it names one that the blind one used up, beside
 a concurrent increase, and a removal takes just the first, both decreases end where one should.

@@ -133,23 +133,24 @@ impl Bag {
                 true => tally.parts_for(scene, -decrease.amount)?,
                 false => tally.parts_known_to(scene, decrease)?,
             };
-            // Its writer's removal may be a repeat, whose first copy took more. The decrease came after that copy too,
-            // and must not die with what it took.
-            let is_repeat = |row: &&Row| {
-                row.only_seen
-                    && decrease.name.follows(row.name) == Some(true)
-                    && !self.collected().is_old(row.dot)
-            };
-            let may_be_taken = |removal: &Row| {
-                let mut named = parts.iter().filter_map(|(dot, _)| tally.increase(scene, *dot));
-                named.any(|at| {
-                    let increase = &scene.rows[tally.standing()[at].row];
-                    !increase.name.is_same(removal.name) && !scene.cx.knows(increase, removal)
-                })
-            };
-            let is_sure = !tally.removers(scene).filter(is_repeat).any(may_be_taken);
+            let named = || parts.iter().filter_map(|(dot, _)| tally.increase(scene, *dot));
+            let is_sure = !tally.removers(scene).any(|removal| {
+                named()
+                    .any(|at| self.may_have_taken(decrease, removal, &scene.rows[tally.standing()[at].row]))
+            });
             is_sure
                 .then_some(Detail::Named { parts, overdraft: if decrease.only_seen { 0 } else { overdraft } })
         })
+    }
+
+    /// By its number a decrease comes after every copy of its writer's earlier edits, also those that this replica lacks.
+    /// Through one of them the removal may have taken the increase already, and the decrease must not end with that.
+    fn may_have_taken(&self, decrease: &Row, removal: &Row, increase: &Row) -> bool {
+        let (cx, is_own) = (self.context(), |row: &Row| decrease.name.follows(row.name) == Some(true));
+        let may_be_repeat = || removal.only_seen && is_own(removal) && !cx.knows(increase, removal);
+        let may_know_twin = || is_own(increase) && !cx.merged.covers(&removal.saw);
+        (may_be_repeat() || may_know_twin())
+            && !increase.name.is_same(removal.name)
+            && !self.collected().is_old(removal.dot)
     }
 }

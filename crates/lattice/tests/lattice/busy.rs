@@ -138,6 +138,21 @@ fn an_item_does_not_grow_behind_a_gap_in_one_writers_numbers() {
     }
 }
 
+#[test]
+fn a_sum_does_not_stand_in_for_a_removed_edit_that_it_went_around() {
+    let mut list = Replica::new(list::KIND, 1);
+    let add = |quantity| Edit::Add { item: "milk", quantity }.encode();
+    list.try_edit(&add(5), &by_phone(2, Token::default())).unwrap();
+    let late = list.copy(2).edit(&Edit::Change { item: "milk", by: -1 }.encode());
+    let removal = Manner { only_seen: true, ..by_phone(3, Token::default()) };
+    list.try_edit(&Edit::Remove { item: "milk" }.encode(), &removal).unwrap();
+    (0..200).for_each(|_| drop(list.edit(&add(1))));
+    list.collect(Replica::whole_cut);
+    assert!(list.bytes().len() < 40 * 16);
+    list.receive(&late);
+    assert_eq!(list.items()["milk"], 200);
+}
+
 /// Decreases are forgiven all the time there, and the one behind the gap among them.
 #[test]
 fn nor_does_one_that_keeps_going_below_zero() {

@@ -479,6 +479,10 @@ const STORIES: &[(&str, &[i64])] = &[
     ("ann +5 a; sync a c; ann +1 a; ann -1 b; ann -1 b; ann -1 b; checkout c; bob +2 c", &[5, 2]),
     ("ann +1 a; sync a c; ann +1 a; ann -1 b; sync b a; ann -1 a; bob remove c; bob +1 c", &[1]),
     ("ann +5 a; sync a c; ann +2 a; ann -1 b; bob remove c; heal; tidy; ann -1 a; ann +3 a", &[3]),
+    (
+        "ann +5 a; sync a c; ann +0 a; ann +0 a; ann +1 a; ann -1 b; bob remove c; phone +1 c; heal; bob -1 a",
+        &[0],
+    ),
     // Both copies of a blind decrease are summed, or one is too young for it.
     ("ann +5 a; ann -1 b; again 1 c; heal; tidy 0; tidy 0; bob -1 a", &[3]),
     ("ann +5 a; ann -1 b; again 1 c; heal; tidy 0; tidy 0; bob +1 b; checkout a", &[4, 1]),
@@ -495,6 +499,7 @@ const STORIES: &[(&str, &[i64])] = &[
     ("phone +5 a; heal; tidy; again 0 d; read bob d; ann remove a; ann +1 a; bob -1 b", &[1]),
     ("phone +2 a; checkout a; read phone a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 0]),
     ("phone =3 b; tidy; library =1 b; again 1 a empty; forget library; library -1 a", &[0]),
+    ("phone =3 c; forget phone; read ann c; ann =1 a; again 0 a; phone -1 a", &[0]),
     // The token names a retirement that the replica has yet to take.
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),

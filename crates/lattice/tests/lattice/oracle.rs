@@ -258,14 +258,16 @@ impl Oracle {
             parts: None,
         };
         if amount < 0 && has_past() {
-            // Unless it names an increase that another copy of its writer's recent removal may have taken.
-            let is_own = |it: &&Fact| it.numbered.zip(*numbered).is_some_and(|(a, b)| a.writer == b.writer);
-            let is_repeat =
-                |it: &&Fact| it.is_removal && it.only_seen && fact.knows(it) && !self.old.has(it.dot);
-            let repeats: Vec<_> = known.iter().filter(is_own).filter(is_repeat).collect();
+            // Unless a recent removal may have taken one of them, through a copy of its writer's that is not here.
+            let is_own = |it: &Fact| it.numbered.zip(*numbered).is_some_and(|(a, b)| a.writer == b.writer);
+            let removals: Vec<_> = known.iter().filter(|it| it.is_removal && !self.old.has(it.dot)).collect();
             let is_sure = |(dot, _): &(Option<Dot>, i64)| {
-                let mut named = known.iter().filter(|up| Some(up.dot) == *dot);
-                named.all(|up| repeats.iter().all(|it| it.name == up.name || up.knows(it)))
+                known.iter().filter(|up| Some(up.dot) == *dot).all(|up| {
+                    !removals.iter().filter(|it| it.name != up.name).any(|it| {
+                        it.only_seen && is_own(it) && fact.knows(it) && !up.knows(it)
+                            || is_own(up) && fact.knows(up) && !author.covers(&it.saw)
+                    })
+                })
             };
             let parts = Item::of(&known, &self.log[..=*turn]).parts_for(&fact);
             fact.parts = parts.filter(|parts| parts.iter().all(is_sure));
