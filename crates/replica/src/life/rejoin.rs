@@ -541,3 +541,50 @@ impl Replica {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tenant;
+    use crate::rig::{ME, Rig};
+
+    const LOST: LogEnd = LogEnd { term: 1, index: 9 };
+
+    /// It has rejoined, and votes for no log that lacks an entry which its own has lost.
+    fn barred() -> Rig {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.replica().standing.disk = DiskState { founded: true, forgot: Some(LOST), ..DiskState::default() };
+        rig.shard.replica.take_up_promises(&mut rig.cx, 1, LogEnd::default(), Vec::new());
+        assert!(!rig.replica().may_lead());
+        rig
+    }
+
+    #[test]
+    fn an_operators_word_ends_the_wait_for_lost_entries_but_not_the_need_to_rejoin() {
+        let mut rig = barred();
+        rig.shard.replica.give_up_lost_entries(&mut rig.cx);
+        assert!(!rig.replica().is_rejoined());
+        rig.shard.replica.take_up_promises(&mut rig.cx, 1, LogEnd::default(), Vec::new());
+        assert!(rig.replica().may_lead());
+    }
+
+    /// That leader has the entries. Without its bar, this replica could elect one that lacks them.
+    #[test]
+    fn no_entry_is_given_up_while_there_is_a_leader() {
+        let mut rig = barred();
+        rig.replica().group.raft_mut().become_follower(2, crate::order::group::raft_id(Seat(1)));
+        rig.shard.replica.give_up_lost_entries(&mut rig.cx);
+        assert_eq!(rig.replica().standing.disk.forgot, Some(LOST));
+        assert!(!rig.replica().may_lead());
+    }
+
+    #[test]
+    fn an_operators_word_for_one_shard_leaves_a_sound_one_alone_and_accepts_no_later_loss() {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.shard.replica.give_up_lost_entries(&mut rig.cx);
+        assert!(!rig.replica().standing.is_loss_accepted && rig.replica().standing.announced);
+        rig.shard.replica.take_up_promises(&mut rig.cx, 1, LogEnd::default(), Vec::new());
+        rig.shard.replica.give_up_lost_entries(&mut rig.cx);
+        assert!(!rig.replica().standing.is_loss_accepted && rig.replica().is_rejoined());
+    }
+}

@@ -395,6 +395,17 @@ mod tests {
         assert_eq!(rig.replica().standing.rejoined, Seats::first(5).without(Seat(1)));
     }
 
+    /// An heir would take them for all that the seat has promised, though a later incarnation may have promised more.
+    #[test]
+    fn promises_are_set_aside_when_the_seat_passes_on_and_not_when_an_incarnation_ends() {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.shard.replica.begin_life(&mut rig.cx, Some(Seat(0)));
+        assert!(rig.replica().tenancy.left_promises.is_none());
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.place(passed(ME, NEIGHBOUR, SINCE));
+        assert!(rig.replica().tenancy.left_promises.is_some());
+    }
+
     #[test]
     fn a_successor_is_ready_with_a_copy_and_three_other_seats_that_could_answer_it() {
         let mut rig = Rig::new(Tenant { successor: Some(ME), ..Tenant::founder(NEIGHBOUR) });
