@@ -92,6 +92,10 @@ The folder has saved its new number before it asks for the name, so a crash in b
 outranks only a twin with another disk id, which entered empty within a day, and only if it has itself been given a new address.
 The price: an old disk that is started elsewhere within that day, only for its edits, becomes the node again.
 
+The first version took "a new address" to mean another than in the folder's map. That also fits the old machine, once it
+has heard of the move, and in 8 of 18 runs that restarted three of them, one or two took their names from the real folders.
+An address that the name has left now never counts, and none did in 18 further runs.
+
 If most old machines have entered, the map has no majority and nobody can retire. The folders then wait, say why, and carry on
 under their own numbers once the old machines stop.
 

@@ -140,8 +140,8 @@ fn most_have_forgotten(asked: &[Asked]) -> Option<String> {
         asked.iter().filter(|it| counts(it)).map(|it| &it.member.region).collect::<BTreeSet<_>>().len()
     };
     (2 * regions(&is_stuck) > regions(&|_| true)).then(|| {
-        "Nodes in most regions have lost their logs, or some of them. If claims do not resume, restore a backup, \
-         or see `trellis accept-loss --help`."
+        "Nodes in most regions have lost their logs, or some of them. If their folders were moved to other machines, stop \
+         these. Otherwise, if claims do not resume, restore a backup, or see `trellis accept-loss --help`."
             .into()
     })
 }

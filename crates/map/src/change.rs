@@ -180,7 +180,7 @@ impl ClusterMap {
             return Err(Refusal::BeingReplaced(member.name.clone()));
         }
         // A machine that was left behind is started again and again, and would take over at the node's next restart.
-        if self.vacated.iter().any(|(name, peer)| (name, peer) == (&member.name, &member.peer)) {
+        if self.has_left(member) {
             let (name, address) = (member.name.clone(), self.members[&old].peer.clone());
             return Err(Refusal::LeftBehind { name, address });
         }

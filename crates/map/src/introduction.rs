@@ -59,14 +59,14 @@ impl Introduction {
             && matches!(self.role, Role::Member { cluster: its, node: number, .. } if (its, number) == (cluster, node))
     }
 
-    /// Whether this twin is only an old machine that booted empty while the node's folder, now `moved`, was on its way.
-    /// `listed` is the node as that folder's own map has it. A copy never outranks its original, since it has the
-    /// same disk id. Nor does an old disk that merely boots where it always was.
-    pub fn is_outranked_by(&self, since_entry: Option<Duration>, moved: &Self, listed: &Member) -> bool {
+    /// Whether this twin, at the map's address, is only an old machine that booted empty while the node's folder, now
+    /// `moved`, was on its way. A copy never outranks its original, since it has the same disk id. Nor does a folder that
+    /// merely boots where the node is, or where it once was: that one is the old machine.
+    pub fn is_outranked_by(&self, since_entry: Option<Duration>, moved: &Self, map: &ClusterMap) -> bool {
         self.disk != moved.disk
             && since_entry.is_some_and(|time| time < LONGEST_MOVE)
-            && self.member.peer == listed.peer
-            && moved.member.peer != listed.peer
+            && self.member.peer != moved.member.peer
+            && !map.has_left(&moved.member)
     }
 }
 

@@ -155,6 +155,11 @@ impl ClusterMap {
         self.node_named(name).or_else(former)
     }
 
+    /// Whether this name has moved away from this address.
+    pub(crate) fn has_left(&self, member: &Member) -> bool {
+        self.vacated.iter().any(|(name, peer)| (name, peer) == (&member.name, &member.peer))
+    }
+
     pub fn has_ever_had_name(&self, name: &str) -> bool {
         self.node_once_named(name).is_some() || self.long_removed.contains(name)
     }

@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use serde_json::{Value, json};
 use trellis_demo::{ClusterConfig, LocalCluster, Node, Stray};
@@ -423,6 +423,22 @@ fn folders_that_have_moved_wait_until_a_majority_of_empty_old_machines_is_stoppe
     [WEST, CENTRAL].into_iter().for_each(|old| cluster.kill(old).unwrap());
     strays.iter().for_each(|stray| await_probe(stray, "/readyz/ordered", true));
     assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["holder"], "ann");
+
+    // An old machine boots again, and learns only later that the map has another address than its own.
+    let west_in = |view: &Reply| {
+        view["members"].as_array().unwrap().iter().find(|it| it["name"] == WEST).unwrap()["peer"].clone()
+    };
+    let (url, moved_to) = (cluster.url(EAST, "/v1/cluster"), strays[0].node.peer.to_string());
+    eventually("the map has followed", || when(get(&url), |view| west_in(view) == moved_to));
+    let is_connected = Arc::new(AtomicBool::new(false));
+    let gate = is_connected.clone();
+    let flags = ["--peer-proxy", &proxy(move |to| gate.load(Relaxed).then_some(to)).to_string()];
+    let old = cluster.start_stray(cluster.node(WEST).unwrap().clone(), cluster.founders(), &flags).unwrap();
+    await_probe(&old, "/v1/status", true);
+    is_connected.store(true, Relaxed);
+    let says = |words| fs::read_to_string(&old.node.log).unwrap().contains(words);
+    eventually("it steps aside", || when(says("another machine now runs as this node"), |it| *it));
+    assert_eq!(west_in(&get(&url)), moved_to);
 }
 
 /// As when two join under one name at once, and the first has yet to hear that it has the number.
@@ -676,7 +692,7 @@ fn every_number_of_regions_keeps_its_claims_through_a_move() {
         let regions: Vec<String> = (0..count).map(|number| format!("r{number}")).collect();
         let config = ClusterConfig { regions, spares_per_region: 1, ..Cluster::config().with("threads", 1) };
         let cluster = Cluster::of(config);
-        let is_over = std::sync::atomic::AtomicBool::new(false);
+        let is_over = AtomicBool::new(false);
         let shop = || {
             let list = cluster.list().session();
             let mut won = serde_json::Map::new();

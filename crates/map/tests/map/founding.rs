@@ -194,8 +194,11 @@ fn only_a_folder_with_a_new_address_outranks_a_twin_and_only_one_that_has_lately
     let (listed, hours) = (&founders()[0], |count: u64| Some(std::time::Duration::from_secs(count * 3600)));
     let (own, empty) = (introduce(&blank(0), &intent(0)), introduce(&blank(99), &intent(0)));
     let moved = Introduction { member: Member { peer: "new:3".into(), ..listed.clone() }, ..own.clone() };
-    assert!(empty.is_outranked_by(hours(1), &moved, listed));
-    assert!(!empty.is_outranked_by(hours(25), &moved, listed));
-    assert!(!empty.is_outranked_by(hours(1), &own, listed), "an old disk that boots");
-    assert!(!own.is_outranked_by(hours(1), &moved, listed), "a copy");
+    let mut map = found(|_| {}).unwrap();
+    assert!(empty.is_outranked_by(hours(1), &moved, &map));
+    assert!(!empty.is_outranked_by(hours(25), &moved, &map));
+    assert!(!empty.is_outranked_by(hours(1), &own, &map), "an old disk that boots");
+    assert!(!own.is_outranked_by(hours(1), &moved, &map), "a copy");
+    map.apply(&Change::Readdress { node: NodeId(0), at: moved.member.clone() }).unwrap();
+    assert!(!moved.is_outranked_by(hours(1), &empty, &map), "the machine that was left behind");
 }

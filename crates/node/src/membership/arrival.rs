@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use futures_util::{StreamExt, TryFutureExt};
+use futures_util::StreamExt;
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -129,7 +129,7 @@ impl Arrival<'_> {
         let (own, configured) = (place.map.charter.id, configured_contacts(self.reception.config()));
         let contacts = with_neighbours(&configured, &place.map, place.node);
         let (mut asked, mut answers) = (self.reception.ask_all(&contacts, ASK_PATIENCE), Vec::new());
-        let (mut votes, listed) = (Vec::new(), place.map.member(place.node).cloned());
+        let mut votes = Vec::new();
         let poll = async {
             while let Some((at, answer)) = asked.next().await {
                 let Ok(answer) = answer else { continue };
@@ -159,8 +159,7 @@ impl Arrival<'_> {
             return Ok((place, None));
         }
         let (me, node) = (self.reception.introduction(), place.node);
-        let outranks =
-            twin.zip(listed).is_some_and(|(twin, it)| twin.from.is_outranked_by(twin.since_entry, &me, &it));
+        let outranks = twin.is_some_and(|it| it.from.is_outranked_by(it.since_entry, &me, &place.map));
         let place = self.retire(place, outranks).await;
         let outranked = (outranks && place.node != node).then_some(node);
         Ok((place, outranked))
@@ -320,10 +319,8 @@ impl Arrival<'_> {
     /// One that has only just been given the number does not know it yet, and must not be replaced for that.
     async fn has_namesake(&self, map: &ClusterMap, node: NodeId) -> bool {
         let Some(listed) = map.member(node) else { return false };
-        let contact = Contact::Peer(listed.peer.clone());
-        let ask = || self.reception.ask(&contact, None, ASK_PATIENCE);
-        // A node drops the questions that reach it just as it finds its place.
-        ask().or_else(|_| ask()).await.is_ok_and(|Answer { from, .. }| {
+        let answer = self.reception.ask(&Contact::Peer(listed.peer.clone()), None, ASK_PATIENCE).await;
+        answer.is_ok_and(|Answer { from, .. }| {
             let is_entering = matches!(from.role, Role::Newcomer | Role::Founder { .. })
                 && from.process != self.reception.process
                 && from.member.name == listed.name;

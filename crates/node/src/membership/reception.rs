@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, TryFutureExt};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -268,7 +268,9 @@ impl Reception {
         let signed = [tag.as_ref(), &question].concat();
         let bytes = match contact {
             Contact::Peer(address) => {
-                let asked = tokio::time::timeout(patience, self.inquirer.ask(address, &signed)).await;
+                // Silence passes for absence, and a node drops the questions that reach it just as it finds its place.
+                let ask = || self.inquirer.ask(address, &signed);
+                let asked = tokio::time::timeout(patience, ask().or_else(|_| ask())).await;
                 asked.map_err(|_| silent("it took too long"))?.map_err(silent)?
             }
             Contact::Http(address) => self.post(address.clone(), signed, patience).await?,
