@@ -52,7 +52,7 @@ impl World {
             let is_stuck = |world: &World| {
                 moved_on(world) || world.has_lost_its_only_copy() || world.awaits_a_lost_entry(began)
             };
-            let deadline = self.now() + self.time_to_recover() - TIME_TO_NOTICE;
+            let deadline = self.now() + TIME_TO_RECOVER - TIME_TO_NOTICE;
             if self.run_until(LOOK_EVERY, deadline - self.now(), is_stuck)? && !moved_on(self) {
                 self.trace.counts.add("world: losses accepted", 1);
                 self.shape.nodes().for_each(|node| self.plan(node, ms(0), Step::Input(Input::AcceptLoss)));
@@ -70,14 +70,6 @@ impl World {
         self.log_holes.may_need_acceptance()
             && self.now() > since + TIME_TO_DECIDE
             && shards.any(|shard| shard.has_forgotten && !shard.ordering)
-    }
-
-    /// With pages of one or two outcomes, a replica may need a round trip for each that it lacks.
-    fn time_to_recover(&self) -> Duration {
-        let pages = if self.shape.has(Feature::SmallPages) { self.clients.decided.len() as u32 } else { 0 };
-        let round_trip =
-            self.shape.round_trips_ms.iter().flatten().max().map_or(Duration::ZERO, |it| ms(*it));
-        TIME_TO_RECOVER + (round_trip + self.shape.job_time) * pages
     }
 
     /// A replica that has restarted must hear from enough others. Of three regions that is both, so once a disk
@@ -129,14 +121,14 @@ impl World {
         let are_settled = inside.iter().all(|node| self.is_settled(*node, shard));
         if none_restarted || are_settled {
             // A new tenant may have to catch up before its vote is of any use.
-            let limit = if are_settled { TIME_TO_DECIDE } else { self.time_to_recover() };
+            let limit = if are_settled { TIME_TO_DECIDE } else { TIME_TO_RECOVER };
             self.trace.counts.add("demand: order from a bare majority", 1);
             let mut undecided = self.claim_at(&key, &inside, limit)?;
             let replicas = self.replicas_of(&key);
             if inside.iter().any(|node| !replicas.contains(node)) {
                 let heirs: Vec<_> =
                     replicas.iter().copied().filter(|node| none_restarted && core.contains(node)).collect();
-                undecided = self.claim_at(&key, &heirs, self.time_to_recover())?;
+                undecided = self.claim_at(&key, &heirs, TIME_TO_RECOVER)?;
                 undecided.retain(|(node, _)| self.map.is_seated(*node, shard));
             }
             demand!(
@@ -239,7 +231,7 @@ impl World {
 
     /// Waits until all replicas of each object give one answer to a read, and returns what they show.
     fn demand_convergence(&mut self) -> Checked<Vec<View>> {
-        let deadline = self.now() + self.time_to_recover();
+        let deadline = self.now() + TIME_TO_RECOVER;
         let mut views = Vec::new();
         for key in self.clients.keys.clone() {
             views.push(loop {
@@ -267,7 +259,7 @@ impl World {
     /// With no requests, nothing may stay pending, and replicas must stop talking.
     pub fn demand_rest(&mut self) -> Checked {
         let rests = |world: &World| world.now() >= world.last_frame_at + ms(1000) && world.is_idle();
-        let rested = self.run_until(LOOK_EVERY, self.time_to_recover(), rests)?;
+        let rested = self.run_until(LOOK_EVERY, TIME_TO_RECOVER, rests)?;
         let what =
             if self.is_idle() { "idle replicas keep talking" } else { "work is left pending for ever" };
         demand!(rested, what, "{}", self.describe_nodes());

@@ -8,6 +8,7 @@ use trellis_mesh::NodeId;
 use trellis_replica::store::{Store, Table};
 use trellis_replica::{Action, Answer, Frontier, ShardId, View};
 
+use super::TIME_TO_RECOVER;
 use super::{LOOK_EVERY, TIME_TO_DECIDE, TIME_TO_NOTICE};
 use crate::dice::ms;
 use crate::failure::{Checked, demand};
@@ -146,7 +147,7 @@ impl World {
     fn accept_until_whole(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
         self.forget_terms_and_turns();
         self.trace.counts.add("demand: recovery from a total loss", 1);
-        let deadline = self.now() + 2 * self.time_to_recover();
+        let deadline = self.now() + 2 * TIME_TO_RECOVER;
         loop {
             self.trace.event(self.now(), || "ACCEPT LOSS".into());
             let mut delay = ms(0);

@@ -88,7 +88,7 @@ impl World {
         self.forget(victim, Forgetting::Wipe);
         let needed = if is_slow { self.slow_down_a_refill(victim, rows, bytes)? } else { Duration::ZERO };
         self.end(down)?;
-        let deadline = self.now() + self.time_to_recover() + needed * CATCH_UP_FACTOR;
+        let deadline = self.now() + TIME_TO_RECOVER + needed * CATCH_UP_FACTOR;
         while !self.is_settled_everywhere(victim) || self.is_catching_up(victim) {
             demand!(self.now() < deadline, "a catch-up did not end", "{}", self.describe_nodes());
             // A list that is in use must arrive too.

@@ -88,7 +88,7 @@ impl World {
             node.0,
             self.describe_nodes()
         );
-        let deadline = self.now() + self.time_to_recover();
+        let deadline = self.now() + TIME_TO_RECOVER;
         loop {
             match self.read_store(node, shard) {
                 // The scrub may have yet to come to it.
