@@ -97,6 +97,8 @@ The last two are `cargo test --release -p trellis --test end_to_end catching_up 
 
 ## What it leaves
 
+Most of this was [mended later](ending-every-catch-up.md).
+
 - Each object costs about 150 bytes beside its own, in its listing and its answer. For lists of one or two items, that is more than the list.
 - The source scans a shard to list it, and then reads each object again by itself. On a disk that is short of seeks, sending rows from the scan would be much quicker.
 - A shard keeps 8,192 live changes behind a gap, which is half a minute of the peak. A catch-up that takes longer ends with a new

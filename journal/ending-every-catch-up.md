@@ -1,0 +1,74 @@
+# Making every catch-up end
+
+*5 January 2027*
+
+[Catching up in pages](catching-up.md) left ways in which a replica moved bytes and still never got level. Each is now a story in
+`crates/sim/tests/catching_up.rs` that fails without its fix, or a unit test beside the type that fixes it.
+
+## Long Raft entries
+
+**The problem.** A connected majority did not order, in 3 of 100,000 seeds. A sender kept one paged message for each peer and topic, and all
+of Raft was one topic. So one long entry was on its way at a time, the short appends behind it arrived first and were rejected, and the
+leader started over. Meanwhile each new claim got an entry that repeated the same long delta: 240 were queued in one seed.
+
+| Option | Verdict |
+|---|---|
+| The leader holds later appends back until the pages are taken | No. Each long entry would still cost two round trips by itself |
+| Put all waiting entries into one paged message | No. The first commits only when the last has come |
+| **A topic for each index, and a follower that keeps what overtakes** (`order/early_appends.rs`) | Chosen. To Raft it is only a delay |
+
+A leader also proposes nothing more for an object until its entry with a long delta is applied.
+
+One of the three seeds had another cause, though it was filed with these. A source that had stopped answering filled the host's window,
+and the shard whose vote was needed waited behind it. Each source now has an eighth of a window of its own.
+
+## A round that outlasts its buffer
+
+**The problem.** A round closes a gap only as far as its source had come when it began. If more than 8,192 changes came meanwhile, the rest
+were dropped, and there was a new gap. The same held for the 16,384 Raft entries that were kept for the replica.
+
+| Option | Verdict |
+|---|---|
+| A larger buffer, or one that doubles | No. It is the load times the round, for every shard at once |
+| Keep only the names of changed objects, and fetch those | No. A fetch costs several changes, so on a narrow link the rounds need not shrink |
+| **Hand the oldest change to its object, as if it were live** (`spread/early.rs`) | Chosen. What is handed on is a range of numbers, and takes no room |
+
+That is done only from the second round on. In the first, few objects could merge a change, and each would be read from the store for nothing.
+Entries cannot be applied out of order, so there each round is allowed twice what the last one needed (`order/log_allowance.rs`).
+
+## Histories
+
+A history moved one run in each round trip. We weighed several runs in flight at once, but a run must be stored before the next counts, and
+four peers may each be answering. So a run is twice as long as the last, from 1 MiB up to 4 MiB, and paging keeps its pages in flight together.
+Reading, sending and storing one history still take turns. The simulator no longer gives small pages more time to recover.
+
+## Bytes
+
+We blamed 150 bytes beside each object for the refill of short lists, which moved twice their size or more, and meant to send objects with their listing.
+Counting by kind of message showed 80 bytes an object, and 670 kB of Raft entries, whose effect the copy had already brought.
+A follower now says where its copy will stand, and the leader puts its snapshot there. The listing stayed as it was.
+
+After 260 restarts the refill of 300 old lists moved 780 kB, where a new cluster's moved 240 kB. Single runs, on real processes:
+
+| Part | Before | After | By |
+|---|---|---|---|
+| 16 lists that each of the 260 incarnations had edited | 310 kB | 110 kB | Rows written against a row of the same replica; no second copy of the version vector |
+| Raft entries | 117 kB | none | The snapshot's place; no retirement until every seat is filled and has been calm |
+| Questions about retiring | 66 kB | none | The same |
+| Baselines | 77 kB | 38 kB | None is told again while it is on its way |
+
+Compressing long objects would have been less work. But the tests of giant lists are made of padding, and would have stopped testing pages.
+
+## What failed
+
+- **The scrub took 70% of a slow disk**, since its rest was capped at 15 s. And each list's one outcome was read by a scan, of 25 kB on average.
+  A refill of two full shards took over 430 s and changed its source. With both mended it took 226 s.
+- A receiver dropped a paged message whose next page was a minute late, and began again for ever. Now only a sender out of reach is given up.
+- A catch-up now logs its bookmark, so a restart does not undo it. Our first version **lost a list**: objects before the bookmark were never read in
+  again, and the replica's own listings skip the store when they know of nothing newer there. The digests found it in a simulated run, and no story had.
+
+## What it leaves
+
+- A restart in the middle of one long history, or of one long list, begins that one again.
+- A giant Raft entry holds up its shard's other claims until a majority has it.
+- The source scans a shard to list it, and then reads each object again by itself. On a disk that is short of seeks, that sets the pace.
