@@ -63,6 +63,8 @@ Compressing long objects would have been less work. But the tests of giant lists
 
 - **The scrub took 70% of a slow disk**, since its rest was capped at 15 s. And each list's one outcome was read by a scan, of 25 kB on average.
   A refill of two full shards took over 430 s and changed its source. With both mended it took 226 s.
+- A later run left its sources six times. A source read a whole window of lists in one job, and 350 ms in one job counts as a stalled disk. That is our
+  reading of the code, since the run kept no trace of who ailed. A job now reads eight.
 - A receiver dropped a paged message whose next page was a minute late, and began again for ever. Now only a sender out of reach is given up.
 - A catch-up now logs its bookmark, so a restart does not undo it. Our first version **lost a list**: objects before the bookmark were never read in
   again, and the replica's own listings skip the store when they know of nothing newer there. The digests found it in a simulated run, and no story had.

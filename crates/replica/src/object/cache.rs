@@ -15,6 +15,9 @@ use crate::spread::listing::Mark;
 use crate::{Answer, Map, Presence, Refusal, ShardId};
 
 const EVICTION_LOOKS: usize = 64;
+/// A job's reads follow each other, and a node takes a long job for a stalled disk. It would then ail for as long
+/// as it served a catch-up, which asks for hundreds of objects at once.
+const MAX_LOADS_IN_A_JOB: usize = 8;
 
 pub struct Cache<O> {
     pub slots: Slots<O>,
@@ -108,9 +111,10 @@ impl<O: Object> Cache<O> {
     }
 
     pub fn start_loads(&mut self, cx: &mut Context, shard: ShardId) {
-        if !self.to_load.is_empty() {
-            cx.counters.cache_misses += self.to_load.len() as u64;
-            cx.outbox.run(Job { shard, work: Work::Load(std::mem::take(&mut self.to_load)) });
+        cx.counters.cache_misses += self.to_load.len() as u64;
+        let mut keys = std::mem::take(&mut self.to_load).into_iter();
+        while keys.len() > 0 {
+            cx.outbox.run(Job { shard, work: Work::Load(keys.by_ref().take(MAX_LOADS_IN_A_JOB).collect()) });
         }
     }
 
@@ -188,4 +192,14 @@ impl<O: Object> Cache<O> {
         cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
         *self = Self::new(cx);
     }
+}
+
+#[test]
+fn a_burst_of_objects_is_read_in_short_jobs() {
+    use crate::rig::{ME, Rig};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    (0..20).for_each(|n| rig.shard.cache.park(&mut rig.cx, &Key::new('l', &n.to_string()), Task::Touch));
+    rig.shard.cache.start_loads(&mut rig.cx, ShardId(0));
+    let keys = |job: Job| if let Work::Load(keys) = job.work { keys.len() } else { 0 };
+    assert_eq!(rig.output().jobs.into_iter().map(keys).collect::<Vec<_>>(), [8, 8, 4]);
 }
