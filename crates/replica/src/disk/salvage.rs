@@ -441,25 +441,18 @@ impl<O: Object> Visit<'_, O> {
         !self.replica.fragments.has_lost_entries()
     }
 
-    /// A shadow that is lost in turn has none of its own.
+    /// One that is a shadow already stays as it is. An origin's shadows are logged together, so it has lost no predecessor.
     fn merge_as_shadow(&mut self, change: &Change) {
         if change.payload.is_empty() || self.is_salvaged(change.dot) {
             return;
         }
         let (dot, author) = (change.dot.shadow(), self.slot.frontier(Point::Merged));
-        match shadow_of_change(
-            change.payload,
-            change.dot,
-            (&change.author.seen, change.author.turn),
-            &author.seen,
-        ) {
-            Ok(payload) if dot != change.dot => {
-                let shadow = Change { key: change.key.clone(), dot, author, payload: &payload };
-                self.log(&Record::Change(shadow.clone()));
-                self.merge_change(&shadow);
-                self.cx.counters.shadowed_edits += 1;
-            }
-            _ => self.cx.counters.unsalvageable_edits += 1,
-        }
+        let past = (&change.author.seen, change.author.turn);
+        // Malformed bytes would count as empty at every replica.
+        let Ok(payload) = shadow_of_change(change.payload, change.dot, past, &author.seen) else { return };
+        let shadow = Change { key: change.key.clone(), dot, author, payload: &payload };
+        self.log(&Record::Change(shadow.clone()));
+        self.merge_change(&shadow);
+        self.cx.counters.shadowed_edits += 1;
     }
 }

@@ -44,8 +44,6 @@ counters! {
     shadowed_edits,
     /// Raft entries from behind holes in logs that were put back in this replica's.
     entries_pieced_together,
-    /// Edits that were whole, and could be rescued neither way.
-    unsalvageable_edits,
     /// Objects asked of peers on behalf of a request or a change.
     fetches,
     /// Times that the peers were asked for an object's version vector, for a session whose edits are out of reach.
