@@ -63,13 +63,7 @@ The simulator found each of these in the first version.
 
 ## Still open
 
-An edit can be acknowledged after the rot, on a list that is still whole in memory. If the node crashes before it has noticed, that
-edit is lost with those that it built on, unless they had spread. The simulator shows that, rarely.
-
-A log is replayed only as far as its first hole. Of what follows, a node keeps its own edits and its holds, and nothing else.
-So one zeroed page in each of five logs stops ordering though every entry has a whole copy, and accepting that loss gave 111 second
-winners of 200. With one page in each of two logs behind a cut, 159 of 2,000 edits were lost. The cure is to salvage every origin's
-edits, and the entries that a log knew to be committed, and to piece them together across replicas.
+The log, and edits that build on lost ones, have [since been dealt with](holes-in-logs.md).
 
 Once in about sixty runs of the test of `accept-loss`, a replica that had refilled meanwhile lacked a list that the others had. It is not diagnosed.
 

@@ -98,7 +98,8 @@ fn a_claim_that_was_only_held_survives_on_the_one_disk_that_has_kept_it() {
         with log holes
         bob@west add milk 1    -> ok
         wait 1000
-        drop Raft.Append
+        drop Raft.Append Confirmed
+        drop Report to east
         annie@west claim milk  -> won 1
         bob@west add eggs 1    -> ok
         wait 200
@@ -260,7 +261,6 @@ fn an_edit_that_is_acknowledged_after_unnoticed_rot_in_the_store_survives_a_cras
 
 #[test]
 fn a_last_claim_that_is_in_a_hole_in_every_log_is_not_lost_without_a_word() {
-    // After a pause each log says how far it had come. Without one, none can.
     for pause in ["wait 1000", "bob@west add eggs 1 -> ok\nwait 100"] {
         let story = format!(
             "
@@ -286,5 +286,30 @@ fn a_last_claim_that_is_in_a_hole_in_every_log_is_not_lost_without_a_word() {
         "
         );
         tell(&story);
+    }
+}
+
+#[test]
+fn a_majority_with_holes_goes_on_unasked_only_if_it_knows_how_far_it_had_come() {
+    for (pause, answer) in [(60, "no_majority"), (600, "won 1")] {
+        tell(&format!(
+            "
+            with log holes
+            bob@west add milk 1    -> ok
+            wait 25
+            bob@west add eggs 1    -> ok
+            wait 25
+            bob@west add tea 1     -> ok
+            wait {pause}
+            crash west central north
+            erase eggs west central north
+            heal
+            wait 8000
+            eve@east claim milk    -> {answer}
+            accept-loss west central north south east
+            settle
+            bob@east read          -> eggs 1, milk 1, tea 1 | eggs 1, milk 1, tea 1, eve has milk
+        "
+        ));
     }
 }
