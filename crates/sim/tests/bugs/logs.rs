@@ -101,11 +101,14 @@ fn a_claim_that_was_only_held_survives_on_the_one_disk_that_has_kept_it() {
         drop Raft.Append Confirmed
         drop Report to east
         annie@west claim milk  -> won 1
+        wait 600
         bob@west add eggs 1    -> ok
-        wait 200
+        wait 300
         crash west central north south east
         erase annie west central north south
         heal
+        wait 8000
+        accept-loss west central north south east  # of the entry that only the leader had
         settle
         rest
         eve@east claim milk    -> lost to annie
