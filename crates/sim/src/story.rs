@@ -94,7 +94,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
             ["tiny", "limits"] => shape.tiny_limits = true,
             ["log", "holes"] => {
                 // A checkpoint would let go of what the story means to erase.
-                (shape.features, shape.checkpoint_every) = (vec![Feature::LogHoles], ms(3_600_000));
+                (shape.features, shape.checkpoint_every) = (vec![Feature::LogHoles], ms(1 << 40));
             }
             ["no", "cache"] => shape.cache_bytes = 0,
             ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,
