@@ -96,13 +96,14 @@ fn a_claim_that_was_only_held_survives_on_the_one_disk_that_has_kept_it() {
     tell(
         "
         with log holes
+        with 2 lists
         bob@west add milk 1    -> ok
         wait 1000
         drop Raft.Append Confirmed
         drop Report to east
         annie@west claim milk  -> won 1
         wait 600
-        bob@west add eggs 1    -> ok
+        cat@west:1 add eggs 1  -> ok
         wait 300
         crash west central north south east
         erase annie west central north south

@@ -1,0 +1,73 @@
+# A hole in a log costs its own records, and nothing that another log has
+
+*5 January 2027*
+
+**The problem.** The log had parity for a sixteenth of each frame, which mends a flipped bit and no lost page. It was replayed as far as
+its first hole, and of what followed a node kept only its own edits and its holds. On real processes, with one zeroed page in each log:
+
+| | Before | Now | Now, with two or three pages |
+|---|---|---|---|
+| Five logs, 200 claims | ordering stopped | nothing lost | nothing lost |
+| Three logs, and two nodes behind a cut | `accept-loss` gave 131 second winners | nothing lost | nothing lost |
+| Two nodes behind a cut, 2,000 edits | 111 lost | nothing lost | nothing lost |
+| One node behind a cut, 2,000 edits | 600 lost | nothing lost | 137 lost with 8 KiB, and 1,189 saved as shadows |
+
+Parity alone would leave all that for the second page. Piecing together alone would leave a lone node's page lost. So there are both.
+
+## Parity by pages
+
+Every 30 pages are followed by two with their checksums and their XOR. That is about the bytes that the old parity took, and the write that
+fills a stripe carries it. The difficulty is the stripe that is still open. These ways were weighed, and only the last was built.
+
+- *Parity for each frame* needs a page of its own for each, so a frame of 100 bytes would take 8 KiB.
+- *The open stripe's parity in its place in the segment* makes each sync write in two places.
+- *In a small file that is written after each sync, and synced only in a pause.* It survives a crash of the process at once, and a loss of power
+  100 ms later. It also proves how far the log had come, so a wiped last frame no longer passes for a torn write.
+
+`measure_log` at 10 MB/s, with parity and without side by side, three runs of 8 s at a load average of 70 to 90: 134, 124 and 118 µs of CPU
+for a sync, against 122, 124 and 117. That includes the scrub. Waits did not differ beyond the noise, which was large.
+
+The scrub reads one stripe every 250 ms, or eight a second in a pause. At the peak that is a twentieth of what is written. But no byte of a running node's log is needed for
+more than about a minute. What parity cannot mend, the scrub outruns: every shard is stored from memory.
+
+## Piecing Raft logs together
+
+Each record of entries now names the entry before it, so an entry means something apart from its log. While a shard has no leader, replicas pool such
+links, and each takes any chain that is more up to date than its own log. Nobody needs to know which entries were committed, or which were
+overwritten inside a hole: a chain is the start of some leader's log, and the election decides as ever. Keeping only entries known to be
+committed was the first plan. It loses the claim that a leader answered just before the crash.
+
+A replica with a hole used to answer a rejoining peer as if it knew its promises. Two of them and two that had missed a claim could then elect a
+leader without it. Now its answer counts only once all have answered, and its lack of a hold refutes nothing.
+
+If an entry is in no log, the shard waits for `accept-loss`. The new leader then proposes the entries behind the gap again, so only the lost
+entry's own list loses later claims.
+
+**A hole with nothing after it** says nothing of what it held. Holes in the same place in all logs would take a quiet shard's last claim without a trace. So within 250 ms of any
+record each shard notes how far its Raft log has come, and in a pause the last such notes are copied out of the log. A majority that
+has no note after its holes waits for the operator. That also stops shards that have lost nothing, if most nodes die under load with holes in their last quarter second.
+
+## Shadows
+
+A version vector cannot say "this edit, and not the one before it". Three ways were weighed for an edit whose predecessor is lost.
+
+- *Under its own dot.* The lost one passes for merged. Its session is not told, and if a copy turns up, replicas with equal vectors differ for good.
+- *Under a new dot.* A removal whose session had seen it misses it.
+- *Under a shadow of its dot:* the same number, and an origin with one more bit. Whoever saw the dot has seen the shadow. The lost dot stays
+  uncovered, so its sessions get `session_lost`, and a late original is a twin by its name. This was built.
+
+Two replicas that make shadows of one origin must make the same ones. So each first hears from all, and each answer carries the changes that wait there.
+The price: such edits stay hidden while a region is away. And an edit with no id or number counts twice if its original turns up after its shadow was made.
+The same path saves edits that built on a row which the store has lost.
+
+## Wrong guesses
+
+- *A hole that is older than a shard's checkpoint can be ignored, and that is all.* The next run's records then build on what followed the hole, and a second hole there made them be
+  replayed on less. The head now keeps a digest of the frames that were readable. The simulator found this in 3 of 2,000 seeds.
+- *`accept-loss` can take effect at once.* Given just after a start, it would give up entries that were only waiting to be pooled.
+- *A sound replica should refuse reads while the damaged ones know of more.* It shows nothing older than it did before.
+
+## Still open
+
+Damage to the last frame that comes with a loss of power still passes for a torn write. A claim that was decided in one round trip, and that no Raft log had yet when all nodes crashed, is lost
+without a word if its hold is in a hole on every witness. A fetched difference that builds on a lost edit is dropped, where a change would become a shadow.
