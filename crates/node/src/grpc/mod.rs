@@ -127,7 +127,10 @@ async fn pipeline(caller: Caller, body: Body) -> Response {
 async fn take_requests(caller: Caller, body: Body, outlet: Outlet) -> Result<(), Error> {
     let mut incoming = Incoming::new(body, outlet.account(), cost::PIPELINE_BYTES / 2);
     loop {
-        let mut batches = incoming.next().await.map_err(|error| caller.door().refuse(error))?;
+        // A client that hangs up has not been refused.
+        let count =
+            |error: Error| if error.overload().is_some() { caller.door().refuse(error) } else { error };
+        let mut batches = incoming.next().await.map_err(count)?;
         if batches.is_empty() {
             return Ok(());
         }

@@ -55,6 +55,7 @@ macro_rules! attacks {
 const CLOSED: &str = "trellis_closed_connections_total";
 const EVICTED: &str = "trellis_closed_connections_total{reason=\"evicted\"}";
 const MEMORY: &str = "trellis_overloaded_total{reason=\"household_memory\"}";
+const NODE_MEMORY: &str = "trellis_overloaded_total{reason=\"node_memory\"}";
 const WORK: &str = "trellis_overloaded_total{reason=\"household_work\"}";
 const HOUSEHOLD: &str = "trellis_overloaded_total{reason=\"household_";
 
@@ -73,7 +74,10 @@ attacks! {
     new_lists by Household shows HOUSEHOLD,
     unknown_outcomes by Household shows WORK,
     flood_of_calls by Household shows WORK,
-    unread_gets_of_a_server by AllLists shows "trellis_overloaded_total{reason=\"node_memory\"}",
+    every_connection by Household shows MEMORY,
+    unread_gets_of_a_server by AllLists shows NODE_MEMORY,
+    every_event_stream_of_a_server by AllLists shows NODE_MEMORY,
+    new_lists_of_a_server by AllLists shows "trellis_overloaded_total",
 }
 
 async fn reset_probes(target: &Target) -> Result<()> {
@@ -206,6 +210,30 @@ async fn every_watch(target: &Target) -> Result<()> {
     pending().await
 }
 
+async fn every_event_stream_of_a_server(target: &Target) -> Result<()> {
+    let mut watches = Vec::new();
+    for _ in 0..500 {
+        let (mut connection, mut calls) = (target.http.http2(OPEN_WINDOW).await?, Vec::new());
+        for number in 0..200 {
+            calls.push(connection.get(&format!("/v1/lists/mallory.watched-{number}/watch")).await?);
+        }
+        watches.push(try_join_all(calls).await?);
+    }
+    pending().await
+}
+
+/// Each shows the credential, and then begins a long header.
+async fn every_connection(target: &Target) -> Result<()> {
+    let head = target.http.head("GET", "/v1/lists/mallory.empty");
+    let (requests, mut held) = (format!("{head}\r\n{head}x-padding: {}", "x".repeat(30_000)), Vec::new());
+    for _ in 0..3000 {
+        let mut stream = target.http.tls("http/1.1").await?;
+        stream.write_all(requests.as_bytes()).await?;
+        held.push(stream);
+    }
+    pending().await
+}
+
 async fn long_reads(target: &Target) -> Result<()> {
     let (mut connection, mut beat) =
         (target.http.http2(OPEN_WINDOW).await?, interval(Duration::from_millis(10)));
@@ -221,6 +249,10 @@ async fn new_lists(target: &Target) -> Result<()> {
         Call::Add(AddRequest { list, item: "x".repeat(250), ..Default::default() })
     };
     pipeline(&target.grpc, Duration::from_millis(10), || batch((0..1000).map(add))).await
+}
+
+async fn new_lists_of_a_server(target: &Target) -> Result<()> {
+    new_lists(target).await
 }
 
 async fn unknown_outcomes(target: &Target) -> Result<()> {
