@@ -36,15 +36,36 @@ groups:
 
       - alert: TrellisShedsLoad
         expr: >-
-          sum by (instance) (rate(trellis_errors_total{code="overloaded"}[5m]))
+          sum by (instance) (rate(trellis_overloaded_total{reason!~"household_.*"}[5m]))
           > 0.01 * sum by (instance) (rate(trellis_wait_seconds_count[5m]))
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} turns away more than 1% of its requests."
           action: >-
-            If its CPU is busy, raise `threads` or add a node to its region. If trellis_cache_misses_total rises
-            fast, raise `memory_mib`. If trellis_unsynced_bytes is high, its disk is too slow.
+            trellis_overloaded_total says why, and "Limits on clients" in docs/operating.md what to do about each reason.
+
+      - alert: TrellisLimitsAHousehold
+        expr: sum by (instance, reason) (rate(trellis_overloaded_total{reason=~"household_.*"}[5m])) > 10
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing a household for {{ $labels.reason }}."
+          action: >-
+            Its neighbours are not harmed. If it is an application server, give it a credential for all lists, or raise
+            `household_percent`.
+
+      - alert: TrellisIsShortOfRoomForClients
+        expr: >-
+          trellis_client_bytes > 0.7 * trellis_max_client_bytes or trellis_connections > 0.7 * trellis_max_connections
+          or rate(trellis_closed_connections_total{reason="evicted"}[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clients' connections, watches and unread answers take most of what {{ $labels.instance }} has for them."
+          action: >-
+            Raise `memory_mib` or the limit on open files, or add a node. If connections are evicted, a crowd connects
+            and shows no credential: stop it at the firewall.
 
       - alert: TrellisDiskRots
         expr: >-

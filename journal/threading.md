@@ -57,7 +57,7 @@ heartbeats.
 ## Overload
 
 Requests are shed by how long they have queued, not by how many there are, and only once the queue has stayed late
-(`worker/admission.rs`). The same generator flooded one list with 900,000 requests a second, beside 20,000 a second
+(`admission/shedding.rs`). The same generator flooded one list with 900,000 requests a second, beside 20,000 a second
 for 500 other lists.
 
 | | Neighbours' requests refused | Their read p99, ms |

@@ -35,6 +35,7 @@ One run of each, in the test build (`opt-level = 1`) on a shared machine under h
 | CPU to take 9,001 edits and tell every watch | 1.8 s | 1.8 s |
 
 So a watch takes about 7.5 kB, which is **not** counted in `memory_mib`. A node refuses more than 100,000.
+([Since then](admission.md) it is counted.)
 One that is passed on renews its wait every three seconds, which is the higher cost of the quiet.
 
 Server-sent events were tried once by hand, on a node that ran alone: 50,000 watches of 5,000 lists over 500 HTTP/2

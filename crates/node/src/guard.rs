@@ -94,13 +94,17 @@ pub fn admit(signer: &Signer, now_unix_millis: u64, request: &mut Request) -> Re
 
 /// Who pays for a request that the guard has let in. `None` if it has no credential that is still good.
 pub fn household(node: &Node, request: &Request) -> Option<HouseholdId> {
+    let unlimited = match audience(request.uri().path()) {
+        Audience::Operations | Audience::Clients => HouseholdId::UNLIMITED,
+        Audience::Anyone | Audience::Holders(_) => HouseholdId::OPERATORS,
+    };
     if node.signer.is_none() {
-        return Some(HouseholdId::UNLIMITED);
+        return Some(unlimited);
     }
     let grant = request.extensions().get::<Arc<Grant>>()?;
     (!grant.has_expired(node.clock().wall_micros / 1000)).then(|| match grant.prefix() {
         "" if grant.rights() == Rights::Monitor => HouseholdId::MONITORS,
-        "" => HouseholdId::UNLIMITED,
+        "" => unlimited,
         prefix => HouseholdId::of_prefix(prefix),
     })
 }

@@ -27,14 +27,16 @@ const MAX_STRANGER_BYTES: usize = 1 << 20;
 pub struct HouseholdId(pub(super) u64);
 
 impl HouseholdId {
-    /// Of admins, of credentials for all lists, and of every client of a node without security.
+    /// Of credentials for all lists, and of every client of a node without security.
     pub const UNLIMITED: Self = Self(0);
     pub const MONITORS: Self = Self(1);
     pub(super) const STRANGERS: Self = Self(2);
+    /// Of status, members and backups, which are needed most when clients have taken all that they may.
+    pub const OPERATORS: Self = Self(3);
 
     /// All credentials for one prefix share an account, or a household could ask for a new one with each request.
     pub fn of_prefix(prefix: &str) -> Self {
-        Self(xxh3_64(prefix.as_bytes()).max(3))
+        Self(xxh3_64(prefix.as_bytes()).max(4))
     }
 }
 
@@ -92,7 +94,7 @@ impl Household {
         };
         let (share, allowance) = match id {
             HouseholdId::UNLIMITED => (Share::SEVEN_EIGHTHS, None),
-            HouseholdId::STRANGERS => (Share::THIRD, None),
+            HouseholdId::STRANGERS | HouseholdId::OPERATORS => (Share::THIRD, None),
             _ => (Share::FIFTH, Some(allowance())),
         };
         let (bytes, connections, watches) = Default::default();

@@ -156,7 +156,7 @@ impl Connection {
         if state.stranger.is_some() {
             account.check_place(Kind::Connection)?;
             self.hand_over(&mut state, account.clone());
-        } else if state.account.is_limited() {
+        } else if state.account.household() != HouseholdId::UNLIMITED {
             self.hand_over(&mut state, self.admission.account(HouseholdId::UNLIMITED, now));
         }
         Ok(account)

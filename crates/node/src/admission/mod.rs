@@ -94,6 +94,7 @@ impl Admission {
     pub fn account(&self, id: HouseholdId, now: Duration) -> Account {
         Account::new(match id {
             HouseholdId::STRANGERS => self.all_strangers.clone(),
+            HouseholdId::OPERATORS => self.household(id, now),
             _ if id == HouseholdId::UNLIMITED || self.household_work == 0 => self.unlimited.clone(),
             _ => self.household(id, now),
         })

@@ -84,9 +84,10 @@ pub struct Batch {
 
 /// One for the unlimited account, and one for all households.
 pub type ByClass<T> = [T; 2];
+pub const HOUSEHOLDS: usize = 1;
 
 pub fn class_of(account: &Account) -> usize {
-    account.is_limited().into()
+    if account.is_limited() { HOUSEHOLDS } else { 0 }
 }
 
 #[derive(Default)]
@@ -271,6 +272,10 @@ impl Inbox {
             0 => Duration::ZERO,
             began => uptime().saturating_sub(Duration::from_micros(began)),
         }
+    }
+
+    pub(super) fn has_households_waiting(&self) -> bool {
+        self.lock().lines[HOUSEHOLDS].requests > 0
     }
 
     pub(super) fn queued_requests(&self) -> usize {

@@ -33,7 +33,7 @@ use trellis_transport::Writes;
 
 use self::bulk::Bulk;
 pub use self::doze::Doze;
-use self::inbox::{ByClass, Inbox, Tagged};
+use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::pace::{Pace, beat_after};
 use self::pass_on::Parcel;
@@ -84,6 +84,8 @@ pub struct Worker {
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
     shedding: ByClass<Shedding>,
     loads: Loads<(ShardId, Key), Pending>,
+    /// Until when households are expected, since one has asked lately.
+    households_until: Duration,
     tickets: Tickets,
     replies: Replies,
     waiting: Waiting,
@@ -118,6 +120,7 @@ impl Worker {
             intake: VecDeque::new(),
             shedding: [Overload::ListShare, Overload::HouseholdShare].map(Shedding::new),
             loads: Loads::new(),
+            households_until: Duration::ZERO,
             tickets: Tickets::new(),
             replies: Replies::default(),
             waiting: Waiting::default(),
@@ -267,6 +270,10 @@ impl Worker {
             }
             self.now = uptime();
             if self.now >= until {
+                // What makes households wait then is not a queue of their own, and shedding them would not shorten it.
+                if !inbox.has_households_waiting() {
+                    self.shedding[HOUSEHOLDS].queue_ran_empty();
+                }
                 return batches;
             }
         }

@@ -10,7 +10,7 @@ use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
 use super::{MOST_UNSYNCED_BYTES, Worker};
-use crate::admission::{Passage, cost};
+use crate::admission::{Account, Passage, cost};
 use crate::call::Call;
 use crate::errors;
 use crate::map::ClusterMap;
@@ -25,6 +25,7 @@ const LOAD_DEADLINE: Duration = Duration::from_secs(4);
 /// How long a read waits for a change. One that was passed on must be back before its asker's deadline.
 const WAIT_FOR_CHANGE: Duration = Duration::from_secs(30);
 const WAIT_FOR_CHANGE_FOR_PEER: Duration = Duration::from_secs(3);
+const HOUSEHOLDS_LINGER: Duration = Duration::from_secs(600);
 /// No longer than a refusal.
 const SHORT_ANSWER_BYTES: usize = 256;
 /// For a longer answer, memory is set aside before the host is asked. The host copies the list for each request, and
@@ -45,7 +46,11 @@ impl Worker {
     fn judge(&mut self, reply: ReplyId, arrived: Duration, list: u64, call: &Call) -> Result<(), Overload> {
         let account = self.replies.account(reply);
         account.check_room()?;
-        if call.may_take_effect() && self.host.unsynced_bytes() > MOST_UNSYNCED_BYTES / 2 {
+        if account.is_limited() {
+            self.households_until = self.now + HOUSEHOLDS_LINGER;
+        }
+        let max_unsynced = MOST_UNSYNCED_BYTES / if self.must_leave_room(account) { 4 } else { 2 };
+        if call.may_take_effect() && self.host.unsynced_bytes() > max_unsynced {
             return Err(Overload::LogBehind);
         }
         let is_own_call = !call.awaits_change && self.replies.is_single(reply);
@@ -56,6 +61,11 @@ impl Worker {
             true => shedding.admit_watching(flow, arrived, self.now),
             false => shedding.admit(flow, arrived, self.now),
         }
+    }
+
+    /// A credential for all lists may fill the cache and the disk's queues, but not while households need them too.
+    fn must_leave_room(&self, account: &Account) -> bool {
+        !account.is_limited() && self.now < self.households_until
     }
 
     /// Once the list's size is known, and there is room for the answer.
@@ -72,6 +82,11 @@ impl Worker {
             self.host.watch(shard, call.key.clone(), true);
         }
         match presence {
+            Presence::Cold if self.must_leave_room(account) => {
+                if let Some(refusal) = self.host.obstacle_to_loading() {
+                    return self.fail(&pending, &errors::refused(refusal));
+                }
+            }
             Presence::Cold => account.charge_work(cost::LOAD, self.now),
             Presence::Cached { view_bytes: bytes @ RESERVE_FROM_BYTES.., .. } if call.shows_object() => {
                 if call.awaits_change && self.host.is_at(shard, &call.key, &call.session) {

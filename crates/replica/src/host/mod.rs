@@ -264,6 +264,18 @@ impl<O: Object> Host<O> {
         self.shard(shard).map_or(Presence::Cold, |shard| shard.cache.presence(key))
     }
 
+    /// Why another object should not be read, if some room is to be kept for more urgent ones.
+    pub fn obstacle_to_loading(&self) -> Option<Refusal> {
+        /// Enough to keep any disk busy, and little to wait behind.
+        const MAX_PARKED: usize = 2048;
+        let Context { cached_bytes, pinned_bytes, parked_tasks, settings, .. } = &self.cx;
+        if cached_bytes + pinned_bytes > settings.cache_bytes + settings.cache_bytes / 8 {
+            Some(Refusal::CacheFull)
+        } else {
+            (*parked_tasks > MAX_PARKED).then_some(Refusal::StoreBehind)
+        }
+    }
+
     /// Whether the object is in memory, and shows just what the session has seen.
     pub fn is_at(&self, shard: ShardId, key: &Key, session: &Frontier) -> bool {
         let frontier =
