@@ -46,9 +46,11 @@ Reading, sending and storing one history still take turns. The simulator no long
 
 We blamed 150 bytes beside each object for the refill of short lists, which moved twice their size or more, and meant to send objects with their listing.
 Counting by kind of message showed 80 bytes an object, and 670 kB of Raft entries, whose effect the copy had already brought.
-A follower now says where its copy will stand, and the leader puts its snapshot there. The listing stayed as it was.
+A follower now says where its copy will stand, and the leader puts its snapshot there. Lists of two items now move 1.3 times their bytes, heartbeats
+included, and the smallest possible (one item, 63 bytes) 1.9 times. Objects are still fetched apart from their listing.
 
-After 260 restarts the refill of 300 old lists moved 780 kB, where a new cluster's moved 240 kB. Single runs, on real processes:
+After 260 restarts the refill of 300 old lists moved 780 kB, where a new cluster's moved 240 kB. Now it is 380 to 393 kB against 225 to 253,
+in five runs on real processes. The parts are from single runs:
 
 | Part | Before | After | By |
 |---|---|---|---|

@@ -303,6 +303,17 @@ mod tests {
         rig
     }
 
+    #[test]
+    fn a_retirement_stops_asking_once_a_seat_is_being_refilled() {
+        let mut rig = member();
+        let mut retiring = Some(Retiring::new(rig.cx.now(), 0, Seen::default()));
+        rig.visit().advance_retiring(&mut retiring, true);
+        assert!(retiring.is_some());
+        rig.hear(PEER, |progress| progress.refilling = true);
+        rig.visit().advance_retiring(&mut retiring, true);
+        assert!(retiring.is_none());
+    }
+
     fn edit(rig: &mut Rig, edit: Edit, seen: Seen) {
         let id = RequestId([rig.cx.counters.edits as u8; 16]);
         let session = Frontier { turn: 0, seen };
