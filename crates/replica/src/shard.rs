@@ -63,12 +63,12 @@ impl<O: Object> Shard<O> {
         }
     }
 
-    pub fn request(&mut self, cx: &mut Context, request: Request) {
+    pub fn request(&mut self, cx: &mut Context, request: Request, may_overfill: bool) {
         self.last_input = cx.now();
         let Request { ticket, key, session, action, .. } = request;
         if self.replica.tenancy.seat.is_none() {
             cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
-        } else if !cx.can_load() && self.cache.get(&key).is_none() {
+        } else if !may_overfill && !cx.can_load() && self.cache.get(&key).is_none() {
             let is_behind = cx.parked_tasks >= cx.settings.limits.parked_tasks;
             let refusal = if is_behind { Refusal::StoreBehind } else { Refusal::CacheFull };
             cx.outbox.answer(ticket, Answer::Refused(refusal));

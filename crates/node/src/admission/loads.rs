@@ -4,14 +4,17 @@
 //! known. A household has one list read at a time, so it can fill neither the disk's queue nor the cache at a stroke.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use trellis_replica::Presence;
 
-use super::HouseholdId;
+use super::{Bucket, HouseholdId};
 
 /// How many cold lists of a household may wait for their turn.
 const MAX_NEXT: usize = 256;
+/// Several times what one household may ask for, and a megabyte or two of usual lists.
+const OVERFILLS_PER_SECOND: u64 = 1000;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Passage {
@@ -27,6 +30,7 @@ pub struct Loads<L, T> {
     /// The queues whose lists are being read.
     loading: Vec<u64>,
     turns: HashMap<HouseholdId, Turn<L>>,
+    overfills: Bucket,
 }
 
 struct Turn<L> {
@@ -37,7 +41,8 @@ struct Turn<L> {
 
 impl<L, T> Loads<L, T> {
     pub fn new() -> Self {
-        Self { queues: HashMap::default(), loading: Vec::new(), turns: HashMap::default() }
+        let overfills = Bucket::new(OVERFILLS_PER_SECOND, Duration::from_secs(1));
+        Self { queues: HashMap::default(), loading: Vec::new(), turns: HashMap::default(), overfills }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -77,6 +82,12 @@ impl<L, T> Loads<L, T> {
         }
     }
 
+    /// Whether a household's list may be read even if the cache is full. Others can fill it in ways that nothing here
+    /// refuses: by changing lists that are in it, or from another region.
+    pub fn may_overfill(&self, now: Duration) -> bool {
+        self.overfills.try_charge(1, now)
+    }
+
     pub fn wait(&mut self, hash: u64, list: L, request: T) {
         self.queues.entry(hash).or_insert((list, Vec::new())).1.push(request);
     }
@@ -88,7 +99,7 @@ impl<L, T> Loads<L, T> {
         presence: impl Fn(&L) -> Presence,
         mut charge: impl FnMut(HouseholdId, usize),
     ) -> Vec<T> {
-        let Self { queues, loading, turns } = self;
+        let Self { queues, loading, turns, .. } = self;
         let mut ready = Vec::new();
         loading.retain(|hash| {
             let is_loading = queues.get(hash).is_some_and(|(list, _)| presence(list) == Presence::Loading);

@@ -81,6 +81,8 @@ impl Worker {
         if call.awaits_change && self.waiting.expect(shard, &call.key, self.now) {
             self.host.watch(shard, call.key.clone(), true);
         }
+        let is_urgent =
+            presence == Presence::Cold && account.is_limited() && self.loads.may_overfill(self.now);
         match presence {
             Presence::Cold if self.must_leave_room(account) => {
                 if let Some(refusal) = self.host.obstacle_to_loading() {
@@ -100,7 +102,8 @@ impl Worker {
             _ => {}
         }
         let (key, session, action) = (call.key.clone(), call.session.clone(), call.action.clone());
-        self.host.request(Request { ticket: self.tickets.issue(pending).0, shard, key, session, action });
+        let request = Request { ticket: self.tickets.issue(pending).0, shard, key, session, action };
+        if is_urgent { self.host.request_urgently(request) } else { self.host.request(request) }
     }
 
     /// Goes on with the requests whose lists have been read.

@@ -254,8 +254,20 @@ impl<O: Object> Host<O> {
     }
 
     pub fn request(&mut self, request: Request) {
+        self.take_request(request, false);
+    }
+
+    /// Reads its object even into a full cache. The caller must bound how often it does that.
+    pub fn request_urgently(&mut self, request: Request) {
+        self.take_request(request, true);
+    }
+
+    fn take_request(&mut self, request: Request, may_overfill: bool) {
         let ticket = request.ticket;
-        if self.stir(request.shard, Stirred::Objects, |shard, cx| shard.request(cx, request)).is_none() {
+        if self
+            .stir(request.shard, Stirred::Objects, |shard, cx| shard.request(cx, request, may_overfill))
+            .is_none()
+        {
             self.cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
         }
     }
