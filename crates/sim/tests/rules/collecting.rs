@@ -2,7 +2,7 @@
 
 use trellis_sim::tell;
 
-/// The stories below would pass just as well if nothing were ever forgotten.
+/// `collect-nothing`. The stories below would pass just as well with it.
 #[test]
 fn removed_items_are_forgotten_though_nobody_claims_anything() {
     let churn: String =
