@@ -83,8 +83,15 @@ Its lists have 20 items and their claims. A smaller list has the same 1.4 KB bes
 
 `tests/lattice/oracle.rs` gives the one view that each replica must show, for many items and at both points, from the rules taken
 literally. It follows collections only at rest. `histories.rs` covers those that race with edits, against the looser specification, and now
-has histories with an old disk and with partial removals. 400,000 with an old disk found more faults: a decrease that shrank for
+has histories with an old disk and with partial removals. Longer runs with an old disk found more faults: a decrease that shrank for
 an echo and for its first copy, and ones that named an increase which a removal had taken through a copy that their replica lacked.
 
-A decrease that names its increases does not know which a blind one has taken. If it names one that the blind one used up, beside
-a concurrent increase, and a removal takes just the first, both decreases end where one should.
+500,000 plain histories pass, and as many with a partial removal.
+
+## Still open
+
+- `HISTORIES=500000` fails among those with an old disk: `ann -1 b; library +1 c; save b; sync b abc; phone =3 a; again 2 d; forget phone;
+  phone -3 d; checkout a`. The first copy of the `set` took a decrease that its repeat left, so the later decrease recorded an overdraft that it
+  never had. `may_have_taken` in `bag/prepare.rs` looks only at the increases that are named, and would have to look at decreases too.
+- A decrease that names its increases does not know which a blind one has taken. If it names one that the blind one used up, beside
+  a concurrent increase, and a removal takes just the first, both decreases end where one should.
