@@ -37,6 +37,7 @@
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
+//! | `with no head start` | opens a story that begins as the nodes first start, with no leader |
 //! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
 //! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
 //!
@@ -88,7 +89,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     let lines = story.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
     let (opening, plot): (Vec<_>, Vec<_>) =
         lines.filter(|it| !it.is_empty()).partition(|it| it.starts_with("with "));
-    let mut shape = Shape::plain();
+    let (mut shape, mut is_founded) = (Shape::plain(), true);
     for line in opening {
         match line.split_whitespace().collect::<Vec<_>>()[1..] {
             ["tiny", "limits"] => shape.tiny_limits = true,
@@ -96,6 +97,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
                 // A checkpoint would let go of what the story means to erase.
                 (shape.features, shape.checkpoint_every) = (vec![Feature::LogHoles], ms(1 << 40));
             }
+            ["no", "head", "start"] => is_founded = false,
             ["no", "cache"] => shape.cache_bytes = 0,
             ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,
             [sessions, "sessions"] => shape.sessions_per_object = number(sessions)?,
@@ -112,9 +114,11 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
         unanswered: BTreeMap::new(),
     };
     teller.world.boot()?;
-    teller.world.demand_settling()?;
-    teller.await_leader(|node| node == NodeId(0), ms(30_000))?;
-    teller.world.run_for(ms(2000))?;
+    if is_founded {
+        teller.world.demand_settling()?;
+        teller.await_leader(|node| node == NodeId(0), ms(30_000))?;
+        teller.world.run_for(ms(2000))?;
+    }
     teller.world.start_sessions();
     for line in plot {
         teller.world.trace.event(teller.world.now(), || format!("STORY {line}"));

@@ -74,3 +74,25 @@ fn a_lost_list_with_a_long_history_is_fetched_without_a_pause_for_each_page() {
     "
     ));
 }
+
+#[test]
+fn two_damaged_replicas_are_repaired_though_no_replica_has_been_filled() {
+    tell(
+        "
+        with no head start
+        with no cache
+        with checkpoints every 150
+        drop Change Listed Fetched               # so each lacks what another has
+        ann@south add milk 1  -> ok
+        bob@east add eggs 1   -> ok
+        crash west central north south east
+        mend west central north south east
+        wait 6000
+        ruin south east
+        cat@south read        -> behind
+        cat@east read         -> behind
+        heal
+        settle
+    ",
+    );
+}
