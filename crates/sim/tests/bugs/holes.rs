@@ -52,7 +52,7 @@ fn a_request_that_waits_for_a_repair_is_answered_in_time_though_the_store_stalls
 }
 
 #[test]
-fn a_lost_list_with_a_long_history_is_fetched_without_a_pause_for_each_page() {
+fn a_lost_list_with_a_long_history_does_not_wait_long_after_one_missed_page() {
     let claims =
         "ann@west claim milk session -> won 1\nann@west release milk session -> released\n".repeat(100);
     tell(&format!(
@@ -67,9 +67,15 @@ fn a_lost_list_with_a_long_history_is_fetched_without_a_pause_for_each_page() {
         ruin south
         bob@south read       -> behind
         wait 20000                               # so that it asks only seldom
+        hold Fetch from south
         pass Repair
-        await Fetch from south
+        deliver Fetch from south
+        wait 200
+        await Fetch from south                   # for the second page
+        drop Fetch from south
+        pass Fetch from south
         wait 4000
+        drop Fetch from south
         bob@south read       -> milk 1
     "
     ));
