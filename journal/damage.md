@@ -65,8 +65,6 @@ The simulator found each of these in the first version.
 
 The log, and edits that build on lost ones, have [since been dealt with](holes-in-logs.md).
 
-Once in about sixty runs of the test of `accept-loss`, a replica that had refilled meanwhile lacked a list that the others had. It is not diagnosed.
-
 ## Room for a merge
 
 A merge writes a second copy of its shard, and could fill a disk that was 80% full. It now borrows its room as it goes, and

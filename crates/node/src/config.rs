@@ -63,7 +63,7 @@ pub struct ServeArgs {
     /// How much a whole region stores for an absent one, before it stops recognising that one's repeats [default: 131072]
     #[arg(long, value_name = "MIB")]
     pub remember_mib: Option<u64>,
-    /// How much it reads each second to find rot. 0 stops that, and the comparing of replicas too [default: 4]
+    /// How much it reads each second to find rot. 0 stops that, and the comparing of replicas too [default: 2]
     #[arg(long, value_name = "MIB")]
     pub scrub_mib: Option<u32>,
     /// How many shards the cluster has, for good [default: 1024]
@@ -154,7 +154,7 @@ impl Default for Config {
             memory_mib: 1024,
             household_percent: 10,
             remember_mib: 128 << 10,
-            scrub_mib: 4,
+            scrub_mib: 2,
             shards: 1024,
             peer_proxy: None,
             demo_control: None,

@@ -114,7 +114,7 @@ impl Default for Limits {
             max_history_bytes: 4 << 20,
             bulk_window: (256, 4096),
             scrub_pause: Duration::from_secs(1),
-            scrub_bytes_per_second: 4 << 20,
+            scrub_bytes_per_second: 2 << 20,
             scrub_slice_bytes: 256 << 10,
             compared_objects: 256,
             bytes_between_probes: 4096,

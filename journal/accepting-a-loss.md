@@ -1,0 +1,62 @@
+# Going on after a loss
+
+*5 January 2027*
+
+**The problem.** The test of `accept-loss` on real processes failed now and then (3 of 100 runs on a busy machine): a replica
+that had refilled lacked a list. The simulator never showed it, since its rot spared a majority of each shard. So it got a last
+scene, `total-loss`, which rots the same rows at every replica. That failed 84 of 400 seeds. 51 of those only reused a term
+that every disk had forgotten, which the scene now allows. The other 33 were real: an accepted loss that never ended (22), replicas that
+stayed apart (8), a lost list shown as empty (2), and one that took no claims.
+
+## The cause
+
+A catch-up trusts two numbers: every object has these edits, and the entries up to this index. An object that goes on from an
+older row breaks both. The list in the test had one claim, taken in one round trip, and no edit. Its older row had that turn but no
+index yet, so no listing ever named it. And the turns after an older row are not gone. They lie in Raft logs, holds and tokens, where one replica
+takes them and another gives their numbers to new operations.
+
+## The choices
+
+Only the last was built.
+
+- *Let the leader propose the list's new start as an entry.* That would be one agreed act. But replicas that lost their base need a
+  snapshot, and no snapshot can be taken from a damaged peer. With three of them nothing commits.
+- *Skip old entries by their index.* When all logs are lost, indexes begin again below the object's.
+- *Skip 2⁴⁰ turns* (`repair/lineage.rs`). Every rule about old turns then applies unchanged: entries and holds are ignored, tokens are covered, and a
+  fetch prefers the later copy. An empty edit makes every replica fetch it. The position, which users see, goes on from the older row.
+
+What it gives up: two replicas that skip at once must start from the same turn. Each has heard all the others first, so they do,
+unless a third was still applying old entries in between. Comparing would then find a contradiction, and the majority would win.
+
+## What else the scene found
+
+- An empty disk has all of a mark that was lost with its base, and so passed for a whole copy. One that is refilling now never ends a
+  repair alone, and does not count as filled by matching damaged peers.
+- A provisional object cannot merge a copy from before a retirement, yet waited for it. Each useless answer made it ask every
+  peer again, so its fetches multiplied. Such a copy is now passed over, and an answer that brings nothing leads to no question.
+- The word of the operator was forgotten when the last hole closed, before the replica had rejoined.
+- With all logs lost, terms began again below those of the holds that had been saved, and nobody ever ended those.
+- A retried claim whose turn was given up could get the outcome that had since taken its position.
+
+## "Nobody has it" is not for ever
+
+Seed 7992 ended a repair without two edits, since no peer had them. One peer merged them from their stream a moment later. By then every replica's progress
+counted them, so no catch-up passed them on. Refusing such late edits would have been simpler, but loses an edit that has a whole copy. The record
+of losses now takes a note that an edit was found, and a replica that lacks it repairs the object again.
+
+The same record carries the holes whose lists no peer ever knew. Those lists used to read as empty everywhere but on their own node.
+Where a hole has no fingerprints either, any name in the shard could be among them. Refusing every untouched list for that
+would turn each ruined disk behind a cut into an outage, so those lists still read as empty to a reader without a token.
+
+## Wrong guesses
+
+- *A listed object from before the loss may be ticked off.* The catch-up then counted its edits as had, and a later merge took them for retired.
+- *What the source sent says what the object must cover.* A whole object is sent with all the dots that it may have retired, which nothing covers. That stopped ordinary catch-ups too.
+- *An empty object needs no new lineage.* An entry for it was still in the leader's log, uncommitted.
+
+## The scrub
+
+It read a whole shard at one go, and then sent a peer 8,192 summaries, for which both read all the shard's outcomes.
+Now it reads 256 KiB at a time and compares 256 lists, reading only their outcomes.
+
+MEASURED
