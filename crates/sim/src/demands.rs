@@ -67,9 +67,10 @@ impl World {
     /// The wait gives the replicas time to pool what they have, as any operator's would.
     fn awaits_a_lost_entry(&self, since: Duration) -> bool {
         let mut shards = self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards);
-        self.log_holes.may_need_acceptance()
-            && self.now() > since + TIME_TO_DECIDE
-            && shards.any(|shard| shard.has_forgotten && !shard.ordering)
+        let may_be_lost =
+            |shard| self.log_holes.may_need_acceptance() || self.may_have_lost_a_majority(shard);
+        self.now() > since + TIME_TO_DECIDE
+            && shards.any(|it| it.has_forgotten && !it.ordering && may_be_lost(it.shard))
     }
 
     /// A replica that has restarted must hear from enough others. Of three regions that is both, so once a disk

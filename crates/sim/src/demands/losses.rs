@@ -41,6 +41,16 @@ impl World {
                 || self.shape.nodes().any(|node| self.machine(node).has_forgotten || self.is_guest(node) || self.is_gone(node)))
     }
 
+    /// Rot spares a majority of the regions, but one of those may have an heir that got nothing from its predecessor.
+    pub(super) fn may_have_lost_a_majority(&self, shard: ShardId) -> bool {
+        let tenants = self.map.tenants(shard).iter();
+        let may_be_blank =
+            tenants.filter(|it| it.succession.is_some() || self.machine(it.node).has_lost_rows);
+        let (heirs, rotten): (Vec<_>, Vec<_>) = may_be_blank.partition(|it| it.succession.is_some());
+        // A node's other shards have other minorities, so it takes an heir.
+        !heirs.is_empty() && !rotten.is_empty() && heirs.len() + rotten.len() >= self.shape.majority()
+    }
+
     fn keys_of(&self, shard: ShardId) -> Vec<Key> {
         self.clients.keys.iter().filter(|key| self.shard_of(key) == shard).cloned().collect()
     }

@@ -36,6 +36,8 @@ pub struct Machine {
     /// Until then a newer map is on its way here.
     pub map_due: Duration,
     pub has_forgotten: bool,
+    /// Rot has hit its store by more than parity mends, and so perhaps a base.
+    pub has_lost_rows: bool,
     /// The last harm to its disk may have left no trace.
     pub may_be_old: bool,
     /// In all its lives, and at the last start.
@@ -92,6 +94,7 @@ impl Machine {
             map,
             map_due: Duration::ZERO,
             has_forgotten: false,
+            has_lost_rows: false,
             may_be_old: false,
             logged_bytes: 0,
             replayed_bytes: 0,

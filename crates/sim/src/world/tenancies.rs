@@ -45,14 +45,15 @@ impl World {
         let since =
             |tenants: &[Tenant]| tenants.iter().find(|tenant| tenant.node == node).map(|tenant| tenant.since);
         let believed = self.machine(node).process().and_then(|process| since(process.map.tenants(shard)));
-        // An old disk may bring back a map in which it has only just been given the seat.
+        // An old disk may bring back a map in which it has only just been given the seat. And with its base, a
+        // store loses the note that its node had taken the seat up.
         let is_new = |tenant: &Tenant| tenant.node == node && tenant.succession.is_some();
         let is_new_by_own_map =
             self.machine(node).process().is_some_and(|process| process.map.tenants(shard).iter().any(is_new));
         believed.is_some()
             && believed == since(self.map.tenants(shard))
             && !self.tenancies.heirs.contains(&(node, shard))
-            && !(is_new_by_own_map && self.machine(node).has_forgotten)
+            && !(is_new_by_own_map && (self.machine(node).has_forgotten || self.machine(node).has_lost_rows))
     }
 
     /// A new tenant is like a node with an old disk until it is settled.
