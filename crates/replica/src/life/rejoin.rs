@@ -504,8 +504,9 @@ impl Replica {
             || self.standing.disk.lacks_its_log()
             || !self.is_rejoined() && self.damage.exists() && !self.standing.disk.founded;
         if is_stuck && self.group.leader().is_none() {
-            let (DiskState { founded, forgot, .. }, is_accepted) =
-                (self.standing.disk, self.standing.is_loss_accepted);
+            let DiskState { founded, forgot, .. } = self.standing.disk;
+            // With that, it may look like a disk that never had a log, and then only this says that it may go on.
+            let is_accepted = self.standing.is_loss_accepted || !founded && forgot.is_some();
             let forgot = forgot.filter(|_| founded).map(|_| LogEnd::default());
             self.set_disk_state(cx, DiskState { forgot, is_open_ended: false, ..self.standing.disk });
             self.begin_life(cx, self.tenancy.seat);

@@ -121,6 +121,9 @@ impl World {
     /// Mostly the nodes then start again, and one may come back with an empty disk.
     fn rot_every_replica(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
         self.trace.event(self.now(), || format!("TOTAL LOSS in {shard:?}"));
+        if self.dice.chance(0.1) {
+            return self.delete_every_store(replicas);
+        }
         let share = self.dice.one_of(&[1.0, 1.0, 1.0, 0.5]);
         for &node in replicas {
             if self.dice.chance(share) {
@@ -138,6 +141,14 @@ impl World {
             self.heal()?;
         }
         Ok(())
+    }
+
+    fn delete_every_store(&mut self, replicas: &[NodeId]) -> Checked {
+        for &node in replicas {
+            self.begin(Trouble::Node(node, Ailment::Down))?;
+            self.forget(node, Forgetting::DropStore);
+        }
+        self.heal()
     }
 
     fn demand_nothing_older(&mut self, before: &[(Key, View)], replicas: &[NodeId]) -> Checked {
@@ -165,7 +176,7 @@ impl World {
                 self.plan(node, delay, Step::Input(Input::AcceptLoss));
                 delay += self.dice.up_to(ms(100));
             }
-            let is_settled = |world: &World| replicas.iter().all(|node| world.is_settled(*node, shard));
+            let is_settled = |world: &World| replicas.iter().all(|node| world.is_settled_everywhere(*node));
             self.run_for(delay)?;
             if self.run_until(LOOK_EVERY, 5 * TIME_TO_NOTICE, is_settled)?
                 && self.are_stores_whole(shard, replicas)
