@@ -59,4 +59,15 @@ would turn each ruined disk behind a cut into an outage, so those lists still re
 It read a whole shard at one go, and then sent a peer 8,192 summaries, for which both read all the shard's outcomes.
 Now it reads 256 KiB at a time and compares 256 lists, reading only their outcomes.
 
-MEASURED
+Measured with `trellis bench scenarios/peak.toml --scale 0.01 --node-setting shards=10 --node-setting threads=2 --warm-up 70`, so that
+shards have the peak's 40,000 lists. Five nodes ran on a machine with a load average over 100. The figures are from one node in one run each: the CPU
+time of the thread that scans, plus `perf`'s share of the other threads' samples that were in `repair`.
+
+| | Scanning | Elsewhere | Of one core |
+|---|---|---|---|
+| Whole shards, 2 MiB/s of the file (40 s, so two or three bursts) | 2.9 ms/s | 0.5 ms/s | 0.3% |
+| Slices, `scrub_mib = 4`, which is about 2 MiB/s of the file (60 s) | 7.8 ms/s | 1.5 ms/s | 0.9% |
+| Slices, `scrub_mib = 2` (60 s) | 4.3 ms/s | 1.1 ms/s | 0.5% |
+
+The pace is by bytes, so this does not grow with the load, and a node at the full peak uses about one core. Slices cost more for each byte, so the
+default is now 2. Loading the lists that differ is left out. The machine was too busy to show what bursts did to waits.

@@ -408,8 +408,9 @@ impl Replica {
         // A restore may fill a single region, and leave the others to copy from it.
         // One of those may have rejoined already, and can get no log until enough have for an election.
         let has_source = self.is_as_restored() || answers.iter().any(|(_, it)| it.is_as_restored);
-        let fits = |it: &Rejoined| knows_nothing(it) || it.is_as_restored || has_source && it.log.index == 0;
-        let is_restore = (is_empty || self.is_as_restored()) && answers.iter().all(|(_, it)| fits(it));
+        let fits = |it: &Rejoined| knows_nothing(it) || it.is_as_restored || it.log.index == 0;
+        let is_restore =
+            has_source && (is_empty || self.is_as_restored()) && answers.iter().all(|(_, it)| fits(it));
         let is_unsure = |it: &&(Seat, Rejoined)| !it.1.founded && it.1.is_open_ended && it.1.has_entries();
         let unsure = answers.iter().filter(is_unsure).count() + usize::from(disk.is_open_ended && !is_empty);
         let is_accepted = *is_loss_accepted || self.damage.is_accepted();

@@ -41,6 +41,8 @@ pub struct Head {
     pub expired_before: u64,
     /// It was copied from a peer that may have dropped the outcomes of ids before this. Replicas may differ in it.
     pub forgotten_before: u64,
+    /// Its position when its [lineage](crate::repair::lineage) began.
+    pub lineage_position: u64,
 }
 
 impl Head {

@@ -24,7 +24,7 @@ impl<O: Object> Visit<'_, O> {
     /// Replicas that do this at once have heard each other, so they start from the same turn and come to the same.
     pub(super) fn begin_lineage(&mut self) {
         let head = &mut self.slot.head;
-        (head.turn, head.tip) = (head.turn + TURNS_PER_LINEAGE, None);
+        (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);
         (self.slot.heard_after, self.slot.changed) = (head.turn, true);
     }
 }

@@ -256,7 +256,6 @@ impl<O: Object> Visit<'_, O> {
     /// What the peers said before the object came to another lineage no longer holds.
     pub fn note_new_lineage(&mut self) {
         self.replica.damage.objects.get_mut(&self.slot.key).into_iter().for_each(Provisional::forget_answers);
-        self.slot.history.cut_back(self.slot.head.position);
     }
 
     pub fn on_testimony(&mut self, from: NodeId, case: Option<Case>, testimony: Box<Testimony>) {

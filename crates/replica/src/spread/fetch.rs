@@ -174,7 +174,11 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// `stored` is what the store has been read for, if it has.
-    pub fn serve(&mut self, to: NodeId, fetch: Box<Fetch>, stored: Option<Run>) {
+    pub fn serve(&mut self, to: NodeId, mut fetch: Box<Fetch>, stored: Option<Run>) {
+        if lineage_of(fetch.frontier.turn) < lineage_of(self.slot.head.turn) && fetch.runs_stored == 0 {
+            // The asker may since have taken turns that are given up, whose outcomes no longer count.
+            fetch.position = fetch.position.min(self.slot.head.lineage_position);
+        }
         let is_ahead = self.slot.head.turn > fetch.frontier.turn;
         let would_retire = self.slot.seen().retirements() > fetch.frontier.seen.retirements();
         if would_retire && self.replica.cannot_share(&self.slot.key, self.slot.seen()) {
@@ -385,12 +389,15 @@ impl<O: Object> Visit<'_, O> {
         self.cx.counters.objects_adopted += 1;
         self.replica.stored_ahead.forget_through(&self.slot.key, head.position);
         let slot = &mut *self.slot;
-        if after > slot.head.position {
+        let mut known = slot.head.position;
+        if lineage_of(head.turn) > lineage_of(slot.head.turn) {
+            known = known.min(after);
+            slot.history.cut_back(known);
+        }
+        if after > known {
             slot.history.note_stored(after.min(head.position), head.newest_id);
         }
-        slot.history
-            .recent
-            .extend(outcomes.iter().filter(|kept| kept.outcome.position > slot.head.position).cloned());
+        slot.history.recent.extend(outcomes.iter().filter(|kept| kept.outcome.position > known).cloned());
         slot.head.adopt(head, horizon, self.cx.expiry.horizon());
         slot.heard_after = head.turn;
         self.note_untidiness();

@@ -80,6 +80,7 @@ impl World {
 
     /// An operator gives up terms and turns of which no trace may be left, so they may be had again.
     pub fn forget_terms_and_turns(&mut self) {
+        self.has_given_up_turns = true;
         self.leaders.clear();
         self.agreed_states.first.clear();
     }
@@ -185,6 +186,10 @@ impl World {
         for (name, _, count) in
             counters.all().into_iter().filter(|(name, ..)| Counters::ALARMS.contains(name))
         {
+            // An operator who gives up turns leaves entries that follow them.
+            if name == "entries_out_of_turn" && self.has_given_up_turns {
+                continue;
+            }
             let count = count + self.trace.counts.get(&format!("replica: {name}"));
             demand!(
                 count == 0 || self.interceptor.has_forged(),
