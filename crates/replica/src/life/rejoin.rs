@@ -178,7 +178,9 @@ impl Replica {
     /// Whether replicas that are all refilling have the whole shard between them. They have not if it was lost, or if
     /// its only copy went away before they were filled, and would then show its lists as empty.
     pub fn can_do_without_a_filled_peer(&self, cx: &Context) -> bool {
-        self.standing.disk.founded || self.is_founder(cx) || self.damage.exists()
+        // A log that was pieced together may be all that is left of the objects, once it is applied.
+        let has_applied_its_log = self.copied() >= self.group.log().end().index;
+        self.standing.disk.founded && has_applied_its_log || self.is_founder(cx) || self.damage.exists()
     }
 
     /// A filled peer that has gone out of reach is not waited for, but only another filled one makes up for it.

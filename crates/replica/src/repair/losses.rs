@@ -67,6 +67,8 @@ pub struct LossRecord {
     notes: BTreeSet<(u64, Key, Fate)>,
     /// By a hash of the hole and its spans.
     orphans: BTreeMap<u64, Orphans>,
+    /// Outcomes of ids from before this Unix millisecond may have been given up.
+    outcomes_before: u64,
 }
 
 pub struct Losses {
@@ -100,6 +102,7 @@ impl Losses {
     pub fn merge(&mut self, theirs: LossRecord) -> BTreeSet<Key> {
         let news = theirs.notes.difference(&self.record.notes).map(|(_, key, _)| key.clone()).collect();
         self.record.notes.extend(theirs.notes);
+        self.record.outcomes_before = self.record.outcomes_before.max(theirs.outcomes_before);
         for (id, orphans) in theirs.orphans {
             let known = self.record.orphans.entry(id).or_insert_with(|| orphans.clone());
             known.is_accepted |= orphans.is_accepted;
@@ -133,6 +136,16 @@ impl Losses {
             self.reindex();
         }
         !found.is_empty()
+    }
+
+    /// A replica that was still applying old entries may yet make some of them again, and the others then lack those.
+    pub fn note_outcomes_given_up(&mut self, before_millis: u64) {
+        self.record.outcomes_before = self.record.outcomes_before.max(before_millis);
+        self.reindex();
+    }
+
+    pub fn outcomes_given_up_before(&self) -> u64 {
+        self.record.outcomes_before
     }
 
     pub fn accept(&mut self) {
@@ -170,7 +183,7 @@ impl Losses {
     }
 
     fn reindex(&mut self) {
-        let LossRecord { notes, orphans } = &mut self.record;
+        let LossRecord { notes, orphans, outcomes_before } = &mut self.record;
         while notes.len() > MAX_NOTES {
             notes.pop_first();
         }
@@ -182,7 +195,7 @@ impl Losses {
         for (_, key, fate) in notes.iter() {
             self.by_key.entry(key.clone()).or_default().push(*fate);
         }
-        let is_empty = notes.is_empty() && orphans.is_empty();
+        let is_empty = notes.is_empty() && orphans.is_empty() && *outcomes_before == 0;
         self.digest = if is_empty { 0 } else { xxh3_64(&wire::encode(&self.record)).max(1) };
     }
 }

@@ -313,10 +313,8 @@ impl Replica {
             (search.exhausted, search.passed) = (search.exhausted.with(seat), 0);
         }
         (search.stage, search.retry) = (Stage::Storing, Retry::default());
-        self.run_repair(
-            cx,
-            RepairWork::StoreOutcomes(Restore { case, outcomes, horizon: cx.expiry.expired_before() }),
-        );
+        let horizon = cx.expiry.expired_before().max(self.losses.outcomes_given_up_before());
+        self.run_repair(cx, RepairWork::StoreOutcomes(Restore { case, outcomes, horizon }));
     }
 
     pub(super) fn on_outcomes_stored(&mut self, cx: &mut Context, case: Case, unexplained: u64) {
@@ -394,8 +392,13 @@ impl<O: Object> Shard<O> {
                 (search.is_lost, search.passed) = (has_heard_all && was_in_vain, 0);
                 search.retry.times = if search.is_lost { super::MAX_DOUBLINGS } else { 2 };
                 search.retry.note_asked(cx, round_trip);
-                if search.holes.is_empty() || search.is_lost && replica.damage.is_accepted {
+                let is_given_up = search.is_lost && replica.damage.is_accepted;
+                if search.holes.is_empty() || is_given_up {
                     search.wanted.clear();
+                }
+                if is_given_up {
+                    // A device's clock may be ahead.
+                    replica.losses.note_outcomes_given_up(cx.clock.wall_micros / 1000 + EXPIRY_SLACK_MILLIS);
                 }
             }
             _ => {}
