@@ -349,7 +349,7 @@ impl Replica {
 
     /// How far this replica can speak for a peer's mark. An empty disk has all of a mark that was lost too.
     fn coverage(&self, wanted: &Mark) -> Coverage {
-        let most = match (self.is_refilling(), self.standing.disk.founded) {
+        let most = match (self.is_refilling(), self.standing.disk.founded && wanted.index > 0) {
             (true, false) => Coverage::Behind,
             (true, true) => Coverage::Entries,
             (false, _) => Coverage::Everything,
@@ -364,6 +364,9 @@ impl Replica {
 
     /// A mark that is taken later than the loss covers more, so it is safe to wait for one that is complete.
     fn open_case(&mut self, cx: &mut Context) {
+        // Peers that are refilling speak for no mark without entries.
+        let has_more = self.copied() > 0 && !self.damage.is_accepted;
+        self.damage.case.take_if(|(_, mark)| mark.index == 0 && has_more);
         if self.damage.case.is_none() && self.checkpoints.replaying == 0 && self.knows_shard() {
             let mut mark = self.mark();
             mark.have.join(&self.damage.strays);

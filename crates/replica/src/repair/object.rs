@@ -318,10 +318,7 @@ impl<O: Object> Visit<'_, O> {
             self.discard();
         }
         let merged = testimonies.clone().filter(|(_, it)| self.covers(&it.digest.frontier));
-        // If the log is lost too, so is the mark, and a peer with an empty disk has all of that.
-        let is_blind = is_accepted && self.replica.damage.case.as_ref().is_some_and(|(_, it)| it.index == 0);
-        let telling = merged.clone().filter(|(_, it)| !(is_blind && it.is_refilling));
-        let best = telling.map(|(_, it)| it.coverage).max().unwrap_or(Coverage::Behind);
+        let best = merged.clone().map(|(_, it)| it.coverage).max().unwrap_or(Coverage::Behind);
         let index = merged.clone().map(|(_, it)| it.index).fold(self.slot.head.index, u64::max);
         let heard: Seats = merged.map(|(seat, _)| seat).collect();
         // A provisional object can merge nothing from before its retirements, and would wait for those for ever.
@@ -490,12 +487,15 @@ impl<O: Object> Visit<'_, O> {
         };
         let is_alone = in_reach.is_empty() && !self.cx.is_greeting();
         let Provisional { is_usable, is_lost, .. } = *self.provisional();
+        // An empty disk may yet take every entry from the log, and would then pass for whole without the held ones.
+        let may_be_rebuilt =
+            self.provisional().testimonies.iter().flatten().any(|it| it.is_refilling && it.is_sound());
         for (since, task) in std::mem::take(&mut self.provisional().waiting) {
             let is_in_vain = is_lost || is_alone || self.cx.since(since) > timeout;
             match task {
                 _ if is_usable => self.run(task),
                 // A new leader cannot open its term without this, and must not skip it while a copy may turn up.
-                Task::Recover(term, _) if is_lost => self.recover(term, Vec::new()),
+                Task::Recover(term, _) if is_lost && !may_be_rebuilt => self.recover(term, Vec::new()),
                 Task::Request(caller, _) if is_in_vain || self.cx.now() >= caller.deadline() => {
                     self.refuse(&caller, Refusal::Damaged)
                 }

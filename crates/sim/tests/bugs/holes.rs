@@ -91,6 +91,7 @@ fn two_damaged_replicas_are_repaired_though_no_replica_has_been_filled() {
         drop Change Listed Fetched               # so each lacks what another has
         ann@south add milk 1  -> ok
         bob@east add eggs 1   -> ok
+        dan@west add tea 1    -> ok
         crash west central north south east
         mend west central north south east
         wait 6000
