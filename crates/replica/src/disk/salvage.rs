@@ -393,10 +393,15 @@ impl<O: Object> Visit<'_, O> {
             Body::Whole { after, .. } => after <= head.position,
             _ => fetched.turn <= head.turn,
         };
+        let brings_turns = head.turn < fetched.turn;
         let is_merged = fits && self.merge_fetched(fetched).is_ok();
         if is_merged {
             self.replica.log_baselines(self.cx, &fetched.baselines);
             self.log(&Record::Fetched(Box::new(fetched.clone())));
+            if brings_turns {
+                // The log that had their entries may be lost everywhere, and then no catch-up would pass them on.
+                self.touch();
+            }
         }
         is_merged
     }
