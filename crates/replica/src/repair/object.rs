@@ -45,7 +45,8 @@ pub struct Testimony {
     coverage: Coverage,
     /// How far it has come with each origin of which it lacks some of the asker's mark. None if its own copy is lost.
     short: Option<Vec<Dot>>,
-    is_refilling: bool,
+    /// Its own copy has every turn that it has applied, however few those are.
+    is_usable: bool,
 }
 
 impl Testimony {
@@ -242,8 +243,8 @@ impl<O: Object> Visit<'_, O> {
         };
         let digest = Digest::of(&self.slot.head, &self.slot.object);
         let short = (!self.replica.damage.is_provisional(&self.slot.key)).then_some(short);
-        let (index, is_refilling) = (self.slot.head.index, self.replica.is_refilling());
-        let testimony = Testimony { digest, index, coverage, short, is_refilling };
+        let (index, is_usable) = (self.slot.head.index, !self.replica.is_unusable(&self.slot.key));
+        let testimony = Testimony { digest, index, coverage, short, is_usable };
         let lane = if case.is_some() { Lane::Order } else { Lane::Bulk };
         self.replica.send_repair(
             self.cx,
@@ -487,9 +488,8 @@ impl<O: Object> Visit<'_, O> {
         };
         let is_alone = in_reach.is_empty() && !self.cx.is_greeting();
         let Provisional { is_usable, is_lost, .. } = *self.provisional();
-        // An empty disk may yet take every entry from the log, and would then pass for whole without the held ones.
-        let may_be_rebuilt =
-            self.provisional().testimonies.iter().flatten().any(|it| it.is_refilling && it.is_sound());
+        // A peer that is only behind may catch up. The object would then be repaired, without the turns that are held.
+        let may_be_rebuilt = self.provisional().testimonies.iter().flatten().any(|it| it.is_usable);
         for (since, task) in std::mem::take(&mut self.provisional().waiting) {
             let is_in_vain = is_lost || is_alone || self.cx.since(since) > timeout;
             match task {

@@ -103,3 +103,30 @@ fn two_damaged_replicas_are_repaired_though_no_replica_has_been_filled() {
     ",
     );
 }
+
+#[test]
+fn a_new_leader_that_has_lost_a_list_skips_no_held_claim_because_its_peers_are_a_moment_behind() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1   -> ok
+        wait 2000
+        drop Report to west
+        drop Confirmed Verdict Stale             # so only east knows that it was decided
+        ann@east claim milk   -> won 1
+        wait 1000
+        hold Recalled Raft.AppendResponse to north
+        elect north
+        await Raft.AppendResponse from west central south east to north
+        ruin north
+        drop Raft from north                     # so nobody hears of its first commit
+        pass Raft.AppendResponse
+        pass Recalled
+        wait 600
+        heal
+        wait 3000
+        bob@south claim milk  -> lost to ann
+    ",
+    );
+}
