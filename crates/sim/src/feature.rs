@@ -62,7 +62,7 @@ impl Feature {
             Self::Holes => 0.08,
             Self::Operator => 0.1,
             Self::Backups => 0.1,
-            Self::TotalLoss => 0.0,
+            Self::TotalLoss => 0.05,
             Self::LogHoles => 0.1,
         }
     }
