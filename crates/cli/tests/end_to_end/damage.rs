@@ -461,6 +461,7 @@ fn accepting_the_loss_of_one_entry_costs_no_later_claim() {
     cluster.heal();
     near.into_iter().for_each(|node| cluster.start(node).unwrap());
     for node in near {
+        cluster.wait_until_takes_edits(node).unwrap();
         wait_for(&cluster, node, "has rejoined", |it| it["rejoining"] == 0);
     }
     // A checkpoint may have saved the entry.
