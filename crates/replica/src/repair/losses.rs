@@ -225,11 +225,7 @@ impl<O: Object> Visit<'_, O> {
         self.look_for_lost_edits();
         let lacks_one = self.replica.losses.found(&self.slot.key).any(|dot| !self.has_merged(dot));
         if lacks_one && !self.replica.is_refilling() {
-            // Only a provisional object disbelieves the shard's `have`.
-            let is_accepted = self.replica.damage.is_accepted;
-            self.doubt(true);
-            // Nothing more is lost than was.
-            self.replica.damage.is_accepted = is_accepted;
+            self.seek_found_edit();
         }
     }
 }

@@ -281,8 +281,9 @@ impl Damage {
     }
 
     pub fn to_stored(&self) -> StoredDamage {
+        let lost = self.objects.iter().filter(|(_, it)| !it.is_intact());
         StoredDamage {
-            objects: self.objects.iter().map(|(key, it)| (key.clone(), it.changes().to_vec())).collect(),
+            objects: lost.map(|(key, it)| (key.clone(), it.changes().to_vec())).collect(),
             orphaned_holes: self.orphaned_holes.clone(),
         }
     }

@@ -71,6 +71,9 @@ pub struct Provisional {
     is_lost: bool,
     /// A peer has other contents at the same point, or an edit that passed for lost. So no one peer's word will do.
     is_disputed: bool,
+    /// Its row is whole, and it only looks for an edit that passed for lost. All replicas may do so at once, so each
+    /// must go on speaking for its turns, and a restart must not make it forget that it can.
+    is_intact: bool,
     testimonies: [Option<Box<Testimony>>; Seat::MOST],
     retry: Retry,
     /// From the log. They build on what was lost.
@@ -89,6 +92,10 @@ impl Provisional {
         &self.changes
     }
 
+    pub(super) fn is_intact(&self) -> bool {
+        self.is_intact
+    }
+
     pub(super) fn is_lost(&self) -> bool {
         self.is_lost
     }
@@ -105,7 +112,8 @@ impl Provisional {
 impl Replica {
     /// The object's row has just been found lost.
     pub fn note_lost_object(&mut self, key: &Key) {
-        self.damage.objects.entry(key.clone()).or_default().is_usable = false;
+        let own = self.damage.objects.entry(key.clone()).or_default();
+        (own.is_usable, own.is_intact) = (false, false);
         self.tasks.push_back((key.clone(), Task::Repair));
     }
 
@@ -231,7 +239,24 @@ impl<O: Object> Visit<'_, O> {
         }
         let own = self.replica.damage.objects.entry(self.slot.key.clone()).or_default();
         own.is_disputed |= is_disputed;
+        if std::mem::take(&mut own.is_intact) {
+            own.is_usable = false;
+        }
         self.slot.changed = true;
+    }
+
+    /// Asks every peer for the object. Only a provisional one disbelieves the shard's `have`, and so merges such an edit.
+    pub(super) fn seek_found_edit(&mut self) {
+        if self.replica.damage.is_provisional(&self.slot.key) {
+            self.provisional().forget_answers();
+            return self.provisional().is_disputed = true;
+        }
+        let is_accepted = self.replica.damage.is_accepted;
+        self.doubt(true);
+        // Nothing more is lost than was.
+        self.replica.damage.is_accepted = is_accepted;
+        let own = self.provisional();
+        (own.is_usable, own.is_intact) = (true, true);
     }
 
     pub fn testify(&mut self, to: NodeId, case: Option<Case>, coverage: Coverage, short: Vec<Dot>) {
@@ -384,7 +409,7 @@ impl<O: Object> Visit<'_, O> {
         (slot.object, slot.head, slot.unspoken) = (O::empty(&slot.key), Head::default(), None);
         (slot.history, slot.heard_after, slot.changed) = (History::stored(&slot.head), 0, true);
         let own = self.provisional();
-        (own.is_disputed, own.is_usable) = (false, false);
+        (own.is_disputed, own.is_usable, own.is_intact) = (false, false, false);
     }
 
     fn ask_for_testimonies(&mut self) {

@@ -130,3 +130,33 @@ fn a_new_leader_that_has_lost_a_list_skips_no_held_claim_because_its_peers_are_a
     ",
     );
 }
+
+#[test]
+fn an_edit_that_is_found_and_lost_again_does_not_take_its_list_with_it() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1   -> ok
+        wait 2000
+        drop Change from south
+        hold Change from south to north
+        drop List Fetch Resend Progress from west central north east to south
+        bob@south add eggs 1  -> ok
+        wait 2000
+        ruin south
+        cat@south read        -> milk 1
+        await south settled
+        hold Repair from north
+        drop List Fetch Resend to north
+        deliver Change from south to north
+        wait 3000
+        ruin north
+        eve@north read
+        wait 500
+        heal
+        settle
+        dan@east claim milk   -> won 1
+    ",
+    );
+}
