@@ -447,6 +447,7 @@ fn logs_with_holes_beyond_parity_are_pieced_together_from_one_copy_of_each_claim
     }
     cluster.heal();
     near.into_iter().for_each(|node| cluster.start(node).unwrap());
+    near.into_iter().for_each(|node| cluster.wait_until_takes_edits(node).unwrap());
     for n in 0..3 {
         assert_eq!(list(&cluster, n).claim(EAST, &item(n), "bob")["outcome"]["holder"], shopper(n));
     }
@@ -460,6 +461,7 @@ fn accepting_the_loss_of_one_entry_costs_no_later_claim() {
     near.into_iter().for_each(|node| _ = zero_log_pages(&cluster, node, &shopper(0), 2));
     cluster.heal();
     near.into_iter().for_each(|node| cluster.start(node).unwrap());
+    near.into_iter().for_each(|node| cluster.wait_until_takes_edits(node).unwrap());
     for node in near {
         cluster.wait_until_takes_edits(node).unwrap();
         wait_for(&cluster, node, "has rejoined", |it| it["rejoining"] == 0);
@@ -494,7 +496,7 @@ fn a_lone_log_loses_nothing_to_one_page_and_only_their_own_edits_to_more() {
     cluster.kill(EAST).unwrap();
     zero_log_pages(&cluster, EAST, &item(5), 2);
     cluster.heal();
-    cluster.start(EAST).unwrap();
+    cluster.restart(EAST);
     eventually("every other edit has spread", || {
         when(list(&cluster, 0).items(WEST), |items| [0, 1, 2, 3, 4, 6].iter().all(|n| items[item(*n)] == 1))
     });

@@ -355,7 +355,10 @@ impl Replica {
         let is_complete = answers.len() == self.tenancy.others().len()
             && !uninformed.any(|seat| self.may_yet_inherit(cx, seat));
         (is_complete && self.has_history_to_continue(cx) && !self.awaits_acceptance(cx)).then(|| {
-            answers.iter().map(|(_, it)| it.log.max(it.fragments_end)).fold(self.fragments.end(), Ord::max)
+            answers
+                .iter()
+                .map(|(_, it)| it.log.max(self.fragments.unless_given_up(it.fragments_end)))
+                .fold(self.fragments.end(), Ord::max)
         })
     }
 

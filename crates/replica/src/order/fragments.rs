@@ -107,8 +107,12 @@ impl Fragments {
 
     /// Some log has come this far, so a leader with less might lack a committed entry.
     pub fn end(&self) -> LogEnd {
-        let last = self.links.keys().next_back().copied().unwrap_or_default().max(self.reached);
-        if self.acceptance == Acceptance::InForce { LogEnd::default() } else { last }
+        self.unless_given_up(self.links.keys().next_back().copied().unwrap_or_default().max(self.reached))
+    }
+
+    /// For a peer's [`end`](Self::end) too. Its answer may be from before the acceptance, and is not asked for again.
+    pub fn unless_given_up(&self, end: LogEnd) -> LogEnd {
+        if self.acceptance == Acceptance::InForce { LogEnd::default() } else { end }
     }
 
     pub fn accept_loss(&mut self) {
