@@ -275,7 +275,8 @@ impl Replica {
             log: if is_inheriting { self.promised_log() } else { self.own_log() }.max(forgotten),
             promised: self.promised_log().max(forgotten),
             fragments_end: self.fragments.end(),
-            has_hole,
+            // Nor does a store without its log refute a hold, once that loss is accepted.
+            has_hole: has_hole || !self.standing.disk.founded && self.own_log().index > 0,
             is_open_ended: self.standing.disk.is_open_ended,
             is_blank: !self.standing.disk.founded || has_hole,
             is_as_restored: self.is_as_restored(),

@@ -80,6 +80,10 @@ impl<O: Object> Visit<'_, O> {
         if unverified && (self.replica.is_refilling() || self.replica.standing.disk.forgot.is_some()) {
             return Some(Answer::Refused(Refusal::Behind));
         }
+        // The object would lack an edit that was acknowledged here.
+        if self.unsalvaged().next().is_some() {
+            return self.has_waited_for_peers(caller).then_some(Answer::Refused(Refusal::Behind));
+        }
         let token = self.slot.frontier(Point::Merged);
         Some(Answer::Shown { token, view: self.view(Point::Merged), unverified, unheard: Seats::NONE })
     }

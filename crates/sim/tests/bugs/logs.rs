@@ -317,3 +317,25 @@ fn a_majority_with_holes_goes_on_unasked_only_if_it_knows_how_far_it_had_come() 
         ));
     }
 }
+
+#[test]
+fn a_list_is_not_shown_without_an_edit_that_its_replica_has_acknowledged_and_may_yet_save() {
+    tell(
+        "
+        with log holes
+        cut west
+        ann@west add apples 1  -> ok
+        wait 50
+        bob@west add eggs 6    -> ok
+        crash west east
+        erase apples west
+        reconnect
+        mend west
+        wait 5000
+        cat@west read          -> behind
+        heal
+        settle
+        cat@west read          -> eggs 6
+    ",
+    );
+}
