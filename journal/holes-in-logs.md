@@ -57,7 +57,7 @@ A version vector cannot say "this edit, and not the one before it". Three ways w
   uncovered, so its sessions get `session_lost`, and a late original is a twin by its name. This was built.
 
 Two replicas that make shadows of one origin must make the same ones. So each first hears from all, and each answer carries the changes that wait there.
-The price: such edits stay hidden while a region is away. And an edit with no id or number counts twice if its original turns up after its shadow was made.
+The price: while a region is away such a list answers `behind` at the damaged node. And an edit with no id or number counts twice if its original turns up after its shadow was made.
 The same path saves edits that built on a row which the store has lost.
 
 ## Wrong guesses
@@ -65,6 +65,7 @@ The same path saves edits that built on a row which the store has lost.
 - *A hole that is older than a shard's checkpoint can be ignored, and that is all.* The next run's records then build on what followed the hole, and a second hole there made them be
   replayed on less. The head now keeps a digest of the frames that were readable. The simulator found this in 3 of 2,000 seeds.
 - *`accept-loss` can take effect at once.* Given just after a start, it would give up entries that were only waiting to be pooled.
+- *A store whose log is gone is like an empty disk.* After `accept-loss` its lack of a hold refuted a decided claim that two other disks had (1 of 2,500 seeds).
 - *A sound replica should refuse reads while the damaged ones know of more.* It shows nothing older than it did before.
 
 ## Still open
