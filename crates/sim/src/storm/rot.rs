@@ -10,11 +10,21 @@ use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
 use trellis_storage::{Disk, SimulatedDisk};
 
+use super::Storm;
 use crate::dice::Dice;
 use crate::world::World;
 
 /// The unit in which a simulated disk fails to read, and the smallest page that a store has.
 pub(super) const SECTOR: u64 = 64;
+
+impl Storm {
+    /// A copy of a file that has a bad page must not get a second, which would be more than parity mends.
+    pub fn copy_rot(&mut self, from: NodeId, to: NodeId) {
+        let names: Vec<_> =
+            self.rotten.iter().filter(|(node, _)| *node == from).map(|it| it.1.clone()).collect();
+        self.rotten.extend(names.into_iter().map(|name| (to, name)));
+    }
+}
 
 impl World {
     /// Spoils one page of one file, on the victim's disk and perhaps on every other.
