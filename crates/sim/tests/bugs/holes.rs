@@ -112,6 +112,7 @@ fn a_new_leader_that_has_lost_a_list_skips_no_held_claim_because_its_peers_are_a
         with checkpoints every 150
         ann@west add milk 1   -> ok
         wait 2000
+        drop Raft.Append from west
         drop Report to west
         drop Confirmed Verdict Stale             # so only east knows that it was decided
         ann@east claim milk   -> won 1
