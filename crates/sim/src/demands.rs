@@ -132,8 +132,11 @@ impl World {
                 undecided = self.claim_at(&key, &heirs, TIME_TO_RECOVER)?;
                 undecided.retain(|(node, _)| self.map.is_seated(*node, shard));
             }
+            // One of them only seemed settled, with holes that it had yet to find. Their repair may need a fourth region.
+            let has_holes =
+                |node: &NodeId| self.shard_status(*node, shard).is_some_and(|it| it.damage.holes > 0);
             demand!(
-                undecided.is_empty(),
+                undecided.is_empty() || inside.iter().any(has_holes),
                 "a connected majority did not order",
                 "{undecided:?}\n{}",
                 self.describe_nodes()
