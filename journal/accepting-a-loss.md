@@ -37,6 +37,10 @@ unless a third was still applying old entries in between. Comparing would then f
 - The word of the operator was forgotten when the last hole closed, before the replica had rejoined.
 - With all logs lost, terms began again below those of the holds that had been saved, and nobody ever ended those.
 - A retried claim whose turn was given up could get the outcome that had since taken its position.
+- A replica on an empty disk may take the old entries from the log while the others give them up. It must then drop their outcomes with them.
+
+A sweep with holes in only a minority found a worse one. A new leader that had lost a list skipped the claims that were held on it, as soon as every peer
+had answered "behind". But just after an election every peer is one entry behind. It now skips them only if no peer has a usable copy at all.
 
 ## "Nobody has it" is not for ever
 
@@ -52,6 +56,7 @@ would turn each ruined disk behind a cut into an outage, so those lists still re
 
 - *A listed object from before the loss may be ticked off.* The catch-up then counted its edits as had, and a later merge took them for retired.
 - *What the source sent says what the object must cover.* A whole object is sent with all the dots that it may have retired, which nothing covers. That stopped ordinary catch-ups too.
+- *A replica that looks for a found edit can be treated as damaged.* If the finder lost it again, all five were, and none could speak for the list's turns.
 - *An empty object needs no new lineage.* An entry for it was still in the leader's log, uncommitted.
 
 ## The scrub
