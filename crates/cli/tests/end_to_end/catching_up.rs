@@ -1,6 +1,6 @@
 //! Catching up where it is hard: shards far larger than memory, slow disks, narrow links and giant lists.
 //!
-//! The tests at production size take about half an hour, most of it waiting for the slow disks, and are run by hand:
+//! The tests at production size take about 25 minutes, most of it waiting for the slow disks, and are run by hand:
 //!
 //! ```text
 //! cargo test --release -p trellis --test end_to_end catching_up -- --ignored --nocapture
