@@ -163,6 +163,8 @@ impl<O: Object> Host<O> {
 
     /// Start-up, after a damaged log: a spare copy of some host's last batch, which may have been in a hole.
     pub fn read_last_batch(&mut self, batch: &[u8]) {
+        // It cannot show a hole to be older than a checkpoint. One at the end of the log may reach further than is known.
+        self.shards.iter_mut().flatten().for_each(|shard| shard.replica.weigh_hole(None));
         for (_, piece) in wire::split(batch).flatten() {
             if matches!(wire::decode(wire::body(piece)), Ok((0u64.., Record::Reached(_)))) {
                 self.salvage(piece);
