@@ -66,6 +66,10 @@ The same path saves edits that built on a row which the store has lost.
   replayed on less. The head now keeps a digest of the frames that were readable. The simulator found this in 3 of 2,000 seeds.
 - *`accept-loss` can take effect at once.* Given just after a start, it would give up entries that were only waiting to be pooled.
 - *A store whose log is gone is like an empty disk.* After `accept-loss` its lack of a hold refuted a decided claim that two other disks had (1 of 2,500 seeds).
+- *The copy of the last notes shows that a hole at the end is older than the checkpoint.* After a loss of power the hole may reach further than anything shows. That gave one position
+  to two claims, once in 80,000 seeds.
+- *Any held offer may stand in for a lost entry.* Its operation may be in a later entry too, and then ran twice.
+- *Fragments should always raise the bar.* One damaged leader's uncommitted entry then barred everybody. They count only if a majority is damaged or empty.
 - *A sound replica should refuse reads while the damaged ones know of more.* It shows nothing older than it did before.
 
 ## Still open

@@ -45,6 +45,8 @@ pub struct Rejoined {
     fragments_end: LogEnd,
     /// Its log has a hole, so it may have held an offer that it lacks.
     has_hole: bool,
+    /// It has yet to make up for that.
+    has_forgotten: bool,
     is_open_ended: bool,
     /// Its disk has never been a full member, or has a hole.
     is_blank: bool,
@@ -277,6 +279,7 @@ impl Replica {
             fragments_end: self.fragments.end(),
             // Nor does a store without its log refute a hold, once that loss is accepted.
             has_hole: has_hole || !self.standing.disk.founded && self.own_log().index > 0,
+            has_forgotten: has_hole,
             is_open_ended: self.standing.disk.is_open_ended,
             is_blank: !self.standing.disk.founded || has_hole,
             is_as_restored: self.is_as_restored(),
@@ -329,7 +332,10 @@ impl Replica {
         let Some(bar) = among_enough.into_iter().chain(among_all).min() else { return };
         let offers = if self.is_rejoined() { Some(Vec::new()) } else { self.offers_to_adopt() };
         if let Some(offers) = offers {
-            if among_enough.is_none() || self.is_founder(cx) && !self.standing.disk.founded {
+            // Too few may know their promises for holes in their logs, and that is no new beginning.
+            let mut answers = self.standing.answers.iter().map(|(_, it)| it.has_forgotten);
+            let has_holes = self.standing.disk.forgot.is_some() || answers.any(|it| it);
+            if among_enough.is_none() && !has_holes || self.is_founder(cx) && !self.standing.disk.founded {
                 cx.expiry.trust_clocks();
             }
             self.take_up_promises(cx, 0, bar, offers);
@@ -355,12 +361,15 @@ impl Replica {
         let mut uninformed = uninformed.chain((!self.standing.disk.founded).then_some(me));
         let is_complete = answers.len() == self.tenancy.others().len()
             && !uninformed.any(|seat| self.may_yet_inherit(cx, seat));
-        (is_complete && self.has_history_to_continue(cx) && !self.awaits_acceptance(cx)).then(|| {
-            answers
-                .iter()
-                .map(|(_, it)| it.log.max(self.fragments.unless_given_up(it.fragments_end)))
-                .fold(self.fragments.end(), Ord::max)
-        })
+        let logs = answers.iter().map(|(_, it)| it.log);
+        // Unless a majority may have lost it, a committed entry is in a sound log. Fragments may be of entries that never were.
+        let DiskState { founded, forgot, .. } = self.standing.disk;
+        let unsound =
+            answers.iter().filter(|(_, it)| it.is_blank).count() + usize::from(!founded || forgot.is_some());
+        let fragments = answers.iter().map(|(_, it)| self.fragments.unless_given_up(it.fragments_end));
+        let fragments = fragments.chain([self.fragments.end()]).filter(|_| unsound >= self.majority());
+        (is_complete && self.has_history_to_continue(cx) && !self.awaits_acceptance(cx))
+            .then(|| logs.chain(fragments).max().unwrap_or_default())
     }
 
     /// Rejoins, bound by what the seat may have promised before. A life that has already can only lower its bar.

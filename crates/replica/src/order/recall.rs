@@ -4,7 +4,7 @@
 //! earlier term. Only the last *opened* term matters. No offer is decided in a term before that term's
 //! `Open` entry is committed, and that entry follows everything recovered from the terms before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_lattice::{Key, Object};
@@ -13,7 +13,7 @@ use trellis_mesh::{Health, Lane, NodeId};
 use super::entry::{Command, Entry};
 use super::group::Urgency;
 use super::holds::possibly_decided;
-use super::offer::Offer;
+use super::offer::{Attempt, Offer};
 use crate::host::context::Context;
 use crate::life::lives::Digest;
 use crate::message::Message;
@@ -172,17 +172,35 @@ impl Replica {
     }
 }
 
+/// What may be proposed again for one object, each with the offer that it must follow.
+///
+/// A held offer may stand in for a lost entry, but not if a stranded one has its operation: that would then run twice.
+fn in_order(stranded: Vec<Entry>, held: &[Offer], seats: Seats) -> Vec<(Entry, Option<Attempt>)> {
+    let ids: BTreeSet<_> = stranded.iter().flat_map(|entry| &entry.operations).map(|it| it.id).collect();
+    let held = held.iter().filter(|offer| !ids.contains(&offer.operation.id));
+    let held = held.map(|offer| (offer.entry(seats, Seats::NONE), offer.parent()));
+    let mut entries: Vec<_> = stranded.into_iter().map(|entry| (entry, None)).chain(held).collect();
+    entries.sort_by_key(|(entry, _)| entry.turn);
+    entries
+}
+
+#[test]
+fn an_offer_does_not_stand_in_for_a_lost_entry_if_a_later_one_has_its_operation() {
+    let (offer, seats) = (super::samples::offer(1), Seats::first(5));
+    let later = offer.clone().for_turn(2).entry(seats, Seats::NONE);
+    let turns = |stranded| {
+        Vec::from_iter(in_order(stranded, std::slice::from_ref(&offer), seats).iter().map(|it| it.0.turn))
+    };
+    assert_eq!((turns(vec![later]), turns(Vec::new())), (vec![2], vec![1]));
+}
+
 impl<O: Object> Visit<'_, O> {
     pub fn recover(&mut self, term: u64, offers: Vec<Offer>) {
         if !self.replica.holds_office() || self.replica.office.term != term {
             return;
         }
-        let seats = self.replica.tenancy.seats();
-        let stranded = self.replica.office.stranded.remove(&self.slot.key).into_iter().flatten();
-        let held = offers.iter().map(|offer| (offer.entry(seats, Seats::NONE), offer.parent()));
-        let mut entries: Vec<_> = stranded.map(|entry| (entry, None)).chain(held).collect();
-        entries.sort_by_key(|(entry, _)| entry.turn);
-        for (entry, parent) in entries {
+        let stranded = self.replica.office.stranded.remove(&self.slot.key).unwrap_or_default();
+        for (entry, parent) in in_order(stranded, &offers, self.replica.tenancy.seats()) {
             // A turn that this replica has taken may have come to it by word of mouth, not by Raft.
             let (taken, (tail, tip)) = (entry.turn <= self.slot.head.turn, self.tail());
             if taken || entry.turn == tail + 1 && parent.is_none_or(|parent| tip == Some(parent)) {

@@ -339,3 +339,28 @@ fn a_list_is_not_shown_without_an_edit_that_its_replica_has_acknowledged_and_may
     ",
     );
 }
+
+#[test]
+fn an_entry_that_only_one_damaged_log_had_bars_no_leader() {
+    for (regions, nodes) in [(3, "west central north"), (5, "west central north south east")] {
+        tell(&format!(
+            "
+            with log holes
+            with {regions} regions
+            with 2 lists
+            bob@west add milk 1    -> ok
+            wait 1000
+            drop Raft.Append
+            annie@west claim milk  -> won 1
+            wait 600
+            cat@west:1 add eggs 1  -> ok
+            wait 300
+            crash {nodes}
+            erase annie west
+            heal
+            wait 6000
+            eve@north claim milk   -> lost to annie
+        "
+        ));
+    }
+}
