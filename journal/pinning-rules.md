@@ -64,9 +64,10 @@ state, since frames and answers still wait for the log. The rule would matter fo
 checkpoint lacks. Edit ids were such a thing, until they moved into the objects. Even before that, a story written to
 make an edit count twice did not, and we did not find out why.
 
-Folding was rebuilt meanwhile, and its rule now lives in `order/stability.rs`. The line that the reviewer deleted now
-guards only the retiring of ended lives, and is **not pinned**. With it deleted, a removal under a shortened token at a
-replica that lacked the edit still took that edit. We know of no wrong answer, and have no argument that there is none.
+Folding was rebuilt meanwhile, and its rule now lives in `order/stability.rs`. The line that the reviewer deleted then
+guarded only the retiring of ended lives, and is now `order/retiring.rs`. Our first story for it passed with the rule deleted,
+since a replica that *lacks* the edit takes it away when it comes. The rule is for one that *has* the edit and has not agreed on it:
+that one acknowledges an `only_seen` removal under a shortened token, and goes on showing the item (`retire-what-not-all-have`).
 
 ## Invariants in production
 
@@ -91,8 +92,13 @@ What a *peer* sends must never stop a node, or one defect would take down all fi
 
 Either counter fails a simulated run, and raises an alert in production. `crates/sim/src/lies.rs` forges one byte of
 real messages of ordering and rejoining in a busy cluster. With the checks that we had thought of in place, 4,000 such
-runs found one more: a refusal whose hint overflowed inside the library. It does not forge the messages of replication,
-repair or moves.
+runs found one more: a refusal whose hint overflowed inside the library.
+
+Later we forged every kind of message, inside ordinary seeds with their moves, repairs and catch-ups. Of the first 7,600 runs, 121 stopped
+a node, in six places. Each was an overflow on a peer's count, which stops only a build that checks for those. Two more hid behind
+them. Heads with impossible counts are now rejected, and so is a snapshot of nothing; other sums saturate. In 8,000 runs after that,
+one stopped a node in any build, and at every start: replay met a confirmed entry that skipped a turn. It now leaves that to Raft.
+This is a search and not a proof. It changes one byte of a message, so it finds no lie that takes two.
 
 ## Mutation testing
 
@@ -108,7 +114,24 @@ repair or moves.
 - Later runs found that nothing tested the bar on votes by itself, nor several smaller rules. They have stories too.
 - `trellis check` did not hold the answer to a repeated claim to its `unheard`. It does now.
 
-No survivor showed a bug in the protocol itself. The report lists those that are neither pinned nor shown harmless.
+### The survivors that were left, and four more files
+
+Six groups of survivors had neither a test nor an argument. None of those rules proved redundant, and all are pinned now. Then 311 mutants of
+collecting, lookups and tenancy left 122 survivors. Most were in predicates over a replica's whole state, such as "has this old tenant handed
+over?", where a story needs a dozen lines for each term of a conjunction. Making each a pure function would have moved the terms into
+its caller's arguments, untested again. So `replica/src/rig.rs` makes one real replica without a cluster, and a test spoils one thing at a time.
+
+Asking why a mutant survived found **two bugs in the protocol**. In both, a message did not say which tenancy it spoke of.
+
+| The survivor | The bug | Its story's mistake |
+|---|---|---|
+| An heir takes promises from the wrong node | It also took them from the right node's *earlier* move, A to B to A to B, and stopped waiting for the true ones. With one old disk, two winners. The answer now repeats the question's tenancy | `take-promises-of-an-earlier-move` |
+| A replica keeps an old tenant's progress when the map changes | It did keep it, if it had missed that tenant's map behind a cut. "I have no seat", said as a successor, then passed for "I have handed over", and claims missed an acknowledged edit with no region unheard. A node without a seat now says which tenancies it knows of | `drain-by-an-earlier-word` |
+
+The second takes only a partition, a move and a crash, and 100,000 seeds had not shown it.
+
+It also showed that **no story or seed demanded that anything is ever collected**: with `cut` always `None`, all passed. Only a test of real processes
+would have noticed. A story now weighs a list after a hundred removals (`collect-nothing`).
 
 ## Wrong guesses
 
@@ -119,3 +142,6 @@ No survivor showed a bug in the protocol itself. The report lists those that are
   with their rules deleted. Only `scripts/plant-mistakes` showed it, so it should be run after any change to the protocol.
 - We expected a child's refusal to leave its parent first in line. The leader puts first whichever has nothing to wait for.
 - Forging every message of a kind made `Lives` multiply without end, since each forgery is answered and each answer forged.
+- The verb `elect` stood a second time if the first failed, in case it had met another election. No story needed that in 100 tellings each,
+  and it could have hidden a fault. It stands once.
+- A story of an outcome that has been dropped passed with its rule deleted, because a new cluster drops nothing in its first hour.

@@ -48,3 +48,4 @@ its peers' bars, and when all have answered, the best real log is enough.
 
 `vouch` covered a seat that a disk had just been given, and a disk stayed a full member of a seat that it had lost while
 down. Each gives a second winner; each has a story, and a planted mistake that the story catches.
+Mutation testing later found [two more](pinning-rules.md#the-survivors-that-were-left-and-four-more-files), in words from an earlier tenancy.
