@@ -563,7 +563,7 @@ impl Replica {
 mod tests {
     use super::*;
     use crate::Tenant;
-    use crate::rig::{ME, Rig};
+    use crate::rig::{ME, Rig, key};
 
     const LOST: LogEnd = LogEnd { term: 1, index: 9 };
 
@@ -595,13 +595,35 @@ mod tests {
         assert!(!rig.replica().may_lead());
     }
 
+    /// The word goes to every shard of a node, and must not excuse a loss that a sound one suffers later.
     #[test]
-    fn an_operators_word_for_one_shard_leaves_a_sound_one_alone_and_accepts_no_later_loss() {
-        let mut rig = Rig::new(Tenant::founder(ME));
-        rig.shard.replica.give_up_lost_entries(&mut rig.cx);
-        assert!(!rig.replica().standing.is_loss_accepted && rig.replica().standing.announced);
-        rig.shard.replica.take_up_promises(&mut rig.cx, 1, LogEnd::default(), Vec::new());
-        rig.shard.replica.give_up_lost_entries(&mut rig.cx);
-        assert!(!rig.replica().standing.is_loss_accepted && rig.replica().is_rejoined());
+    fn an_operators_word_counts_only_where_something_is_lost_now() {
+        // Whether the loss is accepted, and whether the replica starts over.
+        let after_the_word = |mut rig: Rig| {
+            rig.shard.replica.give_up_lost_entries(&mut rig.cx);
+            assert!(!rig.replica().standing.disk.is_open_ended);
+            (rig.replica().standing.is_loss_accepted, !rig.replica().standing.announced)
+        };
+        let with = |founded, forgot, is_damaged, is_rejoined| {
+            let mut rig = Rig::new(Tenant::founder(ME));
+            let is_open_ended = Option::is_some(&forgot);
+            rig.replica().standing.disk =
+                DiskState { founded, forgot, is_open_ended, ..DiskState::default() };
+            if is_damaged {
+                rig.replica().note_lost_object(&key());
+            }
+            rig.replica().standing.rejoined = if is_rejoined { Seats::first(5) } else { Seats::NONE };
+            rig
+        };
+        assert_eq!(after_the_word(with(false, None, false, false)), (false, false));
+        assert_eq!(after_the_word(with(false, None, true, true)), (false, false));
+        assert_eq!(after_the_word(with(true, None, true, false)), (true, false));
+        assert_eq!(after_the_word(with(false, None, true, false)), (true, true));
+        assert_eq!(after_the_word(with(false, Some(LogEnd::default()), false, false)), (true, true));
+        assert_eq!(after_the_word(barred()), (false, true));
+
+        let mut rig = barred();
+        rig.hear(NodeId(1), |it| it.has_fragments = true);
+        assert_eq!(after_the_word(rig), (false, false), "the entries may yet be pieced together");
     }
 }
