@@ -12,8 +12,8 @@ use trellis_api::Overload;
 use super::Failure;
 use crate::errors;
 use crate::node::Node;
-use crate::observe::{self, ListStatus, NodeStatus};
-use crate::worker::{Event, Report};
+use crate::observe::{self, ListStatus, NodeStatus, Summary};
+use crate::worker::Event;
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -32,8 +32,8 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/admin/accept-loss", post(accept_loss))
 }
 
-async fn reports(node: &Arc<Node>) -> Result<Arc<[Report]>, Failure> {
-    observe::shared_reports(node).await.ok_or_else(|| stuck(node))
+async fn summary(node: &Arc<Node>) -> Result<Arc<Summary>, Failure> {
+    observe::summary(node).await.ok_or_else(|| stuck(node))
 }
 
 fn stuck(node: &Node) -> Failure {
@@ -60,8 +60,7 @@ async fn takes_edits(State(node): Shared) -> impl IntoResponse {
 }
 
 async fn takes_claims(State(node): Shared) -> Result<impl IntoResponse, Failure> {
-    let NodeStatus { takes_claims, shards, ordering, rejoining, .. } =
-        NodeStatus::of(&node, &reports(&node).await?);
+    let NodeStatus { takes_claims, shards, ordering, rejoining, .. } = summary(&node).await?.status;
     let lacking = (!takes_claims).then(|| {
         format!(
             "{} of {shards} shards cannot order; {rejoining} have yet to rejoin since the start",
@@ -72,11 +71,11 @@ async fn takes_claims(State(node): Shared) -> Result<impl IntoResponse, Failure>
 }
 
 async fn metrics(State(node): Shared) -> Result<impl IntoResponse, Failure> {
-    Ok(([(header::CONTENT_TYPE, METRICS_TYPE)], observe::metrics(&node, &reports(&node).await?)))
+    Ok(([(header::CONTENT_TYPE, METRICS_TYPE)], summary(&node).await?.metrics(&node).await))
 }
 
 async fn status(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
-    Ok(Json(NodeStatus::of(&node, &reports(&node).await?)))
+    Ok(Json(summary(&node).await?.status.clone()))
 }
 
 async fn list_status(State(node): Shared, Path(list): Path<String>) -> Result<Json<ListStatus>, Failure> {
@@ -85,7 +84,7 @@ async fn list_status(State(node): Shared, Path(list): Path<String>) -> Result<Js
 
 /// An operator's word that this disk is no old copy, so that it counts without hearing from three peers.
 async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
-    let NodeStatus { forgetful, refilling, damaged, .. } = NodeStatus::of(&node, &reports(&node).await?);
+    let NodeStatus { forgetful, refilling, damaged, .. } = summary(&node).await?.status;
     let losses = [
         (forgetful, "its log was damaged, or its store is older than its log"),
         (refilling, "it began empty or lost its store, and is not yet filled"),
@@ -104,7 +103,7 @@ async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
 
 /// An operator's word that what is damaged here, and has no copy left, is to be given up.
 async fn accept_loss(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
-    let before = NodeStatus::of(&node, &reports(&node).await?);
+    let before = summary(&node).await?.status.clone();
     tracing::warn!(shards = before.damaged, lists = ?before.damaged_names, "an operator accepts what is lost");
     node.inboxes.tell_all(|| Event::Visit(Box::new(|host| host.accept_loss())));
     Ok(Json(before))

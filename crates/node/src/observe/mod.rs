@@ -6,19 +6,21 @@ mod status;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 use trellis_api::{Error, ErrorCode, Overload};
 use trellis_mesh::{Health, NodeId, Peers};
 
 pub use self::list_status::{ListStatus, list_status};
-pub use self::metrics::metrics;
+use self::metrics::metrics;
 pub use self::status::{NodeStatus, PeerStatus};
 use crate::map::ClusterMap;
 use crate::node::Node;
+use crate::side_threads::LONG_BYTES;
 use crate::worker::{Event, Report};
 
 const REPORT_PATIENCE: Duration = Duration::from_secs(4);
@@ -44,9 +46,24 @@ pub struct SharedReports {
     began: tokio::sync::Mutex<Option<Instant>>,
 }
 
-type Round = watch::Receiver<Option<Arc<[Report]>>>;
+type Round = watch::Receiver<Option<Arc<Summary>>>;
 
-pub async fn shared_reports(node: &Arc<Node>) -> Option<Arc<[Report]>> {
+/// What is made of a round. That walks the whole map, so it too is done once, and not by a door thread.
+pub struct Summary {
+    pub status: NodeStatus,
+    reports: Vec<Report>,
+    metrics: OnceLock<Bytes>,
+}
+
+impl Summary {
+    pub async fn metrics(self: Arc<Self>, node: &Arc<Node>) -> Bytes {
+        let its_node = node.clone();
+        let render = move || self.metrics.get_or_init(|| metrics(&its_node, &self.reports).into()).clone();
+        node.side_threads.run(LONG_BYTES, render).await
+    }
+}
+
+pub async fn summary(node: &Arc<Node>) -> Option<Arc<Summary>> {
     let plan = || {
         let (result, round) = watch::channel(None);
         let node = node.clone();
@@ -58,7 +75,11 @@ pub async fn shared_reports(node: &Arc<Node>) -> Option<Arc<[Report]>> {
             }
             *began = Some(Instant::now());
             node.reports.next.lock().expect("a panic ends the process").take();
-            result.send_replace(reports(&node).await.map(Arc::from));
+            let (Some(reports), its_node) = (reports(&node).await, node.clone()) else { return };
+            node.side_threads.spawn(move || {
+                let status = NodeStatus::of(&its_node, &reports);
+                result.send_replace(Some(Arc::new(Summary { status, reports, metrics: OnceLock::new() })));
+            });
         });
         round
     };
