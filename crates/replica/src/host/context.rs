@@ -12,6 +12,7 @@ use super::expiry::Expiry;
 use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::queues::JAMMED;
+use crate::object::long_view::LongView;
 use crate::spread::window::Window;
 use crate::{Counters, Map, Settings};
 
@@ -42,6 +43,7 @@ pub struct Context {
     pub early_changes: usize,
     pub parked_tasks: usize,
     pub scratch: Vec<u8>,
+    pub long_view: LongView,
     passing: BytesMut,
     started: Duration,
 }
@@ -66,6 +68,7 @@ impl Context {
             early_changes: 0,
             parked_tasks: 0,
             scratch: Vec::new(),
+            long_view: LongView::default(),
             passing: BytesMut::new(),
             started: clock.uptime,
             settings,

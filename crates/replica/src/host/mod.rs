@@ -559,6 +559,7 @@ impl<O: Object> Host<O> {
     fn tick(&mut self, out: &mut Output) {
         let now = self.cx.now();
         self.cx.outbox.expire(now);
+        self.cx.long_view.expire(now);
         self.cx.window.begin_tick();
         let news = std::mem::take(&mut self.has_news);
         self.probe_lanes();

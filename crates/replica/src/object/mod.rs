@@ -7,6 +7,7 @@
 
 pub mod cache;
 pub mod history;
+pub mod long_view;
 pub mod retired;
 pub mod slot;
 pub mod slots;

@@ -134,6 +134,7 @@ impl<O: Object> Visit<'_, O> {
         let Self { replica, cx, slot } = self;
         slot.used = true;
         if std::mem::take(&mut slot.changed) {
+            cx.long_view.forget(&slot.key);
             slot.saved_by = replica.checkpoints.generation + 1;
             if !std::mem::replace(&mut slot.listed_dirty, true) {
                 lists.dirty.push_back(slot.key.clone());
@@ -153,13 +154,15 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn view(&mut self, point: Point) -> View {
-        /// A longer view would be copied twice, and would leave the host's scratch buffer that long.
-        const MAX_COPIED_BYTES: usize = 64 << 10;
+        const LONG_BYTES: usize = 64 << 10;
         let write = |out: &mut Vec<u8>| self.slot.object.view(point, out);
-        if self.slot.object.view_bytes() > MAX_COPIED_BYTES {
-            let mut bytes = Vec::new();
-            write(&mut bytes);
-            return View { position: self.slot.head.position, bytes: bytes.into() };
+        if self.slot.object.view_bytes() > LONG_BYTES {
+            let (Slot { key, changed, head, .. }, now) = (&*self.slot, self.cx.now());
+            if *changed {
+                self.cx.long_view.forget(key);
+            }
+            let bytes = self.cx.long_view.get_or_write(key, (point, self.slot.frontier(point)), now, write);
+            return View { position: head.position, bytes };
         }
         let leaves_now = self.cx.outbox.is_synced(self.slot.written_in);
         let bytes = if leaves_now { self.cx.passing_bytes(write) } else { self.cx.bytes(write) };
