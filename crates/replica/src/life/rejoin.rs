@@ -37,8 +37,9 @@ pub struct Rejoined {
     founded: bool,
     founder: bool,
     term: u64,
-    /// The log that it has, or is about to inherit.
+    /// The log that it has, or may be about to inherit.
     log: LogEnd,
+    is_inheriting: bool,
     /// As far as its seat's log may ever have come.
     promised: LogEnd,
     /// The last of the entries that it has from behind holes.
@@ -62,6 +63,11 @@ pub struct Rejoined {
 }
 
 impl Rejoined {
+    /// Whether a later answer could lower no bar. An heir may find that the log which it expected is gone.
+    fn is_final(&self) -> bool {
+        self.founded && !self.is_inheriting
+    }
+
     /// Whether its log tells how far the shard had come.
     fn has_entries(&self) -> bool {
         self.log.index > 0 && !self.lacks_its_log || self.fragments_end.index > 0
@@ -85,6 +91,11 @@ pub struct DiskState {
 }
 
 impl DiskState {
+    /// It has never been a full member, or has a hole.
+    fn is_blank(self) -> bool {
+        !self.founded || self.forgot.is_some()
+    }
+
     /// The tenancy whose promises are all on this disk, unless it is an old copy.
     pub fn intact_tenancy(self) -> Option<u64> {
         self.founded_in.filter(|_| self.forgot.is_none())
@@ -248,8 +259,8 @@ impl Replica {
             self.settle(cx);
         }
         if self.wants_answers() && (cx.now() >= self.standing.next_ask || !arrived.is_empty()) {
-            let founded = self.standing.answers.iter().filter(|(_, answer)| answer.founded);
-            let silent = self.tenancy.others().minus(founded.map(|(seat, _)| *seat).collect());
+            let heard = self.standing.answers.iter().filter(|(_, answer)| answer.is_final());
+            let silent = self.tenancy.others().minus(heard.map(|(seat, _)| *seat).collect());
             self.standing.next_ask = cx.now() + ASK_AGAIN + self.round_trip(cx, silent);
             self.tell(cx, silent, &Message::Rejoin(self.lives.all().to_vec()));
             self.ask_for_promises(cx, me);
@@ -275,13 +286,14 @@ impl Replica {
             founded: (self.standing.disk.founded || self.is_founder(cx)) && !has_hole || self.is_rejoined(),
             term: self.group.term(),
             log: if is_inheriting { self.promised_log() } else { self.own_log() }.max(forgotten),
+            is_inheriting,
             promised: self.promised_log().max(forgotten),
             fragments_end: self.fragments.end(),
             // Nor does a store without its log refute a hold, once that loss is accepted.
             has_hole: has_hole || !self.standing.disk.founded && self.own_log().index > 0,
             has_forgotten: has_hole,
             is_open_ended: self.standing.disk.is_open_ended,
-            is_blank: !self.standing.disk.founded || has_hole,
+            is_blank: self.standing.disk.is_blank(),
             is_as_restored: self.is_as_restored(),
             lacks_its_log: self.standing.disk.lacks_its_log(),
             founder: self.is_founder(cx),
@@ -316,7 +328,7 @@ impl Replica {
         if !standing.verified && standing.targets.iter().all(|(other, _)| *other != seat) {
             standing.targets.push((seat, answer.progress.clone()));
         }
-        standing.answers.retain(|(other, earlier)| *other != seat || earlier.founded);
+        standing.answers.retain(|(other, earlier)| *other != seat || earlier.is_final());
         if standing.answers.iter().all(|(other, _)| *other != seat) {
             standing.answers.push((seat, answer));
             self.weigh_answers(cx);
@@ -363,9 +375,8 @@ impl Replica {
             && !uninformed.any(|seat| self.may_yet_inherit(cx, seat));
         let logs = answers.iter().map(|(_, it)| it.log);
         // Unless a majority may have lost it, a committed entry is in a sound log. Fragments may be of entries that never were.
-        let DiskState { founded, forgot, .. } = self.standing.disk;
         let unsound =
-            answers.iter().filter(|(_, it)| it.is_blank).count() + usize::from(!founded || forgot.is_some());
+            answers.iter().filter(|(_, it)| it.is_blank).count() + usize::from(self.standing.disk.is_blank());
         let fragments = answers.iter().map(|(_, it)| self.fragments.unless_given_up(it.fragments_end));
         let fragments = fragments.chain([self.fragments.end()]).filter(|_| unsound >= self.majority());
         (is_complete && self.has_history_to_continue(cx) && !self.awaits_acceptance(cx))

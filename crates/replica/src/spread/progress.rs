@@ -195,9 +195,7 @@ impl Replica {
         mut progress: Progress,
         baseline: Option<BaselineId>,
     ) {
-        if !self.spell_out(cx, from, baseline, &mut progress.have) {
-            return;
-        }
+        // Before the baseline, which may be long in coming. Meanwhile claims would leave this seat unheard.
         if progress.seated
             && cx.can_write()
             && let Some(seat) = self.current_seat(cx, from, progress.lives)
@@ -205,7 +203,9 @@ impl Replica {
         {
             self.standing.rejoined = self.standing.rejoined.with(seat);
         }
-        self.note_source(cx, from, progress);
+        if self.spell_out(cx, from, baseline, &mut progress.have) {
+            self.note_source(cx, from, progress);
+        }
     }
 
     pub fn note_source(&mut self, cx: &Context, node: NodeId, progress: Progress) {

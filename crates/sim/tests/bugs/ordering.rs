@@ -159,3 +159,55 @@ fn a_shard_between_leaders_is_not_stalled_but_one_without_a_majority_is() {
     ",
     );
 }
+
+#[test]
+fn an_entry_that_only_one_damaged_disk_had_bars_no_election() {
+    tell(
+        "
+        with 3 regions
+        with checkpoints every 150
+        ann@west add milk 1  -> ok
+        ann@west add eggs 1  -> ok
+        wait 1000
+        drop Raft from west
+        ann@west claim milk  -> won 1
+        wait 80000                               # its entry is now in west's store, and in no log
+        ann@west claim eggs  -> won 1
+        wait 300
+        crash west central north
+        unstore west
+        heal
+        settle
+        bob@north claim milk -> lost to ann
+    ",
+    );
+}
+
+#[test]
+fn a_bar_comes_down_once_an_heir_has_found_that_the_log_behind_it_is_gone() {
+    tell(
+        "
+        with 3 regions
+        with two nodes a region
+        ann@west add milk 1  -> ok
+        wait 1000
+        copy west-1
+        drop Raft from west-1 to north-1
+        ann@west claim eggs  -> absent
+        wait 1000                                # only central can lead with this entry
+        drop Raft from west-1
+        ann@west claim milk  -> won 1
+        wait 500
+        crash central-1
+        mend central-1
+        wait 1000                                # central now votes for no log that is shorter than west's
+        crash west-1
+        rollback west-1
+        replace west-1
+        wait 3000
+        heal
+        settle
+        bob@north claim milk -> lost to ann
+    ",
+    );
+}
