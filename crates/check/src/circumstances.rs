@@ -155,6 +155,18 @@ impl Circumstances {
             .any(|disk| disk.kind == Harm::Lost && !self.precedes(read.answered_us, disk.since_us))
     }
 
+    /// Whether the disk that a read was answered from was damaged later, with no healthy time in between in which
+    /// to pass on what it showed.
+    pub fn may_rot_unshared(&self, read: &Attempt) -> bool {
+        let had_time = |disk: &DiskFault| {
+            self.precedes(read.answered_us, disk.since_us)
+                || self.healthy.iter().any(|&(since_us, until_us)| {
+                    self.precedes(read.answered_us, since_us) && until_us <= disk.at_us
+                })
+        };
+        self.disks_after(read).any(|disk| disk.kind == Harm::Damaged && !had_time(disk))
+    }
+
     /// Whether the node later went back to a copy of its disk from before this read.
     pub fn is_rolled_back(&self, read: &Attempt) -> bool {
         self.disks_after(read)

@@ -193,8 +193,8 @@ pub enum Fault {
     /// A node that was declared destroyed and still came back is noted so too. One that was only replaced or removed
     /// is not: claims must hear from it, or say that they have not.
     DiskAway { node: Text, since_us: u64, at_us: u64 },
-    /// Some bytes on the node's disk went bad at `at_us`. That can cost only edits that no other disk had, and all
-    /// that the node acknowledged before `since_us` is known to have spread.
+    /// Some bytes on the node's disk went bad at `at_us`. That can cost only edits that no sound disk had, and all
+    /// that the node acknowledged or showed before `since_us` is known to have spread.
     DiskDamaged { node: Text, since_us: u64, at_us: u64 },
     /// The node has made up for its empty or damaged disk, which excuses nothing more. Noting it is optional and
     /// makes the check stricter.

@@ -73,6 +73,8 @@ pub struct Judge<'a> {
     takes_known: FixedBitSet,
     /// The edits that a replica has shown which did not take them, and did not lose its disk afterwards.
     spread: FixedBitSet,
+    /// For each edit, the first such replica whose copy may have rotted afterwards.
+    second_copies: Vec<Option<&'a Text>>,
     violations: u32,
 }
 
@@ -98,6 +100,7 @@ impl<'a> Judge<'a> {
             maybe_bought: FixedBitSet::with_capacity(count),
             takes_known: FixedBitSet::with_capacity(count),
             spread: FixedBitSet::with_capacity(count),
+            second_copies: vec![None; count],
             violations: 0,
         }
     }
@@ -111,16 +114,21 @@ impl<'a> Judge<'a> {
         past.arrived.insert(edit);
     }
 
-    /// What a second replica has shown is safe from the loss of the first, and from damage to both.
-    pub fn note_spread(&mut self, read: &Attempt, shown: &[usize]) {
-        if !read.route.passed_on && !self.run.may_lose_disk(read) {
-            let is_elsewhere = |&at: &usize| {
-                let route = &self.timeline.attempts[at].route;
-                !route.passed_on && route.node != read.route.node
-            };
-            self.spread.extend(
-                shown.iter().copied().filter(|&at| self.edits.all[at].attempts.iter().all(is_elsewhere)),
-            );
+    /// What a second replica has shown is safe from the loss of the first. If the second's copy may have rotted
+    /// too, it takes a third.
+    pub fn note_spread(&mut self, read: &'a Attempt, shown: &[usize]) {
+        if read.route.passed_on || self.run.may_lose_disk(read) {
+            return;
+        }
+        let (node, may_rot) = (&read.route.node, self.run.may_rot_unshared(read));
+        let is_elsewhere = |&at: &usize| {
+            let route = &self.timeline.attempts[at].route;
+            !route.passed_on && route.node != *node
+        };
+        for &edit in shown.iter().filter(|&&edit| self.edits.all[edit].attempts.iter().all(is_elsewhere)) {
+            if !may_rot || *self.second_copies[edit].get_or_insert(node) != node {
+                self.spread.insert(edit);
+            }
         }
     }
 

@@ -31,9 +31,34 @@ fn damage_excuses_only_edits_that_no_other_replica_had() {
             ("damage west; final ->", None),
             ("damage east; final ->", Some(EditsSurvive)),
             ("bob east read -> milk=5; damage west; final ->", Some(EditsSurvive)),
-            ("bob east read -> milk=5; damage west; damage east; final ->", Some(EditsSurvive)),
             ("bob east read -> milk=5; wipe west; final ->", Some(EditsSurvive)),
             ("bob east read -> milk=5; wipe west; wipe east; final ->", None),
+        ],
+    );
+}
+
+#[test]
+fn an_edit_on_two_disks_may_be_lost_only_with_both() {
+    judge(
+        &format!("{MILK}\nbob east read -> milk=5"),
+        &[
+            ("damage west; damage east; final ->", None),
+            ("wipe west; damage east; final ->", None),
+            ("cat east read -> milk=5; damage west; damage east; final ->", None),
+            ("damage east; final ->", Some(EditsSurvive)),
+            ("damage west; damage north; final ->", Some(EditsSurvive)),
+            ("away west; damage east; final ->", Some(EditsSurvive)),
+            // It is still there after the damage.
+            ("damage west; damage east; cat east read -> milk=5; final ->", Some(EditsSurvive)),
+            // It has reached others, or has had time to.
+            ("cat north read -> milk=5; damage west; damage east; final ->", Some(EditsSurvive)),
+            (
+                "cat north read -> milk=5; damage west; damage east; damage north; final ->",
+                Some(EditsSurvive),
+            ),
+            ("healthy; wait 2; damage west; damage east; final ->", Some(EditsSurvive)),
+            ("damage west; refilled west; healthy; wait 2; damage east; final ->", Some(EditsSurvive)),
+            ("bob east claim eggs -> absent; damage west; damage east; final ->", Some(EditsSurvive)),
         ],
     );
 }
