@@ -8,8 +8,9 @@
 //! turns is then simply old, and any other copy gives way to this one as to any that is turns ahead. An empty edit
 //! makes every replica fetch it.
 
-use trellis_lattice::Object;
+use trellis_lattice::{Object, Seen};
 
+use crate::object::slot::Head;
 use crate::object::visit::Visit;
 
 /// At 500 turns a second, an object would take 70 years for so many.
@@ -26,5 +27,12 @@ impl<O: Object> Visit<'_, O> {
         let head = &mut self.slot.head;
         (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);
         (self.slot.heard_after, self.slot.changed) = (head.turn, true);
+    }
+
+    /// A replica on an empty disk may have taken old turns while the others gave them up. What it agreed in them
+    /// cannot be merged into their copy, and need not be if that has all its edits.
+    pub fn has_only_turns_given_up_beyond(&self, head: &Head, seen: &Seen) -> bool {
+        lineage_of(head.turn) > lineage_of(self.slot.head.turn)
+            && self.slot.seen().iter().all(|dot| !dot.is_edit() || seen.has(dot))
     }
 }

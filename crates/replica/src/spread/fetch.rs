@@ -359,7 +359,10 @@ impl<O: Object> Visit<'_, O> {
                         baseline.join(&retired);
                         retired = baseline;
                     }
-                    theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &retired)?;
+                    let merged = theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &retired);
+                    if merged.is_err() && !self.has_only_turns_given_up_beyond(head, &fetched.seen) {
+                        return Err(Malformed);
+                    }
                     self.slot.object = theirs;
                     self.adopt(head, *after, outcomes, fetched.horizon);
                     if self.slot.has_retired() {
