@@ -38,6 +38,10 @@ unless a third was still applying old entries in between. Comparing would then f
 - With all logs lost, terms began again below those of the holds that had been saved, and nobody ever ended those.
 - A retried claim whose turn was given up could get the outcome that had since taken its position.
 - A replica on an empty disk may take the old entries from the log while the others give them up. It must then drop their outcomes with them.
+  What it agreed in them may not merge into the others' copy, so it takes that as it is. If it has also taken an edit
+  of its own on top, it still cannot, and its catch-up shows as stalled.
+- Replicas with no store had rejoined under a bar, began new lives at the operator's word, and then waited for another word.
+- A replica that had lost its base and mended its holes still had no progress, so an empty disk matched it and passed for filled.
 
 A sweep with holes in only a minority found a worse one. A new leader that had lost a list skipped the claims that were held on it, as soon as every peer
 had answered "behind". But just after an election every peer is one entry behind. It now skips them only if no peer has a usable copy at all.

@@ -200,8 +200,9 @@ impl Replica {
     fn has_a_whole_copy(&self, cx: &Context) -> bool {
         let (have, copied) = (self.streams.have(), self.copied());
         // A damaged peer's progress may be lost too, and is then soon matched. A replica with holes of its own can go
-        // on, since those hide whatever it lacks.
-        let is_telling = |it: &Progress| !it.damaged || self.damage.exists();
+        // on, since those hide whatever it lacks. A peer that has mended its holes may still lack its progress.
+        let is_mute = |it: &Progress| it.damaged || it.copied == 0 && it.forgot_through > 0;
+        let is_telling = |it: &Progress| !is_mute(it) || self.damage.exists();
         let is_matched =
             |it: &Progress| !it.refilling && is_telling(it) && have.covers(&it.have) && copied >= it.copied;
         let targets = || self.standing.targets.iter().map(|(_, target)| target);
@@ -533,7 +534,8 @@ impl Replica {
         if is_stuck && self.group.leader().is_none() {
             let DiskState { founded, forgot, .. } = self.standing.disk;
             // With that, it may look like a disk that never had a log, and then only this says that it may go on.
-            let is_accepted = self.standing.is_loss_accepted || !founded && forgot.is_some();
+            let had_a_past = forgot.is_some() || self.standing.bar.is_some();
+            let is_accepted = self.standing.is_loss_accepted || !founded && had_a_past;
             let forgot = forgot.filter(|_| founded).map(|_| LogEnd::default());
             self.set_disk_state(cx, DiskState { forgot, is_open_ended: false, ..self.standing.disk });
             self.begin_life(cx, self.tenancy.seat);

@@ -161,3 +161,29 @@ fn an_edit_that_is_found_and_lost_again_does_not_take_its_list_with_it() {
     ",
     );
 }
+
+#[test]
+fn one_word_from_the_operator_is_enough_when_every_store_is_gone() {
+    tell(
+        "
+        with checkpoints every 2000
+        wait 5000
+        ann@west add milk 1   -> ok
+        drop Raft.Append from west               # so the claim is still held
+        drop Report Confirmed Verdict
+        ann@west claim milk
+        wait 200
+        crash west central north south east
+        wipe south
+        unstore west central north east
+        drop Fetched Listed to south
+        mend west central north south east
+        pass Raft.Append
+        wait 6000
+        accept-loss west central north south east
+        wait 6000
+        heal
+        settle
+    ",
+    );
+}
