@@ -8,7 +8,7 @@
 //! turns is then simply old, and any other copy gives way to this one as to any that is turns ahead. An empty edit
 //! makes every replica fetch it.
 
-use trellis_lattice::{Object, Seen};
+use trellis_lattice::{Object, Point, Seen};
 
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
@@ -30,9 +30,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// A replica on an empty disk may have taken old turns while the others gave them up. What it agreed in them
-    /// cannot be merged into their copy, and need not be if that has all its edits.
+    /// cannot be merged into their copy, and is given up too. Any other edit of its own must not be.
     pub fn has_only_turns_given_up_beyond(&self, head: &Head, seen: &Seen) -> bool {
+        let agreed = self.slot.object.seen(Point::Agreed);
         lineage_of(head.turn) > lineage_of(self.slot.head.turn)
-            && self.slot.seen().iter().all(|dot| !dot.is_edit() || seen.has(dot))
+            && self.slot.seen().iter().all(|dot| agreed.has(dot) || seen.has(dot))
     }
 }
