@@ -34,6 +34,7 @@ Start with the first two.
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
 | [thousand-nodes](thousand-nodes.md) | What a thousand nodes cost, and two ways of making them cheaper that were not kept |
 | [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |
+| [admission](admission.md) | One account for each household, charged for memory and work, so that no client can take a node down |
 | **Around it** | |
 | [returning-clients](returning-clients.md) | Going back to a restarted node by degrees |
 | [truthful-clients](truthful-clients.md) | What a client library may call final, and how its watch and its tokens keep up with its session |
