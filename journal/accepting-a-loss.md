@@ -46,6 +46,14 @@ unless a third was still applying old entries in between. Comparing would then f
 A sweep with holes in only a minority found a worse one. A new leader that had lost a list skipped the claims that were held on it, as soon as every peer
 had answered "behind". But just after an election every peer is one entry behind. It now skips them only if no peer has a usable copy at all.
 
+## Still open
+
+- A list that has retired an origin knows its edits only through the shard's progress. If every replica has lost that, an edit that is
+  still in a log seems to pass for lost after `accept-loss`, and is salvaged a second time. The list then differs from its whole copy
+  (seeds 40090, 60147 and 74502 on e43089d). Dropping such edits instead would lose those that really had not spread.
+- A hole's fingerprints may be reported as lists that nobody knows, although no acknowledged edit is missing (one seed in 1,500 with `holes`).
+  The cause is not known.
+
 ## "Nobody has it" is not for ever
 
 Seed 7992 ended a repair without two edits, since no peer had them. One peer merged them from their stream a moment later. By then every replica's progress
