@@ -110,6 +110,15 @@ exited, and the map then gave the name to it. It now asks twice, and does not le
 two or all nodes of one to seven regions. Another 44, in two, three and five regions, swapped two addresses, moved a node while
 another was down, after a power cut or during a move of shards, or replaced a machine. All ordered again within five seconds.
 
+## An image from before `init`
+
+5 January 2027. A waiting founder has a disk id, and `init` records it. So a machine that was put back to an image from that time
+counted as a founder again, and told its peers that its seat had promised nothing. Two of five, behind a cut with two that were behind,
+forked a running cluster: positions were given twice, and replicas stayed apart. Two empty disks are safe there.
+
+A new id at each start would end that, but also the right to run an interrupted `init` again. So a folder keeps its right to found only if
+the survey asked this very process, or if every member that answers is still founding. Otherwise it enters as any empty disk.
+
 ## Silence
 
 The first node to return from a region's outage was given all the region's shards, since the others had been silent for long

@@ -90,6 +90,7 @@ fn find_place(config: &Config, ports: &Ports) -> Result<Admitted> {
     let for_peers = tls.as_ref().map(|tls| &tls.for_peers);
     let reception =
         Arc::new(Reception::new(config, &secret, for_peers, (folder.disk, folder.role(&intent)))?);
+    reception.set_founding(matches!(&folder.history, History::Member(place) if place.is_founding));
     let security = tls.as_ref().map(|tls| (tls, Signer::new(&secret)));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let place = runtime.block_on(lobby::wait(&reception, (&data, folder), ports, security));

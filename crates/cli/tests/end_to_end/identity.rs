@@ -157,6 +157,36 @@ fn emptied_disks_found_neither_a_cluster_nor_a_shard() {
 }
 
 #[test]
+fn images_from_before_init_do_not_count_as_founders_again() {
+    let cluster = Cluster::prepare(three_regions());
+    start_waiting(&cluster, &[WEST, CENTRAL]);
+    cluster.kill_all();
+    [WEST, CENTRAL].into_iter().for_each(|node| cluster.save_disk(node, "image").unwrap());
+    start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
+    cluster.init().unwrap();
+    cluster.wait_until_ready().unwrap();
+    let list = cluster.list();
+    list.add(WEST, "milk", 1);
+    list.settles_on(json!({"milk": 1}));
+    cluster.cut(&[EAST]);
+    list.claim(WEST, "milk", "ann");
+    for node in [WEST, CENTRAL] {
+        cluster.kill(node).unwrap();
+        cluster.restore_disk(node, "image").unwrap();
+    }
+    cluster.stop(EAST).unwrap();
+    cluster.network().heal();
+    start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
+    eventually("they know that they have lost their logs", || {
+        when(trellis(cluster.dir(), &format!("status --nodes {}", cluster.grpc(EAST))), |it| {
+            it.stdout.contains("accept-loss")
+        })
+    });
+    let rival = list.post(WEST, "claim", json!({"item": "milk", "shopper": "bob"}));
+    assert!(!rival.is_ok(), "{rival:?}");
+}
+
+#[test]
 fn a_restored_folder_founds_its_own_cluster_or_is_refused() {
     let cluster = Cluster::of(three_regions());
     let list = cluster.list();

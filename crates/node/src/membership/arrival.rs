@@ -100,6 +100,7 @@ impl Arrival<'_> {
         }
         disk::note_address(self.data, &self.intent.me.peer);
         self.reception.set_map(encoded.into());
+        self.reception.set_founding(place.is_founding);
         self.reception.set_role(place.map.role_of(place.node));
         Ok(())
     }
@@ -288,9 +289,22 @@ impl Arrival<'_> {
             {
                 Ok(Step::Wait(AWAITING_ADDRESSES.into()))
             }
-            Some(map) => self.enter(folder, &map, &met).await,
+            Some(map) => {
+                let mut step = self.enter(folder, &map, &met).await?;
+                if let Step::Arrive(place) = &mut step {
+                    place.is_founding &= !self.may_be_an_old_image(cluster, &answers);
+                }
+                Ok(step)
+            }
             None => Ok(Step::Wait(obstacle)),
         }
+    }
+
+    /// An image of a founder's disk from before `init` has the id that `init` surveyed. As a founder it would tell its
+    /// peers that its seat has promised nothing, so it counts as one only while the founding is unfinished.
+    fn may_be_an_old_image(&self, cluster: ClusterId, answers: &[Answer]) -> bool {
+        !self.reception.was_surveyed_for(cluster)
+            && answers.iter().any(|it| it.from.cluster() == Some(cluster) && !it.is_founding)
     }
 
     /// When folders are moved to new machines, the old ones may boot with empty disks, at the addresses that the map
@@ -308,7 +322,8 @@ impl Arrival<'_> {
 
     /// `None` if the folders no longer are what the plea was about.
     async fn found(&self, backup: Option<BackupId>) -> Result<Option<ClusterMap>, Obstacle> {
-        let map = survey(self.reception).await.0?;
+        let id = ClusterId(rand::random());
+        let map = survey(self.reception, id, Some(&Plea::Survey(id))).await.0?;
         if map.charter.backup != backup {
             return Ok(None);
         }
@@ -361,24 +376,28 @@ impl Arrival<'_> {
 }
 
 /// Asks every founder. Gives the map that they could found, and the answers of those that are in a cluster already.
-async fn survey(reception: &Reception) -> (Result<ClusterMap, Obstacle>, Vec<Answer>) {
+async fn survey(
+    reception: &Reception,
+    id: ClusterId,
+    plea: Option<&Plea>,
+) -> (Result<ClusterMap, Obstacle>, Vec<Answer>) {
     let Config { members, shards, name, .. } = reception.config();
     let others = members.iter().enumerate().filter(|(_, member)| member.name != *name);
     let (ranks, contacts): (Vec<_>, Vec<_>) =
         others.map(|(at, it)| (at, Contact::Peer(it.peer.clone()))).unzip();
     let (mut survey, mut founded) = (vec![Ok(reception.introduction()); members.len()], Vec::new());
-    let mut asked = reception.ask_all(&contacts, SURVEY_PATIENCE);
+    let mut asked = reception.plead_with_all(&contacts, plea, SURVEY_PATIENCE);
     while let Some((at, answer)) = asked.next().await {
         survey[ranks[at]] = answer.as_ref().map(|it| it.from.clone()).map_err(|error| error.to_string());
         founded.extend(answer.ok().filter(|it| it.from.cluster().is_some()));
     }
-    (ClusterMap::found_by_survey(ClusterId(rand::random()), members, *shards, &survey), founded)
+    (ClusterMap::found_by_survey(id, members, *shards, &survey), founded)
 }
 
 /// `trellis init`, at a node that is waiting. Success only says that the node should now meet its cluster.
 pub async fn init(reception: Arc<Reception>) -> Result<(), Obstacle> {
     let (me, first) = (reception.introduction(), &reception.config().members[0]);
-    let map = match survey(&reception).await {
+    let map = match survey(&reception, ClusterId(rand::random()), None).await {
         (Ok(map), _) => map,
         // An earlier `init` surveyed this very folder, and was interrupted or is still under way.
         (Err(_), founded)

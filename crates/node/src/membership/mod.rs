@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
 use trellis_lattice::Malformed;
-use trellis_map::{Folder, Place, Role};
+use trellis_map::{Folder, Role};
 use trellis_mesh::NodeId;
 use trellis_storage::DataFolder;
 
@@ -56,8 +56,6 @@ pub struct Membership {
     reception: Arc<Reception>,
     replace_after: Option<Duration>,
     folder: Arc<DataFolder>,
-    /// As in [`Place`].
-    is_founding: AtomicBool,
     /// See [`ASTRAY`].
     is_astray: AtomicBool,
     /// It is out of the cluster, and another machine has its name.
@@ -72,14 +70,13 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub fn new(reception: Arc<Reception>, place: &Place, folder: Arc<DataFolder>) -> (Self, Mailbox) {
+    pub fn new(reception: Arc<Reception>, folder: Arc<DataFolder>) -> (Self, Mailbox) {
         let (sender, mailbox) = mpsc::channel(QUEUED_MESSAGES);
         let replace_after = Duration::from_secs(reception.config().replace_after_s);
         let membership = Self {
             reception,
             replace_after: Some(replace_after).filter(|after| !after.is_zero()),
             folder,
-            is_founding: AtomicBool::new(place.is_founding),
             is_astray: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
             mailbox: sender,
@@ -108,7 +105,7 @@ impl Membership {
 
     /// Only the membership thread calls this.
     fn save(&self, node: NodeId, encoded_map: &[u8]) -> Result<(), trellis_storage::FolderError> {
-        let (disk, is_founding) = (self.reception.introduction().disk, self.is_founding.load(Relaxed));
+        let (disk, is_founding) = (self.reception.introduction().disk, self.reception.is_founding());
         disk::save(&self.folder, &Folder::encode_member(disk, node, is_founding, encoded_map))
     }
 
@@ -153,13 +150,13 @@ pub fn answer(node: &Node, question: &[u8]) -> Option<Vec<u8>> {
 /// A folder that kept its right to found shards could found them again, after losing its log and its store.
 async fn end_founding(node: &Node) {
     let membership = &node.membership;
-    if !membership.is_founding.load(Relaxed) {
+    if !membership.reception.is_founding() {
         return;
     }
     while !has_founded(node).await {
         tokio::time::sleep(LOOK_FOR_FOUNDING_EVERY).await;
     }
-    membership.is_founding.store(false, Relaxed);
+    membership.reception.set_founding(false);
     while membership.save(node.id, &membership.reception.encoded_map()).is_err() {
         tokio::time::sleep(10 * LOOK_FOR_FOUNDING_EVERY).await;
     }

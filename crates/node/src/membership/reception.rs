@@ -14,7 +14,7 @@ use futures_util::{Stream, StreamExt, TryFutureExt};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use trellis_map::{BackupId, Change, DiskId, Introduction, Role};
+use trellis_map::{BackupId, Change, ClusterId, DiskId, Introduction, Role};
 use trellis_mesh::NodeId;
 use trellis_security::Http;
 use trellis_transport::Inquirer;
@@ -48,6 +48,8 @@ pub enum NoAnswer {
 pub enum Plea {
     /// Of the first founder: found the cluster, from this backup or as an empty one.
     Found(Option<BackupId>),
+    /// Of every founder: note that this cluster may be founded on its answer.
+    Survey(ClusterId),
     /// Of any member: take this to the map's stewards.
     Change(Change),
     /// Of any member: see whether another process answers as the asker, at the asker's own address.
@@ -72,6 +74,8 @@ pub struct Answer {
     pub has_seen_twin: bool,
     /// How long ago the answerer's folder entered the cluster empty.
     pub since_entry: Option<Duration>,
+    /// As in [`trellis_map::Place`].
+    pub is_founding: bool,
 }
 
 impl Answer {
@@ -108,6 +112,8 @@ struct State {
     /// The peer address of the last member of any cluster that asked.
     visitor: Option<String>,
     asked_to_found: Option<Option<BackupId>>,
+    surveyed_for: Option<ClusterId>,
+    is_founding: bool,
     /// Those that have made a [`Plea::LookForTwin`].
     suspects: BTreeMap<NodeId, Introduction>,
     /// For each number, a process that has run under it while another answered at its address.
@@ -136,6 +142,8 @@ impl Reception {
                 found,
                 visitor: None,
                 asked_to_found: None,
+                surveyed_for: None,
+                is_founding: false,
                 suspects,
                 copies,
                 since_entry: None,
@@ -160,6 +168,19 @@ impl Reception {
 
     pub fn set_time_since_entry(&self, time: Option<Duration>) {
         lock(&self.state).since_entry = time.map(|time| (time, Instant::now()));
+    }
+
+    pub fn is_founding(&self) -> bool {
+        lock(&self.state).is_founding
+    }
+
+    pub fn set_founding(&self, is_founding: bool) {
+        lock(&self.state).is_founding = is_founding;
+    }
+
+    /// Whether that cluster was founded on an answer of this very process.
+    pub fn was_surveyed_for(&self, cluster: ClusterId) -> bool {
+        lock(&self.state).surveyed_for == Some(cluster)
     }
 
     pub fn set_map(&self, encoded: Bytes) {
@@ -229,6 +250,10 @@ impl Reception {
                 self.has_news.notify_one();
                 None
             }
+            Some(Plea::Survey(cluster)) => {
+                state.surveyed_for = Some(cluster);
+                None
+            }
             Some(Plea::Change(change)) if is_ours => Some(change),
             Some(Plea::LookForTwin) if is_ours => {
                 state.suspects.extend(number.map(|node| (node, asker.clone())));
@@ -241,7 +266,8 @@ impl Reception {
         let found = if is_ours { state.found.clone().into_iter().collect() } else { Vec::new() };
         let since_entry = state.since_entry.map(|(time, noted)| time + noted.elapsed());
         let map = lacks_map.then(|| state.encoded_map.clone());
-        let answer = encode(&Answer { from, map, found, has_seen_twin, since_entry });
+        let is_founding = state.is_founding;
+        let answer = encode(&Answer { from, map, found, has_seen_twin, since_entry, is_founding });
         drop(state);
         let signature = hmac::sign(&self.key, &[b"answer", tag, &answer].concat());
         Some(([signature.as_ref(), &answer].concat(), asker, change))
@@ -290,7 +316,17 @@ impl Reception {
         contacts: &'a [Contact],
         patience: Duration,
     ) -> impl Stream<Item = (usize, Result<Answer, NoAnswer>)> + Unpin + 'a {
-        let ask = move |at: usize| async move { (at, self.ask(&contacts[at], None, patience).await) };
+        self.plead_with_all(contacts, None, patience)
+    }
+
+    pub fn plead_with_all<'a>(
+        &'a self,
+        contacts: &'a [Contact],
+        plea: Option<&'a Plea>,
+        patience: Duration,
+    ) -> impl Stream<Item = (usize, Result<Answer, NoAnswer>)> + Unpin + 'a {
+        let ask =
+            move |at: usize| async move { (at, self.ask(&contacts[at], plea.cloned(), patience).await) };
         futures_util::stream::iter(0..contacts.len()).map(ask).buffer_unordered(ASKED_AT_ONCE)
     }
 
