@@ -135,12 +135,14 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
 
 /// A minority makes up for its logs from the others. A majority may not be able to.
 fn most_have_forgotten(asked: &[Asked]) -> Option<String> {
-    let is_stuck = |it: &Asked| it.status.as_ref().is_ok_and(|it| it.forgetful > 0 && it.rejoining > 0);
+    // One that has lost its store rejoins, and then votes for no log that lacks what the store had.
+    let waits = |it: &NodeStatus| it.forgetful > 0 && (it.rejoining > 0 || !it.takes_claims);
+    let is_stuck = |it: &Asked| it.status.as_ref().is_ok_and(waits);
     let regions = |counts: &dyn Fn(&Asked) -> bool| {
         asked.iter().filter(|it| counts(it)).map(|it| &it.member.region).collect::<BTreeSet<_>>().len()
     };
     (2 * regions(&is_stuck) > regions(&|_| true)).then(|| {
-        "Nodes in most regions have lost their logs, or some of them. If their folders were moved to other machines, stop \
+        "Nodes in most regions have lost logs or stores, or parts of them. If their folders were moved to other machines, stop \
          these. Otherwise, if claims do not resume, restore a backup, or see `trellis accept-loss --help`."
             .into()
     })
@@ -194,4 +196,17 @@ fn age(seconds: u64) -> String {
         7200..172_800 => format!("{} h", seconds / 3600),
         _ => format!("{} days", seconds / 86_400),
     }
+}
+
+#[test]
+fn a_majority_that_has_rejoined_without_its_stores_gets_advice_until_it_takes_claims() {
+    let advice = |takes_claims| {
+        most_have_forgotten(&["west", "central", "east"].map(|region| Asked {
+            member: Member { region: region.into(), ..Member::default() },
+            in_map: None,
+            status: Ok(NodeStatus { forgetful: 1, unsettled: 1, takes_claims, ..NodeStatus::default() }),
+        }))
+    };
+    assert!(advice(false).is_some_and(|it| it.contains("accept-loss")));
+    assert_eq!(advice(true), None);
 }

@@ -11,7 +11,7 @@ use crate::worker::{Report, uptime};
 
 const MAX_NAMES: usize = 100;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
     pub region: String,
