@@ -70,6 +70,7 @@ The same path saves edits that built on a row which the store has lost.
   to two claims, once in 80,000 seeds.
 - *Any held offer may stand in for a lost entry.* Its operation may be in a later entry too, and then ran twice.
 - *Fragments should always raise the bar.* One damaged leader's uncommitted entry then barred everybody. They count only if a majority is damaged or empty.
+- *Only seats have fragments.* A node that was replaced kept the last copy of an entry to itself. Its promises now carry them.
 - *A sound replica should refuse reads while the damaged ones know of more.* It shows nothing older than it did before.
 
 ## Still open

@@ -20,6 +20,7 @@ use super::lives::Life;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
+use crate::order::fragments::Link;
 use crate::order::group::raft_id;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{Hard, LogEnd, RaftLog};
@@ -41,13 +42,22 @@ pub struct Promises {
     /// Without the entries that the old tenant's objects include. It may be the only log that can win.
     log: RaftLog,
     holds: Vec<Offer>,
+    /// Entries from behind holes in the old tenant's log. They may have no other copy.
+    fragments: Vec<Link>,
 }
 
 impl Replica {
     pub(super) fn promises(&self, whole_of: Option<u64>) -> Promises {
         let log = self.group.log().after(self.group.applied());
         let intact_of = self.standing.disk.intact_tenancy();
-        Promises { whole_of, intact_of, bar: self.promised_log(), log, holds: self.holds.to_vec() }
+        Promises {
+            whole_of,
+            intact_of,
+            bar: self.promised_log(),
+            log,
+            holds: self.holds.to_vec(),
+            fragments: self.fragments.to_vec(),
+        }
     }
 
     /// The node that a seat is passing from, unless its disk is gone.
@@ -105,7 +115,8 @@ impl Replica {
     }
 
     fn inherit(&mut self, cx: &mut Context, me: Seat, promises: Promises) {
-        let Promises { whole_of, intact_of, bar, log, mut holds } = promises;
+        let Promises { whole_of, intact_of, bar, log, mut holds, fragments } = promises;
+        self.fragments.extend(fragments);
         holds.retain(|offer| offer.can_be_held(self.tenancy.seats()));
         self.drive_raft(cx);
         if self.may_install(&log) {

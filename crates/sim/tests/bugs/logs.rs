@@ -364,3 +364,32 @@ fn an_entry_that_only_one_damaged_log_had_bars_no_leader() {
         ));
     }
 }
+
+#[test]
+fn a_replaced_node_hands_on_the_entries_behind_its_hole() {
+    tell(
+        "
+        with log holes
+        with two nodes a region
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        cut south east south-2 east-2
+        wait 3000
+        cat@west:1 add rice 1  -> ok
+        wait 300
+        annie@west claim milk  -> won 1, unheard south east
+        wait 600
+        cat@west:1 add tea 1   -> ok
+        wait 600
+        crash west central north
+        erase rice west
+        erase annie central north
+        replace west
+        wait 1000
+        heal
+        wait 10000
+        eve@east claim milk session  -> lost to annie
+    ",
+    );
+}
