@@ -133,24 +133,35 @@ impl Bag {
                 true => tally.parts_for(scene, -decrease.amount)?,
                 false => tally.parts_known_to(scene, decrease)?,
             };
-            let named = || parts.iter().filter_map(|(dot, _)| tally.increase(scene, *dot));
-            let is_sure = !tally.removers(scene).any(|removal| {
-                named()
-                    .any(|at| self.may_have_taken(decrease, removal, &scene.rows[tally.standing()[at].row]))
-            });
-            is_sure
-                .then_some(Detail::Named { parts, overdraft: if decrease.only_seen { 0 } else { overdraft } })
+            let overdraft = if decrease.only_seen { 0 } else { overdraft };
+            // An overdraft never ends, so it must not be owed to an earlier decrease that is gone.
+            let standing = tally.standing();
+            let owed_to = standing.iter().take(if overdraft > 0 { usize::MAX } else { 0 });
+            let named = parts.iter().filter_map(|(dot, _)| Some(&standing[tally.increase(scene, *dot)?]));
+            let relied_on =
+                named.chain(owed_to.filter(|edit| edit.worth < 0)).map(|edit| &scene.rows[edit.row]);
+            let is_sure = !tally
+                .removers(scene)
+                .any(|removal| self.may_have_taken(decrease, removal, relied_on.clone()));
+            is_sure.then_some(Detail::Named { parts, overdraft })
         })
     }
 
     /// By its number a decrease comes after every copy of its writer's earlier edits, also those that this replica lacks.
-    /// Through one of them the removal may have taken the increase already, and the decrease must not end with that.
-    fn may_have_taken(&self, decrease: &Row, removal: &Row, increase: &Row) -> bool {
+    /// Through one of them a removal may have taken an edit that still stands here, and the decrease must not rely on that.
+    fn may_have_taken<'a>(
+        &self,
+        decrease: &Row,
+        removal: &Row,
+        mut edits: impl Iterator<Item = &'a Row>,
+    ) -> bool {
         let (cx, is_own) = (self.context(), |row: &Row| decrease.name.follows(row.name) == Some(true));
-        let may_be_repeat = || removal.only_seen && is_own(removal) && !cx.knows(increase, removal);
-        let may_know_twin = || is_own(increase) && !cx.merged.covers(&removal.saw);
-        (may_be_repeat() || may_know_twin())
-            && !increase.name.is_same(removal.name)
-            && !self.collected().is_old(removal.dot)
+        let may_be_repeat = removal.only_seen && is_own(removal);
+        let may_know_twins = !cx.merged.covers(&removal.saw);
+        let is_in_doubt = |edit: &Row| {
+            (may_be_repeat && !cx.knows(edit, removal) || may_know_twins && is_own(edit))
+                && !edit.name.is_same(removal.name)
+        };
+        (may_be_repeat || may_know_twins) && !self.collected().is_old(removal.dot) && edits.any(is_in_doubt)
     }
 }

@@ -14,6 +14,8 @@ use crate::{Dot, EditName, Origin, Seen};
 
 /// A decrease that would have to name more increases than this goes blind, so that no row is large.
 const MAX_PARTS: usize = 16;
+/// So does one that would have to work out what more blind decreases than this have used up.
+const MAX_BLIND: usize = 32;
 
 /// The number of a dot, and the [`hand`] of a removal that saw it.
 type Reach = (u64, u64);
@@ -398,9 +400,8 @@ impl Tally {
 
     /// What a new decrease of `amount` takes from, newest first, and how much of it there is nothing for.
     pub fn parts_for(&self, scene: Scene, amount: i64) -> Option<(Parts, i64)> {
-        let spare =
-            self.spare.iter().rev().map(|at| (scene.rows[self.standing[*at].row].dot, self.left_of(*at)));
-        take_from(spare, self.value(), amount)
+        let spare = self.spare.iter().rev().map(|at| (&self.standing[*at], self.left_of(*at)));
+        self.take_beside_blind(scene, spare, self.standing.iter(), self.value(), amount)
     }
 
     /// The same for a decrease that knows only some of the edits.
@@ -410,12 +411,54 @@ impl Tally {
         for (dot, part) in known.iter().flat_map(|edit| scene.rows[edit.row].parts()) {
             self.increase(scene, *dot).inspect(|at| left[*at] = left[*at].saturating_sub(*part));
         }
-        let sum = Sum::of(scene, known.into_iter());
+        let sum = Sum::of(scene, known.iter().copied());
         let mut spare: Vec<_> = sum.increases().map(|edit| scene.rows[edit.row].place()).collect();
         spare.sort_unstable();
-        let spare =
-            spare.into_iter().rev().filter_map(|(_, dot)| Some((dot, left[self.increase(scene, dot)?])));
-        take_from(spare, sum.value(), decrease.asked())
+        let spare = spare.iter().rev().filter_map(|(_, dot)| self.increase(scene, *dot));
+        let spare = spare.map(|at| (&self.standing[at], left[at]));
+        self.take_beside_blind(scene, spare, known.into_iter(), sum.value(), decrease.asked())
+    }
+
+    /// If a decrease named an increase that a blind one has used up, its removal would end both. So the blind ones
+    /// among the `known` edits go first, and take the newest that they saw, as if they had named them.
+    fn take_beside_blind<'a>(
+        &self,
+        scene: Scene,
+        spare: impl Iterator<Item = (&'a Standing, i64)> + Clone,
+        known: impl Iterator<Item = &'a Standing>,
+        value: i128,
+        amount: i64,
+    ) -> Option<(Parts, i64)> {
+        let row = |edit: &Standing| &scene.rows[edit.row];
+        let by_dot = |(edit, left): (&Standing, i64)| (row(edit).dot, left);
+        let taken = take_from(spare.clone().map(by_dot), value, amount)?;
+        let mut named = taken.0.iter().filter_map(|(dot, _)| self.increase(scene, *dot));
+        if !named.any(|at| scene.copies(&self.standing[at]).any(|copy| self.known_to_blind.may_know(copy))) {
+            return Some(taken);
+        }
+        let blind = known.filter(|edit| edit.worth < 0 && row(edit).blind().is_some());
+        let blind: Vec<_> = blind.take(MAX_BLIND + 1).collect();
+        if blind.len() > MAX_BLIND {
+            return None;
+        }
+        // A depth says little of a decrease whose replica was behind.
+        let mut in_order = blind.clone();
+        in_order.sort_by_cached_key(|edit| {
+            (blind.iter().filter(|other| scene.is_after(edit, other)).count(), row(edit).place())
+        });
+        let mut spare: Vec<_> = spare.collect();
+        for decrease in in_order {
+            let mut needed = -decrease.worth;
+            for (_, left) in spare.iter_mut().filter(|(it, left)| *left > 0 && scene.knows(row(decrease), it))
+            {
+                let part = needed.min(*left);
+                (*left, needed) = (*left - part, needed - part);
+                if needed == 0 {
+                    break;
+                }
+            }
+        }
+        take_from(spare.into_iter().map(by_dot), value, amount)
     }
 }
 

@@ -483,6 +483,16 @@ const STORIES: &[(&str, &[i64])] = &[
         "ann +5 a; sync a c; ann +0 a; ann +0 a; ann +1 a; ann -1 b; bob remove c; phone +1 c; heal; bob -1 a",
         &[0],
     ),
+    // A decrease names what the blind ones have left, and a removal takes what they used up.
+    (
+        "ann +0 a; ann +0 a; ann +1 a; sync a c; ann -1 b; forget ann; phone +1 b; sync b a; ann -1 a; bob remove c",
+        &[0],
+    ),
+    (
+        "ann +0 a; ann +0 a; ann +0 a; ann +1 a; sync a c; ann -1 b; bob +0 b; phone +1 b; sync b a; read bob a; \
+         bob -1 a only_seen; library remove c",
+        &[0],
+    ),
     // Both copies of a blind decrease are summed, or one is too young for it.
     ("ann +5 a; ann -1 b; again 1 c; heal; tidy 0; tidy 0; bob -1 a", &[3]),
     ("ann +5 a; ann -1 b; again 1 c; heal; tidy 0; tidy 0; bob +1 b; checkout a", &[4, 1]),
@@ -497,9 +507,19 @@ const STORIES: &[(&str, &[i64])] = &[
     ("phone +5 a; heal; tidy; again 0 d; bob =2 d; ann +1 a", &[3]),
     ("phone +5 a; ann remove a; ann +1 a; heal; tidy; again 0 d; bob -1 d", &[1]),
     ("phone +5 a; heal; tidy; again 0 d; read bob d; ann remove a; ann +1 a; bob -1 b", &[1]),
+    ("phone +2 a; checkout a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 1]),
     ("phone +2 a; checkout a; read phone a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 0]),
     ("phone =3 b; tidy; library =1 b; again 1 a empty; forget library; library -1 a", &[0]),
     ("phone =3 c; forget phone; read ann c; ann =1 a; again 0 a; phone -1 a", &[0]),
+    // The first copy of a set took a decrease that its repeat left, so there was no overdraft.
+    (
+        "ann -1 b; library +1 c; save b; sync b a; phone =3 a; again 2 d; forget phone; phone -3 d; checkout a",
+        &[3, 1],
+    ),
+    (
+        "ann -1 b; library +1 c; sync b a; phone =3 a; again 2 b; forget phone; phone -3 b; checkout a",
+        &[3, 1],
+    ),
     // The token names a retirement that the replica has yet to take.
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),

@@ -1,5 +1,6 @@
 //! The objects, seen only through the `Object` trait.
 
+mod blind;
 mod busy;
 mod cases;
 mod histories;

@@ -186,10 +186,25 @@ impl<'a> Item<'a> {
         let known: Vec<_> = self.standing.iter().filter(|edit| edit.is_known_to(decrease)).collect();
         let mut needed = value(&known).clamp(0, -decrease.amount);
         let mut parts = vec![(None, if decrease.only_seen { 0 } else { -decrease.amount - needed })];
-        for up in increases(&known).into_iter().rev() {
+        let unnamed = |up: &Counted| {
             let taken =
                 known.iter().flat_map(|it| it.parts()).filter(|it| it.0.is_some_and(|dot| up.has(dot)));
-            let part = (up.worth - taken.map(|it| it.1).sum::<i64>()).clamp(0, needed);
+            up.worth - taken.map(|it| it.1).sum::<i64>()
+        };
+        let mut spare: Vec<_> = increases(&known).into_iter().rev().map(|up| (up, unnamed(up))).collect();
+        // The blind decreases take theirs first, each after those that it saw.
+        let blind = || known.iter().filter(|it| it.worth < 0 && it.copies[0].parts.is_none());
+        let mut in_order: Vec<_> = blind().collect();
+        in_order.sort_by_key(|down| blind().filter(|other| down.is_after(other)).count());
+        for down in in_order {
+            let mut owed = -down.worth;
+            for (_, left) in spare.iter_mut().filter(|(up, _)| up.is_known_to(down.copies[0])) {
+                let part = owed.min(*left).max(0);
+                (*left, owed) = (*left - part, owed - part);
+            }
+        }
+        for (up, left) in spare {
+            let part = left.clamp(0, needed);
             parts.extend((part > 0).then_some((Some(up.copies[0].dot), part)));
             needed -= part;
             if needed == 0 {
@@ -258,18 +273,21 @@ impl Oracle {
             parts: None,
         };
         if amount < 0 && has_past() {
-            // Unless a recent removal may have taken one of them, through a copy of its writer's that is not here.
+            // Unless a recent removal may have taken one of them, or a decrease that its overdraft is owed to,
+            // through a copy of its writer's that is not here.
             let is_own = |it: &Fact| it.numbered.zip(*numbered).is_some_and(|(a, b)| a.writer == b.writer);
             let removals: Vec<_> = known.iter().filter(|it| it.is_removal && !self.old.has(it.dot)).collect();
-            let is_sure = |(dot, _): &(Option<Dot>, i64)| {
-                known.iter().filter(|up| Some(up.dot) == *dot).all(|up| {
+            let item = Item::of(&known, &self.log[..=*turn]);
+            let is_sure = |(dot, part): &(Option<Dot>, i64)| {
+                let is_relied_on = |it: &&Counted| dot.map_or(*part > 0 && it.worth < 0, |dot| it.has(dot));
+                item.standing.iter().filter(is_relied_on).map(|it| it.copies[0]).all(|up| {
                     !removals.iter().filter(|it| it.name != up.name).any(|it| {
                         it.only_seen && is_own(it) && fact.knows(it) && !up.knows(it)
                             || is_own(up) && fact.knows(up) && !author.covers(&it.saw)
                     })
                 })
             };
-            let parts = Item::of(&known, &self.log[..=*turn]).parts_for(&fact);
+            let parts = item.parts_for(&fact);
             fact.parts = parts.filter(|parts| parts.iter().all(is_sure));
         }
         self.facts.entry(item.to_owned()).or_default().push(fact);
