@@ -16,6 +16,7 @@ use crate::world::World;
 
 /// The unit in which a simulated disk fails to read, and the smallest page that a store has.
 pub(super) const SECTOR: u64 = 64;
+const WAYS_TO_SPOIL: usize = 4;
 
 impl Storm {
     /// A copy of a file that has a bad page must not get a second, which would be more than parity mends.
@@ -86,7 +87,8 @@ impl World {
     /// Wipes out the files of all its shards, while it runs.
     pub fn ruin_store(&mut self, node: NodeId) {
         for (name, length) in self.files_of(node, |name| name.starts_with("shard-")) {
-            self.rot(node, &name, 0..length);
+            // Parity can undo a bit that is flipped at the same place in every page.
+            self.rot_in_any_of(WAYS_TO_SPOIL - 1, node, &name, 0..length);
         }
         self.note_damage(node);
     }
@@ -108,8 +110,12 @@ impl World {
     }
 
     fn rot(&mut self, node: NodeId, name: &str, bytes: Range<u64>) {
+        self.rot_in_any_of(WAYS_TO_SPOIL, node, name, bytes);
+    }
+
+    fn rot_in_any_of(&mut self, ways: usize, node: NodeId, name: &str, bytes: Range<u64>) {
         let disk = self.machine(node).store_disk.clone();
-        let how = spoil(&mut disk.lock(), name, bytes.clone(), &mut self.dice);
+        let how = spoil_in_any_of(ways, &mut disk.lock(), name, bytes.clone(), &mut self.dice);
         self.trace.event(self.now(), || format!("n{}'s {name}: {how} in {bytes:?}", node.0));
         self.storm.rotten.insert((node, name.to_owned()));
     }
@@ -121,8 +127,19 @@ pub(super) fn spoil(
     bytes: Range<u64>,
     dice: &mut Dice,
 ) -> &'static str {
+    spoil_in_any_of(WAYS_TO_SPOIL, disk, name, bytes, dice)
+}
+
+/// In one of the first so many ways. The last is the mildest.
+fn spoil_in_any_of(
+    ways: usize,
+    disk: &mut SimulatedDisk,
+    name: &str,
+    bytes: Range<u64>,
+    dice: &mut Dice,
+) -> &'static str {
     let (noise, first) = (dice.number(), bytes.start);
-    match dice.within(0..=3) {
+    match dice.within(0..=ways - 1) {
         0 => {
             disk.spoil_sectors(name, bytes);
             "read errors"
