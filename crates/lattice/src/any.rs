@@ -124,6 +124,14 @@ impl Object for AnyObject {
         dispatch!(self, object => object.cut(stable, is_ended), Self::Unknown(_) => None)
     }
 
+    fn is_ripe(&self, cut: &Cut) -> bool {
+        dispatch!(self, object => object.is_ripe(cut), Self::Unknown(_) => true)
+    }
+
+    fn has_pile_to_fold(&self) -> bool {
+        dispatch!(self, object => object.has_pile_to_fold(), Self::Unknown(_) => false)
+    }
+
     fn collect(&mut self, turn: u64, cut: &Cut) {
         dispatch!(self, object => object.collect(turn, cut), Self::Unknown(_) => ())
     }

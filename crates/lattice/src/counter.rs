@@ -124,6 +124,14 @@ impl Object for Counter {
         self.additions.cut(stable, is_ended)
     }
 
+    fn is_ripe(&self, cut: &Cut) -> bool {
+        self.additions.is_ripe(cut)
+    }
+
+    fn has_pile_to_fold(&self) -> bool {
+        self.additions.has_pile_to_fold()
+    }
+
     fn collect(&mut self, turn: u64, cut: &Cut) {
         self.additions.collect(turn, cut);
     }

@@ -81,6 +81,14 @@ pub trait Object: Sized + Send + 'static {
     /// The part of `stable` that concerns this object, unless collecting up to it would do nothing.
     /// `is_ended` says that a dot which the object does not name as seen can never arrive.
     fn cut(&self, stable: &Cut, is_ended: impl Fn(Dot) -> bool) -> Option<Cut>;
+    /// Whether collecting up to this cut of its own would do enough to be worth the pass. It is never wrong to.
+    fn is_ripe(&self, _: &Cut) -> bool {
+        true
+    }
+    /// Whether it has a pile of edits to fold. Each further edit of such a pile costs more, so that should not wait.
+    fn has_pile_to_fold(&self) -> bool {
+        false
+    }
     /// Forgets and folds, in the entry for `turn`. No quantity changes, now or with any later edit.
     fn collect(&mut self, turn: u64, cut: &Cut);
     /// How many retired origins it still keeps for nothing. Any retirement lets go of them.

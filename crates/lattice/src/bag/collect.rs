@@ -16,7 +16,9 @@ use crate::wire::{Put, Reader};
 use crate::{Cut, Dot, EditName, Garbage, Malformed, Seen};
 
 /// Up to this many young rows are not worth a pass over the whole bag.
-const FEW_ROWS: u32 = 16;
+const FEW_ROWS: u32 = 32;
+/// A pass reads every row, also those that it must keep. So it waits until one in this many of the young has aged.
+const RIPE_SHARE: u64 = 4;
 /// Beyond this many young rows, or bytes of bought items, a bag does not wait for a claim to collect it.
 const MUCH_ROWS: u32 = 64;
 const MUCH_BYTES: usize = 4096;
@@ -167,6 +169,10 @@ impl Bag {
         !self.collected().awaited.is_empty()
     }
 
+    pub fn has_pile_to_fold(&self) -> bool {
+        self.shelf.has_tall() || self.is_folding()
+    }
+
     fn is_folding(&self) -> bool {
         self.collected().owes_fold || self.collected().seals.values().any(|seal| !seal.is_stuck)
     }
@@ -187,14 +193,28 @@ impl Bag {
                     .for_each(|dot| _ = ended.add(dot));
             });
         }
-        let is_due = |turn| before.turn < turn && turn <= stable.turn;
+        let cut = Cut { seen, ended, ..*stable };
+        (self.young > 0 && !cut.seen.is_empty() || self.has_more_to_do_than_age(&cut)).then_some(cut)
+    }
+
+    fn has_more_to_do_than_age(&self, cut: &Cut) -> bool {
+        let before = self.collected();
+        let is_due = |turn| before.turn < turn && turn <= cut.turn;
         let can_fold =
-            before.owes_fold || before.seals.values().any(|seal| !seal.is_stuck && seal.turn <= stable.turn);
-        let is_useful = self.young > 0 && !seen.is_empty()
-            || !ended.is_empty()
+            before.owes_fold || before.seals.values().any(|seal| !seal.is_stuck && seal.turn <= cut.turn);
+        !cut.ended.is_empty()
             || self.clears.iter().any(|clear| is_due(clear.turn))
-            || stable.unfolded.is_some() && can_fold;
-        is_useful.then(|| Cut { seen, ended, ..*stable })
+            || cut.unfolded.is_some() && can_fold
+    }
+
+    /// Every claim asks, so it counts no rows. It goes by an origin's numbers, which rise with time. Once edits stop
+    /// all of them age, so whatever waits here is collected in the end.
+    pub fn is_ripe(&self, cut: &Cut) -> bool {
+        let has_aged = |dot: Dot| {
+            let beyond_last_cut = |number: u64| number.saturating_sub(self.collected().seen.get(dot.origin));
+            beyond_last_cut(dot.number) >= beyond_last_cut(self.seen.merged.get(dot.origin)) / RIPE_SHARE
+        };
+        cut.seen.iter().any(has_aged) || self.has_pile_to_fold() || self.has_more_to_do_than_age(cut)
     }
 
     pub fn collect(&mut self, turn: u64, cut: &Cut) {
@@ -209,6 +229,7 @@ impl Bag {
             turn,
             unchanged_within: (state.awaited.is_empty() && !state.owes_fold).then_some(&state.seen),
             old_seals: std::mem::take(&mut state.seals),
+            labels: Vec::new(),
             left: Left {
                 first_clear: cx.clears.partition_point(|clear| clear.turn <= cut.turn),
                 ..Left::default()
@@ -246,6 +267,8 @@ struct Sweep<'a> {
     /// The last cut, unless rows within it may have been kept for something that has changed since.
     unchanged_within: Option<&'a Seen>,
     old_seals: BTreeMap<Name, Seal>,
+    /// Those of the item in hand.
+    labels: Vec<Label>,
     left: Left,
 }
 
@@ -268,14 +291,14 @@ impl Sweep<'_> {
     /// way does.
     fn item(&mut self, item: &[u8], summary: Summary, pile: Pile) -> Redo {
         let (Pass { cx, cut, writers }, has_seal) = (self.pass, self.old_seals.contains_key(item));
-        let is_unchanged = !has_seal && self.is_unchanged(pile);
-        let (mut has_fresh, mut has_echo) = (false, false);
-        pile.for_each_label(|Label { dot, name, .. }| {
-            has_fresh |= !cx.agreed.has(dot);
-            has_echo |= !cx.agreed.has(dot) && writers.stands_for(name);
-        });
+        self.labels.clear();
+        pile.for_each_label(|label| self.labels.push(label));
+        let is_unchanged = !has_seal && self.is_unchanged();
+        let fresh = || self.labels.iter().filter(|label| !cx.agreed.has(label.dot));
+        let has_fresh = fresh().next().is_some();
+        let has_echo = has_fresh && fresh().any(|label| writers.stands_for(label.name));
         if is_unchanged && !has_echo {
-            pile.for_each_label(|label| self.note(label.dot));
+            (0..self.labels.len()).for_each(|at| self.note(self.labels[at].dot));
             return Redo::Keep;
         }
 
@@ -306,10 +329,10 @@ impl Sweep<'_> {
 
     /// Whether the item's agreed rows give this collection nothing to act on: nothing has happened to them since the
     /// last, or all are too young. A busy list has mostly such items, and is collected again and again.
-    fn is_unchanged(&self, pile: Pile) -> bool {
+    fn is_unchanged(&self) -> bool {
         let Pass { cx, cut, .. } = self.pass;
         let (mut is_unchanged, mut is_young, mut count) = (true, true, 0);
-        pile.for_each_label(|Label { dot, name, is_fold }| {
+        for &Label { dot, name, is_fold } in &self.labels {
             if cx.agreed.has(dot) {
                 let is_bought = cx.clears.last().is_some_and(|clear| clear.seen.has(dot));
                 let is_old = cut.seen.has(dot);
@@ -318,7 +341,7 @@ impl Sweep<'_> {
                 is_young &= !is_old && !is_fold;
                 count += 1;
             }
-        });
+        }
         (is_unchanged || is_young) && count <= cut.unfolded.map_or(TALL, |unfolded| unfolded as usize)
     }
 

@@ -214,6 +214,14 @@ impl Object for List {
         self.items.cut(stable, is_ended)
     }
 
+    fn is_ripe(&self, cut: &Cut) -> bool {
+        self.items.is_ripe(cut)
+    }
+
+    fn has_pile_to_fold(&self) -> bool {
+        self.items.has_pile_to_fold()
+    }
+
     fn collect(&mut self, turn: u64, cut: &Cut) {
         self.items.collect(turn, cut);
     }

@@ -82,7 +82,7 @@ pub struct Limits {
     /// How long an edit from behind damage in the log waits for an ordered operation that it saw. Only the loss of
     /// several disks can lose one, but even that must not keep the log for ever.
     pub salvage_timeout: Duration,
-    /// Whether an entry collects an object that has only a few edits to forget.
+    /// Whether an entry collects an object that has only a few edits to forget, or a small share.
     pub collects_little: bool,
     /// How much a shard remembers for absent replicas, before it forgets without them.
     pub remembered_bytes: u64,

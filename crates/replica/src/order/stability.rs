@@ -93,6 +93,12 @@ impl Stability {
         (self.holds_for == Some(lives)).then_some((&self.aged, self.passed.index))
     }
 
+    /// Whether the entry at this index is from about the last quarter of an id's life. If so, the cut has yet to move.
+    pub fn is_recent(&self, index: u64) -> bool {
+        let before = self.ageing.iter().nth_back(MARKS_PER_LIFE as usize / 4);
+        before.is_some_and(|(mark, _)| index > mark.index)
+    }
+
     /// A replica that was given up may yet bring an edit that cuts into a sum.
     pub fn allows_folding(&self) -> bool {
         self.given_up.is_empty()
@@ -217,6 +223,20 @@ mod tests {
         assert_eq!(watch.after(1, mark(5, 3), Some(mark(5, 9))), Some((0, 5)));
         assert_eq!(watch.after(LIFE - 1, mark(5, 3), Some(mark(5, 9))), Some((0, 5)));
         assert_eq!(watch.after(1, mark(5, 3), Some(mark(5, 9))), Some((5, 5)));
+    }
+
+    #[test]
+    fn an_entry_counts_as_recent_for_a_while_and_only_if_the_cut_will_move_again() {
+        let mut watch = Watch::new();
+        for index in 1..=LIFE {
+            watch.after(1, mark(index, 0), Some(mark(index, 0)));
+        }
+        assert!(watch.0.is_recent(LIFE - LIFE / 8) && !watch.0.is_recent(LIFE / 2));
+        for _ in 0..2 * LIFE {
+            watch.after(1, mark(LIFE, 0), Some(mark(LIFE, 0)));
+            assert!(!watch.0.is_recent(LIFE) || watch.0.is_ageing());
+        }
+        assert!(!watch.0.is_recent(LIFE));
     }
 
     #[test]

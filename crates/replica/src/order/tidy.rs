@@ -165,9 +165,11 @@ impl Replica {
 impl<O: Object> Visit<'_, O> {
     /// Called whenever `merged` has grown.
     pub fn consider_tidying(&mut self) {
-        // The edits that a long churn leaves over would make its next claim the dearest of all.
+        // The edits that a long churn leaves over would make its next claim the dearest of all. An object whose last
+        // entry was a claim is in no such churn, and the next claim might meet the leader's entry and be slowed by it.
         let (unagreed, limit) = (self.slot.object.unagreed_edits(), self.cx.settings.limits.unagreed_edits);
-        if (unagreed > limit || unagreed > limit / 3 && self.slot.object.garbage() == Garbage::Much)
+        let is_churning = || self.slot.head.tip.is_none() && self.slot.object.garbage() == Garbage::Much;
+        if (unagreed > limit || unagreed > limit / 3 && is_churning())
             && let Some(desk) = self.desk()
         {
             desk.wants_entry = true;
@@ -193,9 +195,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn cut(&mut self) -> Option<Cut> {
         let is_worthwhile = match self.slot.object.garbage() {
             Garbage::None => false,
-            Garbage::Little => {
-                self.cx.settings.limits.collects_little || self.replica.untidy.keys.contains(&self.slot.key)
-            }
+            Garbage::Little => self.cx.settings.limits.collects_little || self.is_due_last_collection(),
             Garbage::Some | Garbage::Much => true,
         };
         if !is_worthwhile || self.replica.damage.is_provisional(&self.slot.key) {
@@ -218,16 +218,41 @@ impl<O: Object> Visit<'_, O> {
         };
         // A dot that the shard has long had, and the object does not name, was retired.
         let is_ended = |dot: Dot| aged.seen.has(dot) || self.cx.destroyed.contains(&node_of(dot.origin));
-        slot.object.cut(&stable, is_ended)
+        let cut = slot.object.cut(&stable, is_ended)?;
+        (self.cx.settings.limits.collects_little || slot.object.is_ripe(&cut)).then_some(cut)
+    }
+
+    /// An object that once had much garbage is collected to the end. That waits until its edits have stopped, or each
+    /// of them would get an entry of its own a minute later.
+    fn is_due_last_collection(&self) -> bool {
+        let Some((aged, _)) = self.replica.stability.cut(self.replica.lives.digest()) else { return false };
+        // Edits that no progress names never age, except by having been agreed long ago.
+        let is_old = |dot: Dot| {
+            aged.seen.has(dot)
+                || !dot.is_edit()
+                || self.slot.head.index <= aged.index && self.slot.object.seen(Point::Agreed).has(dot)
+        };
+        self.slot.seen().iter().all(is_old) && self.replica.untidy.keys.contains(&self.slot.key)
     }
 
     pub fn start_collecting(&mut self) {
         self.note_untidiness();
-        if self.cut().is_some()
+        if self.needs_own_entry()
+            && self.cut().is_some()
             && let Some(desk) = self.desk()
         {
             desk.wants_entry = true;
         }
+    }
+
+    /// A claim that meets an entry of the leader's own takes the slow path. An object that had an entry lately will
+    /// soon have another, on which the cut can ride. If not, a later sweep comes back to it.
+    fn needs_own_entry(&self) -> bool {
+        let object = &self.slot.object;
+        object.garbage() == Garbage::Much && !self.replica.stability.is_recent(self.slot.head.index)
+            || self.is_due_last_collection()
+            || object.has_pile_to_fold()
+            || self.cx.settings.limits.collects_little
     }
 
     /// The dots of lives that have ended, if they are enough to be worth an entry.
@@ -327,6 +352,47 @@ mod tests {
             rig.wait(ID_LIFE_SECONDS);
         }
         rig.visit().cut()
+    }
+
+    /// Adds so many items, which every peer then has too.
+    fn add_items(rig: &mut Rig, count: usize) {
+        for _ in 0..count {
+            let item = &rig.cx.counters.edits.to_string();
+            edit(rig, Edit::Add { item, quantity: 1 }, Seen::default());
+        }
+        (1..5).for_each(|node| rig.hear(NodeId(node), |_| ()));
+    }
+
+    fn frugal_member(items: usize) -> Rig {
+        let mut rig = member();
+        rig.cx.settings.limits.collects_little = false;
+        add_items(&mut rig, items);
+        rig
+    }
+
+    #[test]
+    fn a_busy_list_is_collected_only_once_a_good_share_of_its_edits_has_aged() {
+        for (later_edits, is_collected) in [(60, true), (200, false)] {
+            let mut rig = frugal_member(40);
+            assert!(cut_in_time(&mut rig).is_some());
+            add_items(&mut rig, later_edits);
+            assert_eq!(rig.visit().cut().is_some(), is_collected);
+        }
+    }
+
+    #[test]
+    fn a_list_that_once_had_much_garbage_gets_its_last_entry_when_its_edits_have_stopped() {
+        let mut rig = frugal_member(100);
+        let cut = cut_in_time(&mut rig).unwrap();
+        add_items(&mut rig, 2);
+        let (delta, _) = rig.visit().unagreed();
+        rig.slot.object.agree(&delta).unwrap();
+        rig.slot.object.collect(1, &cut);
+        let gets_entry = |rig: &mut Rig| rig.visit().needs_own_entry() && rig.visit().cut().is_some();
+        assert!(cut_in_time(&mut rig).is_some() && gets_entry(&mut rig));
+        add_items(&mut rig, 1);
+        assert!(!gets_entry(&mut rig));
+        assert!(cut_in_time(&mut rig).is_some() && gets_entry(&mut rig));
     }
 
     #[test]
