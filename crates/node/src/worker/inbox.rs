@@ -259,7 +259,8 @@ impl Inbox {
 
     pub(super) fn end_turn(&self, took: Duration) {
         self.turn_began.store(0, Relaxed);
-        smooth(&mut self.lock().usual_turn, took);
+        // One long turn, such as for a scrape of the metrics, says nothing about the next.
+        smooth(&mut self.lock().usual_turn, took.min(super::stand_in::BUDGET));
     }
 
     pub(super) fn usual_turn(&self) -> Duration {

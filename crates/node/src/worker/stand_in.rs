@@ -15,7 +15,7 @@ use super::uptime;
 use crate::node::Node;
 
 /// What a stand-in may spend on a beat. Turns that would have run side by side take this much longer at worst.
-const BUDGET: Duration = Duration::from_micros(700);
+pub(super) const BUDGET: Duration = Duration::from_micros(700);
 const RELIEF: Duration = Duration::from_millis(10);
 
 impl Node {
