@@ -349,6 +349,19 @@ fn deferred_rewrites_copy_less_stay_within_bounds_and_are_made_up_for() {
 }
 
 #[test]
+fn on_a_roomy_disk_a_small_shard_is_not_rewritten_for_little_garbage() {
+    let mut it = Fixture::new(0);
+    it.store.defer_rewrites();
+    let mut is_rewritten_after = |writes| {
+        (0..writes).for_each(|_| it.fill(Table::Objects, 0, 0..10, Some(&[7; 1000])));
+        assert_eq!(it.store.stats().rewritten_bytes, 0, "no write had to");
+        it.store.tidy().unwrap().is_some()
+    };
+    assert!(!is_rewritten_after(8));
+    assert!(is_rewritten_after(11));
+}
+
+#[test]
 fn expired_outcomes_go_even_from_a_shard_that_is_never_written_again() {
     let mut it = Fixture::new(0);
     for table in TABLES {

@@ -17,6 +17,8 @@ use crate::disk::Disk;
 const PACE: Duration = Duration::from_micros(1000);
 /// How long a pause must be for the log to be sealed; also the wait before trying a full disk again.
 const PAUSE: Duration = Duration::from_millis(100);
+/// How often a busy log looks at releases and free room. Asking the file system costs a good part of a sync's CPU.
+const UPKEEP_EVERY: Duration = Duration::from_millis(20);
 /// How often an idle log looks at releases and free room.
 const IDLE_CHECK: Duration = Duration::from_secs(1);
 /// A commit may have to wait for one step of the scrub, so there are few.
@@ -185,7 +187,7 @@ struct Committer<D, N> {
 impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
     fn run(&mut self) -> Result<(), LogError> {
         let (mut patience, mut last_commit) = (Duration::ZERO, None);
-        let mut scrubbed = Instant::now();
+        let (mut scrubbed, mut next_upkeep) = (Instant::now(), Instant::now());
         loop {
             let mut stopping = self.collect(patience);
             if let Some(early) = last_commit.and_then(|began: Instant| PACE.checked_sub(began.elapsed())) {
@@ -198,7 +200,11 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
             if stopping || (!committed && !patience.is_zero()) {
                 self.log.seal()?;
             }
-            let more_upkeep = self.log.upkeep()?;
+            let mut more_upkeep = false;
+            if !committed || began >= next_upkeep {
+                more_upkeep = self.log.upkeep()?;
+                next_upkeep = if more_upkeep { began } else { began + UPKEEP_EVERY };
+            }
             if began >= scrubbed + SCRUB_EVERY {
                 scrubbed = began;
                 self.scrub(if committed { 1 } else { STRIPES_IN_A_PAUSE })?;

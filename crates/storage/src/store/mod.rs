@@ -217,8 +217,12 @@ impl ObjectStore {
     /// next, which is longer on a slow or roomy disk, or `None` if there was nothing that it could do.
     pub fn tidy(&self) -> Result<Option<Duration>, StoreError> {
         let leeway = self.leeway();
+        // Most of a small shard's rewrite is its three syncs, whatever it frees. So a roomy disk lets it gather more,
+        // though not so much that a write would have to rewrite it.
+        let min_garbage = (self.sizes.min_growth_bytes as f64 * (leeway - 1.0)) as u64;
         let due = |shard: &Shard| {
-            shard.has_expired_run(self.expired_before.load(Relaxed)) || shard.looseness() > 1.0
+            shard.has_expired_run(self.expired_before.load(Relaxed))
+                || shard.looseness() > 1.0 && (shard.garbage() > min_garbage || shard.file.is_flawed())
         };
         // On a disk that is nearly full, small shards make the room for large ones.
         let rank = |shard: &Shard| if leeway > 1.0 { shard.looseness() } else { -(shard.bytes() as f64) };

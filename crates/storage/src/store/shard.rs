@@ -470,6 +470,14 @@ impl Shard {
         if self.file.is_flawed() {
             return f64::INFINITY;
         }
+        let percent =
+            GROWTH_PERCENT.start + self.file.id.scramble(0) % (GROWTH_PERCENT.end - GROWTH_PERCENT.start);
+        self.garbage() as f64
+            / self.file.sizes.min_growth_bytes.max(self.manifest.first_bytes / 100 * percent) as f64
+    }
+
+    /// About how many bytes a rewrite would free.
+    pub(super) fn garbage(&self) -> u64 {
         // A deletion is small, but kills a row of the usual size.
         let deleted = self.manifest.runs.iter().map(|runs| {
             let total = |field: fn(&Run) -> u64| runs.iter().map(field).sum::<u64>();
@@ -478,11 +486,7 @@ impl Shard {
         let page = self.file.sizes.page_bytes;
         let when_new =
             Stripe { start: 0, data_end: self.manifest.first_bytes.next_multiple_of(page) }.end(page);
-        let garbage = deleted.fold(self.bytes().saturating_sub(when_new), u64::saturating_add);
-        let percent =
-            GROWTH_PERCENT.start + self.file.id.scramble(0) % (GROWTH_PERCENT.end - GROWTH_PERCENT.start);
-        garbage as f64
-            / self.file.sizes.min_growth_bytes.max(self.manifest.first_bytes / 100 * percent) as f64
+        deleted.fold(self.bytes().saturating_sub(when_new), u64::saturating_add)
     }
 
     /// Becomes true at most about once in the life of an outcome, since a rewrite leaves one run that
