@@ -22,7 +22,7 @@ Every edit is a row with a name, and a join is a union. The rules are in `crates
 | And at a replica behind its session? | It goes *blind*: it shrinks by whatever it saw that is removed later. | Naming it as its past arrives. That needs the item's state as of each such decrease, recursively. |
 | Where do removed rows live? | In a second table of the same object, which a view never walks. | A file for each shard in order of age. One entry could forget for all lists, but a list would no longer be one row to copy, repair and compare. |
 | Who decides that all have passed an edit? | Each replica, for its whole shard, from the progress reports that flow anyway. | A fetch from all four peers for each list, as folding did. At the peak nearly every list that is edited has something to forget. |
-| Which entry forgets? | Any, if the list has over 16 young rows or a checkout. Above 64 the leader makes one. | One for each list, which would add half as many entries again. |
+| Which entry forgets? | Any, if the list has over 32 young rows or a checkout. Above 64 the leader makes one, [unless a claim is likely to](cpu-of-forgetting.md). | One for each list, which would add half as many entries again. |
 | What does a fetch send? | The rows and checkouts that the asker lacks, unless a collection lies between them. While a region is away none does. | |
 
 The price of riding on other entries is that an idle list keeps up to 64 rows until its next ordered operation.
@@ -43,12 +43,11 @@ The bytes are exact, and the times are rough.
 | One of 50,000 changes to one item, made by five replicas 15 rounds apart, around zero | 3.8 µs at each replica |
 | Decoding that item | 95 ms |
 
-**The whole server costs 23% more CPU than at `3d5162d`, where 5% was allowed.** Three runs of each in turn on 32 cores that ran
+**The whole server cost 23% more CPU than at `3d5162d`, where 5% was allowed**, until [later work](cpu-of-forgetting.md). Three runs of each in turn on 32 cores that ran
 nothing else, `trellis bench scenarios/peak.toml --scale 0.03 --set 'lists.count = 4000000' --warm-up 68 --duration 15`: 62.0, 63.0
 and 62.5 µs an operation before, and 80.9, 71.5 and 76.9 at `73f8cd7` less a few commits of that hour. An edit's p99 in the last
 seconds went from about 5 ms to 6-8. The newer commit has other changes too, such as the scrub and digests, and its benchmark another
-workload. An earlier comparison gave 15%, at `7bd0bb6`. A profile on a busy machine shows no single cause: prefetching a list's
-tables is 1.5% of all samples, and was 1.2%.
+workload. An earlier comparison gave 15%, at `7bd0bb6`.
 
 A twin, or a decrease that arrives after its writer's later increase, makes a tall item count itself anew, in time
 proportional to its rows.
