@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 use super::collect::Collected;
 use super::packed::Label;
@@ -12,7 +12,8 @@ use crate::{EditName, Numbered, Seen};
 /// What a bag knows of one name.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Found {
-    pub has_row: bool,
+    /// How many rows have it.
+    pub rows: u32,
     /// Its writer's numbers up to here have all arrived, or no longer matter.
     pub through: u64,
     pub highest: u64,
@@ -56,9 +57,9 @@ impl Numbers {
         }
     }
 
-    fn found(&self, has_row: bool) -> Found {
+    fn found(&self, rows: u32) -> Found {
         let highest = self.beyond.keys().next_back().copied().unwrap_or(self.through);
-        Found { has_row, through: self.through, highest }
+        Found { rows, through: self.through, highest }
     }
 }
 
@@ -85,11 +86,15 @@ impl Naming {
 /// The writer's numbers are found only if that is given.
 pub(super) fn search(shelf: &Shelf, origins: &Seen, wanted: EditName, forgotten: Option<u64>) -> Found {
     let writer = wanted.numbered.filter(|_| forgotten.is_some()).map(|it| it.writer);
-    let (mut has_row, mut numbers) = (false, Numbers::through(forgotten.unwrap_or(0)));
+    let (mut rows, mut numbers) = (0, Numbers::through(forgotten.unwrap_or(0)));
     let mut own = smallvec::SmallVec::<[(u64, Naming); 32]>::new();
     shelf.visit(origins, None, |_, pile| {
         pile.for_each_label(|Label { name, .. }| {
-            has_row |= if wanted.by_number { name == wanted } else { name.id == wanted.id && name.id != 0 };
+            rows += u32::from(if wanted.by_number {
+                name == wanted
+            } else {
+                name.id == wanted.id && name.id != 0
+            });
             own.extend(
                 name.numbered.filter(|it| Some(it.writer) == writer).map(|it| (it.number, Naming::of(name))),
             );
@@ -97,13 +102,14 @@ pub(super) fn search(shelf: &Shelf, origins: &Seen, wanted: EditName, forgotten:
     });
     own.sort_unstable();
     own.into_iter().for_each(|(number, naming)| numbers.note(number, naming));
-    numbers.found(has_row)
+    numbers.found(rows)
 }
 
 /// The same for a large shelf, in constant time. It is no part of the state, and is made again after a collection.
 #[derive(Clone, Debug, Default)]
 pub(super) struct NameIndex {
-    keys: HashSet<u64>,
+    /// How many rows have each name.
+    keys: HashMap<u64, u32>,
     writers: HashMap<u64, Numbers>,
     behind_gaps: usize,
 }
@@ -121,11 +127,11 @@ impl NameIndex {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.keys.capacity() * size_of::<u64>() + self.writers.capacity() * size_of::<(u64, Numbers)>()
+        self.keys.capacity() * size_of::<(u64, u32)>() + self.writers.capacity() * size_of::<(u64, Numbers)>()
     }
 
     pub fn note(&mut self, name: EditName, collected: &Collected) {
-        self.keys.extend(name.key());
+        name.key().into_iter().for_each(|key| *self.keys.entry(key).or_default() += 1);
         // A collection lets no lapsed number close a gap of such a writer, so none may hide it here.
         let hides_gap =
             |it: &Numbered| Naming::of(name) == Naming::Lapsed && collected.writers().remembers(it.writer);
@@ -139,10 +145,10 @@ impl NameIndex {
     }
 
     pub fn find(&self, wanted: EditName, forgotten: u64) -> Found {
-        let has_row = wanted.key().is_some_and(|key| self.keys.contains(&key));
+        let rows = wanted.key().and_then(|key| self.keys.get(&key)).copied().unwrap_or(0);
         match wanted.numbered.and_then(|it| self.writers.get(&it.writer)) {
-            None => Found { has_row, through: forgotten, highest: forgotten },
-            Some(numbers) => numbers.found(has_row),
+            None => Found { rows, through: forgotten, highest: forgotten },
+            Some(numbers) => numbers.found(rows),
         }
     }
 }

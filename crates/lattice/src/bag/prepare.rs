@@ -35,8 +35,9 @@ impl Bag {
             saw: dots,
             detail: Detail::None,
         };
-        if found.has_row {
-            return Err(if pile.has_twin_of(&row) { Rejected::Repeated } else { Rejected::NameReused });
+        if found.rows > 0 {
+            let is_repeat = pile.has_twin_of(&row) && (found.rows == 1 || !self.has_other_body(item, &row));
+            return Err(if is_repeat { Rejected::Repeated } else { Rejected::NameReused });
         }
         if self.collected().has_forgotten(name) {
             return Err(Rejected::Repeated);
@@ -78,6 +79,16 @@ impl Bag {
         Coder::new(self.seen(Point::Merged)).put_content(change, &row);
         change.put(item);
         Ok(())
+    }
+
+    /// Two replicas may each have taken another edit under one name, before either heard of the other's.
+    fn has_other_body(&self, item: &[u8], row: &Row) -> bool {
+        let mut is_found = false;
+        self.shelf.visit(&self.seen.merged, None, |its_item, pile| {
+            let differs = |other: &Row| its_item != item || other.twin_key() != row.twin_key();
+            is_found |= pile.rows().iter().any(|other| other.name.key() == row.name.key() && differs(other));
+        });
+        is_found
     }
 
     fn find(&mut self, name: EditName, wants_numbers: bool) -> Found {

@@ -281,3 +281,22 @@ fn two_sets_that_wait_for_different_lost_edits_do_not_keep_collecting_for_ever()
     };
     assert_eq!([collect(2), collect(3), collect(3)], [Some(()), Some(()), None]);
 }
+
+#[test]
+fn a_name_that_two_replicas_took_with_different_bodies_is_refused_for_both() {
+    for (others, item) in [(0, "milk"), (0, "tea"), (500, "milk"), (500, "tea")] {
+        let mut west = Replica::new(list::KIND, 1);
+        for number in 0..others {
+            west.edit(&Edit::Add { item: &format!("item {number}"), quantity: 1 }.encode());
+        }
+        let mut east = west.copy(2);
+        for (list, item, quantity) in [(&mut west, "milk", 1), (&mut east, item, 2)] {
+            assert_eq!(add(list, item, quantity, &by_number(1)), None);
+            assert_eq!(add(list, "eggs", 6, &by_number(2)), None);
+        }
+        west.merge(&east);
+        assert_eq!(add(&mut west, "milk", 1, &by_number(1)), Some(Rejected::NameReused));
+        assert_eq!(add(&mut west, item, 2, &by_number(1)), Some(Rejected::NameReused));
+        assert_eq!(add(&mut west, "eggs", 6, &by_number(2)), Some(Rejected::Repeated));
+    }
+}
