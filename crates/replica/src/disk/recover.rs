@@ -11,7 +11,7 @@ use crate::life::tenancy::Presence;
 use crate::object::cache::Evicted;
 use crate::object::task::{Replay, Task};
 use crate::object::visit::Visit;
-use crate::replica::Replica;
+use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::stream::Change;
 
@@ -74,6 +74,18 @@ impl Replica {
         Ok(())
     }
 
+    /// A record from before the store's checkpoint is in it, unless the node made it while this store was set aside.
+    pub(super) fn pass_over(&mut self, cx: &Context, record: &Record) {
+        if let Record::Change(change) = record
+            && node_of(change.dot.origin) == cx.settings.node
+            && !self.checkpoints.replays_onto.has(change.dot)
+            && !self.tenancy.is_gone()
+        {
+            self.checkpoints.note_write(BatchId(0));
+            self.salvage(change);
+        }
+    }
+
     fn replay_on(&mut self, key: trellis_lattice::Key, replay: Replay) {
         self.checkpoints.replaying += 1;
         self.tasks.push_back((key, Task::Replay(replay)));
@@ -88,7 +100,13 @@ impl<O: Object> Shard<O> {
             replica.note_reached(end);
             return Ok(());
         }
+        // The node has since run without this store, and counted its generations afresh.
+        if replica.checkpoints.opened.is_some_and(|opened| generation < opened) {
+            replica.checkpoints.chain = Chain::Broken;
+            replica.note_forgotten();
+        }
         if generation < replica.checkpoints.stored {
+            replica.pass_over(cx, &record);
             return Ok(());
         }
         replica.tenancy.presence = Presence::Closed;

@@ -186,7 +186,7 @@ impl Replica {
             return self.note_reached(end);
         }
         if generation < self.checkpoints.stored || self.tenancy.is_gone() {
-            return;
+            return self.pass_over(cx, &record);
         }
         self.checkpoints.note_write(BatchId(0));
         match record {

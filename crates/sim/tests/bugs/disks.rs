@@ -442,3 +442,30 @@ fn a_lone_replica_that_knows_of_a_loss_does_not_show_what_came_before_it() {
     ",
     );
 }
+
+#[test]
+fn edits_made_while_the_store_was_set_aside_are_kept_when_it_is_put_back() {
+    tell(
+        "
+        with checkpoints every 150
+        ann@west add milk 1  -> ok
+        ann@west claim milk  -> won 1
+        wait 1000
+        ann@west add tea 1   -> ok
+        wait 1000
+        cut west
+        crash west
+        copy west
+        unstore west
+        mend west
+        cut west
+        bob@west add eggs 6  -> ok
+        crash west
+        oldstore west
+        heal
+        settle
+        wait 1000
+        cat@east read        -> eggs 6, milk 1, tea 1, ann has milk
+    ",
+    );
+}
