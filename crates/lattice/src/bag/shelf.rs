@@ -329,8 +329,17 @@ impl Shelf {
     /// Shows `note` every dot. It trusts the stored quantities.
     pub fn decode(mut reader: Reader, cx: Context, mut note: impl FnMut(Dot)) -> Result<Self, Malformed> {
         let mut ledger = Ledger::default();
-        let shown = ledger.decode_table(reader.sized()?, true, cx, &mut note)?;
-        Ok(Self { shown, hidden: ledger.decode_table(reader.0, false, cx, &mut note)?, ledger })
+        let (shown_bytes, hidden_bytes) = (reader.sized()?, reader.0);
+        let shown = ledger.decode_table(shown_bytes, true, cx, &mut note)?;
+        let hidden = ledger.decode_table(hidden_bytes, false, cx, &mut note)?;
+        // An item in both tables would have one tall pile for the two.
+        let mut shown_names = Rows(shown_bytes).map(|row| row.name).peekable();
+        let is_shown = |name: &[u8]| {
+            while shown_names.next_if(|shown| *shown < name).is_some() {}
+            shown_names.peek() == Some(&name)
+        };
+        let has_double = Rows(hidden_bytes).map(|row| row.name).any(is_shown);
+        if has_double { Err(Malformed) } else { Ok(Self { shown, hidden, ledger }) }
     }
 }
 

@@ -104,6 +104,19 @@ fn read_as_everything(bytes: &[u8]) {
     let _ = (register::Outcome::decode(bytes), register::View::decode(bytes));
 }
 
+#[test]
+fn an_item_that_both_shows_and_does_not_is_refused() {
+    let mut list = Replica::new(list::KIND, 1);
+    for (item, by) in [("eggs", 1), ("jam", -1), ("milk", 1), ("silk", -1), ("tea", 1)] {
+        list.edit(&list::Edit::Change { item, by }.encode());
+    }
+    list.reload();
+    let mut bytes = list.bytes();
+    let at = bytes.windows(4).position(|name| name == b"silk").unwrap();
+    bytes[at] = b'm';
+    assert!(AnyObject::decode(&list.key, &bytes).is_err());
+}
+
 proptest! {
     #[test]
     fn lists_withstand_damage(script in list_scripts(), damages in damages()) {
