@@ -88,10 +88,34 @@ an echo and for its first copy, and ones that named an increase which a removal 
 
 500,000 plain histories pass, and as many with a partial removal.
 
+## Two wrong names
+
+**A false overdraft.** The first copy of a `set` took a decrease that its repeat left, so the writer's next decrease recorded an overdraft
+that it never had. It needs no old disk. A decrease now goes blind if a removal may have taken a decrease that its overdraft is owed to, as it
+already did for the increases that it names.
+
+**An increase that a blind decrease had used up.** A later decrease named it, beside a concurrent increase. A removal of just the first
+ended both decreases, and so raised the quantity.
+
+| Option | |
+|---|---|
+| Go blind whenever a blind decrease saw the increase | One blind decrease would make an item's later ones blind for good, and their cost is a square. |
+| Prefer the increases that no blind decrease saw | Wrong as soon as two blind ones saw different increases. |
+| **Let the blind ones take first, as if they had named theirs** | Chosen (`take_beside_blind`). It runs only if one of them saw an increase that would be named. Beyond 32 of them the decrease goes blind, which bounds the work. |
+
+`tests/lattice/blind.rs` knows nothing of the rule: no removal may raise what one session has decreased. It failed at its 28th seed before, and passes 200,000.
+
+On real processes, 36 sessions each changed an item of their own for five minutes, roaming, with repeats and late edits, through cuts, kills and old
+disks. In three runs of about 50,000 answered edits, every item ended as its edits in order would have it. At an old disk that reached its peers, a `remove`
+in the first moment left a sum. One after a read took all, and so did one half a second later.
+
 ## Still open
 
-- `HISTORIES=500000` fails among those with an old disk: `ann -1 b; library +1 c; save b; sync b abc; phone =3 a; again 2 d; forget phone;
-  phone -3 d; checkout a`. The first copy of the `set` took a decrease that its repeat left, so the later decrease recorded an overdraft that it
-  never had. `may_have_taken` in `bag/prepare.rs` looks only at the increases that are named, and would have to look at decreases too.
-- A decrease that names its increases does not know which a blind one has taken. If it names one that the blind one used up, beside
-  a concurrent increase, and a removal takes just the first, both decreases end where one should.
+- **A blind `only_seen` decrease takes more than its token showed.** `ann +5 a; ann -4 a; bob +3 b; ann -3 c only_seen` gives 1, and 3 at a
+  replica that has the past. It is capped by the increases that it saw, not by what was left of them, and the specification allows that.
+  The exact cap is a sum for each such decrease, so the square of a busy item's edits, and a fold would have to keep it.
+- **A sum around a gap keeps an overdraft forgiven.** A phone's number 2 is -1 of nothing, others add 1 two hundred times, and then its number 1
+  adds 5. That gives 205 once summed, and 204 before. Not summing is exact, but lets the item grow for 30 days.
+- **A token from after a retirement, at an old disk.** `bob -1 a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen` shows 0 at `a` until
+  that takes the retirement, and then 1. The disk cannot spell out what the retirement stands for. Letting such a row cover all that is agreed would mend it,
+  but a token from turns that were given up could then take every later add. `HISTORIES=1500000` fails on this among those with an old disk.
