@@ -98,7 +98,8 @@ Later we forged every kind of message, inside ordinary seeds with their moves, r
 a node, in six places. Each was an overflow on a peer's count, which stops only a build that checks for those. Two more hid behind
 them. Heads with impossible counts are now rejected, and so is a snapshot of nothing; other sums saturate. In 8,000 runs after that,
 one stopped a node in any build, and at every start: replay met a confirmed entry that skipped a turn. It now leaves that to Raft.
-This is a search and not a proof. It changes one byte of a message, so it finds no lie that takes two.
+Of 5,200 more, on later code, one made a leader dispute its own list, empty it for a repair, and then find a held offer out of turn. The offer
+now waits. This is a search and not a proof. It changes one byte of a message, so it finds no lie that takes two.
 
 ## Mutation testing
 

@@ -204,6 +204,10 @@ impl<O: Object> Visit<'_, O> {
         while let Some(&attempt) = desk.held.front() {
             let tally = &desk.tallies[&attempt];
             let offer = tally.offer.as_ref().expect("held with its offer");
+            // A repair empties an object that the peers contradict. The offer may be decided, so it waits for the refill.
+            if offer.turn() > desk.tail.0.max(self.slot.head.turn) + 1 {
+                break;
+            }
             let decided = offer.turn() <= self.slot.head.turn || tally.reported.covers(offer.witnesses);
             if !decided && tally.awaits(offer, patience) {
                 break;
@@ -313,4 +317,16 @@ impl<O: Object> Visit<'_, O> {
             self.replica.tell_one(self.cx, holder, &Message::Released { key, term, turn });
         }
     }
+}
+
+#[test]
+fn a_held_offer_waits_while_its_object_is_being_fetched_anew() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    let (offer, mut desk) = (super::samples::offer(1).for_turn(2), Desk::default());
+    desk.held.push_back(offer.attempt());
+    desk.tallies
+        .insert(offer.attempt(), Tally { reported: offer.witnesses, offer: Some(offer), ..Tally::default() });
+    rig.visit()
+        .propose_held(&mut desk, Patience { now: Duration::ZERO, limit: Duration::ZERO, well: Seats::NONE });
+    assert_eq!(desk.held.len(), 1);
 }
