@@ -50,7 +50,8 @@ impl<O: Object> Shard<O> {
     pub fn reach(&self) -> Option<Reach> {
         let replica = &self.replica;
         let held = replica.holds.to_vec().into_iter();
-        let is_whole = replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
+        let has_log = replica.standing.disk.forgot.is_none() && replica.fragments.is_empty();
+        let is_whole = has_log && replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
         is_whole.then(|| Reach {
             have: replica.streams.have(),
             index: replica.copied().max(replica.group.dispatched),

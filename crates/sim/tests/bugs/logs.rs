@@ -393,3 +393,27 @@ fn a_replaced_node_hands_on_the_entries_behind_its_hole() {
     ",
     );
 }
+
+#[test]
+fn a_backup_waits_for_the_claims_that_lie_behind_holes() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        cat@east:1 add tea 1   -> ok
+        wait 1000
+        cut south east
+        wait 3000
+        bob@west add rice 1    -> ok
+        wait 300
+        cathy@west:1 claim tea -> won 1, unheard south east
+        wait 600
+        crash west central north
+        erase cathy central north
+        erase rice west
+        heal
+        backup
+    ",
+    );
+}
