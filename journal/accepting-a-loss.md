@@ -46,11 +46,16 @@ unless a third was still applying old entries in between. Comparing would then f
 A sweep with holes in only a minority found a worse one. A new leader that had lost a list skipped the claims that were held on it, as soon as every peer
 had answered "behind". But just after an election every peer is one entry behind. It now skips them only if no peer has a usable copy at all.
 
+## Edits that may have been retired
+
+A list that has retired an origin knows its edits only through the shard's progress. If every replica had lost that, an edit that was
+still in a log passed for lost, and was salvaged a second time: removed items came back (seeds 40090, 60147 and 74502 on e43089d).
+Dropping every such edit would lose those that really had not spread. So an edit is dropped only if it is from before both the
+accepted loss and a retirement, and the list no longer names its origin. A retirement needs an answer from all five, so the edit can then
+be new only if it was on a disk that was set aside. The three seeds are clean with that rule; it has no story of its own.
+
 ## Still open
 
-- A list that has retired an origin knows its edits only through the shard's progress. If every replica has lost that, an edit that is
-  still in a log seems to pass for lost after `accept-loss`, and is salvaged a second time. The list then differs from its whole copy
-  (seeds 40090, 60147 and 74502 on e43089d). Dropping such edits instead would lose those that really had not spread.
 - A hole's fingerprints may be reported as lists that nobody knows, although no acknowledged edit is missing (one seed in 1,500 with `holes`).
   The cause is not known.
 

@@ -26,6 +26,7 @@ use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::order::fragments::Link;
 use crate::order::raft_log::{Hard, LogEnd};
+use crate::repair::lineage::lineage_of;
 use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::fetch::{Body, Fetched};
@@ -283,8 +284,16 @@ impl Replica {
 }
 
 impl<O: Object> Visit<'_, O> {
-    fn is_salvaged(&self, dot: Dot) -> bool {
-        self.can_show(dot) || self.has(dot.shadow())
+    fn is_salvaged(&self, change: &Change) -> bool {
+        self.can_show(change.dot) || self.has(change.dot.shadow()) || self.may_have_retired(change)
+    }
+
+    /// An accepted loss may have taken every replica's note of what was retired. Merging such an edit again would
+    /// count it twice, or bring back what was removed.
+    fn may_have_retired(&self, Change { dot, author, .. }: &Change) -> bool {
+        lineage_of(author.turn) < lineage_of(self.slot.head.turn)
+            && author.seen.retirements() < self.slot.seen().retirements()
+            && self.slot.seen().get(dot.origin) == 0
     }
 
     /// The changes that this disk has, and that the object has yet to get back.
@@ -294,7 +303,7 @@ impl<O: Object> Visit<'_, O> {
         let changes = behind_hole.into_iter().flat_map(Remains::changes);
         changes
             .chain(behind_rot.map(|encoded| Change::from_bytes(encoded)))
-            .filter(|it| !self.is_salvaged(it.dot))
+            .filter(|it| !self.is_salvaged(it))
     }
 
     /// Of any origin. A peer's edit may have no other copy left.
@@ -376,12 +385,12 @@ impl<O: Object> Visit<'_, O> {
 
     /// Says whether the object now has it.
     fn rescue(&mut self, change: &Change) -> bool {
-        if !self.is_salvaged(change.dot) && self.covers_session(&change.author) {
+        if !self.is_salvaged(change) && self.covers_session(&change.author) {
             self.log(&Record::Change(change.clone()));
             self.merge_change(change);
             self.cx.counters.salvaged_edits += 1;
         }
-        self.is_salvaged(change.dot)
+        self.is_salvaged(change)
     }
 
     /// The same for a peer's answer. It fits as it would if it had only now come.
@@ -448,7 +457,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// One that is a shadow already stays as it is. An origin's shadows are logged together, so it has lost no predecessor.
     fn merge_as_shadow(&mut self, change: &Change) {
-        if change.payload.is_empty() || self.is_salvaged(change.dot) {
+        if change.payload.is_empty() || self.is_salvaged(change) {
             return;
         }
         let (dot, author) = (change.dot.shadow(), self.slot.frontier(Point::Merged));
