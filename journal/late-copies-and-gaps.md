@@ -118,4 +118,4 @@ in the first moment left a sum. One after a read took all, and so did one half a
   adds 5. That gives 205 once summed, and 204 before. Not summing is exact, but lets the item grow for 30 days.
 - **A token from after a retirement, at an old disk.** `bob -1 a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen` shows 0 at `a` until
   that takes the retirement, and then 1. The disk cannot spell out what the retirement stands for. Letting such a row cover all that is agreed would mend it,
-  but a token from turns that were given up could then take every later add. `HISTORIES=1500000` fails on this among those with an old disk.
+  but a token from turns that were given up could then take every later add. `HISTORIES=500000` fails on this among those with an old disk.
