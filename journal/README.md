@@ -19,6 +19,8 @@ Start with the first two.
 | [ending-every-catch-up](ending-every-catch-up.md) | Long Raft entries, rounds that outlast their buffers, and where a refill's bytes went |
 | [jammed-lanes](jammed-lanes.md) | Measuring the queue in each lane, since asking again kept a full link full |
 | [expiry](expiry.md) | Forgetting outcomes by running time, ending an id by an ordered step, and finding one in two reads |
+| [durable-reads](durable-reads.md) | Why a read waits until a peer's edit is on this disk too |
+| [quiet-claims](quiet-claims.md) | What made the bytes of a claim vary, on a list with a long past |
 | [succession](succession.md) | Passing a seat's promises on in a move, and counting a replaced node until it has handed over |
 | [stranded-sessions](stranded-sessions.md) | Asking for a version vector before a list; reads at a node that is refilling |
 | **The node** | |

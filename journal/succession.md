@@ -49,3 +49,19 @@ its peers' bars, and when all have answered, the best real log is enough.
 `vouch` covered a seat that a disk had just been given, and a disk stayed a full member of a seat that it had lost while
 down. Each gives a second winner; each has a story, and a planted mistake that the story catches.
 Mutation testing later found [two more](pinning-rules.md#the-survivors-that-were-left-and-four-more-files), in words from an earlier tenancy.
+
+## When an heir cannot rejoin (2027-01-05)
+
+With three regions, an heir needs both other seats. Seed 29058 (on dbe0fd2) destroyed one of them a moment before the heir was seated, while
+the old tenant was down. That one came back, but after a restart its promises are worth only an old disk's, and `vouch` refused an heir.
+
+| Option | Outcome |
+|---|---|
+| Seat no heir while another tenant is absent | Not built. The map learns of a death seconds late, and two removed nodes that still run would wait for each other. |
+| Fill a destroyed seat at once, though another heir is unsettled | **Kept**, since that vote is gone anyway. It did not cure the seed: the shard was the map's own, so no map could change. |
+| Let the operator vouch for what the heir inherited | **Kept.** The old disk says in which tenancy it was a full member, if it still has that tenancy's holds. |
+
+It does not help an heir that has itself restarted (seed 118987 on e43089d). That shard still does not order.
+
+A bar could also outlive its log. A replica kept the first answer of an heir that still expected to inherit a log, which had meanwhile
+been lost with an old disk (seed 18463 on ca335f5). Such an heir is now asked again.
