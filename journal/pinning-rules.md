@@ -99,7 +99,7 @@ a node, in six places. Each was an overflow on a peer's count, which stops only 
 them. Heads with impossible counts are now rejected, and so is a snapshot of nothing; other sums saturate. In 8,000 runs after that,
 one stopped a node in any build, and at every start: replay met a confirmed entry that skipped a turn. It now leaves that to Raft.
 Of 5,200 more, on later code, one made a leader dispute its own list, empty it for a repair, and then find a held offer out of turn. The offer
-now waits. This is a search and not a proof. It changes one byte of a message, so it finds no lie that takes two.
+now waits, and 3,600 runs after that stopped no node. This is a search and not a proof. It changes one byte of a message, so it finds no lie that takes two.
 
 ## Mutation testing
 
