@@ -54,6 +54,16 @@ Dropping every such edit would lose those that really had not spread. So an edit
 accepted loss and a retirement, and the list no longer names its origin. A retirement needs an answer from all five, so the edit can then
 be new only if it was on a disk that was set aside. The three seeds are clean with that rule; it has no story of its own.
 
+## When what was given up turns up
+
+A lineage is begun only for a list that is known to be damaged. With every log or every store gone, or most disks empty, no list is, and terms and turns
+are simply used again. On real processes one folder from before, put back on one node, then forked clusters of three and of five regions in all four runs.
+Five such folders that only handed over took 69 edits that had been acknowledged since the loss.
+
+A lineage for a whole shard would let their edits merge, but every comparison of terms and turns would have to know it. Instead `accept-loss` marks the map
+when most regions have forgotten, and a folder that has neither the mark nor the operator's word is refused at its start. Each node saves the word first,
+since the map has no majority until it has taken effect. The price is the edits that only such a folder has. A folder that starts behind a cut still gets in.
+
 ## Still open
 
 - A hole's fingerprints may be reported as lists that nobody knows, although no acknowledged edit is missing (one seed in 1,500 with `holes`).

@@ -1,6 +1,9 @@
 //! `trellis accept-loss`: giving up what the disks have lost and no replica has any more.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail};
+use trellis_client::api::Member;
 use trellis_node::NodeStatus;
 
 use crate::admin::Admin;
@@ -11,7 +14,10 @@ A list whose every copy is damaged answers with an error until this is run. It t
 replica still has, which may be an older state or nothing. Items that had been claimed may be won again, and a claim
 that is sent again may run again. If that is worse than going back in time everywhere, restore a backup instead.
 
-Whatever still has a whole copy is repaired as usual, so every node must answer. The damaged files are kept.";
+Whatever still has a whole copy is repaired as usual, so every node must answer. The damaged files are kept.
+
+If most regions have lost logs or stores, every data folder that is not running now is refused from then on, with any
+edits that only it has. So first start any that you still hope for.";
 
 #[derive(clap::Args)]
 #[command(after_help = WHAT_IT_DOES)]
@@ -25,7 +31,7 @@ pub struct LossArgs {
 
 pub fn run(args: LossArgs) -> Result<()> {
     let admin = Admin::connect(&args.target)?;
-    let mut is_damaged = false;
+    let (mut is_damaged, mut statuses) = (false, Vec::new());
     for member in &admin.map.members {
         let status: NodeStatus = admin.get(member, "/v1/status").with_context(|| {
             format!(
@@ -42,6 +48,7 @@ pub fn run(args: LossArgs) -> Result<()> {
                 member.name
             );
         }
+        statuses.push(status);
     }
     if !is_damaged {
         println!("No node knows of any damage.");
@@ -50,11 +57,26 @@ pub fn run(args: LossArgs) -> Result<()> {
     if !args.yes {
         bail!("nothing has been changed; add --yes to give up what has no copy left");
     }
+    let is_majority = most_have_forgotten(admin.map.members.iter().zip(statuses.iter().map(Some)));
+    let loss = statuses.iter().map(|it| it.epoch + 1).max().filter(|_| is_majority);
     // A sound node too may be waiting for entries that only a damaged one has told it of.
     for member in &admin.map.members {
-        let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &());
+        let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &loss);
         accepted.with_context(|| format!("{} was not told; run this again", member.name))?;
     }
     println!("Accepted. `trellis status` shows when the damage is gone.");
     Ok(())
+}
+
+/// A minority makes up for its logs from the others. A majority may not be able to.
+pub fn most_have_forgotten<'a>(nodes: impl Iterator<Item = (&'a Member, Option<&'a NodeStatus>)>) -> bool {
+    let (mut all, mut stuck) = (BTreeSet::new(), BTreeSet::new());
+    for (Member { region, .. }, status) in nodes {
+        all.insert(region);
+        // One that has lost its store rejoins, and then votes for no log that lacks what the store had.
+        if status.is_some_and(|it| it.forgetful > 0 && (it.rejoining > 0 || !it.takes_claims)) {
+            stuck.insert(region);
+        }
+    }
+    2 * stuck.len() > all.len()
 }

@@ -1,6 +1,5 @@
 //! `trellis status`: what every node says of itself, side by side.
 
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -66,7 +65,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     } else {
         write_table(&mut out, &nodes)?;
         awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
-        let mut advice = nodes.iter().filter_map(cannot_rejoin).chain(most_have_forgotten(&nodes));
+        let mut advice = nodes.iter().filter_map(cannot_rejoin).chain(advice_on_losses(&nodes));
         advice.try_for_each(|advice| writeln!(out, "{advice}"))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
@@ -133,15 +132,8 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
     (style, cells)
 }
 
-/// A minority makes up for its logs from the others. A majority may not be able to.
-fn most_have_forgotten(asked: &[Asked]) -> Option<String> {
-    // One that has lost its store rejoins, and then votes for no log that lacks what the store had.
-    let waits = |it: &NodeStatus| it.forgetful > 0 && (it.rejoining > 0 || !it.takes_claims);
-    let is_stuck = |it: &Asked| it.status.as_ref().is_ok_and(waits);
-    let regions = |counts: &dyn Fn(&Asked) -> bool| {
-        asked.iter().filter(|it| counts(it)).map(|it| &it.member.region).collect::<BTreeSet<_>>().len()
-    };
-    (2 * regions(&is_stuck) > regions(&|_| true)).then(|| {
+fn advice_on_losses(asked: &[Asked]) -> Option<String> {
+    crate::loss::most_have_forgotten(asked.iter().map(|it| (&it.member, it.status.as_ref().ok()))).then(|| {
         "Nodes in most regions have lost logs or stores, or parts of them. If their folders were moved to other machines, stop \
          these. Otherwise, if claims do not resume, restore a backup, or see `trellis accept-loss --help`."
             .into()
@@ -201,7 +193,7 @@ fn age(seconds: u64) -> String {
 #[test]
 fn a_majority_that_has_rejoined_without_its_stores_gets_advice_until_it_takes_claims() {
     let advice = |takes_claims| {
-        most_have_forgotten(&["west", "central", "east"].map(|region| Asked {
+        advice_on_losses(&["west", "central", "east"].map(|region| Asked {
             member: Member { region: region.into(), ..Member::default() },
             in_map: None,
             status: Ok(NodeStatus { forgetful: 1, unsettled: 1, takes_claims, ..NodeStatus::default() }),

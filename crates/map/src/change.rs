@@ -29,6 +29,8 @@ pub enum Change {
     Supplant { node: NodeId, by: NodeId },
     /// An operator lets an empty disk replace this node even from an address that it has left.
     ForgetAddresses(NodeId),
+    /// Raises [`ClusterMap::last_loss`].
+    NoteLoss(u64),
     /// Takes back a node that is leaving or was removed.
     Readmit(NodeId),
     /// Removes a node that is there to hand over.
@@ -95,6 +97,11 @@ impl ClusterMap {
             Change::Retire(ref member) => return self.retire(member),
             Change::Supplant { node, by } => return self.supplant(node, by),
             Change::ForgetAddresses(node) => return self.forget_addresses(node),
+            Change::NoteLoss(loss) => {
+                let is_news = loss > self.last_loss;
+                self.last_loss = self.last_loss.max(loss);
+                return Ok(is_news);
+            }
             Change::Readmit(node) | Change::Leave(node) | Change::Lose(node) | Change::Return(node) => node,
             Change::Dismiss { node, .. } => node,
         };

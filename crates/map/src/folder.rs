@@ -102,6 +102,11 @@ pub enum Unfit {
         "is empty, and the cluster has no member {0}; a new node takes `join` and `region`, not a line in `members`"
     )]
     NoMember(String),
+    #[error(
+        "is from before `trellis accept-loss` gave up what most regions had lost, and would clash with all that was \
+         decided since; move it aside, and give this node an empty folder. If `trellis status` awaits it, declare it destroyed"
+    )]
+    GivenUp,
     #[error("cannot enter the cluster: {0}")]
     Refused(#[from] Refusal),
 }

@@ -21,6 +21,9 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// Nodes whose disks are known to be gone for good.
     pub destroyed: Vec<NodeId>,
+    /// Names the last time that an operator gave up what a majority had lost, by the next epoch at that time, or is 0.
+    /// Terms and turns have since been used again, so no folder from before may return.
+    pub last_loss: u64,
     /// For each shard, one tenant for each region.
     pub shards: Vec<Vec<Tenant>>,
 
@@ -69,6 +72,7 @@ impl ClusterMap {
             next_id: members.len() as u16,
             members,
             destroyed: Vec::new(),
+            last_loss: 0,
             standings: BTreeMap::new(),
             former: Vec::new(),
             long_removed: BTreeSet::new(),

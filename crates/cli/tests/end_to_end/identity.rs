@@ -187,6 +187,33 @@ fn images_from_before_init_do_not_count_as_founders_again() {
 }
 
 #[test]
+fn a_folder_from_before_an_accepted_loss_of_most_regions_is_refused() {
+    let cluster = Cluster::of(three_regions());
+    let (list, west) = (cluster.list(), cluster.node(WEST).unwrap().clone());
+    list.add(WEST, "milk", 1);
+    list.claim(WEST, "milk", "ann");
+    cluster.kill(WEST).unwrap();
+    cluster.save_disk(WEST, "before").unwrap();
+    cluster.kill(CENTRAL).unwrap();
+    [WEST, CENTRAL].into_iter().for_each(|node| cluster.wipe_disk(node).unwrap());
+    start_waiting(&cluster, &[WEST, CENTRAL]);
+    eventually("every node knows of the loss", || {
+        trellis(cluster.dir(), &format!("accept-loss --yes --nodes {}", cluster.grpc(EAST)));
+        let knows = |node| get(&cluster.url(node, "/v1/cluster"))["last_loss"].as_u64() > Some(0);
+        when([WEST, CENTRAL, EAST].map(knows), |it| *it == [true; 3])
+    });
+
+    cluster.kill(WEST).unwrap();
+    cluster.save_disk(WEST, "after").unwrap();
+    cluster.restore_disk(WEST, "before").unwrap();
+    let before = contents(&west.data);
+    expect_refusal(cluster.start_stray(west.clone(), cluster.founders(), &[]).unwrap(), "accept-loss");
+    assert!(contents(&west.data) == before, "a refusal has changed the folder");
+    cluster.restore_disk(WEST, "after").unwrap();
+    cluster.restart(WEST);
+}
+
+#[test]
 fn a_restored_folder_founds_its_own_cluster_or_is_refused() {
     let cluster = Cluster::of(three_regions());
     let list = cluster.list();

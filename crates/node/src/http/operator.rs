@@ -7,6 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use bytes::Bytes;
 use trellis_api::Overload;
 
 use super::Failure;
@@ -102,7 +103,17 @@ async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
 }
 
 /// An operator's word that what is damaged here, and has no copy left, is to be given up.
-async fn accept_loss(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
+///
+/// The body is empty or `null`, or the next epoch if most regions have forgotten what they had decided.
+async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus>, Failure> {
+    let loss = if body.is_empty() { Ok(None) } else { serde_json::from_slice(&body) };
+    if let Some(loss) =
+        loss.map_err(|error| errors::invalid(format!("{error}; use `trellis accept-loss`")))?
+    {
+        let node = node.clone();
+        let noted = tokio::task::spawn_blocking(move || crate::membership::note_loss(&node, loss));
+        noted.await.expect("a panic ends the process");
+    }
     let before = summary(&node).await?.status.clone();
     tracing::warn!(shards = before.damaged, lists = ?before.damaged_names, "an operator accepts what is lost");
     node.inboxes.tell_all(|| Event::Visit(Box::new(|host| host.accept_loss())));

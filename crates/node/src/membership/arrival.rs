@@ -147,7 +147,13 @@ impl Arrival<'_> {
         if let Some(theirs) = rival_cluster(&self.intent, own, &votes) {
             return Err(self.unfit(Unfit::OtherCluster { found: own, theirs }));
         }
+        let known_loss = place.map.last_loss.max(disk::last_loss(self.data));
+        let refuse_if_given_up = |map: &ClusterMap| match map.last_loss > known_loss {
+            true => Err(self.unfit(Unfit::GivenUp)),
+            false => Ok(()),
+        };
         if let Some(map) = latest_map(&answers, own).filter(|map| map.succeeds(&place.map)) {
+            refuse_if_given_up(&map)?;
             if map.member(place.node) != place.map.member(place.node) {
                 twin = find_twin(self.reception, &map, place.node).await;
             }
@@ -162,6 +168,7 @@ impl Arrival<'_> {
         let (me, node) = (self.reception.introduction(), place.node);
         let outranks = twin.is_some_and(|it| it.from.is_outranked_by(it.since_entry, &me, &place.map));
         let place = self.retire(place, outranks).await;
+        refuse_if_given_up(&place.map)?;
         let outranked = (outranks && place.node != node).then_some(node);
         Ok((place, outranked))
     }

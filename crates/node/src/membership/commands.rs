@@ -38,6 +38,8 @@ pub struct ClusterStatus {
     /// No other history has the same, not even one that was restored from this.
     pub id: String,
     pub epoch: u64,
+    /// Not 0 once folders from before an accepted loss are refused.
+    pub last_loss: u64,
     /// Every shard is where it ought to be.
     pub at_rest: bool,
     pub members: Vec<MemberStatus>,
@@ -75,6 +77,7 @@ impl ClusterStatus {
         Self {
             id: map.charter.id.to_string(),
             epoch: map.epoch,
+            last_loss: map.last_loss,
             at_rest: map.is_at_rest(),
             members: members.collect(),
             awaited,

@@ -10,6 +10,7 @@ use trellis_storage::{DataFolder, FolderError};
 const FILE: &str = "membership";
 const ADDRESS_FILE: &str = "address";
 const ENTRY_FILE: &str = "entered";
+const LOSS_FILE: &str = "accepted";
 
 /// A new folder is given its id here. Lists that cannot say which history they are from are never adopted.
 pub fn load(data: &DataFolder) -> Result<Folder> {
@@ -56,5 +57,17 @@ pub fn note_entry(data: &DataFolder) {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     if let Err(error) = data.replace_file(ENTRY_FILE, &now.as_secs().to_le_bytes()) {
         tracing::warn!(%error, "cannot save when this node entered its cluster");
+    }
+}
+
+/// The last loss that was accepted with this folder in view. Its map may have yet to learn of it.
+pub fn last_loss(data: &DataFolder) -> u64 {
+    let bytes = data.read_file(LOSS_FILE).ok().flatten();
+    bytes.and_then(|it| it.try_into().ok()).map_or(0, u64::from_le_bytes)
+}
+
+pub fn note_loss(data: &DataFolder, loss: u64) {
+    if let Err(error) = data.replace_file(LOSS_FILE, &loss.to_le_bytes()) {
+        tracing::warn!(%error, "cannot save that a loss was accepted");
     }
 }

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
 use trellis_lattice::Malformed;
-use trellis_map::{Folder, Role};
+use trellis_map::{Change, Folder, Role};
 use trellis_mesh::NodeId;
 use trellis_storage::DataFolder;
 
@@ -44,6 +44,7 @@ use crate::node::Node;
 /// Whatever is dropped for lack of room is said again.
 const QUEUED_MESSAGES: usize = 4096;
 const LOOK_FOR_FOUNDING_EVERY: Duration = Duration::from_millis(100);
+const PUBLISH_LOSS_EVERY: Duration = Duration::from_millis(100);
 
 const SUPERSEDED: &str =
     "another machine now runs as this node, and this one only hands over its edits; ask another";
@@ -66,6 +67,7 @@ pub struct Membership {
     /// The highest epoch that any other node has named.
     latest_heard_of: Mutex<Option<u64>>,
     desk: Desk,
+    has_accepted_a_loss: Notify,
     pub has_lost_a_link: Notify,
 }
 
@@ -83,6 +85,7 @@ impl Membership {
             heard_at: Mutex::default(),
             latest_heard_of: Mutex::default(),
             desk: Desk::default(),
+            has_accepted_a_loss: Notify::new(),
             has_lost_a_link: Notify::new(),
         };
         (membership, mailbox)
@@ -132,6 +135,7 @@ pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
             scout::ask_for_a_second_look(&node),
             node.membership.reception.look_for_twins(arrival::ASK_PATIENCE),
             end_founding(&node),
+            publish_losses(&node),
             steward::run(&node),
             steward::hold_inquests(&node)
         )
@@ -159,6 +163,25 @@ async fn end_founding(node: &Node) {
     membership.reception.set_founding(false);
     while membership.save(node.id, &membership.reception.encoded_map()).is_err() {
         tokio::time::sleep(10 * LOOK_FOR_FOUNDING_EVERY).await;
+    }
+}
+
+/// Waits for the disk. See [`ClusterMap::last_loss`].
+pub fn note_loss(node: &Node, loss: u64) {
+    let Membership { folder, has_accepted_a_loss, .. } = &node.membership;
+    disk::note_loss(folder, loss.max(disk::last_loss(folder)));
+    has_accepted_a_loss.notify_one();
+}
+
+/// The map may have no majority until the loss has been given up, and the node may restart before that.
+async fn publish_losses(node: &Node) {
+    loop {
+        let loss = disk::last_loss(&node.membership.folder);
+        while current(node).last_loss < loss {
+            Message::Wish(Change::NoteLoss(loss)).send_to_stewards(node);
+            tokio::time::sleep(PUBLISH_LOSS_EVERY).await;
+        }
+        node.membership.has_accepted_a_loss.notified().await;
     }
 }
 

@@ -164,6 +164,12 @@ fn log(map: &ClusterMap, change: &Change) {
         Change::Retire(copy) => (&*copy.name, "is a second copy of a member, and only hands over its edits"),
         Change::Supplant { by, .. } => (name(by), "has moved, and takes its name back from an empty disk"),
         Change::ForgetAddresses(node) => (name(node), "may be replaced from an address that it has left"),
+        Change::NoteLoss(_) => {
+            return tracing::info!(
+                epoch = map.epoch,
+                "data folders from before the accepted loss are now refused"
+            );
+        }
         Change::Readmit(node) | Change::Return(node) => (name(node), "is back"),
         Change::Leave(node) => (name(node), "is leaving"),
         Change::Dismiss { node, .. } => (name(node), "is removed in its absence"),
