@@ -62,7 +62,7 @@ Five such folders that only handed over took 69 edits that had been acknowledged
 
 A lineage for a whole shard would let their edits merge, but every comparison of terms and turns would have to know it. Instead `accept-loss` marks the map
 when most regions have forgotten, and a folder that has neither the mark nor the operator's word is refused at its start. Each node saves the word first,
-since the map has no majority until it has taken effect. The price is the edits that only such a folder has. A folder that starts behind a cut still gets in.
+since the map has no majority until it has taken effect. The price is the edits that only such a folder has. The mark is also in the handshake, for a folder that starts behind a cut.
 
 ## Still open
 

@@ -123,7 +123,7 @@ impl Node {
 
         let listener = Arc::new(PeerListener::default());
         let transport = trellis_transport::Config {
-            cluster: format!("{} {} {}", config.cluster, map.charter.id, map.charter.shape.digest()),
+            cluster: history(&config.cluster, &map),
             node: id,
             name: config.name.clone(),
             region: Region(map.seat_named(&config.me().region).map_or(0, |seat| seat.0)),
@@ -164,6 +164,7 @@ impl Node {
     /// Makes `map` the one that the transport, the workers and clients go by.
     pub fn adopt(&self, map: ClusterMap) {
         self.membership.note_map(self.id, &map);
+        self.transport.set_cluster(&history(&self.cluster, &map));
         self.transport.set_addresses(map.peer_addresses());
         self.transport.set_opens_all_lanes(!map.members.contains_key(&self.id));
         self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
@@ -187,6 +188,11 @@ impl Node {
     pub fn clock(&self) -> Clock {
         self.transport.clock()
     }
+}
+
+/// What two nodes must have in common to take a frame from each other.
+fn history(cluster: &str, map: &ClusterMap) -> String {
+    format!("{cluster} {} {} {}", map.charter.id, map.charter.shape.digest(), map.last_loss)
 }
 
 fn new_host(config: &Config, Place { node, is_founding, map }: &Place, index: usize) -> Host {

@@ -11,6 +11,7 @@
 //! TLS, someone on the path can still read or take over a connection after its handshake.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut};
 use ring::rand::{SecureRandom, SystemRandom};
@@ -43,7 +44,7 @@ pub(crate) struct Introduction {
 pub(crate) struct Identity {
     pub node: NodeId,
     pub life: u64,
-    cluster: [u8; 8],
+    cluster: AtomicU64,
     key: hmac::Key,
 }
 
@@ -58,12 +59,19 @@ fn random<const N: usize>() -> io::Result<[u8; N]> {
     Ok(bytes)
 }
 
+fn digest_of(cluster: &str) -> u64 {
+    digest::digest(&digest::SHA256, cluster.as_bytes()).as_ref().get_u64()
+}
+
 impl Identity {
     pub fn new(config: &Config) -> io::Result<Self> {
-        let mut cluster = [0; 8];
-        digest::digest(&digest::SHA256, config.cluster.as_bytes()).as_ref().copy_to_slice(&mut cluster);
+        let cluster = digest_of(&config.cluster).into();
         let key = hmac::Key::new(hmac::HMAC_SHA256, &config.secret);
         Ok(Self { node: config.node, life: u64::from_le_bytes(random()?), cluster, key })
+    }
+
+    pub fn set_cluster(&self, cluster: &str) {
+        self.cluster.store(digest_of(cluster), Relaxed);
     }
 
     pub async fn introduce(
@@ -110,7 +118,7 @@ impl Identity {
     fn greeting(&self, to: NodeId, track: Track) -> io::Result<Vec<u8>> {
         let mut greeting = MAGIC.to_vec();
         greeting.put_u8(VERSION);
-        greeting.put_slice(&self.cluster);
+        greeting.put_u64(self.cluster.load(Relaxed));
         greeting.put_u16_le(self.node.0);
         greeting.put_u16_le(to.0);
         greeting.put_u64_le(self.life);
@@ -128,8 +136,9 @@ impl Identity {
         if version != VERSION {
             return Err(mismatch(format!("it speaks version {version} between nodes, not {VERSION}")));
         }
-        let mut rest =
-            rest.strip_prefix(&self.cluster).ok_or_else(|| mismatch("it is of another cluster"))?;
+        if rest.get_u64() != self.cluster.load(Relaxed) {
+            return Err(mismatch("it is of another cluster"));
+        }
         let (node, to, life) = (NodeId(rest.get_u16_le()), NodeId(rest.get_u16_le()), rest.get_u64_le());
         let track = *Track::ALL.get(usize::from(rest.get_u8())).ok_or_else(|| mismatch("no such lane"))?;
         Ok((Introduction { node, life, track }, to))
@@ -162,9 +171,9 @@ mod tests {
 
     use super::*;
 
-    fn identity(node: u16, cluster: u8, secret: &[u8]) -> Identity {
+    fn identity(node: u16, cluster: u64, secret: &[u8]) -> Identity {
         let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
-        Identity { node: NodeId(node), life: node.into(), cluster: [cluster; 8], key }
+        Identity { node: NodeId(node), life: node.into(), cluster: cluster.into(), key }
     }
 
     async fn admit(

@@ -58,6 +58,11 @@ impl Transport {
         self.hub.opens_all_lanes.store(opens, std::sync::atomic::Ordering::Relaxed);
     }
 
+    /// Changes [`Config::cluster`] for later handshakes. Connections that are open stay so.
+    pub fn set_cluster(&self, cluster: &str) {
+        self.hub.identity.set_cluster(cluster);
+    }
+
     /// Names the nodes that share shards with this one. They are watched, kept connected, and relayed to.
     pub fn set_neighbours(&self, nodes: &[NodeId]) {
         self.hub.with_mesh(|mesh, _| {

@@ -209,6 +209,12 @@ fn a_folder_from_before_an_accepted_loss_of_most_regions_is_refused() {
     let before = contents(&west.data);
     expect_refusal(cluster.start_stray(west.clone(), cluster.founders(), &[]).unwrap(), "accept-loss");
     assert!(contents(&west.data) == before, "a refusal has changed the folder");
+    cluster.cut(&[WEST]);
+    let unaware = cluster.start_stray(west.clone(), cluster.founders(), &[]).unwrap();
+    await_probe(&unaware, "/readyz", true);
+    cluster.network().heal();
+    // Another thread may log a line after the one that says why.
+    expect_refusal(unaware, "");
     cluster.restore_disk(WEST, "after").unwrap();
     cluster.restart(WEST);
 }

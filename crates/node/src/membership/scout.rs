@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use tokio::time::sleep;
-use trellis_map::{Change, Introduction, Role};
+use trellis_map::{Change, Introduction, Role, Unfit};
 use trellis_mesh::{Health, NodeId};
 
 use super::arrival::{ASK_PATIENCE, configured_contacts, find_twin, rival_cluster, with_neighbours};
 use super::message::Message;
 use super::reception::{Contact, Plea};
-use super::{current, gossip};
+use super::{current, disk, gossip};
 use crate::map::ClusterMap;
 use crate::node::Node;
 use crate::worker::uptime;
@@ -39,7 +39,9 @@ pub async fn run(node: &Node) {
         }
         let neighbours = map.neighbours(node.id);
         let lost = neighbours.iter().filter(|&&other| is_lost(node, other)).count();
-        if lost > 0 || readdress.is_some() || node.membership.is_astray.load(Relaxed) {
+        // Nodes that have the next map already take no new link from this one.
+        let awaits_loss = disk::last_loss(&node.membership.folder) > map.last_loss;
+        if lost > 0 || awaits_loss || readdress.is_some() || node.membership.is_astray.load(Relaxed) {
             look_around(node, &map, 2 * lost > neighbours.len()).await;
         }
         let age = if readdress.is_some() { Duration::ZERO } else { uptime() / 10 };
@@ -107,8 +109,14 @@ async fn look_around(node: &Node, map: &ClusterMap, is_mostly_alone: bool) {
         note_address(node, &answer.from);
         // A way that frames do not take says nothing of whether this node is cut off.
         if let (Contact::Peer(_), Some(map)) = (&contacts[at], answer.map()) {
-            let encoded = map.encode().into();
-            gossip::adopt(node, map, encoded);
+            if map.last_loss <= current(node).last_loss.max(disk::last_loss(&node.membership.folder)) {
+                let encoded = map.encode().into();
+                gossip::adopt(node, map, encoded);
+            } else if is_mostly_alone {
+                // With that map it would pass the handshake. One that was there at the time has its links, and gets it by those.
+                tracing::error!("stopping, since the data folder {}", Unfit::GivenUp);
+                std::process::exit(1);
+            }
         }
     }
     let rival = rival_cluster(&reception.config().intent(), own, &votes).filter(|_| is_mostly_alone);
