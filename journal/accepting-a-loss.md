@@ -57,7 +57,7 @@ be new only if it was on a disk that was set aside. The three seeds are clean wi
 ## When what was given up turns up
 
 A lineage is begun only for a list that is known to be damaged. With every log or every store gone, or most disks empty, no list is, and terms and turns
-are simply used again. On real processes one folder from before, put back on one node, then forked clusters of three and of five regions in all four runs.
+are simply used again. On real processes one folder from before, put back on one node, then forked the cluster in three runs of four, and never settled in the fourth.
 Five such folders that only handed over took 69 edits that had been acknowledged since the loss.
 
 A lineage for a whole shard would let their edits merge, but every comparison of terms and turns would have to know it. Instead `accept-loss` marks the map

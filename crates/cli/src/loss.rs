@@ -57,7 +57,10 @@ pub fn run(args: LossArgs) -> Result<()> {
     if !args.yes {
         bail!("nothing has been changed; add --yes to give up what has no copy left");
     }
-    let is_majority = most_have_forgotten(admin.map.members.iter().zip(statuses.iter().map(Some)));
+    // An empty disk counts as forgetful only once every peer has answered it, which may be before it is told.
+    let is_majority = most_are_stuck(admin.map.members.iter().zip(statuses.iter().map(Some)), |it| {
+        it.forgetful + it.refilling
+    });
     let loss = statuses.iter().map(|it| it.epoch + 1).max().filter(|_| is_majority);
     // A sound node too may be waiting for entries that only a damaged one has told it of.
     for member in &admin.map.members {
@@ -68,13 +71,17 @@ pub fn run(args: LossArgs) -> Result<()> {
     Ok(())
 }
 
-/// A minority makes up for its logs from the others. A majority may not be able to.
-pub fn most_have_forgotten<'a>(nodes: impl Iterator<Item = (&'a Member, Option<&'a NodeStatus>)>) -> bool {
+/// Whether most regions have a node that has `forgotten` some shards, and cannot go on. A minority makes up for that
+/// from the others.
+pub fn most_are_stuck<'a>(
+    nodes: impl Iterator<Item = (&'a Member, Option<&'a NodeStatus>)>,
+    forgotten: fn(&NodeStatus) -> usize,
+) -> bool {
     let (mut all, mut stuck) = (BTreeSet::new(), BTreeSet::new());
     for (Member { region, .. }, status) in nodes {
         all.insert(region);
         // One that has lost its store rejoins, and then votes for no log that lacks what the store had.
-        if status.is_some_and(|it| it.forgetful > 0 && (it.rejoining > 0 || !it.takes_claims)) {
+        if status.is_some_and(|it| forgotten(it) > 0 && (it.rejoining > 0 || !it.takes_claims)) {
             stuck.insert(region);
         }
     }

@@ -133,7 +133,8 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
 }
 
 fn advice_on_losses(asked: &[Asked]) -> Option<String> {
-    crate::loss::most_have_forgotten(asked.iter().map(|it| (&it.member, it.status.as_ref().ok()))).then(|| {
+    let nodes = asked.iter().map(|it| (&it.member, it.status.as_ref().ok()));
+    crate::loss::most_are_stuck(nodes, |it| it.forgetful).then(|| {
         "Nodes in most regions have lost logs or stores, or parts of them. If their folders were moved to other machines, stop \
          these. Otherwise, if claims do not resume, restore a backup, or see `trellis accept-loss --help`."
             .into()
