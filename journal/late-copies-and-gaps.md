@@ -105,6 +105,9 @@ ended both decreases, and so raised the quantity.
 
 `tests/lattice/blind.rs` knows nothing of the rule: no removal may raise what one session has decreased. It failed at its 28th seed before, and passes 200,000.
 
+New seeds also found a sum that raced with a writer's missing decrease. That writer's next increase forgave it, and no longer paid for a summed decrease that
+it had never seen. Up to 128 edits now wait for such a number too.
+
 On real processes, 36 sessions each changed an item of their own for five minutes, roaming, with repeats and late edits, through cuts, kills and old
 disks. In three runs of about 50,000 answered edits, every item ended as its edits in order would have it. At an old disk that reached its peers, a `remove`
 in the first moment left a sum. One after a read took all, and so did one half a second later.

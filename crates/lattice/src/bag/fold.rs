@@ -139,6 +139,7 @@ impl Pass<'_> {
         let is_at_rest = rows.iter().zip(pinned).all(|(row, is_pinned)| *is_pinned || self.is_settled(row));
         if parts_sets(scene, inside, &outside)
             || !is_at_rest && could_forgive_otherwise(scene, &fold, &sum, &outside)
+            || inside.len() <= MAX_WAITING && self.could_forgive_a_missing_number(scene, inside, &outside)
         {
             return None;
         }
@@ -160,6 +161,23 @@ impl Pass<'_> {
         // Removals that each left some of the edits, by their writers' numbers, would take the sum.
         let after = Tally::of(Scene { rows: &folded, cx }, 0..folded.len());
         (after.standing().len() == others().count() + 1 && after.value() == tally.value()).then_some(folded)
+    }
+
+    /// An increase forgives its writer's lower numbers, also a decrease that is yet to come. Its offer must then still
+    /// pay for the decreases that it did not see, which a sum would hide.
+    fn could_forgive_a_missing_number(
+        self,
+        scene: Scene,
+        inside: &[&Standing],
+        outside: &[&Standing],
+    ) -> bool {
+        outside.iter().any(|edit| {
+            let row = &scene.rows[edit.row];
+            row.amount > 0
+                && row.name.by_number
+                && !self.writers.stands_for(row.name)
+                && inside.iter().any(|summed| summed.worth < 0 && !scene.is_after(edit, summed))
+        })
     }
 }
 

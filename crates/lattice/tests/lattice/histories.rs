@@ -457,6 +457,12 @@ const STORIES: &[(&str, &[i64])] = &[
     ("ann +1 a; heal; bob -1 b; bob +1 b; ann -1 a; sync a abc; tidy 0; tidy", &[0]),
     ("phone +1 a; phone remove outbox; ann +2 a; heal; minute; report abc; collect a 0; again 1 b", &[2]),
     ("ann +1 a; read phone a; phone remove outbox; ann +2 a; heal; tidy 0; tidy; again 1 b", &[3]),
+    // An increase forgives a missing number, but not the decrease in a sum that it never saw.
+    (
+        "phone +2 c; phone -3 outbox; library -1 c; phone +2 a; sync c abc; minute; report abc; collect abc 0; \
+         report abc; again 1 b; collect abc 0",
+        &[1],
+    ),
     // A checkout takes one twin of what a decrease took from.
     (
         "phone +5 a; phone +2 a; again 1 b; forget phone; checkout b; sync b c; sync a c; phone -1 a; sync a c",
