@@ -73,6 +73,8 @@ Compressing long objects would have been less work. But the tests of giant lists
 
 ## What it leaves
 
+- The bookmark moves only in a listing's last pass, so a restart during the first of two begins the listing again. With 12,000 lists in the
+  sources' memory, 0.4 Mbit/s and a kill every 8 s, each life fetched fewer lists, and the thirteenth none. With one pass, each fetched over 700.
 - A restart in the middle of one long history, or of one long list, begins that one again.
 - A giant Raft entry holds up its shard's other claims until a majority has it.
 - The source scans a shard to list it, and then reads each object again by itself. On a disk that is short of seeks, that sets the pace.
