@@ -15,7 +15,7 @@ One build differs by a tenth from run to run. So builds were also run *side by s
 same time, for 30 s. Their ratios repeat to about 2%, though the clusters then share a disk and wait longer for it.
 
 **The workload explains none of it.** The decreases that hide an item (`mix.hides`) are off at the peak, and the nodes counted no
-repeated edit. The side-by-side runs all used the scenario file of `3d5162d`, though each build had its own generator.
+repeated edit. The side-by-side runs all used the scenario file of `3d5162d`, and the old generator gave the same figure as the new (below).
 
 ## The profile
 
@@ -71,7 +71,7 @@ So the waiting is put where it breaks no bound:
 - A list that once had much garbage was collected after *each* later edit had aged, by an entry of its own. Now it gets one, when
   its edits have stopped.
 
-A busy list keeps its removed rows up to about 40 s longer. An idle one keeps no more than before.
+A busy list keeps its removed rows up to about 40 s longer (worked out). An idle one keeps no more than before.
 
 ## What else was kept
 
@@ -91,14 +91,29 @@ A busy list keeps its removed rows up to about 40 s longer. An idle one keeps no
 |---|---|---|---|
 | Before the rules about the leader's own entries were complete | 72.1, 67.9, 66.8 | 74.9, 72.2, 71.8 | 72.0, 69.1, 69.2 |
 
+## The result
+
+Side by side on 32 cores, with the command above, three times:
+
+| | CPU, µs | Edit p99, ms | Read p99, ms | Claim p99, ms | Memory, MiB |
+|---|---|---|---|---|---|
+| `3d5162d` | 70.3, 67.6, 68.9 | 14.2, 15.1, 13.8 | 4.9, 4.6, 4.8 | 174, 178, 173 | 334, 329, 330 |
+| `f6133f1` | 70.7, 67.5, 69.2 | 14.7, 15.9, 14.9 | 6.5, 6.6, 6.9 | 176, 182, 181 | 334, 319, 324 |
+| The same, under the generator of `3d5162d` | 70.6, 67.9, 69.0 | 14.5, 15.2, 14.8 | 6.6, 6.4, 6.6 | 248, 177, 179 | 322, 329, 325 |
+
+The CPU is level. About 4% of that is owed to the build and 1% to rewrites that come later, so the code alone is near the 5% allowed.
+Each alone, in turn, on a host that was not quiet: 70.5, 64.5 and 69.7 µs before, and 53.3, 70.1 and 67.1 after. An edit's p99 was then
+6.0, 6.0 and 10.7 ms, and 5.7, 9.3 and 7.8; a claim's 162, 162 and 171, and 162, 170 and 166.
+
 ## Wrong guesses
 
 - That the first round of fixes had done it. On the overloaded machine the two builds were then level, and on the quiet one still
   25% apart. A node that sleeps between beats pays for every cold line of code and data again, and a busy one does not.
 - That ripeness could count rows. Every claim asks, and a list may have 50,000.
-- That the leader's entries went to the busiest lists. Most went to lists that had been large when they were loaded.
+- That the leader's entries went to the busiest lists. Most seem to have gone to lists that had been large when they were loaded.
 
 ## What is left
 
+**A read's p99 is nearly 2 ms above that of `3d5162d`**, and the cause is not known.
 Bytes between regions are 11% above those of `3d5162d` (8.3 against 7.4 MB/s), as they were before this work; nobody has traced why.
 Nothing here was measured at full size, where the shards' chores count for less and the rows for more.
