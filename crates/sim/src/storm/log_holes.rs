@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use trellis_check::history::{Attempt, Fault};
+use trellis_check::history::{Attempt, Call, Fault};
 use trellis_lattice::Dot;
 use trellis_mesh::NodeId;
 use trellis_replica::{Fact, ShardId, facts_of_batch, node_of};
@@ -23,6 +23,8 @@ type Facts = BTreeSet<(ShardId, Fact)>;
 pub struct LogHoles {
     /// When each edit was first logged. It goes by its shadow, which is its own shadow too.
     made: BTreeMap<(ShardId, Dot), Duration>,
+    /// Which nodes have logged it.
+    holders: BTreeSet<(ShardId, Dot, NodeId)>,
     /// On how many disks each has been lost.
     lost: BTreeMap<(ShardId, Fact), usize>,
     may_need_acceptance: bool,
@@ -49,11 +51,12 @@ struct Contents {
 }
 
 impl World {
-    pub fn note_logged(&mut self, batch: &[u8]) {
+    pub fn note_logged(&mut self, node: NodeId, batch: &[u8]) {
         let now = self.now();
         for fact in self.shape.has(Feature::LogHoles).then(|| facts_of_batch(batch)).into_iter().flatten() {
             if let (shard, Fact::Edit(dot)) = fact {
                 self.log_holes.made.entry((shard, dot.shadow())).or_insert(now);
+                self.log_holes.holders.insert((shard, dot.shadow(), node));
             }
         }
     }
@@ -208,7 +211,27 @@ impl World {
                 since_us: it.sent_us,
                 at_us: it.sent_us,
             };
-            repeats.map(excuse).collect::<Vec<_>>().into_iter().for_each(|fault| self.history.push(fault));
+            // The checker takes a read at another node for a second copy, and that copy is gone too.
+            let holders = self
+                .shape
+                .nodes()
+                .filter(|node| self.log_holes.holders.contains(&(shard, dot.shadow(), *node)));
+            let holders: Vec<_> =
+                holders.map(|node| self.shape.name_of(node)).filter(|it| *it != name).collect();
+            let may_have_shown = |it: &&Attempt| {
+                it.call == Call::Read
+                    && it.answered_us >= made.as_micros() as u64
+                    && holders.iter().any(|holder| it.route.node == *holder)
+                    && firsts.iter().any(|first| first.list == it.list)
+            };
+            let void = |it: &Attempt| Fault::DiskDamaged {
+                node: it.route.node.clone(),
+                since_us: it.answered_us,
+                at_us: it.answered_us,
+            };
+            let faults: Vec<_> =
+                repeats.map(excuse).chain(attempts.iter().filter(may_have_shown).map(void)).collect();
+            faults.into_iter().for_each(|fault| self.history.push(fault));
         }
     }
 
