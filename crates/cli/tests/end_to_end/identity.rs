@@ -479,9 +479,10 @@ fn folders_that_have_moved_wait_until_a_majority_of_empty_old_machines_is_stoppe
     [WEST, CENTRAL].into_iter().for_each(|old| cluster.restart(old));
     let strays = moved.map(|new| cluster.start_stray(new, cluster.founders(), &[]).unwrap());
     for stray in &strays {
-        // On a very slow machine it may miss its twin, and serve.
         let says_why = || fs::read_to_string(&stray.node.log).unwrap().contains("stop the old machine");
-        eventually("it waits", || when(says_why() || stray.passes("/readyz"), |it| *it));
+        eventually("it waits", || when(says_why(), |it| *it));
+        await_probe(stray, "/readyz", false);
+        assert!(add_at(&stray.node, "picnic").text.contains("stop the old machine"));
     }
     [WEST, CENTRAL].into_iter().for_each(|old| cluster.kill(old).unwrap());
     strays.iter().for_each(|stray| await_probe(stray, "/readyz/ordered", true));
