@@ -148,3 +148,23 @@ fn a_retired_folder_takes_its_name_back_once_and_only_if_the_name_was_not_remove
         assert_eq!([node, by].map(|it| cluster.map.is_superseded(it)), [!is_removed, is_removed]);
     }
 }
+
+#[test]
+fn a_third_seat_waits_for_both_of_two_heirs() {
+    let mut cluster = Cluster::found(&REGIONS.repeat(2), 1);
+    let tenants = |cluster: &Cluster| [0, 1, 2].map(|seat| cluster.map.shards[0][seat].node);
+    let [west, central, north] = tenants(&cluster);
+    let heirs = [west, central].map(|node| NodeId((node.0 + 5) % 10));
+    cluster.apply(Change::Lose(west)).unwrap();
+    cluster.apply(Change::Dismiss { node: central, destroyed: true }).unwrap();
+    while tenants(&cluster)[..2] != heirs {
+        let seated = tenants(&cluster);
+        assert!(cluster.step(|node| !seated.contains(&node)));
+    }
+    cluster.apply(Change::Leave(north)).unwrap();
+    for silent in [&heirs[..], &heirs[1..]] {
+        while cluster.step(|node| !silent.contains(&node)) {}
+        assert_eq!(tenants(&cluster)[2], north);
+    }
+    cluster.come_to_rest();
+}

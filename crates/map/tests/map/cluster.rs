@@ -1,6 +1,6 @@
 //! A map, and the rules that every step of it must keep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_map::{Change, ClusterMap, Member, Progress, Refusal, Standing};
 use trellis_mesh::NodeId;
@@ -14,7 +14,7 @@ pub struct Cluster {
     /// How many seats have changed hands.
     pub moved: usize,
     /// The seats that have done so and not yet said that they are settled.
-    unsettled: BTreeMap<usize, usize>,
+    unsettled: BTreeSet<(usize, usize)>,
     joined: usize,
 }
 
@@ -26,7 +26,7 @@ impl Cluster {
     pub fn found(regions: &[&str], shards: u32) -> Self {
         let founders: Vec<_> = regions.iter().enumerate().map(|(at, region)| member(at, region)).collect();
         let map = ClusterMap::found(&founders, shards);
-        Self { map, moved: 0, unsettled: BTreeMap::new(), joined: regions.len() }
+        Self { map, moved: 0, unsettled: BTreeSet::new(), joined: regions.len() }
     }
 
     pub fn apply(&mut self, change: Change) -> Result<bool, Refusal> {
@@ -60,7 +60,7 @@ impl Cluster {
             }
         }
         heard.retain(|&node, _| speaks(node) && !self.map.standing(node).is_absent());
-        self.unsettled.retain(|&shard, seat| !heard.contains_key(&self.map.shards[shard][*seat].node));
+        self.unsettled.retain(|&(shard, seat)| !heard.contains_key(&self.map.shards[shard][seat].node));
 
         let mut next = self.map.draft();
         let stepped = next.advance(&heard, &mut { ALLOWANCE });
@@ -70,7 +70,8 @@ impl Cluster {
                 assert_ne!(after.successor, Some(after.node));
                 if before.node != after.node {
                     assert_eq!((before.successor, after.since), (Some(after.node), next.epoch), "copy first");
-                    let is_alone = *self.unsettled.entry(shard).or_insert(seat) == seat;
+                    self.unsettled.insert((shard, seat));
+                    let is_alone = self.unsettled.range((shard, 0)..(shard + 1, 0)).count() == 1;
                     let had_no_vote = before.succession.is_some() || next.destroyed.contains(&before.node);
                     assert!(is_alone || had_no_vote, "one vote at a time");
                     self.moved += 1;
