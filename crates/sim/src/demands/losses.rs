@@ -166,6 +166,8 @@ impl World {
 
     /// The operator's word covers only the damage that is known, so it is given again for what is found later.
     fn accept_until_whole(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
+        // Until the operator has spoken, nothing excuses an entry out of turn.
+        self.demand_no_alarms()?;
         self.forget_terms_and_turns();
         self.trace.counts.add("demand: recovery from a total loss", 1);
         let deadline = self.now() + 2 * TIME_TO_RECOVER;
