@@ -68,7 +68,7 @@ impl World {
     fn awaits_a_lost_entry(&self, since: Duration) -> bool {
         let mut shards = self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards);
         let may_be_lost =
-            |shard| self.log_holes.may_need_acceptance() || self.may_have_lost_a_majority(shard);
+            |shard| self.may_logs_need_acceptance(shard) || self.may_have_lost_a_majority(shard);
         self.now() > since + TIME_TO_DECIDE
             && shards.any(|it| it.has_forgotten && !it.ordering && may_be_lost(it.shard))
     }

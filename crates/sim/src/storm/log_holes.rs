@@ -27,17 +27,12 @@ pub struct LogHoles {
     holders: BTreeSet<(ShardId, Dot, NodeId)>,
     /// On how many disks each has been lost.
     lost: BTreeMap<(ShardId, Fact), usize>,
-    may_need_acceptance: bool,
+    /// Some entry is in no log any more.
+    has_lost_an_entry: bool,
+    /// The regions in which a log has lost all sign of how far it had come.
+    open_ended: BTreeSet<usize>,
     /// Every replica has had an entry. Before that, a log with a hole looks like one that has lost everything.
     may_begin: bool,
-}
-
-impl LogHoles {
-    /// Whether some entry is in no log any more, or a log has lost all sign of how far it had come. No outcome is lost,
-    /// but the replicas cannot know that.
-    pub fn may_need_acceptance(&self) -> bool {
-        self.may_need_acceptance
-    }
 }
 
 /// What a start would find in a log.
@@ -51,6 +46,17 @@ struct Contents {
 }
 
 impl World {
+    /// An operator who ended every wait would hide a repair that is stuck. So it takes an entry that is in no log any
+    /// more, or a majority that cannot tell how far it had come. No outcome is lost, but the replicas cannot know that.
+    pub fn may_logs_need_acceptance(&self, shard: ShardId) -> bool {
+        let LogHoles { has_lost_an_entry, open_ended, .. } = &self.log_holes;
+        // An heir may have got nothing from its predecessor.
+        let cannot_tell = self.map.tenants(shard).iter().filter(|tenant| {
+            open_ended.contains(&self.shape.region_of(tenant.node)) || tenant.succession.is_some()
+        });
+        *has_lost_an_entry || !open_ended.is_empty() && cannot_tell.count() >= self.shape.majority()
+    }
+
     pub fn note_logged(&mut self, node: NodeId, batch: &[u8]) {
         let now = self.now();
         for fact in self.shape.has(Feature::LogHoles).then(|| facts_of_batch(batch)).into_iter().flatten() {
@@ -168,7 +174,9 @@ impl World {
         *self.machine_mut(node).disk() = disk;
         self.machine_mut(node).has_forgotten = true;
         let is_first_entry = |(_, fact): &(ShardId, Fact)| matches!(fact, Fact::Entry { index: 1, .. });
-        self.log_holes.may_need_acceptance |= is_open_ended || lost.iter().any(is_first_entry);
+        if is_open_ended || lost.iter().any(is_first_entry) {
+            self.log_holes.open_ended.insert(self.shape.region_of(node));
+        }
         lost.iter().for_each(|fact| *self.log_holes.lost.entry(*fact).or_default() += 1);
         self.note_damaged_disk(node, self.now());
         for other in self.shape.nodes().filter(|other| *other != node) {
@@ -183,7 +191,7 @@ impl World {
         for (shard, fact) in lost {
             match fact {
                 Fact::Edit(dot) => self.excuse_edit(shard, dot),
-                Fact::Entry { .. } => self.log_holes.may_need_acceptance = true,
+                Fact::Entry { .. } => self.log_holes.has_lost_an_entry = true,
                 Fact::Hold(_) | Fact::Reached => {}
             }
         }
