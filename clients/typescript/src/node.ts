@@ -25,7 +25,7 @@ const RETURN_MS = 20_000;
 /** A node sends something on a watch every 15 seconds. */
 const WATCH_SILENCE_MS = 20_000;
 /** How Node.js names failures to connect. A browser names none, so there every failure leaves a doubt. */
-const NEVER_SENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_VERIFY/;
+const NEVER_SENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|(UND_ERR_)?CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_VERIFY/;
 
 export class Node {
   readonly #url: string;

@@ -7,6 +7,7 @@
 import { readFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { Readable } from "node:stream";
+import type { TLSSocket } from "node:tls";
 
 import type { Fetch } from "./node.js";
 
@@ -21,6 +22,11 @@ export function trusting(caFile: string | URL): Fetch {
         const headers = Object.entries(incoming.headers).map(([name, value]): [string, string] => [name, `${value}`]);
         resolve(new Response(Readable.toWeb(incoming) as ReadableStream, { status, headers }));
       });
-      outgoing.on("error", reject).end(body);
+      let socket: TLSSocket | undefined;
+      outgoing.on("socket", (it) => (socket = it as TLSSocket));
+      // Nothing is sent before the node is verified, so a deadline that ends a handshake leaves no doubt.
+      const isUnsent = () => signal.aborted && !socket?.authorized;
+      const unsent = () => Object.assign(new Error("the handshake did not end in time"), { code: "CONNECT_TIMEOUT" });
+      outgoing.on("error", (error) => reject(isUnsent() ? unsent() : error)).end(body);
     });
 }
