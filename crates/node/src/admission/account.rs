@@ -219,6 +219,16 @@ impl Account {
         if is_fair && bytes.get() < *max_bytes { Ok(()) } else { Err(Overload::ConnectionMemory) }
     }
 
+    /// Whether a call may be kept until its turn. Strangers count as one here, as evicting is slower than a crowd can send.
+    pub(super) fn may_keep_waiting(&self, has_long_head: bool) -> bool {
+        let household = &self.0.household;
+        if has_long_head {
+            household.check_bytes(household.share).is_ok()
+        } else {
+            !self.is_stranger() || household.bytes.get() < household.pools.bytes.capacity() * 2 / 5
+        }
+    }
+
     /// Only what cannot be refused brings it here, such as refusals that are not read. Then its connections must end.
     pub(super) fn is_far_over(&self) -> bool {
         let Ledger { household, bytes, max_bytes } = &*self.0;

@@ -36,7 +36,7 @@ pub enum Closure {
     Idle,
     /// It had shown no credential, and a newer one needed its place.
     Evicted,
-    /// It sent too much without a credential that could be charged.
+    /// It sent too much without a credential that could be charged, or more calls at once than there was room to keep.
     Talkative,
     /// It left answers or refusals unread.
     Unread,
@@ -69,6 +69,7 @@ struct State {
     _place: Place,
     stranger: Option<Stranger>,
     open_calls: usize,
+    max_open_calls: usize,
     idle_since: Duration,
     unsent_pieces: usize,
     /// Since when a piece has waited with none taken.
@@ -97,6 +98,7 @@ impl Connection {
                     input: 0,
                 }),
                 open_calls: 0,
+                max_open_calls: 0,
                 idle_since: now,
                 unsent_pieces: 0,
                 stalled_since: None,
@@ -121,7 +123,7 @@ impl Connection {
         let Some(stranger) = &mut state.stranger else { return };
         stranger.input += bytes;
         let input = stranger.input;
-        state.memory.resize(cost::CONNECTION_BYTES + input);
+        state.charge_memory();
         drop(state);
         if input > MAX_STRANGER_INPUT {
             self.summons.notify_one();
@@ -129,18 +131,30 @@ impl Connection {
         self.admission.evict_if_crowded(now);
     }
 
-    /// A request has come. It counts as refused until [`OpenCall::admit`] says otherwise.
-    pub fn open_call(self: &Arc<Self>, now: Duration) -> OpenCall {
+    /// A request has come. It counts as refused until [`OpenCall::admit`] says otherwise. `None` if the connection ends.
+    ///
+    /// `head_bytes` is what its head takes beyond the usual. HTTP/2 makes a hundred of those from each byte that is sent,
+    /// and they are kept while the call waits for its turn.
+    pub fn open_call(self: &Arc<Self>, head_bytes: usize, now: Duration) -> Option<OpenCall> {
         let mut state = self.lock();
         let (delay, was_stranger) = (state.pause(now), state.stranger.is_some());
         state.charge_intake(cost::CALL, now);
-        state.open_calls += 1;
         if state.account.is_far_over() {
-            state.ends = Some(Closure::Unread);
-            self.summons.notify_one();
+            state.ends.get_or_insert(Closure::Unread);
+        } else if !delay.is_zero() && !state.account.may_keep_waiting(head_bytes > 0) {
+            state.ends.get_or_insert(Closure::Talkative);
         }
-        let (account, memory) = (state.account.clone(), state.account.hold(cost::REFUSAL_BYTES));
-        OpenCall { connection: self.clone(), delay, was_stranger, charge: Mutex::new((account, memory)) }
+        if state.ends.is_some() {
+            self.summons.notify_one();
+            return None;
+        }
+        state.open_calls += 1;
+        if state.open_calls > state.max_open_calls {
+            state.max_open_calls = state.open_calls;
+            state.charge_memory();
+        }
+        let charge = (state.account.clone(), state.account.hold(cost::REFUSAL_BYTES + head_bytes));
+        Some(OpenCall { connection: self.clone(), delay, was_stranger, charge: Mutex::new(charge) })
     }
 
     /// The account for a call that shows this household's credential, or none that is good.
@@ -166,7 +180,8 @@ impl Connection {
         if let Some(stranger) = state.stranger.take() {
             self.admission.strangers().remove(stranger.ticket);
         }
-        state.memory = account.hold(cost::CONNECTION_BYTES);
+        state.memory = account.hold(0);
+        state.charge_memory();
         state._place = account.take_place(Kind::Connection);
         state.account = account;
         self.introduced.notify_waiters();
@@ -221,6 +236,11 @@ impl Drop for Connection {
 }
 
 impl State {
+    fn charge_memory(&mut self) {
+        let input = self.stranger.as_ref().map_or(0, |it| it.input);
+        self.memory.resize(cost::CONNECTION_BYTES + input + self.max_open_calls * cost::CALL_SLOT_BYTES);
+    }
+
     fn pause(&self, now: Duration) -> Duration {
         self.stranger.as_ref().map_or_else(|| self.account.pause(now), |it| it.pace.debt(now))
     }
@@ -324,7 +344,7 @@ mod tests {
     }
 
     fn show(connection: &Arc<Connection>, prefix: &str) -> Result<Account, Overload> {
-        connection.open_call(START).admit(Some(HouseholdId::of_prefix(prefix)), 0, START)
+        connection.open_call(0, START).unwrap().admit(Some(HouseholdId::of_prefix(prefix)), 0, START)
     }
 
     #[test]
@@ -343,7 +363,7 @@ mod tests {
         let admission = admission();
         let [stranger, idle, watching] = [(); 3].map(|()| connect(&admission));
         show(&idle, "smiths").unwrap();
-        let _watch = watching.open_call(START);
+        let _watch = watching.open_call(0, START).unwrap();
         let fates = |after| [&stranger, &idle, &watching].map(|it| it.fate(START + after));
         let [stays, drains, ends] = [Fate::Stays, Fate::Drains(Closure::Idle), Fate::Ends(Closure::Idle)];
         assert_eq!(fates(Duration::ZERO), [stays; 3]);
@@ -368,13 +388,46 @@ mod tests {
     fn calls_that_come_at_once_are_spread_out_but_a_credential_ends_a_strangers_delay() {
         use futures_util::FutureExt;
         let connection = connect(&admission());
-        let early: Vec<_> = (0..100).map(|_| connection.open_call(START)).collect();
+        let early: Vec<_> = (0..100).map(|_| connection.open_call(0, START).unwrap()).collect();
         assert!(early[0].delay().is_zero() && early[99].delay() > early[98].delay());
         assert_eq!(early[99].excused().now_or_never(), None);
         show(&connection, "smiths").unwrap();
         assert_eq!(early[99].excused().now_or_never(), Some(()));
-        let last = Vec::from_iter((0..100).map(|_| connection.open_call(START))).pop().unwrap();
+        let last = Vec::from_iter((0..100).map(|_| connection.open_call(0, START).unwrap())).pop().unwrap();
         assert!(!last.delay().is_zero() && last.excused().now_or_never().is_none());
+    }
+
+    #[test]
+    fn long_heads_that_wait_for_their_turn_stay_within_the_strangers_share() {
+        let admission = admission();
+        let crowd = [(); 8].map(|()| connect(&admission));
+        let flood = |it| std::iter::from_fn(move || Connection::open_call(it, 50_000, START)).take(1000);
+        let waiting: Vec<_> = crowd.iter().flat_map(flood).collect();
+        assert!(waiting.len() * 50_000 < admission.usage().bytes.min(34 << 20));
+        assert!(crowd.iter().all(|it| matches!(it.fate(START), Fate::Ends(_))));
+    }
+
+    #[test]
+    fn a_crowd_of_strangers_whose_calls_wait_leaves_room_for_a_client() {
+        let admission =
+            Admission::new(Budget { bytes: 100 << 20, connections: 1000, household_work: 100_000 });
+        let crowd = [(); 200].map(|()| connect(&admission));
+        let flood = |it| std::iter::from_fn(move || Connection::open_call(it, 0, START)).take(500);
+        let _waiting: Vec<_> = crowd.iter().flat_map(flood).collect();
+        assert!(show(&connect(&admission), "smiths").is_ok());
+    }
+
+    #[test]
+    fn a_connection_pays_for_its_busiest_moment_until_it_ends() {
+        let admission = admission();
+        let connection = connect(&admission);
+        show(&connection, "smiths").unwrap();
+        for _ in 0..3 {
+            drop(Vec::from_iter((0..1000).map(|_| connection.open_call(0, START))));
+            assert_eq!(admission.usage().bytes, cost::CONNECTION_BYTES + 1000 * cost::CALL_SLOT_BYTES);
+        }
+        drop(connection);
+        assert_eq!(admission.usage().bytes, 0);
     }
 
     #[test]
@@ -390,7 +443,7 @@ mod tests {
     #[test]
     fn unread_answers_end_a_connection_only_once_they_fill_the_share() {
         let connection = connect(&admission());
-        let call = Arc::new(connection.open_call(START));
+        let call = Arc::new(connection.open_call(0, START).unwrap());
         call.admit(Some(HouseholdId::of_prefix("smiths")), 0, START).unwrap();
         let (_unsent, _small) = (call.send(), call.hold(1 << 20));
         assert_eq!([START, START + 60 * SECOND].map(|now| connection.fate(now)), [Fate::Stays; 2]);

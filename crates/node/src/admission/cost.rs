@@ -13,6 +13,8 @@ pub const CALL_BYTES: usize = 6 << 10;
 pub const PIPELINE_BYTES: usize = 128 << 10;
 /// The same for gRPC's health and reflection, whose buffers we cannot see.
 pub const STANDARD_SERVICE_BYTES: usize = 128 << 10;
+/// What HTTP/2 keeps until the connection ends, for each of the most calls that were ever open on it at once.
+pub const CALL_SLOT_BYTES: usize = 512;
 /// What is left of a refused call until the refusal is read.
 pub const REFUSAL_BYTES: usize = 2 << 10;
 

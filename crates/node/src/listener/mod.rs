@@ -6,6 +6,7 @@ mod body;
 mod socket;
 
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,7 +38,8 @@ use crate::worker::uptime;
 pub const WINDOW_BYTES: u32 = 2 << 20;
 /// Of HTTP/1. HTTP/2 allows 16 KiB.
 const MAX_HEAD_BYTES: usize = 64 << 10;
-/// A client would queue silently beyond this, so it is the accounts that must refuse a call first.
+/// A client would queue silently beyond this, so it is the accounts that must refuse a call first. They also slow a
+/// flood of cancelled calls, for which HTTP/2 would hang up on anyone whose deadlines pass for twenty calls together.
 const MAX_STREAMS: u32 = 1 << 20;
 /// A stream is not asked for more of its answer while this much of it waits.
 const MAX_UNSENT_BYTES: usize = 64 << 10;
@@ -137,15 +139,18 @@ impl Listener {
 
     async fn speak_http(&self, stream: impl Stream, connection: &Arc<Connection>, drain: &Notify) {
         let answer = service_fn(|mut request: Request<Incoming>| {
-            let call = Arc::new(connection.open_call(uptime()));
-            request.extensions_mut().insert(call.clone());
+            let opened = connection.open_call(head_bytes(&request), uptime()).map(Arc::new).map(|call| {
+                request.extensions_mut().insert(call.clone());
+                (call, request)
+            });
             let router = self.router.clone();
             async move {
+                let Some((call, request)) = opened else { return Err(ErrorKind::ConnectionAborted.into()) };
                 if !call.delay().is_zero() {
                     let _ = Box::pin(timeout(call.delay(), call.excused())).await;
                 }
-                let response = Box::pin(router.oneshot(request)).await?;
-                Ok::<_, Infallible>(response.map(|body| ChargedBody::new(body, call)))
+                let Ok(response) = Box::pin(router.oneshot(request)).await;
+                std::io::Result::Ok(response.map(|body| ChargedBody::new(body, call)))
             }
         });
         let mut builder = Builder::new(TokioExecutor::new());
@@ -156,6 +161,7 @@ impl Listener {
             .keep_alive_interval(KEEPALIVE)
             .max_send_buf_size(MAX_UNSENT_BYTES)
             .max_concurrent_streams(MAX_STREAMS)
+            .max_pending_accept_reset_streams(MAX_STREAMS as usize)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES);
         let mut served = pin!(builder.serve_connection(TokioIo::new(stream), answer));
@@ -186,14 +192,19 @@ async fn charge_call(
     next.run(request).await
 }
 
-/// What a call keeps beyond a usual one's memory.
-fn extra_bytes(request: &Request) -> usize {
+/// What its head keeps beyond a usual one's memory.
+fn head_bytes<B>(request: &Request<B>) -> usize {
     const USUAL_HEAD_BYTES: usize = 2048;
     const HEADER_OVERHEAD: usize = 96;
     let target = request.uri().path_and_query().map_or("", |it| it.as_str());
     let headers =
         request.headers().iter().map(|(name, value)| HEADER_OVERHEAD + name.as_str().len() + value.len());
-    let head = (target.len() + headers.sum::<usize>()).saturating_sub(USUAL_HEAD_BYTES);
+    (target.len() + headers.sum::<usize>()).saturating_sub(USUAL_HEAD_BYTES)
+}
+
+/// What a call keeps beyond a usual one's memory.
+fn extra_bytes(request: &Request) -> usize {
+    let head = head_bytes(request);
     head + match request.uri().path() {
         "/trellis.v1.Lists/Pipeline" => cost::PIPELINE_BYTES,
         path if path.starts_with("/grpc.") => cost::STANDARD_SERVICE_BYTES,

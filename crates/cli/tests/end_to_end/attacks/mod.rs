@@ -81,6 +81,22 @@ fn a_request_that_is_passed_on_stays_charged() {
     }
 }
 
+/// As when a client's deadlines pass together. The calls and their cancellations reach the node in one piece.
+#[test]
+fn cancelled_calls_do_not_end_their_connection() {
+    let cluster = launch(1);
+    let target = Siege { cluster: &cluster, node: WEST }.target(Attacker::Household).unwrap();
+    let answer = siege::runtime().block_on(async {
+        let mut connection = target.http.http2(wire::OPEN_WINDOW).await?;
+        connection.get("/v1/lists/mallory.first").await?.await?;
+        for _ in 0..200 {
+            connection.stream("/v1/lists/mallory.cancelled/add").await?.1.send_reset(h2::Reason::CANCEL);
+        }
+        anyhow::Ok(connection.get("/v1/lists/mallory.last").await?.await?)
+    });
+    assert_eq!(answer.unwrap().status(), 200);
+}
+
 struct KilledOnDrop(Child);
 
 impl Drop for KilledOnDrop {
