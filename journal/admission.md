@@ -79,7 +79,7 @@ with both builds running side by side on the busy machine, three seeds: 52.6, 52
 
 ## What it leaves
 
-- The queues between threads, to the log and to peers have fixed bounds. A credential for all lists can fill them, and with them more than a small budget.
+- The queues to peers have fixed bounds. The others [now follow the budget](small-budgets.md).
 - A worker writes a changed list's view in one piece, about 7 ms for a full one. Writing it elsewhere needs a table whose leaves can be shared.
 - Strangers are slowed one by one. Slowing them together would let a crowd delay a balancer's probes.
 - Handshakes at the peers' port are bounded in number and time, but not in CPU.

@@ -28,6 +28,7 @@ mod lobby;
 mod logging;
 mod map;
 mod membership;
+mod memory;
 mod node;
 mod observe;
 mod outlet;

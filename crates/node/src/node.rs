@@ -18,6 +18,7 @@ use crate::admission::{Admission, Budget};
 use crate::disk::Disk;
 use crate::map::{ClusterMap, SharedMap};
 use crate::membership::{self, Membership, Reception};
+use crate::memory::{MIN_CACHE_SLACK_BYTES, Memory};
 use crate::observe::{ErrorCounts, MalformedFrames, ReachLog, SharedReports};
 use crate::secret::Secret;
 use crate::side_threads::SideThreads;
@@ -28,9 +29,6 @@ use crate::{Config, frames};
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
 const OUTCOME_LIFE: Duration = Duration::from_secs(60 * 60);
-/// What the process takes whatever its budget, with a long list being written out and another rendered.
-const FIXED_BYTES: usize = 128 << 20;
-const MIN_BYTES_FOR_CLIENTS: usize = 32 << 20;
 const MIN_CONNECTIONS: usize = 64;
 /// Beside the store's file for each shard: for the log, for peers, and for strangers at the peers' port.
 const MAX_RESERVED_FILES: usize = 4096;
@@ -65,22 +63,8 @@ pub struct Node {
     pub malformed_frames: MalformedFrames,
 }
 
-/// How the memory budget is spent. The rest is for queues and buffers, and above all for the allocator: after
-/// much eviction, its pages hold little more than half of what they could.
-struct Memory {
-    /// With their edit ids, and the changes that may have to be sent again. A burst can take a quarter more.
-    objects: usize,
-    store: usize,
-    /// Their connections, calls, watches and answers.
-    clients: usize,
-}
-
-impl Memory {
-    fn of(config: &Config) -> Self {
-        let bytes = config.memory_mib.saturating_mul(1 << 20);
-        let clients = bytes.saturating_sub(FIXED_BYTES) / 7 * 3;
-        Self { objects: bytes / 3, store: bytes / 8, clients: clients.max(MIN_BYTES_FOR_CLIENTS) }
-    }
+fn memory(config: &Config) -> Memory {
+    Memory::new(config.memory_mib, config.threads)
 }
 
 pub fn budget_for_clients(config: &Config, shards: usize) -> Budget {
@@ -88,7 +72,7 @@ pub fn budget_for_clients(config: &Config, shards: usize) -> Budget {
     let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize).min(1 << 30);
     let spare = files.saturating_sub(shards);
     Budget {
-        bytes: Memory::of(config).clients,
+        bytes: memory(config).clients,
         connections: (spare - (spare / 2).min(MAX_RESERVED_FILES)).max(MIN_CONNECTIONS),
         household_work: u64::from(config.household_percent) * 10_000,
     }
@@ -108,10 +92,10 @@ impl Node {
     pub fn start(config: &Config, admitted: Admitted, peer_listener: TcpListener) -> Result<Arc<Self>> {
         let Admitted { folder, secret, tls, reception, place } = admitted;
         let (membership, mailbox) = Membership::new(reception, folder.clone());
-        let memory = Memory::of(config);
+        let memory = memory(config);
         let mut hosts: Vec<_> = (0..config.threads).map(|index| new_host(config, &place, index)).collect();
         let Place { node: id, map, .. } = place;
-        let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32));
+        let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32, memory.queues));
         let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
 
         let budget = budget_for_clients(config, map.shards.len());
@@ -196,6 +180,7 @@ fn history(cluster: &str, map: &ClusterMap) -> String {
 }
 
 fn new_host(config: &Config, Place { node, is_founding, map }: &Place, index: usize) -> Host {
+    let memory = memory(config);
     let settings = Settings {
         node: *node,
         founder: *is_founding,
@@ -203,10 +188,12 @@ fn new_host(config: &Config, Place { node, is_founding, map }: &Place, index: us
         hosts: config.threads,
         regions: map.regions.len(),
         seed: rand::random(),
-        cache_bytes: Memory::of(config).objects / config.threads,
+        cache_bytes: memory.objects / config.threads,
         checkpoint_every: CHECKPOINT_EVERY,
         outcome_life: OUTCOME_LIFE,
         limits: Limits {
+            unsynced_bytes: memory.queues.bytes,
+            cache_slack_bytes: MIN_CACHE_SLACK_BYTES / config.threads,
             scrub_bytes_per_second: u64::from(config.scrub_mib) << 20,
             remembered_bytes: config.remember_mib.saturating_mul(1 << 20) / map.shards.len() as u64,
             ..Limits::default()

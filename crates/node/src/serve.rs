@@ -20,6 +20,7 @@ use trellis_storage::{DataFolder, Identity};
 use crate::listener::Listener;
 use crate::lobby::{self, Ports};
 use crate::membership::{self, Reception};
+use crate::memory::Memory;
 use crate::node::{Admitted, Node, Phase};
 use crate::secret::{self, Secret};
 use crate::tls::Tls;
@@ -38,6 +39,9 @@ const IS_A_COPY: &str = "TRELLIS_IS_A_COPY";
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
     let config = Config::load(args)?;
+    if Memory::new(config.memory_mib, config.threads).is_tight {
+        return_freed_memory_sooner()?;
+    }
     let me = config.me();
     let http = listen(&config, "HTTP", config.listen.http.as_ref().unwrap_or(&me.http))?;
     let grpc = listen(&config, "gRPC", config.listen.grpc.as_ref().unwrap_or(&me.grpc))?;
@@ -96,6 +100,20 @@ fn find_place(config: &Config, ports: &Ports) -> Result<Admitted> {
     let place = runtime.block_on(lobby::wait(&reception, (&data, folder), ports, security));
     runtime.shutdown_background();
     Ok(Admitted { folder: data, secret, tls, reception, place: place? })
+}
+
+/// The allocator keeps freed memory for a second, which in a flood is some 20 MiB for each worker. It reads its settings
+/// before `main`, so the process begins anew.
+fn return_freed_memory_sooner() -> Result<()> {
+    const SETTING: &str = "MIMALLOC_PURGE_DELAY";
+    const MILLIS: &str = "10";
+    if std::env::var_os(SETTING).is_some() {
+        return Ok(());
+    }
+    let mut args = std::env::args_os();
+    let mut command = Command::new(std::env::current_exe()?);
+    let error = command.arg0(args.next().unwrap_or_default()).args(args).env(SETTING, MILLIS).exec();
+    Err(error).context(format!("the node cannot start itself again; set {SETTING}={MILLIS}"))
 }
 
 /// Runs the same command in place of this process. Whatever was answered is on disk.

@@ -68,7 +68,7 @@ impl<O: Object> Shard<O> {
         let Request { ticket, key, session, action, .. } = request;
         if self.replica.tenancy.seat.is_none() {
             cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
-        } else if !may_overfill && !cx.can_load() && self.cache.get(&key).is_none() {
+        } else if !may_overfill && !cx.can_load_for_client() && self.cache.get(&key).is_none() {
             let is_behind = cx.parked_tasks >= cx.settings.limits.parked_tasks;
             let refusal = if is_behind { Refusal::StoreBehind } else { Refusal::CacheFull };
             cx.outbox.answer(ticket, Answer::Refused(refusal));

@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use trellis_api::Overload;
 
 use super::turnstile::{Review, Turnstile};
+use crate::memory::QueueLimits;
 
 /// A request that has queued for this long is late.
 const LATE: Duration = Duration::from_millis(20);
@@ -26,12 +27,11 @@ const WARY_FOR: Duration = Duration::from_secs(1);
 const WINDOW: usize = 2048;
 const FAIR_SHARE: u32 = 64;
 
-const MOST_UNDER_WAY: usize = 65_536;
 /// The reads of watches have places of their own, since one that is passed on keeps its place while it waits.
 const MOST_WATCHING: usize = 131_072;
-pub const MAX_PLACES: usize = MOST_UNDER_WAY + MOST_WATCHING;
-/// What one flow may have under way once half of all places are taken.
-const FAIR_UNDER_WAY: u32 = 1024;
+pub const MAX_PLACES: usize = QueueLimits::MAX.requests + MOST_WATCHING;
+/// Once half of all places are taken, one flow may have one in this many.
+const FAIR_PART: usize = 64;
 
 /// Tells a flooding flow from its neighbours while there is not room for all.
 #[derive(Default)]
@@ -69,14 +69,25 @@ pub struct Shedding {
     wary_until: Duration,
     shares: Shares,
     under_way: usize,
+    max_under_way: usize,
     under_way_by_flow: HashMap<u64, u32>,
     watching: usize,
 }
 
 impl Shedding {
-    pub fn new(unfair: Overload) -> Self {
+    pub fn new(unfair: Overload, max_under_way: usize) -> Self {
         let (review, late_since, wary_until, shares, under_way_by_flow) = Default::default();
-        Self { unfair, review, late_since, wary_until, shares, under_way: 0, under_way_by_flow, watching: 0 }
+        Self {
+            unfair,
+            review,
+            late_since,
+            wary_until,
+            shares,
+            under_way: 0,
+            max_under_way,
+            under_way_by_flow,
+            watching: 0,
+        }
     }
 
     pub fn review_if_due(&mut self, turnstile: &Turnstile, now: Duration) {
@@ -86,11 +97,11 @@ impl Shedding {
     /// Whoever is admitted must be reported to [`Self::leave`]. Times are uptimes.
     pub fn admit(&mut self, flow: u64, arrived: Duration, now: Duration) -> Result<(), Overload> {
         self.judge_wait(flow, now.saturating_sub(arrived), now)?;
-        if self.under_way >= MOST_UNDER_WAY {
+        if self.under_way >= self.max_under_way {
             return Err(Overload::QueueFull);
         }
         let of_flow = self.under_way_by_flow.entry(flow).or_default();
-        if self.under_way >= MOST_UNDER_WAY / 2 && *of_flow >= FAIR_UNDER_WAY {
+        if self.under_way >= self.max_under_way / 2 && *of_flow as usize >= self.max_under_way / FAIR_PART {
             return Err(self.unfair);
         }
         *of_flow += 1;
@@ -168,7 +179,8 @@ mod tests {
     /// Two seconds of a worker that serves a request in 10 µs and refuses one in 1 µs.
     /// Returns each request's list, and its wait if it was served.
     fn run(gap_micros: u64, list_of: impl Fn(u64) -> u64) -> Vec<(u64, Option<Duration>)> {
-        let (mut shedding, mut now) = (Shedding::new(Overload::ListShare), Duration::ZERO);
+        let (mut shedding, mut now) =
+            (Shedding::new(Overload::ListShare, QueueLimits::MAX.requests), Duration::ZERO);
         let serve = |number| {
             let (list, arrived) = (list_of(number), Duration::from_micros(number * gap_micros));
             now = now.max(arrived);
@@ -195,14 +207,15 @@ mod tests {
 
     #[test]
     fn the_queue_after_a_pause_is_served_whole() {
-        let mut shedding = Shedding::new(Overload::ListShare);
+        let mut shedding = Shedding::new(Overload::ListShare, QueueLimits::MAX.requests);
         let now = |number: u64| Duration::from_secs(1) + Duration::from_micros(number * 10);
         assert!((0..5000).all(|number| shedding.admit(1, Duration::ZERO, now(number)).is_ok()));
     }
 
     #[test]
     fn a_list_whose_requests_never_end_leaves_room_for_others() {
-        let (mut shedding, now) = (Shedding::new(Overload::ListShare), Duration::ZERO);
+        let (mut shedding, now) =
+            (Shedding::new(Overload::ListShare, QueueLimits::MAX.requests), Duration::ZERO);
         while shedding.admit(1, now, now).is_ok() {}
         assert!(shedding.admit(2, now, now).is_ok());
     }

@@ -16,18 +16,21 @@ const LEAST_SLICE: Duration = Duration::from_micros(600);
 /// A catch-up must end on a busy node too, so it gets this part of what the turn took for everything else.
 const SHARE_WHEN_BUSY: u32 = 3;
 const MESSAGES_AT_A_TIME: usize = 8;
-const MOST_BYTES: usize = 64 << 20;
 
-#[derive(Default)]
 pub struct Bulk {
     frames: VecDeque<(NodeId, Bytes)>,
     bytes: usize,
+    max_bytes: usize,
 }
 
 impl Bulk {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { frames: VecDeque::new(), bytes: 0, max_bytes }
+    }
+
     /// A frame is dropped if too many are waiting, as the network might have dropped it.
     pub fn push(&mut self, from: NodeId, frame: Bytes) {
-        if self.bytes <= MOST_BYTES {
+        if self.bytes <= self.max_bytes {
             self.bytes += frame.len();
             self.frames.push_back((from, frame));
         }
@@ -77,7 +80,7 @@ mod tests {
     fn a_frame_comes_out_in_order_a_few_messages_at_a_time() {
         let message = |number: u8| [1, 0, 0, 0, 0, 0, number];
         let frame: Bytes = (0..20).flat_map(message).collect();
-        let mut bulk = Bulk::default();
+        let mut bulk = Bulk::new(1000);
         bulk.push(NodeId(1), frame.clone());
         let slices: Vec<Bytes> = std::iter::from_fn(|| bulk.pop()).map(|(_, slice)| slice).collect();
         assert_eq!((slices.len(), slices.concat(), bulk.bytes), (3, frame.to_vec(), 0));

@@ -26,12 +26,9 @@ use super::replies::Asker;
 use super::report::Report;
 use crate::admission::{Account, Shares, Turnstile};
 use crate::call::Call;
+use crate::memory::QueueLimits;
 use crate::outlet::Part;
 
-const MOST_QUEUED_REQUESTS: usize = 65_536;
-/// In a longer queue, no flow gets more than its share of the remaining room.
-const CROWDED: usize = MOST_QUEUED_REQUESTS / 4;
-const MOST_QUEUED_FRAME_BYTES: usize = 64 << 20;
 /// Few requests are shorter on the wire.
 const REQUEST_BYTES: usize = 64;
 
@@ -118,8 +115,8 @@ impl Queue {
     }
 }
 
-#[derive(Default)]
 pub struct Inbox {
+    pub(super) limits: QueueLimits,
     queue: Mutex<Queue>,
     alarm: Condvar,
     /// The uptime in microseconds at which the worker's turn began, or zero between turns.
@@ -130,6 +127,11 @@ pub struct Inbox {
 }
 
 impl Inbox {
+    fn new(limits: QueueLimits) -> Self {
+        let (queue, alarm, turn_began, turnstiles, worker) = Default::default();
+        Self { limits, queue, alarm, turn_began, turnstiles, worker }
+    }
+
     fn lock(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().expect("a panic ends the process")
     }
@@ -145,7 +147,7 @@ impl Inbox {
     pub fn post(&self, event: Event) {
         let mut queue = self.lock();
         if let Event::Frame { frame: bytes, .. } | Event::Answers { responses: bytes, .. } = &event {
-            if queue.frame_bytes > MOST_QUEUED_FRAME_BYTES {
+            if queue.frame_bytes > self.limits.bytes {
                 return;
             }
             queue.frame_bytes += bytes.len();
@@ -167,8 +169,9 @@ impl Inbox {
         let mut queue = self.lock();
         let line = &mut queue.lines[class_of(account)];
         match line.requests {
-            ..CROWDED => line.shares.forget(),
-            CROWDED..MOST_QUEUED_REQUESTS => {
+            queued if queued < self.limits.requests / 4 => line.shares.forget(),
+            // No flow gets more than its share of the remaining room.
+            queued if queued < self.limits.requests => {
                 let reason =
                     if account.is_limited() { Overload::HouseholdShare } else { Overload::ListShare };
                 let unfair = calls.extract_if(.., |call| !line.shares.grant(account.flow(call.list)));
@@ -293,9 +296,9 @@ pub struct Inboxes {
 }
 
 impl Inboxes {
-    pub fn new(workers: usize, shards: u32) -> Self {
+    pub fn new(workers: usize, shards: u32, limits: QueueLimits) -> Self {
         Self {
-            inboxes: (0..workers).map(|_| Inbox::default()).collect(),
+            inboxes: (0..workers).map(|_| Inbox::new(limits)).collect(),
             shards,
             crowd: Crowd::default(),
             dozers: Dozers::default(),
@@ -396,16 +399,16 @@ mod tests {
 
     #[test]
     fn a_flooded_list_cannot_fill_the_queue_but_a_crowd_of_lists_can() {
-        let inboxes = Inboxes::new(1, 8);
+        let inboxes = Inboxes::new(1, 8, QueueLimits::MAX);
         while has_room(&inboxes, "flooded") {}
-        assert!(inboxes.all()[0].queued_requests() < 2 * CROWDED);
+        assert!(inboxes.all()[0].queued_requests() < QueueLimits::MAX.requests / 2);
         (0..).find(|number| !has_room(&inboxes, &format!("list-{number}")));
-        assert_eq!(inboxes.all()[0].queued_requests(), MOST_QUEUED_REQUESTS);
+        assert_eq!(inboxes.all()[0].queued_requests(), QueueLimits::MAX.requests);
     }
 
     #[test]
     fn a_household_passes_a_full_queue_and_cannot_fill_its_own_with_any_number_of_lists() {
-        let inboxes = Inboxes::new(1, 8);
+        let inboxes = Inboxes::new(1, 8, QueueLimits::MAX);
         let admission = Admission::new(Budget { bytes: 1 << 20, connections: 1, household_work: 1 });
         let [smiths, joneses] =
             ["smiths", "joneses"].map(|it| admission.account(HouseholdId::of_prefix(it), Duration::ZERO));

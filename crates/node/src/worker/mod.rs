@@ -46,6 +46,7 @@ use self::waiting::Waiting;
 use crate::admission::{Loads, Shedding};
 use crate::frames;
 use crate::map::ClusterMap;
+use crate::memory::QueueLimits;
 use crate::node::Node;
 
 pub type Host = trellis_replica::Host<AnyObject>;
@@ -56,13 +57,12 @@ const LONGEST_INTAKE: Duration = Duration::from_millis(2);
 const FRAME_START: usize = 512;
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 const SWEEP_WAITS_EVERY: Duration = Duration::from_secs(1);
-/// With this much waiting for the disk, peers' frames are dropped. Clients' writes are refused at half of it.
-const MOST_UNSYNCED_BYTES: usize = 64 << 20;
 
 pub struct Worker {
     node: Arc<Node>,
     index: usize,
     host: Host,
+    limits: QueueLimits,
     output: Output,
     /// The uptime, as last read.
     now: Duration,
@@ -102,9 +102,11 @@ impl Worker {
         let mut maps = node.map.subscribe();
         let map = maps.borrow().clone();
         maps.mark_changed();
+        let limits = node.inboxes.all()[index].limits;
         let worker = Self {
             index,
             host,
+            limits,
             output: Output::default(),
             now: uptime(),
             maps,
@@ -116,9 +118,10 @@ impl Worker {
             pace: Pace::default(),
             events: Vec::new(),
             frames: Vec::new(),
-            bulk: Bulk::default(),
+            bulk: Bulk::new(limits.bytes),
             intake: VecDeque::new(),
-            shedding: [Overload::ListShare, Overload::HouseholdShare].map(Shedding::new),
+            shedding: [Overload::ListShare, Overload::HouseholdShare]
+                .map(|unfair| Shedding::new(unfair, limits.requests)),
             loads: Loads::new(),
             households_until: Duration::ZERO,
             tickets: Tickets::new(),
@@ -240,7 +243,7 @@ impl Worker {
     fn take_frames(&mut self) {
         for frames in self.frames.chunks(PREFETCHED) {
             // Otherwise nothing can leave the host anyway, until the disk has caught up.
-            if self.host.unsynced_bytes() <= MOST_UNSYNCED_BYTES {
+            if self.host.unsynced_bytes() <= self.limits.bytes {
                 for from in self.host.receive_all(frames.iter().map(|(from, frame)| (*from, &frame[..]))) {
                     self.node.malformed_frames.note(from);
                 }

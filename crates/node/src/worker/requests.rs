@@ -5,11 +5,11 @@ use std::time::Duration;
 use trellis_api::{Error, Overload};
 use trellis_replica::{Answer, Presence, Refusal, Request, Ticket};
 
+use super::Worker;
 use super::inbox::{Tagged, class_of};
 use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
-use super::{MOST_UNSYNCED_BYTES, Worker};
 use crate::admission::{Account, Passage, cost};
 use crate::call::Call;
 use crate::errors;
@@ -49,7 +49,7 @@ impl Worker {
         if account.is_limited() {
             self.households_until = self.now + HOUSEHOLDS_LINGER;
         }
-        let max_unsynced = MOST_UNSYNCED_BYTES / if self.must_leave_room(account) { 4 } else { 2 };
+        let max_unsynced = self.limits.bytes / if self.must_leave_room(account) { 4 } else { 2 };
         if call.may_take_effect() && self.host.unsynced_bytes() > max_unsynced {
             return Err(Overload::LogBehind);
         }

@@ -21,6 +21,9 @@ pub const REQUEST_LIFE: Duration = Duration::from_millis(4500);
 /// How long after a start it takes the mesh to find the peers that are in reach.
 const GREETING: Duration = Duration::from_millis(1500);
 const PASSING_BYTES: usize = 32 << 10;
+const LONG_OBJECT_BYTES: usize = 1 << 20;
+/// About what the fullest list takes.
+const MAX_OBJECT_BYTES: usize = 32 << 20;
 
 pub struct Context {
     pub settings: Settings,
@@ -37,6 +40,8 @@ pub struct Context {
     pub rng: StdRng,
     pub window: Window,
     pub cached_bytes: usize,
+    /// The part of that in long objects.
+    long_bytes: usize,
     /// Sent changes. They grow with the rate of edits, and only time frees them.
     pub pinned_bytes: usize,
     /// Kept behind gaps, by all shards together. Between counts it only rises.
@@ -64,6 +69,7 @@ impl Context {
             rng,
             window: Window::new(settings.limits.bulk_window),
             cached_bytes: 0,
+            long_bytes: 0,
             pinned_bytes: 0,
             early_changes: 0,
             parked_tasks: 0,
@@ -136,11 +142,32 @@ impl Context {
         self.early_changes * USUAL_BYTES < self.settings.cache_bytes / 8
     }
 
+    /// An object in the cache took `old` bytes, and now takes `new`.
+    pub fn count_cached(&mut self, old: usize, new: usize) {
+        let if_long = |bytes| if bytes >= LONG_OBJECT_BYTES { bytes } else { 0 };
+        self.cached_bytes = self.cached_bytes + new - old;
+        self.long_bytes = self.long_bytes + if_long(new) - if_long(old);
+    }
+
+    /// How far the cache is overfilled. One long list may be larger than a small cache, and must not shut all others out.
+    pub fn cache_excess(&self) -> usize {
+        let counted = self.cached_bytes + self.pinned_bytes - self.long_bytes.min(MAX_OBJECT_BYTES);
+        counted.saturating_sub(self.settings.cache_bytes)
+    }
+
     /// Whether there is memory to bring another object in.
     pub fn can_load(&self) -> bool {
-        const LEAST_SLACK: usize = 32 << 20;
-        let most = self.settings.cache_bytes + (self.settings.cache_bytes / 4).max(LEAST_SLACK);
-        self.parked_tasks < self.settings.limits.parked_tasks && self.cached_bytes + self.pinned_bytes < most
+        self.can_load_within(self.settings.limits.cache_slack_bytes)
+    }
+
+    /// Clients are refused first. A replica that is as full as the origin of a change would otherwise have to drop it.
+    pub fn can_load_for_client(&self) -> bool {
+        self.can_load_within(self.settings.limits.cache_slack_bytes / 4)
+    }
+
+    fn can_load_within(&self, slack: usize) -> bool {
+        self.parked_tasks < self.settings.limits.parked_tasks
+            && self.cache_excess() < slack.max(self.settings.cache_bytes / 4)
     }
 
     pub fn map<K, V>(&mut self) -> Map<K, V> {
@@ -167,4 +194,21 @@ impl Context {
         self.passing.extend_from_slice(&self.scratch);
         self.passing.split().freeze()
     }
+}
+
+#[test]
+fn a_full_cache_refuses_clients_before_peers_and_nobody_for_one_long_list() {
+    use crate::rig::{ME, Rig};
+    let cx = &mut Rig::new(crate::Tenant::founder(ME)).cx;
+    (cx.settings.cache_bytes, cx.settings.limits.cache_slack_bytes) = (1 << 20, 1 << 20);
+    cx.count_cached(0, 20 << 20);
+    assert!(cx.can_load_for_client());
+    let mut loads = std::iter::repeat_with(|| {
+        cx.count_cached(0, 1 << 10);
+        (cx.can_load_for_client(), cx.can_load())
+    });
+    assert_eq!(loads.position(|it| it == (false, true)), Some(1024 + 255));
+    assert_eq!(loads.position(|it| it == (false, false)), Some(767));
+    cx.count_cached(20 << 20, 0);
+    assert_eq!(cx.cache_excess(), 1 << 20);
 }

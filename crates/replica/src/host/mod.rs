@@ -282,11 +282,10 @@ impl<O: Object> Host<O> {
     pub fn obstacle_to_loading(&self) -> Option<Refusal> {
         /// Enough to keep any disk busy, and little to wait behind.
         const MAX_PARKED: usize = 2048;
-        let Context { cached_bytes, pinned_bytes, parked_tasks, settings, .. } = &self.cx;
-        if cached_bytes + pinned_bytes > settings.cache_bytes + settings.cache_bytes / 8 {
+        if self.cx.cache_excess() > self.cx.settings.cache_bytes / 8 {
             Some(Refusal::CacheFull)
         } else {
-            (*parked_tasks > MAX_PARKED).then_some(Refusal::StoreBehind)
+            (self.cx.parked_tasks > MAX_PARKED).then_some(Refusal::StoreBehind)
         }
     }
 

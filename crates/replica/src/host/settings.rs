@@ -27,6 +27,8 @@ pub struct Settings {
 pub struct Limits {
     /// Log bytes and frames waiting for the disk, beyond which no more work is taken.
     pub unsynced_bytes: usize,
+    /// No more objects are read once the cache is overfilled by this much, and by a quarter.
+    pub cache_slack_bytes: usize,
     /// Tasks waiting for their objects to be read from the store.
     pub parked_tasks: usize,
     /// Requests or changes waiting on one object.
@@ -92,6 +94,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             unsynced_bytes: 64 << 20,
+            cache_slack_bytes: 32 << 20,
             parked_tasks: 200_000,
             waiters: 4096,
             early_changes: 8192,

@@ -179,7 +179,7 @@ impl<O: Object> Cache<O> {
             }
             let slot = self.slots.remove(&key).expect("just seen");
             cx.counters.evictions += 1;
-            cx.cached_bytes -= slot.counted_bytes as usize;
+            cx.count_cached(slot.counted_bytes as usize, 0);
             self.evicted.seen.join(slot.seen());
             self.evicted.index = self.evicted.index.max(slot.head.index);
         }
@@ -188,7 +188,7 @@ impl<O: Object> Cache<O> {
 
     /// Forgets everything, when the shard leaves this node.
     pub fn clear(&mut self, cx: &mut Context) {
-        cx.cached_bytes -= self.slots.values().map(|slot| slot.counted_bytes as usize).sum::<usize>();
+        self.slots.values().for_each(|slot| cx.count_cached(slot.counted_bytes as usize, 0));
         cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
         *self = Self::new(cx);
     }

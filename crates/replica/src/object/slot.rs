@@ -227,7 +227,7 @@ impl<O: Object> Slot<O> {
             .as_ref()
             .map_or(0, |it| size_of::<Unspoken>() + it.dots.iter().len() * size_of::<Dot>());
         let bytes = size_of::<Self>() + MAP_ENTRY + heap + unspoken;
-        cx.cached_bytes = cx.cached_bytes + bytes - self.counted_bytes as usize;
+        cx.count_cached(self.counted_bytes as usize, bytes);
         self.counted_bytes = bytes as u32;
     }
 }

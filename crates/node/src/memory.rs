@@ -1,0 +1,59 @@
+//! How the memory budget is spent.
+//!
+//! A queue with a fixed bound would let a flood take more than a small budget, so every part follows from the budget.
+
+/// What the process takes whatever its budget, with a long list being written out and another rendered.
+const FIXED_BYTES: usize = 128 << 20;
+const MIN_BYTES_FOR_CLIENTS: usize = 32 << 20;
+/// What a burst may add to even a small cache, for all workers together.
+pub const MIN_CACHE_SLACK_BYTES: usize = 48 << 20;
+const TIGHT_BYTES_PER_WORKER: usize = 256 << 20;
+
+/// What is not named here is for the allocator: after much eviction, its pages hold little more than half of what they could.
+#[derive(Clone, Copy)]
+pub struct Memory {
+    /// With their edit ids, and the changes that may have to be sent again. A burst can take a quarter more.
+    pub objects: usize,
+    pub store: usize,
+    /// Their connections, calls, watches and answers.
+    pub clients: usize,
+    pub queues: QueueLimits,
+    /// The allocator must return freed memory at once, though that takes CPU.
+    pub is_tight: bool,
+}
+
+/// For each worker.
+#[derive(Clone, Copy)]
+pub struct QueueLimits {
+    /// In each line of its inbox, and as many again under way.
+    pub requests: usize,
+    /// Of peers' frames, and as much again that waits for the log. Clients' writes are refused at half of that.
+    pub bytes: usize,
+}
+
+impl QueueLimits {
+    /// A longer queue would only be later.
+    pub const MAX: Self = Self { requests: 65_536, bytes: 64 << 20 };
+    const MIN: Self = Self { requests: 2048, bytes: 4 << 20 };
+
+    fn within(bytes: usize) -> Self {
+        Self {
+            requests: (bytes / (8 << 10)).clamp(Self::MIN.requests, Self::MAX.requests),
+            bytes: (bytes / 8).clamp(Self::MIN.bytes, Self::MAX.bytes),
+        }
+    }
+}
+
+impl Memory {
+    pub fn new(budget_mib: usize, workers: usize) -> Self {
+        let bytes = budget_mib.saturating_mul(1 << 20);
+        let spare = bytes.saturating_sub(FIXED_BYTES);
+        Self {
+            objects: (spare / 3).max(bytes / 6),
+            store: bytes / 8,
+            clients: (spare / 7 * 3).max(MIN_BYTES_FOR_CLIENTS),
+            queues: QueueLimits::within(spare / workers),
+            is_tight: bytes / workers < TIGHT_BYTES_PER_WORKER,
+        }
+    }
+}
