@@ -27,12 +27,6 @@ fn launch(nodes_per_region: usize) -> Cluster {
 }
 
 fn withstand(siege: &Siege, attack: &Attack) {
-    let peak_mib = spare_the_neighbour(siege, attack);
-    assert!(peak_mib < MEMORY_MIB, "{} took {peak_mib} MiB", attack.name);
-}
-
-/// Returns the most memory that a node took, in MiB.
-fn spare_the_neighbour(siege: &Siege, attack: &Attack) -> u64 {
     let deadline = Instant::now() + 2 * PATIENCE;
     let is_over =
         |requests, signs| requests >= NEIGHBOUR_REQUESTS && signs > 0.0 || Instant::now() > deadline;
@@ -44,7 +38,7 @@ fn spare_the_neighbour(siege: &Siege, attack: &Attack) -> u64 {
     eventually("all is given back", || {
         when(siege.metric("trellis_client_bytes").ok(), |bytes| bytes.is_some_and(|bytes| bytes < 300_000.0))
     });
-    outcome.peak_mib
+    assert!(outcome.peak_mib < MEMORY_MIB, "{name} took {} MiB", outcome.peak_mib);
 }
 
 #[test]
@@ -63,11 +57,10 @@ fn one_credential_harms_only_itself() {
     attacks.for_each(|attack| withstand(&siege, attack));
 }
 
-/// It may use the whole node, and the node's own queues do not shrink with its budget. So memory is not checked here.
 #[test]
-fn a_server_that_overloads_a_node_leaves_room_for_households() {
+fn a_server_that_overloads_a_node_leaves_room_for_households_within_the_budget() {
     let attack = ATTACKS.iter().find(|it| it.name == OVERLOAD).unwrap();
-    spare_the_neighbour(&Siege { cluster: &launch(1), node: WEST }, attack);
+    withstand(&Siege { cluster: &launch(1), node: WEST }, attack);
 }
 
 /// One of the two nodes passes every request on.
