@@ -42,4 +42,4 @@ was the library's defence against floods of resets, which the accounts already s
 ## What it leaves
 
 - Under the two crowds of strangers a neighbour's p99 was 300 to 470 ms, against less than 100 in peace.
-- Clients' memory and the cache were not filled at the same time.
+- With 5,000 watches open as well, the flood took 229 MiB. It was not tried beside unread answers of a full list.
