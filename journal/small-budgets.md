@@ -13,7 +13,7 @@ link-time optimisation. The flood lasted 15 s. Each is one run, on 32 cores with
 | Before | 306 | 353 |
 | Queues that follow the budget, and a quarter of the cache as its only slack (test build) | 298 | |
 | And a cache of 43 MiB instead of 85 (test build) | 223 | 347 |
-| As it is now | 196 | 233 |
+| With all of the choice below, but 48 MiB of slack | 196 | 233 |
 
 ## The choice
 
@@ -22,11 +22,17 @@ link-time optimisation. The flood lasted 15 s. Each is one run, on 32 cores with
 - **The allocator returns freed memory after 10 ms, not a second**, if a worker has less than 256 MiB. This was most of what each
   further worker cost. We did not measure its CPU, so larger budgets are left as they were. The allocator's bindings have no name for
   that setting, so the process starts itself again with it in the environment.
-- **The cache's slack is for the node, not 32 MiB for each worker.** That much had also let one full list lie in a small cache without
+- **The cache's slack is 32 MiB for the node, not for each worker.** That much had also let one full list lie in a small cache without
   shutting others out, so long lists are now left out of the count.
 
 **What failed.** With one slack for clients and peers, the other replicas were full as soon as the origin was. They dropped its
 changes, and fell 240,000 edits behind. Now clients are refused at a quarter of the slack, and no replica was behind after the flood.
+
+A full list no longer fitted the smaller cache, and was read anew all the time. While a household read it, a neighbour's p99 was
+162 ms instead of 27. With room kept for it, that was 11 ms against 16 before, side by side.
+
+That room costs memory. The `attacks` example floods five nodes that also hold a full list: it took 422 MiB before, 262 to 284 with
+48 MiB of slack, and 201 and 244 with 32. Halving the queues again gained nothing (198 and 249).
 
 ## What HTTP/2 kept uncharged
 
@@ -42,4 +48,6 @@ was the library's defence against floods of resets, which the accounts already s
 ## What it leaves
 
 - Under the two crowds of strangers a neighbour's p99 was 300 to 470 ms, against less than 100 in peace.
+- With three such floods of five nodes on one disk, the neighbour's p99 was 1.5 to 4.5 s, and 1.8 s before this work. One request of
+  about 20,000 failed, in a run with the halved queues.
 - With 5,000 watches open as well, the flood took 229 MiB. It was not tried beside unread answers of a full list.

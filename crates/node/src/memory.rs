@@ -6,7 +6,7 @@
 const FIXED_BYTES: usize = 128 << 20;
 const MIN_BYTES_FOR_CLIENTS: usize = 32 << 20;
 /// What a burst may add to even a small cache, for all workers together.
-pub const MIN_CACHE_SLACK_BYTES: usize = 48 << 20;
+pub const MIN_CACHE_SLACK_BYTES: usize = 32 << 20;
 const TIGHT_BYTES_PER_WORKER: usize = 256 << 20;
 
 /// What is not named here is for the allocator: after much eviction, its pages hold little more than half of what they could.

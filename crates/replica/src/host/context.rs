@@ -131,9 +131,11 @@ impl Context {
         !self.disk_full && !self.is_backlogged()
     }
 
-    /// With less than a quarter of the cache, objects would be written and read back all the time.
+    /// With less than a quarter of the cache, objects would be written and read back all the time. So would a long list
+    /// that is larger than a small cache, and reading it holds up all others.
     pub fn room_for_objects(&self) -> usize {
-        self.settings.cache_bytes.saturating_sub(self.pinned_bytes).max(self.settings.cache_bytes / 4)
+        let least = self.settings.cache_bytes / 4 + self.long_bytes.min(MAX_OBJECT_BYTES);
+        self.settings.cache_bytes.saturating_sub(self.pinned_bytes).max(least)
     }
 
     /// They have a share of their own. If they could crowd out objects, no catch-up could close their gaps.
@@ -202,7 +204,7 @@ fn a_full_cache_refuses_clients_before_peers_and_nobody_for_one_long_list() {
     let cx = &mut Rig::new(crate::Tenant::founder(ME)).cx;
     (cx.settings.cache_bytes, cx.settings.limits.cache_slack_bytes) = (1 << 20, 1 << 20);
     cx.count_cached(0, 20 << 20);
-    assert!(cx.can_load_for_client());
+    assert!(cx.can_load_for_client() && cx.cached_bytes < cx.room_for_objects());
     let mut loads = std::iter::repeat_with(|| {
         cx.count_cached(0, 1 << 10);
         (cx.can_load_for_client(), cx.can_load())
