@@ -623,7 +623,9 @@ impl<O: Object> Host<O> {
             for turn in 0..self.pulling.len() {
                 let at = self.pulling[turn];
                 let pull = self.shards[at].as_ref().and_then(|shard| shard.replica.catch_up.pull());
-                let has_room = pull.is_some_and(|pull| self.cx.window.has_room(pull.source()));
+                let has_room = pull.is_some_and(|pull| {
+                    self.cx.window.admits_object(pull.source(), pull.in_flight(), self.cx.now())
+                });
                 if has_room && self.cx.can_write() && self.cx.can_load() {
                     self.with_index(at, |shard, cx| shard.replica.pull_more(cx, need));
                 }

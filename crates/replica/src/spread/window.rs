@@ -19,6 +19,7 @@ const TOLERATED: Duration = Duration::from_millis(20);
 /// A catch-up must end on a busy machine too, so only a jam, or a queue ahead of claims, takes the window below its usual least.
 const NARROWEST: usize = 8;
 const SHARES_FOR_SOURCES: usize = 8;
+const STUCK_AFTER: Duration = Duration::from_secs(1);
 const MOST_SHARDS: usize = 256;
 const OBJECTS_FOR_A_LISTING: usize = 8;
 /// A window that opened all at once would make one turn of the loop long.
@@ -77,10 +78,17 @@ impl Window {
         }
     }
 
-    pub fn has_room(&self, source: NodeId) -> bool {
+    fn has_room(&self, source: NodeId) -> bool {
         let (size, own) =
             (self.size as usize, self.by_source.get(&source).map_or(0, |(objects, _)| *objects));
         (self.in_flight < size || own * SHARES_FOR_SOURCES < size) && self.taken_in_turn < MOST_IN_A_TURN
+    }
+
+    /// A source may be unable to give one object for long, as when it is repairing that one itself. If such objects
+    /// fill the window, each of the other shards goes on with one at a time.
+    pub fn admits_object(&self, source: NodeId, in_flight: usize, now: Duration) -> bool {
+        self.has_room(source)
+            || in_flight == 0 && now > self.last_progress + STUCK_AFTER && self.taken_in_turn < MOST_IN_A_TURN
     }
 
     /// Whether one more object may be fetched for a change, outside any catch-up. After a restart thousands of
@@ -167,4 +175,13 @@ fn a_source_that_fills_the_window_and_never_answers_holds_up_no_other() {
         )
     };
     assert_eq!([fill(silent), fill(other), fill(other)], [(64, 8), (8, 1), (0, 0)]);
+}
+
+#[test]
+fn objects_that_never_come_hold_up_no_other_shard_of_the_same_source() {
+    let (mut window, source) = (Window::new((1, 2)), NodeId(1));
+    window.take(source);
+    assert!(!window.admits_object(source, 0, STUCK_AFTER));
+    assert!(window.admits_object(source, 0, 2 * STUCK_AFTER));
+    assert!(!window.admits_object(source, 1, 2 * STUCK_AFTER));
 }
