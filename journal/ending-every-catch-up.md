@@ -70,11 +70,13 @@ Compressing long objects would have been less work. But the tests of giant lists
 - A receiver dropped a paged message whose next page was a minute late, and began again for ever. Now only a sender out of reach is given up.
 - A catch-up now logs its bookmark, so a restart does not undo it. Our first version **lost a list**: objects before the bookmark were never read in
   again, and the replica's own listings skip the store when they know of nothing newer there. The digests found it in a simulated run, and no story had.
+- The bookmark moves only in a listing's last pass, so a restart during the first of two began the listing again. With 12,000 lists in the
+  sources' memory, 0.4 Mbit/s and a kill every 8 s, each life fetched fewer lists, and from the sixteenth on none. A catch-up that a restart has
+  cut short now asks for everything in one pass, and gives up having the lists in use first.
+- A checkpoint ended the log record that held the bookmark, and the next was up to a second away. It is now logged again with each checkpoint.
 
 ## What it leaves
 
-- The bookmark moves only in a listing's last pass, so a restart during the first of two begins the listing again. With 12,000 lists in the
-  sources' memory, 0.4 Mbit/s and a kill every 8 s, each life fetched fewer lists, and the thirteenth none. With one pass, each fetched over 700.
 - A restart in the middle of one long history, or of one long list, begins that one again.
 - A giant Raft entry holds up its shard's other claims until a majority has it.
 - The source scans a shard to list it, and then reads each object again by itself. On a disk that is short of seeks, that sets the pace.

@@ -416,3 +416,52 @@ fn a_replica_lists_what_it_copied_before_a_restart_and_has_not_read_since() {
     "
     ));
 }
+
+#[test]
+fn a_refill_outlasts_restarts_that_come_before_its_source_has_named_all_that_it_has_in_memory() {
+    let adds = lines(60, |n| format!("s{n}@west:{n} add milk 1 -> ok"));
+    let restarts = ["west", "central", "north", "south"]
+        .map(|it| format!("crash {it}\nmend {it}\nwait 3000"))
+        .join("\n");
+    let lives = lines(10, |_| "mend east\nwait 4000\ncrash east".into());
+    tell(&format!(
+        "
+        with 60 lists
+        with tiny limits
+        ann@west:0 add tea 1 -> ok
+        wait 1000
+        {restarts}
+        {adds}
+        wait 1000
+        crash east
+        wipe east
+        lag 100 east
+        {lives}
+        mend east
+        wait 4000
+        expect east settled
+    "
+    ));
+}
+
+#[test]
+fn no_checkpoint_makes_a_restarted_refill_begin_again() {
+    let adds = lines(60, |n| format!("s{n}@west:{n} add milk 1 -> ok"));
+    let lives = lines(8, |_| "mend east\nwait 4000\ncrash east".into());
+    tell(&format!(
+        "
+        with 60 lists
+        with tiny limits
+        with checkpoints every 200
+        {adds}
+        wait 1000
+        crash east
+        wipe east
+        lag 100 east
+        {lives}
+        mend east
+        wait 4000
+        expect east settled
+    "
+    ));
+}

@@ -312,6 +312,7 @@ impl<O: Object> Shard<O> {
         rows.push(base_row(id, wire::encode(&base)));
         let expired = cx.expiry.horizon().saturating_sub(EXPIRY_SLACK_MILLIS);
         cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, expired } });
+        replica.log_bookmark_again(cx);
     }
 
     pub fn checkpointed(&mut self, cx: &mut Context) {

@@ -152,7 +152,7 @@ impl<O: Object> Shard<O> {
                 replica.catch_up.restore(bookmark.filter(|_| !replica.damage.exists()))
             }
             Record::CaughtUp(mark) => {
-                replica.catch_up.restore(None);
+                replica.catch_up.restore_end();
                 replica.checkpoints.restored.cover(&mark);
                 replica.caught_up(&mark);
             }

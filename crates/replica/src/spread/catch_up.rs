@@ -48,6 +48,8 @@ pub struct CatchUp {
     paused: Option<Pull>,
     /// Of one that was broken off, or cut short by a restart.
     bookmark: Option<Bookmark>,
+    /// The log shows a catch-up that began and did not end.
+    was_cut_short: bool,
     /// When a bookmark was last looked at for the log, and the generation and key of the last that went there.
     bookmarked_at: Duration,
     logged: Option<(u64, Vec<u8>)>,
@@ -79,7 +81,12 @@ impl CatchUp {
     /// Takes a bookmark from the log.
     pub fn restore(&mut self, bookmark: Option<Bookmark>) {
         self.logged = bookmark.as_ref().map(|it| (0, it.key.clone()));
-        self.bookmark = bookmark;
+        (self.bookmark, self.was_cut_short) = (bookmark, true);
+    }
+
+    /// Takes the end of a catch-up from the log.
+    pub fn restore_end(&mut self) {
+        (self.logged, self.bookmark, self.was_cut_short) = (None, None, false);
     }
 
     /// Whether a round has ended, and the replica is not yet known to be level.
@@ -169,10 +176,28 @@ impl Replica {
             return;
         }
         *bookmarked_at = cx.now();
-        let Some(bookmark) = pull.bookmark() else { return };
-        let place = (self.checkpoints.generation, bookmark.key.clone());
+        // Even none tells the next start that this was cut short.
+        let bookmark = pull.bookmark();
+        let place =
+            (self.checkpoints.generation, bookmark.as_ref().map(|it| it.key.clone()).unwrap_or_default());
         if logged.replace(place.clone()) != Some(place) {
-            self.write(cx, &Record::Bookmark(Some(bookmark)));
+            self.write(cx, &Record::Bookmark(bookmark));
+        }
+    }
+
+    /// A start passes over the records from before a checkpoint, and a refill that is short of memory makes two a second.
+    pub fn log_bookmark_again(&mut self, cx: &mut Context) {
+        let CatchUp { active, paused, bookmark, logged, .. } = &mut self.catch_up;
+        let Some((generation, key)) = logged.as_mut().filter(|_| cx.can_write() && !self.damage.exists())
+        else {
+            return;
+        };
+        let pull = active.as_ref().or(paused.as_ref());
+        if pull.is_some() || bookmark.is_some() {
+            let bookmark = pull.and_then(Pull::bookmark).or_else(|| bookmark.clone());
+            *generation = self.checkpoints.generation;
+            *key = bookmark.as_ref().map(|it| it.key.clone()).unwrap_or_default();
+            self.write(cx, &Record::Bookmark(bookmark));
         }
     }
 
@@ -240,7 +265,8 @@ impl Replica {
                 catch_up.paused.take().and_then(|pull| pull.bookmark()).or(catch_up.bookmark.take());
             cx.counters.catch_ups += 1;
             catch_up.attempts += 1;
-            catch_up.active = Some(Pull::new(cx.rng.random(), source, bookmark, mark, cx.now()));
+            let pull = Pull::new(cx.rng.random(), source, bookmark, mark, cx.now());
+            catch_up.active = Some(pull.in_one_pass(catch_up.was_cut_short));
         }
         self.ask_for_page(cx);
     }
@@ -383,6 +409,7 @@ impl Replica {
             return;
         }
         (self.catch_up.behind_at, self.catch_up.logged) = (Some(cx.now()), None);
+        self.catch_up.was_cut_short = false;
         self.write(cx, &Record::CaughtUp(reached.clone()));
         self.caught_up(&reached);
         // If an earlier source was behind this one, the keys that came from there need another round.

@@ -48,6 +48,8 @@ impl Mark {
 pub struct Scope {
     pub start: Vec<u8>,
     pub since: Mark,
+    /// Only the last pass moves a bookmark. So an asker that a restart has cut short wants every object in that one.
+    pub in_one_pass: bool,
 }
 
 /// A scope, and how far the replica that lists it had come.
@@ -186,7 +188,27 @@ impl Listings {
 impl Listing {
     fn memory_page(&self, from: Cursor, limits: &Limits) -> Page {
         let start = self.selection.scope.start.clone();
-        let mut rest = &self.in_memory[self.in_memory.partition_point(|it| *it.key.as_bytes() < *from.key)..];
+        let (objects, rest) =
+            if self.defers_memory() { Default::default() } else { self.in_memory_from(&from.key, limits) };
+        let heading = (from.key == start).then(|| Heading {
+            to: self.selection.to.clone(),
+            last_pass: self.last_pass,
+            is_conclusive: self.is_conclusive,
+        });
+        let next = match rest {
+            Some(next) => Some(Cursor { pass: Pass::Memory, key: next.key.as_bytes().to_vec() }),
+            None => (self.last_pass == Pass::Store).then_some(Cursor { pass: Pass::Store, key: start }),
+        };
+        self.abridge(Page { listing: self.id, heading, from, next, objects }, limits)
+    }
+
+    fn defers_memory(&self) -> bool {
+        self.selection.scope.in_one_pass && self.last_pass == Pass::Store
+    }
+
+    /// As many as fit in a page, and the first that does not.
+    fn in_memory_from(&self, key: &[u8], limits: &Limits) -> (Vec<Summary>, Option<&Summary>) {
+        let mut rest = &self.in_memory[self.in_memory.partition_point(|it| *it.key.as_bytes() < *key)..];
         let (mut objects, mut bytes) = (Vec::new(), 0);
         while bytes < limits.listing_bytes
             && let Some(summary) = rest.split_off_first()
@@ -194,16 +216,17 @@ impl Listing {
             bytes += wire::size(summary);
             objects.push(summary.clone());
         }
-        let heading = (from.key == start).then(|| Heading {
-            to: self.selection.to.clone(),
-            last_pass: self.last_pass,
-            is_conclusive: self.is_conclusive,
-        });
-        let next = match rest.first() {
-            Some(next) => Some(Cursor { pass: Pass::Memory, key: next.key.as_bytes().to_vec() }),
-            None => (self.last_pass == Pass::Store).then_some(Cursor { pass: Pass::Store, key: start }),
-        };
-        self.abridge(Page { listing: self.id, heading, from, next, objects }, limits)
+        (objects, rest.first())
+    }
+
+    /// Adds the objects from memory to a page of the store. The page then ends where the shorter of the two does.
+    fn add_deferred(&self, page: &mut Page, limits: &Limits) {
+        let (objects, rest) = self.in_memory_from(&page.from.key, limits);
+        let end_of_memory = rest.map(|it| Cursor { pass: Pass::Store, key: it.key.as_bytes().to_vec() });
+        page.next = page.next.take().into_iter().chain(end_of_memory).min();
+        page.objects.extend(objects);
+        page.objects.retain(|it| page.next.as_ref().is_none_or(|next| *it.key.as_bytes() < *next.key));
+        page.objects.sort_unstable_by(|a, b| a.key.cmp(&b.key));
     }
 
     /// A long version vector could only spare a fetch, and an asker that has copied nothing yet will need that anyway.
@@ -271,6 +294,9 @@ impl Replica {
         listing.is_scanning = false;
         page.objects
             .retain(|stored| listing.in_memory.binary_search_by(|it| it.key.cmp(&stored.key)).is_err());
+        if listing.defers_memory() {
+            listing.add_deferred(&mut page, &cx.settings.limits);
+        }
         let (pull, page) = (listing.pull, listing.abridge(page, &cx.settings.limits));
         self.send(cx, to, Lane::Bulk, &Message::Listed(pull, Reply::Page(page)));
     }

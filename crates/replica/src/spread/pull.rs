@@ -76,8 +76,14 @@ impl Pull {
             in_flight: BTreeMap::new(),
             polled: now,
             heard: now,
-            scope: Scope { start, since },
+            scope: Scope { start, since, in_one_pass: false },
         }
+    }
+
+    /// Gives up having the objects in use first, for a bookmark that moves from the first page on.
+    pub fn in_one_pass(mut self, in_one_pass: bool) -> Self {
+        self.scope.in_one_pass = in_one_pass;
+        self
     }
 
     pub fn id(&self) -> u64 {
