@@ -77,6 +77,14 @@ async fn is_twin_seen_by_a_neighbour(node: &Node, map: &ClusterMap) -> bool {
         if let Ok(answer) =
             node.membership.reception.ask(&contact, Some(Plea::LookForTwin), ASK_PATIENCE).await
         {
+            // A twin on an old map is at its own address by that map, and gossip may never reach it between two pushes.
+            let is_ours = |theirs: &ClusterMap| {
+                (theirs.charter.id, theirs.last_loss) == (map.charter.id, map.last_loss)
+            };
+            if let Some(theirs) = answer.map().filter(is_ours) {
+                let encoded = theirs.encode().into();
+                gossip::adopt(node, theirs, encoded);
+            }
             return answer.has_seen_twin;
         }
     }
