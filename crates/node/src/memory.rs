@@ -27,7 +27,7 @@ pub struct Memory {
 pub struct QueueLimits {
     /// In each line of its inbox, and as many again under way.
     pub requests: usize,
-    /// Of peers' frames, and as much again that waits for the log. Clients' writes are refused at half of that.
+    /// Of peers' frames, and as much again that waits for the log. Writes under a credential for all lists are refused at half of that.
     pub bytes: usize,
 }
 

@@ -49,7 +49,15 @@ impl Worker {
         if account.is_limited() {
             self.households_until = self.now + HOUSEHOLDS_LINGER;
         }
-        let max_unsynced = self.limits.bytes / if self.must_leave_room(account) { 4 } else { 2 };
+        // One long list on its way to the log can take half of a small queue, and must not shut its neighbours out.
+        let share = if account.is_limited() {
+            1
+        } else if self.must_leave_room(account) {
+            4
+        } else {
+            2
+        };
+        let max_unsynced = self.limits.bytes / share;
         if call.may_take_effect() && self.host.unsynced_bytes() > max_unsynced {
             return Err(Overload::LogBehind);
         }
