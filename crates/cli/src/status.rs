@@ -168,6 +168,7 @@ fn notes(status: &NodeStatus) -> Vec<String> {
         shards(status.lost, "have lost data that no replica has: see `trellis accept-loss --help`"),
         shards(status.damaged.saturating_sub(status.lost), "damaged, under repair"),
         shards(status.forgetful, "lost part of their log"),
+        shards(status.in_doubt, "are on a copied or an old disk"),
         shards(status.rejoining, "rejoining"),
         shards(status.unsettled.saturating_sub(status.rejoining), "unsettled"),
         shards(status.catching_up, "catching up"),

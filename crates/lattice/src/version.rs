@@ -14,7 +14,7 @@ impl Origin {
     pub const SHADOW_BIT: u64 = 1 << 47;
 
     #[inline]
-    pub(crate) fn is_shadow(self) -> bool {
+    pub fn is_shadow(self) -> bool {
         self.0 & Self::SHADOW_BIT != 0 && self != Self::RETIRED
     }
 

@@ -40,6 +40,7 @@ pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
+pub use life::doubt::FilesId;
 pub use placement::{Seat, Seats, ShardId, Succession, Tenant};
 pub use repair::DamageStatus;
 pub use request::{

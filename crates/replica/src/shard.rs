@@ -331,6 +331,7 @@ impl<O: Object> Shard<O> {
             catch_up_stalled_for: replica.catch_up_stalled_for(cx),
             damage: replica.damage_status(),
             has_forgotten: replica.standing.disk.forgot.is_some() || replica.awaits_acceptance(cx),
+            is_in_doubt: replica.is_in_doubt(cx),
             tidying: replica.tidying(),
             untidy: replica.untidy.keys().len(),
             remembered_bytes,

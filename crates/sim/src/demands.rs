@@ -74,11 +74,21 @@ impl World {
     }
 
     /// A replica that has restarted must hear from enough others. Of three regions that is both, so once a disk
-    /// there is destroyed only the operator's word for the other two can end the wait.
+    /// there is destroyed only the operator's word for the other two can end the wait. So too of five, if disks are in doubt.
     fn vouch_where_a_region_is_gone(&mut self) {
-        let mut tenants = self.map.shards.iter().flatten().map(|tenant| tenant.node);
-        if self.shape.regions == 3 && tenants.any(|node| self.is_gone(node)) {
-            self.shape.nodes().for_each(|node| self.plan(node, ms(0), Step::Input(Input::Vouch)));
+        let is_stuck = |shard| {
+            let is_in_doubt = |node| self.shard_status(node, shard).is_some_and(|it| it.is_in_doubt);
+            let tenants = || self.map.tenants(shard).iter().map(|tenant| tenant.node);
+            let gone = tenants().filter(|node| self.is_gone(*node)).count();
+            let in_doubt = tenants().filter(|node| is_in_doubt(*node)).count();
+            gone > 0 && (self.shape.regions == 3 || in_doubt > 1)
+        };
+        if self.map.shard_ids().any(is_stuck) {
+            let is_sound =
+                |node: &NodeId| !self.forgetful.contains_key(node) || !self.machine(*node).may_be_old;
+            for node in self.shape.nodes().filter(is_sound).collect::<Vec<_>>() {
+                self.plan(node, ms(0), Step::Input(Input::Vouch));
+            }
         }
     }
 

@@ -41,6 +41,8 @@ pub enum Feature {
     TotalLoss,
     /// Logs get holes, on any number of disks at once. Only the last copy of an entry or a hold is spared.
     LogHoles,
+    /// Any minority of the regions gets old or empty disks at once, if each shows a sign of it.
+    OldDisks,
 }
 
 impl Feature {
@@ -64,6 +66,7 @@ impl Feature {
             Self::Backups => 0.1,
             Self::TotalLoss => 0.05,
             Self::LogHoles => 0.1,
+            Self::OldDisks => 0.1,
         }
     }
 

@@ -219,6 +219,10 @@ impl Shape {
                 self.log_parity = dice.chance(0.4);
                 self.stress(Kind::LogHoles);
             }
+            Feature::OldDisks => {
+                self.faults.extend([Kind::OldDisk, Kind::Crash, Kind::TwoOldDisks]);
+                self.stress(dice.one_of(&[Kind::OldDisk, Kind::TwoOldDisks]));
+            }
             Feature::SlowRefill | Feature::WrongDevices | Feature::Backups | Feature::TotalLoss => {}
             Feature::Operator => {
                 let kinds = [Kind::NewAddress, Kind::WrongConfig, Kind::NewMachine, Kind::ClonedFolder];

@@ -27,7 +27,7 @@
 //! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `reconnect` | ends the troubles of the network, and no others |
-//! | `copy NODE`, `wipe\|flip\|unstore\|oldstore\|rollback\|rollforward NODE` | copies a disk; spoils that of a crashed node |
+//! | `copy\|copy-files NODE`, `wipe\|flip\|unstore\|oldstore\|rollback\|rollforward NODE` | takes a snapshot of a disk, or copies its files; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch\|accept-loss NODE` | the map's other changes; the operator's word for a disk, or for a loss |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
@@ -379,6 +379,7 @@ impl Teller {
                 }
             }
             "copy" => world.copy_disk(node),
+            "copy-files" => world.copy_files(node),
             "wipe" => {
                 world.forget(node, Forgetting::Wipe);
                 world.meet_cluster(node)?;

@@ -14,12 +14,14 @@
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 
 use crate::disk::FileDisk;
-use crate::log::{Log, LogError, LogOptions, Reading, Recovery};
+use crate::log::{HEAD_FILE, Log, LogError, LogOptions, Reading, Recovery};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions};
 
@@ -190,6 +192,14 @@ impl DataFolder {
             let _ = File::create(&mark).and_then(|_| small_file::sync_parent(&mark));
         }
         Ok(store)
+    }
+
+    /// A number that stays the same until the log's files are copied, or put back from a copy. Call this after
+    /// [`Self::open_store`]. It goes by a file that is often written and never replaced, so `rsync` changes it too.
+    pub fn files_id(&self) -> u64 {
+        let Ok(head) = fs::metadata(self.path.join(LOG).join(HEAD_FILE)) else { return 0 };
+        let born = head.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        head.ino().rotate_left(32) ^ born.as_nanos() as u64
     }
 
     /// A store's rows do not say whose they are, and another cluster's would spread from here to every replica.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use trellis_replica::BatchId;
 use trellis_replica::store::Store;
-use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, Scrubbed, StoreOptions};
+use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, Scrubbed};
 
 use self::jobs::JobThreads;
 use crate::worker::{Event, Host, Inboxes};
@@ -37,13 +37,12 @@ struct LogNews {
 impl Disk {
     /// Brings `hosts` back to where the last run left them.
     pub fn open(
-        folder: Arc<DataFolder>,
-        store_memory_bytes: usize,
+        folder: &DataFolder,
+        store: Arc<ObjectStore>,
         hosts: &mut [Host],
         inboxes: Arc<Inboxes>,
     ) -> Result<Self> {
-        let store = Arc::new(folder.open_store(StoreOptions { memory_bytes: store_memory_bytes })?);
-        let (log, found) = recovery::recover(&folder, &store, hosts)?;
+        let (log, found) = recovery::recover(folder, &store, hosts)?;
         let jobs = JobThreads::start(&store, &inboxes)?;
         let news = Arc::new(LogNews::default());
         news.times_damaged.store(found.mended_pages + u64::from(found.damaged), Relaxed);

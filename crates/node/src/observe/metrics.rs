@@ -128,6 +128,7 @@ impl Snapshot {
             ("moving", status.moving),
             ("given_up_on_a_replica", status.given_up),
             ("forgetful", status.forgetful),
+            ("in_doubt", status.in_doubt),
             ("damaged", status.damaged),
             ("lost", status.lost),
         ];

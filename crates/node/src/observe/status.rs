@@ -37,6 +37,8 @@ pub struct NodeStatus {
     pub catching_up: usize,
     /// Their log was damaged, or their store is older than their log. Nobody can vouch for this disk.
     pub forgetful: usize,
+    /// Their folder is a copy, or the node has run on another since. Two such nodes rejoin only if all regions answer.
+    pub in_doubt: usize,
     /// They began on an empty disk, and have yet to get every object.
     pub refilling: usize,
     /// Shards, with a seat or without, of which the disk has lost something that is not yet repaired.
@@ -117,6 +119,7 @@ impl NodeStatus {
             unsettled: seated(|shard| !shard.settled),
             catching_up: seated(|shard| shard.catching_up),
             forgetful: seated(|shard| shard.has_forgotten),
+            in_doubt: seated(|shard| shard.is_in_doubt),
             refilling: seated(|shard| shard.refilling),
             damaged: held()
                 .filter(|shard| shard.damage.holes + shard.damage.objects > 0 || shard.damage.is_lost)

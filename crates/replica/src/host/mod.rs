@@ -149,6 +149,8 @@ impl<O: Object> Host<O> {
         let is_bare = batch.is_empty() && self.log_so_far != LogSoFar::Batches;
         self.log_so_far = if is_bare { LogSoFar::OnlyDamage } else { LogSoFar::Batches };
         if batch.is_empty() {
+            // The hole may have held all its promises, so it no longer knows that it has made none.
+            self.cx.settings.founder = false;
             self.shards.iter_mut().flatten().for_each(|shard| shard.replica.note_hole());
         }
         for (id, piece) in wire::split(batch).flatten() {
@@ -214,13 +216,16 @@ impl<O: Object> Host<O> {
         self.cx.destroyed = nodes.to_vec();
     }
 
-    /// Whether the disk has it that all the shards in which this host sits are founded. From then on, the node must
+    /// Whether the disk has it that all the shards in which this host sits are founded, or is damaged. From then on, the node must
     /// start without [`Settings::founder`].
     pub fn has_founded(&mut self) -> bool {
         let mut replicas = self.shards.iter().flatten().map(|shard| &shard.replica);
-        if replicas.all(|it| {
-            it.is_open() && (it.standing.disk.founded || it.tenancy.seat.is_none()) || it.tenancy.is_gone()
-        }) {
+        if !self.cx.settings.founder
+            || replicas.all(|it| {
+                it.is_open() && (it.standing.disk.founded || it.tenancy.seat.is_none())
+                    || it.tenancy.is_gone()
+            })
+        {
             self.founded_by.get_or_insert(self.cx.outbox.newest());
         }
         self.founded_by.is_some_and(|batch| self.cx.outbox.is_synced(batch))

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use trellis_mesh::NodeId;
 
+use crate::FilesId;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub node: NodeId,
@@ -13,6 +15,8 @@ pub struct Settings {
     pub regions: usize,
     /// The cluster was founded on this very disk, and [`Host::has_founded`](crate::Host::has_founded) is yet to hold.
     pub founder: bool,
+    /// Must be the same at every start, unless the data folder has been copied.
+    pub files: FilesId,
     /// Must be fresh at every start: origins are drawn from it.
     pub seed: u64,
     pub cache_bytes: usize,

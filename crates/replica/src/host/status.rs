@@ -209,6 +209,8 @@ pub struct ShardStatus {
     pub damage: DamageStatus,
     /// Its log was damaged, or its store is older than its log, and it has not yet made up for that.
     pub has_forgotten: bool,
+    /// Its disk shows a sign of being an old one, so its word helps no other replica to rejoin.
+    pub is_in_doubt: bool,
     pub remembered_bytes: u64,
     /// That as a share of its limit.
     pub remembered_share: f64,

@@ -13,6 +13,7 @@ use trellis_lattice::Origin;
 use trellis_mesh::{Lane, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::rejoin::DiskState;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
@@ -30,9 +31,36 @@ pub struct Life {
     /// Counts that node's starts, from 1.
     pub count: u64,
     pub origin: Origin,
+    pub branch: Branch,
+}
+
+/// The lives that one disk has begun since it last rejoined, named by the first of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Branch {
+    count: u64,
+    origin: Origin,
 }
 
 impl Life {
+    pub const UNKNOWN: Self = Self::first(0, 0, Origin(0));
+
+    /// The first of a new branch.
+    pub const fn first(since: u64, count: u64, origin: Origin) -> Self {
+        Self { since, count, origin, branch: Branch { count, origin } }
+    }
+
+    /// The later of two lives of a seat, unless they ran on different disks and neither knew of the other.
+    ///
+    /// The lesser may then have made promises that the greater's disk lacks, and must not simply be forgotten. So they give
+    /// a life after both, which no process has. The node that learns of it knows its disk to be in doubt.
+    pub fn join(self, other: Self) -> Self {
+        let (lesser, greater) = (self.min(other), self.max(other));
+        let are_rivals = lesser.since == greater.since
+            && lesser.branch != greater.branch
+            && lesser.count >= greater.branch.count;
+        if are_rivals { Self::first(greater.since, greater.count + 1, greater.origin) } else { greater }
+    }
+
     pub fn node(self) -> Option<NodeId> {
         (self.count > 0).then(|| node_of(self.origin))
     }
@@ -49,8 +77,11 @@ pub struct Lives {
 
 impl Lives {
     pub fn new(seats: usize) -> Self {
-        let unknown = Life { since: 0, count: 0, origin: Origin(0) };
-        Self { all: vec![unknown; seats], digest: Digest::default(), next_comparison: Default::default() }
+        Self {
+            all: vec![Life::UNKNOWN; seats],
+            digest: Digest::default(),
+            next_comparison: Default::default(),
+        }
     }
 
     pub fn all(&self) -> &[Life] {
@@ -108,8 +139,9 @@ impl Replica {
             return cx.counters.messages_rejected += 1;
         }
         let mut learnt = false;
-        for (seat, &life) in self.tenancy.seats().iter().zip(lives) {
-            if life.node().is_some() && life > self.lives.of(seat) {
+        for (seat, told) in self.tenancy.seats().iter().zip(lives).filter(|(_, it)| it.node().is_some()) {
+            let life = told.join(self.lives.of(seat));
+            if life > self.lives.of(seat) {
                 learnt = true;
                 // What Raft has yet to send was said under the lives known so far.
                 self.drive_raft(cx);
@@ -129,6 +161,8 @@ impl Replica {
     fn disregard(&mut self, cx: &mut Context, seat: Seat) {
         if Some(seat) == self.tenancy.seat {
             // This disk is older than it knew, or another node has the seat. `reseat` tells which.
+            self.note_superseded(cx);
+            self.set_disk_state(cx, DiskState { branch: None, ..self.standing.disk });
             return self.begin_life(cx, Some(seat));
         }
         self.standing.forget(seat);
@@ -144,6 +178,35 @@ impl Replica {
             }
         } else if self.group.leader().is_none_or(|leader| leader == seat) {
             self.forget_leader();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn life(count: u64, origin: u64) -> Life {
+        Life::first(0, count, Origin(origin))
+    }
+
+    #[test]
+    fn the_lives_of_one_disk_follow_each_other() {
+        let (rejoined, unheard) = (life(4, 9), life(5, 8));
+        let unheard_again = Life { branch: unheard.branch, ..life(6, 7) };
+        for (earlier, later) in [(rejoined, unheard), (rejoined, unheard_again), (unheard, unheard_again)] {
+            assert_eq!((earlier.join(later), later.join(earlier)), (later, later));
+        }
+    }
+
+    #[test]
+    fn no_number_of_restarts_hides_a_life_that_ran_on_another_disk() {
+        let elsewhere = life(5, 1);
+        for count in 5..9 {
+            let restarted = Life { branch: life(5, 2).branch, ..life(count, 2) };
+            let joined = restarted.join(elsewhere);
+            assert!(joined > restarted && joined == elsewhere.join(restarted));
+            assert_eq!((joined.join(restarted), joined.join(elsewhere)), (joined, joined));
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Whatever an earlier life helped to decide is also known to enough of the others that any three of the
 //! four include one who knows. From three answers the new life takes: the highest term, in which it never
 //! votes; a bar, below which it votes for no log; and every offer that it may have held. Only then does it
-//! count. This allows for one forgetful disk in a shard at a time.
+//! count. This allows for one disk in a shard at a time that has forgotten and shows no [sign](super::doubt) of it.
 //!
 //! A disk that has never been part of the shard says so, and until it has rejoined its answer counts
 //! only if all have answered. So does one that knows of a hole in its log.
@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use trellis_mesh::{Lane, NodeId};
 
 use super::adoption::{Adopter, Answer};
-use super::lives::Life;
+use super::doubt::{Provenance, lacks_own_edits};
+use super::lives::{Branch, Life};
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
@@ -36,6 +37,8 @@ pub struct Rejoined {
     /// it has promised nothing, so a shard is founded even if one dies just after `init`.
     founded: bool,
     founder: bool,
+    /// Its disk shows a sign of being an old one, and has yet to get its log back.
+    is_in_doubt: bool,
     term: u64,
     /// The log that it has, or may be about to inherit.
     log: LogEnd,
@@ -65,7 +68,11 @@ pub struct Rejoined {
 impl Rejoined {
     /// Whether a later answer could lower no bar. An heir may find that the log which it expected is gone.
     fn is_final(&self) -> bool {
-        self.founded && !self.is_inheriting
+        self.knows_its_promises() && !self.is_inheriting
+    }
+
+    fn knows_its_promises(&self) -> bool {
+        self.founded && (!self.is_in_doubt || self.progress.rejoined)
     }
 
     /// Whether its log tells how far the shard had come.
@@ -88,6 +95,9 @@ pub struct DiskState {
     /// The `since` of the tenancy in which it was founded. It outlasts that tenancy only if the node was down when
     /// it ended, for then the disk still has all that the seat promised.
     pub founded_in: Option<u64>,
+    pub provenance: Provenance,
+    /// That of its last life, unless that one rejoined.
+    pub branch: Option<Branch>,
 }
 
 impl DiskState {
@@ -251,7 +261,10 @@ impl Replica {
             }
             let (last, since) = (self.lives.of(me), self.tenancy.since(me));
             let count = if last.since == since { last.count + 1 } else { 1 };
-            self.lives.set(me, Life { since, count, origin: self.origin });
+            let first = Life::first(since, count, self.origin);
+            let branch = self.standing.disk.branch.filter(|_| count > 1).unwrap_or(first.branch);
+            self.set_disk_state(cx, DiskState { branch: Some(branch), ..self.standing.disk });
+            self.lives.set(me, Life { branch, ..first });
             self.write(cx, &Record::Lives(self.lives.all().to_vec()));
             self.standing.announced = true;
             self.weigh_answers(cx);
@@ -285,13 +298,16 @@ impl Replica {
         let answer = Rejoined {
             lives: self.lives.all().to_vec(),
             founded: (self.standing.disk.founded || self.is_founder(cx)) && !has_hole || self.is_rejoined(),
+            is_in_doubt: self.is_in_doubt(cx),
             term: self.group.term(),
             log: if is_inheriting { self.promised_log() } else { self.own_log() }.max(forgotten),
             is_inheriting,
             promised: self.promised_log().max(forgotten),
             fragments_end: self.fragments.end(),
             // Nor does a store without its log refute a hold, once that loss is accepted.
-            has_hole: has_hole || !self.standing.disk.founded && self.own_log().index > 0,
+            has_hole: has_hole
+                || !self.standing.disk.founded
+                    && (self.own_log().index > 0 || self.standing.disk.is_open_ended),
             has_forgotten: has_hole,
             is_open_ended: self.standing.disk.is_open_ended,
             is_blank: self.standing.disk.is_blank(),
@@ -332,8 +348,34 @@ impl Replica {
         standing.answers.retain(|(other, earlier)| *other != seat || earlier.is_final());
         if standing.answers.iter().all(|(other, _)| *other != seat) {
             standing.answers.push((seat, answer));
+            self.look_for_old_disks(cx);
             self.weigh_answers(cx);
         }
+    }
+
+    pub fn is_in_doubt(&self, cx: &Context) -> bool {
+        self.standing.disk.provenance.is_in_doubt(cx.settings.files)
+    }
+
+    /// A life that has rejoined has made up for whatever its disk lacked.
+    pub(super) fn note_superseded(&mut self, cx: &mut Context) {
+        if (self.standing.disk.founded || self.is_founder(cx)) && !self.is_rejoined() {
+            self.set_disk_state(cx, DiskState { provenance: Provenance::Superseded, ..self.standing.disk });
+        }
+    }
+
+    /// Holds each answer, and this disk, against the others. A peer may have answered before it found itself out.
+    fn look_for_old_disks(&mut self, cx: &mut Context) {
+        let answers = &self.standing.answers;
+        let is_old = |origin, own: &Progress| {
+            !own.rejoined && answers.iter().any(|(_, peer)| lacks_own_edits(origin, own, &peer.progress))
+        };
+        let old = answers.iter().filter(|(seat, it)| is_old(self.lives.origin(*seat), &it.progress));
+        let old: Seats = old.map(|(seat, _)| *seat).collect();
+        if is_old(self.origin, &self.progress()) {
+            self.note_superseded(cx);
+        }
+        self.standing.answers.iter_mut().for_each(|(seat, it)| it.is_in_doubt |= old.has(*seat));
     }
 
     pub(super) fn weigh_answers(&mut self, cx: &mut Context) {
@@ -341,12 +383,12 @@ impl Replica {
         else {
             return;
         };
-        let (among_enough, among_all) = (self.bar_by_enough(), self.bar_by_everyone(cx, me));
+        let (among_enough, among_all) = (self.bar_by_enough(cx), self.bar_by_everyone(cx, me));
         let Some(bar) = among_enough.into_iter().chain(among_all).min() else { return };
         let offers = if self.is_rejoined() { Some(Vec::new()) } else { self.offers_to_adopt() };
         if let Some(offers) = offers {
-            // Too few may know their promises for holes in their logs, and that is no new beginning.
-            let mut answers = self.standing.answers.iter().map(|(_, it)| it.has_forgotten);
+            // Too few may know their promises for holes in their logs or for doubt, and that is no new beginning.
+            let mut answers = self.standing.answers.iter().map(|(_, it)| it.has_forgotten || it.is_in_doubt);
             let has_holes = self.standing.disk.forgot.is_some() || answers.any(|it| it);
             if among_enough.is_none() && !has_holes || self.is_founder(cx) && !self.standing.disk.founded {
                 cx.expiry.trust_clocks();
@@ -356,13 +398,17 @@ impl Replica {
     }
 
     /// Any three answers will do, so the lowest three: or else the death of the best log would bar every vote.
-    fn bar_by_enough(&self) -> Option<LogEnd> {
-        // A disk that is known to be empty cannot assume that no other has forgotten. Two that are founded must, or
+    fn bar_by_enough(&self, cx: &Context) -> Option<LogEnd> {
+        // A disk that is empty or in doubt cannot assume that no other has forgotten. Two that seem sound must, or
         // bars that they took from each other could outlive the log that set them.
+        let seems_sound = self.standing.disk.founded && !self.is_in_doubt(cx);
         let log =
-            |it: &Rejoined| if it.is_blank || !self.standing.disk.founded { it.promised } else { it.log };
-        let mut logs: Vec<_> =
-            self.standing.answers.iter().filter(|(_, it)| it.founded).map(|(_, it)| log(it)).collect();
+            |it: &Rejoined| if seems_sound && !it.is_blank && !it.is_in_doubt { it.log } else { it.promised };
+        let answers = self.standing.answers.iter().map(|(_, it)| it);
+        // With a sound disk of its own and nobody left to wait for, it need not bar more than after any restart.
+        let is_lenient = seems_sound && answers.len() == self.tenancy.others().len();
+        let counts = |it: &&Rejoined| it.knows_its_promises() || it.founded && is_lenient;
+        let mut logs: Vec<_> = answers.filter(counts).map(log).collect();
         logs.sort_unstable();
         logs.get(self.answers_needed() - 1).copied()
     }
@@ -469,8 +515,8 @@ impl Replica {
         let answers = self.standing.answers.iter();
         let answers = answers.map(|(seat, it)| Answer {
             seat: *seat,
-            founded: it.founded,
-            has_hole: it.has_hole,
+            founded: it.knows_its_promises(),
+            has_hole: it.has_hole || it.is_in_doubt,
             holds: &it.holds,
         });
         adopter.offers_to_adopt(&answers.collect::<Vec<_>>())
@@ -551,7 +597,7 @@ impl Replica {
         let met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
         let alone = in_reach.is_empty() && !self.tenancy.others().is_empty();
         *verified |= !alone && targets.iter().all(|(seat, target)| met(target) || !in_reach.has(*seat));
-        let (DiskState { founded, filled, forgot, founded_in, is_open_ended }, has_log) =
+        let (DiskState { founded, filled, forgot, founded_in, is_open_ended, provenance, .. }, has_log) =
             (self.standing.disk, self.standing.bar.is_none());
         let has_objects = self.standing.verified && self.follows_streams() && self.has_a_whole_copy(cx);
         self.set_disk_state(
@@ -567,6 +613,8 @@ impl Replica {
                     .filter(|_| has_log)
                     .map(|me| self.tenancy.since(me))
                     .or(founded_in),
+                provenance: if has_log { Provenance::Files(cx.settings.files) } else { provenance },
+                branch: None,
             },
         );
     }

@@ -34,7 +34,7 @@ pub fn offer(attempt: u64) -> Offer {
 /// As if it was made after some seat had restarted.
 pub fn other_lives(offer: Offer) -> Offer {
     let mut lives = Lives::new(5);
-    lives.set(Seat(0), Life { since: 0, count: 2, origin: Origin(0) });
+    lives.set(Seat(0), Life::first(0, 2, Origin(0)));
     Offer { lives: lives.digest(), ..offer }
 }
 

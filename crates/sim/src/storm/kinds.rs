@@ -39,6 +39,7 @@ pub enum Kind {
     Move,
     Replace,
     // Only a feature brings these.
+    TwoOldDisks,
     SlowScans,
     NarrowLink,
     ClockLeap,
@@ -185,6 +186,7 @@ impl World {
             }
             Kind::EmptyDisk => return self.spoil_disk(victim, Forgetting::Wipe),
             Kind::OldDisk => return self.swap_disk(victim),
+            Kind::TwoOldDisks => return self.put_back_two_disks(),
             Kind::Vouch => return self.vouch_for(victim),
             Kind::Move => return self.move_seats(victim),
             Kind::Replace => return self.silence(victim, true),
@@ -252,14 +254,29 @@ impl World {
             _ => self.spoil_disk(victim, Forgetting::RollBack)?,
         }
         let next = self.some_node();
-        self.copy_disk(next);
+        self.copy_somehow(next);
+        Ok(())
+    }
+
+    /// Two regions lag behind a cut. Then two of the others get old disks, and hear only each other and those two.
+    fn put_back_two_disks(&mut self) -> Checked {
+        let nodes = self.dice.shuffled(self.shape.nodes());
+        let (old, rest) = nodes.split_at(2.min(nodes.len()));
+        let (lagging, rest) = rest.split_at(2.min(rest.len()));
+        let cut =
+            self.begin(Trouble::Network(Links::between(lagging, &[old, rest].concat()), Hazard::Cut))?;
+        let span = self.dice.span(ms(500), ms(4000));
+        let mut then = |after, event| self.agenda.after(span + ms(after), world::Event::Storm(event));
+        rest.iter().for_each(|node| then(0, Event::Strike(Kind::Pause, *node)));
+        old.iter().for_each(|node| then(1, Event::Strike(Kind::OldDisk, *node)));
+        then(2, Event::End(cut));
         Ok(())
     }
 
     /// The operator never vouches for a disk that may be an old one, since no node could tell. For one that is empty,
     /// or has lost its store, the node must know better.
     fn vouch_for(&mut self, node: NodeId) -> Checked {
-        if self.forgetful != Some(node) || !self.machine(node).may_be_old {
+        if !self.forgetful.contains_key(&node) || !self.machine(node).may_be_old {
             self.trace.event(self.now(), || format!("n{} is vouched for", node.0));
             self.plan(node, ms(0), Step::Input(Input::Vouch));
         }

@@ -62,7 +62,7 @@ impl World {
         self.map_delay = self.dice.span(ms(50), ms(4000));
         for node in self.shape.nodes() {
             if self.shape.faults.contains(&Kind::OldDisk) {
-                self.copy_disk(node);
+                self.copy_somehow(node);
             }
         }
         self.agenda.after(ms(0), world::Event::Storm(Event::Next));

@@ -1,7 +1,7 @@
 //! A machine: its disk, which outlives its processes, and the ways in which both are lost.
 //!
-//! The protocol allows for one forgetful disk in a shard at a time. `World::forgetful` names the node
-//! that has the last one until it is settled again, and nobody else forgets meanwhile.
+//! The protocol allows for one forgetful disk in a shard at a time, or for any minority if each shows a sign of it.
+//! `World::forgetful` names the nodes that have such disks until they are settled again.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use trellis_check::history::Fault;
 use trellis_map::{ClusterMap, Folder, Intent};
 use trellis_mesh::{NodeId, Now};
+use trellis_replica::FilesId;
 use trellis_storage::{Log, SharedSimulatedDisk, SimulatedDisk};
 
 use super::folders::blank_folder;
@@ -16,6 +17,7 @@ use super::process::{Input, Process};
 use super::{Ailment, Step, World};
 use crate::dice::ms;
 use crate::failure::Checked;
+use crate::feature::Feature;
 
 /// What the true clock reads when a run begins.
 pub const FIRST_UNIX_MICROS: u64 = 1_800_000_000_000_000;
@@ -31,6 +33,7 @@ pub struct Machine {
     pub twin_of: Option<NodeId>,
     pub has_been_a_twin: bool,
     pub store_disk: SharedSimulatedDisk,
+    pub files: FilesId,
     /// The latest that it has learnt, which it keeps on its disk.
     pub map: Rc<ClusterMap>,
     /// Until then a newer map is on its way here.
@@ -44,6 +47,8 @@ pub struct Machine {
     pub logged_bytes: u64,
     pub replayed_bytes: u64,
     pub life: u64,
+    /// The last one in which it was seen to be settled.
+    pub settled_life: u64,
     /// A life that ended before all that it had sent was on the wire.
     pub muffled_life: Option<u64>,
     pub resumed_at: Duration,
@@ -61,6 +66,10 @@ pub struct DiskImage {
     folder: Folder,
     log: SimulatedDisk,
     store: SimulatedDisk,
+    files: FilesId,
+    /// Not a snapshot of the device, so it has other files than the disk that it was taken from.
+    is_file_copy: bool,
+    life: u64,
     map: Rc<ClusterMap>,
     taken: Duration,
 }
@@ -91,6 +100,7 @@ impl Machine {
             has_been_a_twin: false,
             state: State::Stopped(SimulatedDisk::new(seed)),
             store_disk: SharedSimulatedDisk::new(SimulatedDisk::new(!seed)),
+            files: FilesId(0),
             map,
             map_due: Duration::ZERO,
             has_forgotten: false,
@@ -99,6 +109,7 @@ impl Machine {
             logged_bytes: 0,
             replayed_bytes: 0,
             life: 0,
+            settled_life: 0,
             muffled_life: None,
             resumed_at: Duration::ZERO,
             copy: None,
@@ -125,12 +136,24 @@ impl Machine {
         let (mut log, mut store) = (self.disk().clone(), self.store_disk.lock().clone());
         log.lose_power();
         store.lose_power();
-        DiskImage { folder: self.folder.clone(), log, store, map: self.map.clone(), taken }
+        let (folder, map) = (self.folder.clone(), self.map.clone());
+        DiskImage { folder, log, store, files: self.files, is_file_copy: false, life: self.life, map, taken }
     }
 
     pub fn install(&mut self, image: DiskImage) {
         (self.state, self.folder, self.map) = (State::Stopped(image.log), image.folder, image.map);
-        self.store_disk = SharedSimulatedDisk::new(image.store);
+        (self.store_disk, self.files) = (SharedSimulatedDisk::new(image.store), image.files);
+    }
+
+    /// Whether the cluster must be able to tell that this disk has forgotten.
+    fn would_show(&self, how: Forgetting) -> bool {
+        let is_superseded = |image: &DiskImage| image.life < self.settled_life;
+        match how {
+            Forgetting::Wipe => true,
+            Forgetting::RollBack => self.copy.as_ref().is_some_and(|it| it.is_file_copy || is_superseded(it)),
+            Forgetting::RollForward => self.set_aside.as_ref().is_some_and(|(it, _)| is_superseded(it)),
+            _ => false,
+        }
     }
 }
 
@@ -162,7 +185,7 @@ impl World {
         }
         let clocks = (self.now(), self.clock_of(node));
         let machine = &mut self.machines[usize::from(node.0)];
-        let identity = (machine.twin_of.unwrap_or(node), machine.is_founding());
+        let identity = (machine.twin_of.unwrap_or(node), machine.is_founding(), machine.files);
         let disk = (machine.disk().clone(), &machine.store_disk, &machine.map);
         let (process, recovery) = Process::start(identity, &self.shape, disk, clocks, &mut self.dice)?;
         machine.state = State::Running(Box::new(process));
@@ -224,9 +247,33 @@ impl World {
         machine.copy = Some(machine.image(now));
     }
 
+    /// As `cp` does, where `copy_disk` takes a snapshot of the device.
+    pub fn copy_files(&mut self, node: NodeId) {
+        self.copy_disk(node);
+        let files = FilesId(self.dice.number());
+        self.machine_mut(node).copy.iter_mut().for_each(|it| (it.files, it.is_file_copy) = (files, true));
+    }
+
+    pub fn copy_somehow(&mut self, node: NodeId) {
+        match self.shape.has(Feature::OldDisks) && self.dice.chance(0.5) {
+            true => self.copy_files(node),
+            false => self.copy_disk(node),
+        }
+    }
+
+    fn has_room_to_forget(&self, node: NodeId, how: Forgetting) -> bool {
+        let others = self.forgetful.keys().filter(|it| **it != node).count();
+        others == 0
+            // A new machine is no part of the majority that admits it.
+            || self.shape.has(Feature::OldDisks) && !self.shape.has(Feature::Operator)
+                && others < self.shape.regions - self.shape.majority()
+                && self.machine(node).would_show(how)
+                && self.forgetful.values().all(|shows| *shows)
+    }
+
     pub fn can_forget(&self, node: NodeId, how: Forgetting) -> bool {
         let machine = self.machine(node);
-        self.forgetful.is_none_or(|forgetful| forgetful == node)
+        self.has_room_to_forget(node, how)
             && !self.is_gone(node)
             && !machine.has_been_a_twin
             && !self.is_rotting()
@@ -245,7 +292,7 @@ impl World {
         let (now, seed, folder) = (self.now(), self.dice.number(), blank_folder(&mut self.dice));
         self.trace.event(now, || format!("n{}'s disk: {how:?}", node.0));
         self.trace.counts.add(&format!("world: disks, {how:?}"), 1);
-        self.forgetful = Some(node);
+        *self.forgetful.entry(node).or_insert(true) &= self.machines[usize::from(node.0)].would_show(how);
         let machine = &mut self.machines[usize::from(node.0)];
         machine.has_forgotten = true;
         machine.may_be_old = !matches!(how, Forgetting::Wipe | Forgetting::DropStore);
@@ -253,7 +300,17 @@ impl World {
         match how {
             Forgetting::Wipe => {
                 let (log, store) = (SimulatedDisk::new(seed), SimulatedDisk::new(!seed));
-                machine.install(DiskImage { folder, log, store, map: machine.map.clone(), taken: now });
+                let (files, life, map) = (FilesId(seed), machine.life, machine.map.clone());
+                machine.install(DiskImage {
+                    folder,
+                    log,
+                    store,
+                    files,
+                    is_file_copy: false,
+                    life,
+                    map,
+                    taken: now,
+                });
             }
             Forgetting::FlipBit => drop(machine.disk().flip_bit()),
             Forgetting::BadSector => drop(machine.disk().spoil_sector()),

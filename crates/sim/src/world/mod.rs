@@ -12,6 +12,7 @@ mod troubles;
 mod turn;
 mod uptime;
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ use crate::agenda::Agenda;
 use crate::clients::{self, Clients};
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure};
+use crate::feature::Feature;
 use crate::intercept::Interceptor;
 use crate::shape::Shape;
 use crate::storm::{self, Storm};
@@ -85,8 +87,8 @@ pub struct World {
     pub map: Rc<ClusterMap>,
     /// The longest that a node may take to learn of a new map.
     pub map_delay: Duration,
-    /// The node with the last forgetful disk, until it is settled.
-    pub forgetful: Option<NodeId>,
+    /// The nodes with forgetful disks, until they are settled, and whether each shows a sign of it.
+    pub forgetful: BTreeMap<NodeId, bool>,
     pub last_frame_at: Duration,
     /// Every shard has once been settled everywhere. Until then each founder is needed, with its number.
     pub is_founded: bool,
@@ -158,7 +160,7 @@ impl World {
             troubles: Troubles::default(),
             interceptor: Interceptor::default(),
             map_delay: ms(100),
-            forgetful: None,
+            forgetful: BTreeMap::new(),
             log_holes: Default::default(),
             last_frame_at: Duration::ZERO,
             is_founded: false,
@@ -231,7 +233,7 @@ impl World {
             Event::Step { .. } => {}
             Event::Map(node, map) => self.learn_map(node, map),
             Event::Review => {
-                self.forgetful = self.forgetful.filter(|node| !self.is_settled_everywhere(*node));
+                self.review_disks();
                 self.compare_leaders()?;
                 self.review_calm();
                 self.review_heirs();
@@ -245,11 +247,23 @@ impl World {
         Ok(())
     }
 
+    fn review_disks(&mut self) {
+        let is_watched =
+            |node: &NodeId| self.shape.has(Feature::OldDisks) || self.forgetful.contains_key(node);
+        let settled = self.shape.nodes().filter(|node| is_watched(node) && self.is_settled_everywhere(*node));
+        for node in settled.collect::<Vec<_>>() {
+            self.forgetful.remove(&node);
+            self.machine_mut(node).settled_life = self.machine(node).life;
+        }
+    }
+
     fn review_calm(&mut self) {
         self.is_founded =
             self.is_founded || self.shape.founders().all(|node| self.is_settled_everywhere(node));
-        let is_calm =
-            self.troubles.is_empty() && self.forgetful.is_none() && self.map.is_finished() && self.is_founded;
+        let is_calm = self.troubles.is_empty()
+            && self.forgetful.is_empty()
+            && self.map.is_finished()
+            && self.is_founded;
         if !is_calm {
             self.calm_since = self.now();
         } else if self.now() >= self.calm_since + TIME_TO_SPREAD {

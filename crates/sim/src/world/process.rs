@@ -7,7 +7,7 @@ use std::time::Duration;
 use trellis_lattice::{AnyObject, Malformed};
 use trellis_map::ClusterMap;
 use trellis_mesh::{Condition, Mesh, NodeId, Now, Region};
-use trellis_replica::{BatchId, Done, Host, Job, Output, Request, Settings, ShardStatus};
+use trellis_replica::{BatchId, Done, FilesId, Host, Job, Output, Request, Settings, ShardStatus};
 use trellis_storage::{
     Log, LogError, ObjectStore, Reading, Recovery, Scrubbed, SharedSimulatedDisk, SimulatedDisk,
 };
@@ -62,7 +62,7 @@ pub struct Process {
 
 impl Process {
     pub fn start(
-        (id, founder): (NodeId, bool),
+        (id, founder, files): (NodeId, bool, FilesId),
         shape: &Shape,
         (disk, store, map): (SimulatedDisk, &SharedSimulatedDisk, &Rc<ClusterMap>),
         (started, now): (Duration, Now),
@@ -76,6 +76,7 @@ impl Process {
             hosts: shape.hosts,
             regions,
             founder,
+            files,
             seed: dice.number(),
             cache_bytes: shape.cache_bytes,
             checkpoint_every: shape.checkpoint_every,

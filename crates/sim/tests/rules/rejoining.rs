@@ -221,3 +221,67 @@ fn promises_from_an_earlier_move_between_the_same_nodes_do_not_end_the_wait() {
     ",
     );
 }
+
+/// West, central and north decide ann's claim. Then the first two get old disks, and hear only from those who missed it.
+fn two_old_disks_wait_for_the_fifth_region(copy_them: &str) {
+    tell(&format!(
+        "
+        ann@east add milk 1  -> ok
+        wait 1500
+        {copy_them}
+        cut south east
+        wait 3500
+        ann@west claim milk session  -> won 1
+        wait 1000
+        crash west central north
+        rollback west central
+        reconnect
+        mend west central
+        wait 5000
+        bob@south claim milk session  -> no_majority
+        mend north
+        settle
+        wait 3000
+        bob@south claim milk session  -> lost to ann
+    "
+    ));
+}
+
+/// `trust-copied-files`: bob wins too.
+#[test]
+fn two_folders_that_were_copied_do_not_vouch_for_each_other() {
+    two_old_disks_wait_for_the_fifth_region("copy-files west central");
+}
+
+/// `forget-a-rival-life`: bob wins too.
+#[test]
+fn two_snapshots_from_before_a_restart_do_not_vouch_for_each_other() {
+    two_old_disks_wait_for_the_fifth_region(
+        "copy west central\n crash west central\n mend west central\n settle",
+    );
+}
+
+/// `overlook-own-edits`: bob wins too.
+#[test]
+fn two_snapshots_from_before_an_edit_do_not_vouch_for_each_other() {
+    two_old_disks_wait_for_the_fifth_region(
+        "copy west central\n cat@west add eggs 1 -> ok\n cat@central add eggs 1 -> ok\n wait 1000",
+    );
+}
+
+#[test]
+fn copies_of_all_five_folders_order_again_once_all_have_answered() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        ann@east claim milk session  -> won 1
+        crash west central north south east
+        copy-files west central north south east
+        rollback west central north south east
+        heal
+        settle
+        wait 3000
+        bob@south claim milk session  -> lost to ann
+    ",
+    );
+}

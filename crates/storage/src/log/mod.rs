@@ -19,6 +19,7 @@ mod writer;
 use std::collections::VecDeque;
 use std::io;
 
+pub(crate) use head::NAME as HEAD_FILE;
 pub use recovery::{Reading, Recovery};
 pub use scrub::Scrubbed;
 pub use stripe::Stripes;
