@@ -263,7 +263,9 @@ impl Replica {
             let count = if last.since == since { last.count + 1 } else { 1 };
             let first = Life::first(since, count, self.origin);
             let branch = self.standing.disk.branch.filter(|_| count > 1).unwrap_or(first.branch);
-            self.set_disk_state(cx, DiskState { branch: Some(branch), ..self.standing.disk });
+            self.standing.disk.branch = Some(branch);
+            // Also if unchanged: what this start has learnt from the spare copy of the log's end, the next cannot.
+            self.write(cx, &Record::Disk(self.standing.disk));
             self.lives.set(me, Life { branch, ..first });
             self.write(cx, &Record::Lives(self.lives.all().to_vec()));
             self.standing.announced = true;

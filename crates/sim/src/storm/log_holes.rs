@@ -168,6 +168,16 @@ impl World {
         Contents { is_open_ended: is_open_ended && contents.holes > 0, ..contents }
     }
 
+    /// A loss of power, or a later hole, may have taken the notes that followed a hole when it was made.
+    pub fn note_open_end(&mut self, node: NodeId) {
+        if self.log_holes.may_begin {
+            let disk = self.machine_mut(node).disk().clone();
+            if self.contents_of(node, disk).is_open_ended {
+                self.log_holes.open_ended.insert(self.shape.region_of(node));
+            }
+        }
+    }
+
     fn install_damaged_log(&mut self, node: NodeId, disk: SimulatedDisk, mut lost: Facts) {
         self.trace.counts.add("world: holes in logs", 1);
         let is_open_ended = self.contents_of(node, disk.clone()).is_open_ended;

@@ -183,6 +183,7 @@ impl World {
         if !self.admit(node)? {
             return Ok(());
         }
+        self.note_open_end(node);
         let clocks = (self.now(), self.clock_of(node));
         let machine = &mut self.machines[usize::from(node.0)];
         let identity = (machine.twin_of.unwrap_or(node), machine.is_founding(), machine.files);
