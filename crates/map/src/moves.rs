@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
-use trellis_replica::{Seat, ShardId, ShardStatus, Succession};
+use trellis_replica::{RunId, Seat, ShardId, ShardStatus, Succession};
 
 use crate::{ClusterMap, Standing};
 
@@ -28,7 +28,7 @@ const FORMER_MEMBERS_KEPT: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// With the run of the process that is ready.
-    pub ready: BTreeMap<(ShardId, u64), u64>,
+    pub ready: BTreeMap<(ShardId, u64), RunId>,
     pub settled: BTreeSet<(ShardId, u64)>,
     pub handed_over: BTreeSet<(ShardId, u64)>,
     /// It is leaving, and has erased its last shard.

@@ -41,7 +41,7 @@ pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
 pub use life::doubt::FilesId;
-pub use placement::{Seat, Seats, ShardId, Succession, Tenant};
+pub use placement::{RunId, Seat, Seats, ShardId, Succession, Tenant};
 pub use repair::DamageStatus;
 pub use request::{
     Action, Answer, EditBytes, Frontier, Outcome, Presence, Refusal, Request, RequestId, SyncLevel, Ticket,

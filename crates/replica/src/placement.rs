@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use trellis_mesh::NodeId;
 
+use crate::FilesId;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub u32);
 
@@ -125,7 +127,14 @@ pub struct Succession {
     /// The `since` of the tenant before.
     pub after: u64,
     /// The run of the successor's process that said it was ready. Being older than the move, it is the seat's first since.
-    pub heir: u64,
+    pub heir: RunId,
+}
+
+/// Tells one run of a node's process from all others, and says on which files it ran.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId {
+    pub number: u64,
+    pub files: FilesId,
 }
 
 impl Tenant {

@@ -33,6 +33,7 @@
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
 //! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text |
+//! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
 //! | `backup` | takes one, which must have all that was acknowledged |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
@@ -384,6 +385,7 @@ impl Teller {
                 world.forget(node, Forgetting::Wipe);
                 world.meet_cluster(node)?;
             }
+            "founding" => world.machine_mut(node).forget_that_it_has_founded(),
             "ruin" => world.ruin_store(node),
             "refusing" => world.demand_refusal(node, &world.clients.keys[0].clone())?,
             "flip" => world.forget(node, Forgetting::FlipBit),

@@ -51,7 +51,7 @@ impl Cluster {
             for tenant in self.map.tenants(shard) {
                 let news = (shard, tenant.since);
                 if let Some(successor) = tenant.successor {
-                    heard.entry(successor).or_default().ready.insert(news, 1);
+                    heard.entry(successor).or_default().ready.insert(news, Default::default());
                 }
                 for &predecessor in &tenant.predecessors {
                     heard.entry(tenant.node).or_default().settled.insert(news);

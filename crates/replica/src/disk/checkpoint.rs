@@ -281,7 +281,7 @@ impl<O: Object> Shard<O> {
         let checkpoints = &mut replica.checkpoints;
         cx.counters.checkpoints += 1;
         (checkpoints.generation, checkpoints.last) = (checkpoints.generation + 1, cx.now());
-        checkpoints.latest_tag = cx.run() ^ checkpoints.generation;
+        checkpoints.latest_tag = cx.run().number ^ checkpoints.generation;
         checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
 
         let state = State {

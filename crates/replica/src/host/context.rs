@@ -85,9 +85,11 @@ impl Context {
         self.clock.uptime
     }
 
-    /// Tells this run of the process from all others.
-    pub fn run(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&self.settings.seed.to_le_bytes())
+    pub fn run(&self) -> crate::RunId {
+        crate::RunId {
+            number: xxhash_rust::xxh3::xxh3_64(&self.settings.seed.to_le_bytes()),
+            files: self.settings.files,
+        }
     }
 
     pub fn since(&self, then: Duration) -> Duration {

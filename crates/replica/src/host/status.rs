@@ -170,8 +170,7 @@ pub struct Status {
 #[derive(Clone, Debug, Serialize)]
 pub struct ShardStatus {
     pub shard: ShardId,
-    /// Tells this run of the process from all others.
-    pub run: u64,
+    pub run: crate::RunId,
     /// With a seat it takes edits. Without, it is a guest: copying the shard in, or handing it over.
     pub seat: Option<Seat>,
     /// It has heard from enough peers since its start to count towards a majority.

@@ -557,6 +557,7 @@ impl Replica {
             }
         } else if let Some((term, bar)) = self.standing.unconfirmed_promises
             && !self.is_rejoined()
+            && self.standing.disk.forgot.is_none()
         {
             self.take_up_promises(cx, term, bar, Vec::new());
         }

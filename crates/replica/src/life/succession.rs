@@ -129,15 +129,19 @@ impl Replica {
         // seats' logs are not all that there are, and no bar may be lowered to them.
         self.standing.has_inherited = self.group.log().end() >= log.end();
         let is_first_life = self.lives.of(me).count == 1;
-        let succession = self.tenancy.tenant(me).succession.filter(|it| is_first_life && it.heir == cx.run());
-        let follows = |tenancy| succession.is_some_and(|it| tenancy == Some(it.after));
-        if follows(whole_of) {
+        // The heir that follows this tenancy.
+        let heir_of = |tenancy| {
+            self.tenancy.tenant(me).succession.filter(|it| tenancy == Some(it.after)).map(|it| it.heir)
+        };
+        // After a restart its own files have the rest of what the seat has promised, unless they are an old snapshot.
+        let has_own_promises = heir_of(intact_of).is_some_and(|heir| heir.files == cx.run().files);
+        if is_first_life && heir_of(whole_of) == Some(cx.run()) {
             cx.counters.votes_inherited += u64::from(!self.is_rejoined());
             self.take_up_promises(cx, log.hard.term, bar, holds);
         } else if !self.is_rejoined() {
             holds.retain(|offer| self.holds.at(&offer.key, offer.term, offer.turn()).is_none());
             self.adopt_holds(cx, holds);
-            self.standing.unconfirmed_promises = follows(intact_of).then_some((log.hard.term, bar));
+            self.standing.unconfirmed_promises = has_own_promises.then_some((log.hard.term, bar));
         }
     }
 

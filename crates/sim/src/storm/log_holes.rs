@@ -110,8 +110,9 @@ impl World {
         }
     }
 
-    /// Wipes out the frames that have this text, in the log of a node that is down.
+    /// Wipes out the frames that have this text, or all for `*`, in the log of a node that is down.
     pub fn erase_from_log(&mut self, node: NodeId, text: &str) -> bool {
+        let text = text.trim_matches('*');
         let mut disk = self.machine_mut(node).disk().clone();
         for (name, length) in segments_of(&mut disk) {
             let mut bytes = vec![0; length as usize];
@@ -119,7 +120,7 @@ impl World {
             let places = (0..length).filter(|at| bytes[*at as usize..].starts_with(text.as_bytes()));
             places.for_each(|at| disk.garble(&name, at..at + 1, |_, _| 0));
         }
-        let lost = self.lost_by(node, &disk).filter(|lost| !lost.is_empty());
+        let lost = self.lost_by(node, &disk).filter(|lost| !lost.is_empty() || text.is_empty());
         lost.map(|lost| self.install_damaged_log(node, disk, lost)).is_some()
     }
 

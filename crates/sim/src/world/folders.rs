@@ -104,6 +104,12 @@ impl Machine {
         self.folder.history = History::Member(place);
     }
 
+    pub fn forget_that_it_has_founded(&mut self) {
+        if let History::Member(place) = &mut self.folder.history {
+            place.is_founding = true;
+        }
+    }
+
     pub fn is_founding(&self) -> bool {
         matches!(&self.folder.history, History::Member(place) if place.is_founding)
     }

@@ -72,7 +72,7 @@ impl World {
             for (successor, since) in
                 self.map.tenants(shard).iter().filter_map(|it| Some((it.successor?, it.since)))
             {
-                heard.entry(successor).or_default().ready.insert((shard, since), 0);
+                heard.entry(successor).or_default().ready.insert((shard, since), Default::default());
             }
         }
         self.advance_map(&heard);

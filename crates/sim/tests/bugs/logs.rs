@@ -417,3 +417,55 @@ fn a_backup_waits_for_the_claims_that_lie_behind_holes() {
     ",
     );
 }
+
+/// It said that it had promised nothing, which made a third answer, and refuted the claim.
+#[test]
+fn a_founder_that_has_lost_its_log_refutes_no_hold() {
+    tell(
+        "
+        with log holes
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft.Append Confirmed
+        drop Report to west
+        annie@east claim milk session  -> won 1
+        wait 600
+        bob@west add eggs 1    -> ok
+        wait 1000
+        crash west central north south east
+        erase * central
+        founding central
+        erase annie north
+        hold Rejoined from west to north
+        mend west central north south east
+        wait 3000
+        heal
+        settle
+        rest
+        eve@east claim milk    -> lost to annie
+    ",
+    );
+}
+
+/// Only the first start finds the spare copy of the log's end. The second took the log for one that had left no trace.
+#[test]
+fn logs_that_are_all_hole_still_know_how_far_they_came_after_a_second_start() {
+    tell(
+        "
+        with log holes
+        with checkpoints every 500
+        with 3 regions
+        annie@west add milk 1  -> ok
+        annie@west claim milk  -> won 1
+        wait 5000
+        crash west central north
+        erase * west central
+        mend west central
+        wait 200
+        crash west central
+        heal
+        settle
+        eve@north claim milk   -> lost to annie
+    ",
+    );
+}

@@ -366,3 +366,31 @@ fn an_operator_can_vouch_for_what_an_heir_got_from_a_restarted_tenant() {
     ",
     );
 }
+
+#[test]
+fn an_operator_can_vouch_for_an_heir_that_has_restarted_but_not_for_its_empty_disk() {
+    for (mishap, answer) in [("", "lost to bob, unheard central"), ("wipe north-2", "no_majority")] {
+        tell(&format!(
+            "
+            with two nodes a region
+            with 3 regions
+            bob@west add eggs 1  -> ok
+            bob@west claim eggs  -> won 1
+            wait 1000
+            crash north-1
+            drop Rejoined to north-2
+            wait 3000
+            move north
+            wait 8000
+            crash central-1 north-2
+            {mishap}
+            mend north-1 north-2
+            wait 8000
+            ann@west claim eggs  -> no_majority
+            vouch north-2
+            wait 3000
+            ann@west claim eggs  -> {answer}
+        "
+        ));
+    }
+}
