@@ -436,9 +436,10 @@ fn a_founder_that_has_lost_its_log_refutes_no_hold() {
         erase * central
         founding central
         erase annie north
-        hold Rejoined from west to north
-        mend west central north south east
-        wait 3000
+        pass Any
+        mend central north south east
+        wait 8000
+        eve@south claim milk session  -> no_majority
         heal
         settle
         rest
@@ -461,10 +462,10 @@ fn logs_that_are_all_hole_still_know_how_far_they_came_after_a_second_start() {
         crash west central north
         erase * west central
         mend west central
-        wait 200
+        wait 500
         crash west central
         heal
-        settle
+        wait 8000
         eve@north claim milk   -> lost to annie
     ",
     );
