@@ -448,6 +448,29 @@ fn a_founder_that_has_lost_its_log_refutes_no_hold() {
     );
 }
 
+/// `found-with-a-hole`: they go on from the other two, which might have missed a claim.
+#[test]
+fn three_founders_that_have_lost_their_logs_wait_for_the_operator() {
+    tell(
+        "
+        with log holes
+        annie@west add milk 1  -> ok
+        annie@west claim milk  -> won 1
+        wait 2000
+        crash west central north
+        erase * west central north
+        founding west central north
+        heal
+        wait 8000
+        eve@south claim milk   -> no_majority
+        accept-loss west central north south east
+        settle
+        rest
+        eve@south claim milk   -> lost to annie
+    ",
+    );
+}
+
 /// Only the first start finds the spare copy of the log's end. The second took the log for one that had left no trace.
 #[test]
 fn logs_that_are_all_hole_still_know_how_far_they_came_after_a_second_start() {
