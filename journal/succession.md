@@ -61,7 +61,8 @@ the old tenant was down. That one came back, but after a restart its promises ar
 | Fill a destroyed seat at once, though another heir is unsettled | **Kept**, since that vote is gone anyway. It did not cure the seed: the shard was the map's own, so no map could change. |
 | Let the operator vouch for what the heir inherited | **Kept.** The old disk says in which tenancy it was a full member, if it still has that tenancy's holds. |
 
-It does not help an heir that has itself restarted (seed 118987 on e43089d). That shard still does not order.
+At first that did not help an heir that had itself restarted (seed 118987 on e43089d). The map now also records on which
+[files](two-old-disks.md) the heir ran, so the word counts for any later run on them, and for no empty disk in their place.
 
 A bar could also outlive its log. A replica kept the first answer of an heir that still expected to inherit a log, which had meanwhile
 been lost with an old disk (seed 18463 on ca335f5). Such an heir is now asked again.

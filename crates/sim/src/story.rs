@@ -32,7 +32,8 @@
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch\|accept-loss NODE` | the map's other changes; the operator's word for a disk, or for a loss |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
-//! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text |
+//! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text, or all for `*` |
+//! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
 //! | `backup` | takes one, which must have all that was acknowledged |
 //! | `election` | lets time pass until the moment at which another node leads |
@@ -386,6 +387,7 @@ impl Teller {
                 world.meet_cluster(node)?;
             }
             "founding" => world.machine_mut(node).forget_that_it_has_founded(),
+            "lose-spare" => drop(trellis_storage::Disk::remove(world.machine_mut(node).disk(), "last")),
             "ruin" => world.ruin_store(node),
             "refusing" => world.demand_refusal(node, &world.clients.keys[0].clone())?,
             "flip" => world.forget(node, Forgetting::FlipBit),

@@ -180,3 +180,19 @@ fn deleting_a_folders_files_does_not_unlock_it() {
     fs::read_dir(temporary.path()).unwrap().for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
     assert!(complaint(temporary.path(), "demo", "west-1").contains("in use"));
 }
+
+#[test]
+fn a_folder_keeps_the_id_of_its_files_when_it_is_moved_and_a_copy_has_another() {
+    let parent = tempfile::tempdir().unwrap();
+    let [first, moved, copy] = ["first", "moved", "copy"].map(|name| parent.path().join(name));
+    let id = used_folder(&first).files_id();
+    fs::rename(&first, &moved).unwrap();
+    assert!(std::process::Command::new("cp").arg("-a").args([&moved, &copy]).status().unwrap().success());
+    let id_after_a_start = |path| {
+        let folder = open(path, "demo", "west-1").unwrap();
+        start(&folder);
+        folder.files_id()
+    };
+    assert_eq!(id_after_a_start(&moved), id);
+    assert_ne!(id_after_a_start(&copy), id);
+}

@@ -137,3 +137,33 @@ fn a_session_whose_only_disk_was_destroyed_is_told_to_drop_its_token() {
     ann.post_patiently(WEST, "claim", json!({"item": "milk", "shopper": "ann"})).expect_error("session_lost");
     assert_eq!(list.claim(WEST, "milk", "ann")["outcome"]["verdict"], "absent");
 }
+
+#[test]
+fn two_old_disks_at_once_do_not_help_a_stale_minority_to_a_second_winner() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    list.add(WEST, "milk", 1);
+    list.settles_on(json!({"milk": 1}));
+    for node in [CENTRAL, NORTH] {
+        cluster.kill(node).unwrap();
+        cluster.save_disk(node, "old").unwrap();
+        cluster.restart(node);
+        cluster.wait_until_takes_claims(node).unwrap();
+    }
+    cluster.heal();
+    cluster.cut(&["south", "east"]);
+    assert_eq!(list.claim(WEST, "milk", "ann")["outcome"]["verdict"], "won");
+
+    for node in [CENTRAL, NORTH] {
+        cluster.kill(node).unwrap();
+        cluster.restore_disk(node, "old").unwrap();
+    }
+    cluster.cut(&["west"]);
+    [CENTRAL, NORTH].into_iter().for_each(|node| cluster.restart(node));
+    cluster.cut_until_known(&["west"]);
+    for node in [CENTRAL, NORTH, SOUTH, EAST] {
+        list.post(node, "claim", json!({"item": "milk", "shopper": "bob"})).expect_error("no_majority");
+    }
+    cluster.heal();
+    assert_eq!(list.claim(NORTH, "milk", "bob")["outcome"]["holder"], "ann");
+}

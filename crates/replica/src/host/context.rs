@@ -33,6 +33,8 @@ pub struct Context {
     pub peers: Peers,
     pub disk_full: bool,
     pub destroyed: Vec<NodeId>,
+    /// At this start. A shard that seems new may then have lost all its records.
+    pub log_had_a_hole: bool,
     pub expiry: Expiry,
     pub outbox: Outbox,
     pub downloads: Downloads,
@@ -62,6 +64,7 @@ impl Context {
             peers: Peers::default(),
             disk_full: false,
             destroyed: Vec::new(),
+            log_had_a_hole: false,
             expiry: Expiry::new(settings.outcome_life, clock.uptime),
             outbox: Outbox::new(&settings.limits, rng.random()),
             downloads: Downloads::new(&settings.limits),

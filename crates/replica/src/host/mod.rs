@@ -149,8 +149,7 @@ impl<O: Object> Host<O> {
         let is_bare = batch.is_empty() && self.log_so_far != LogSoFar::Batches;
         self.log_so_far = if is_bare { LogSoFar::OnlyDamage } else { LogSoFar::Batches };
         if batch.is_empty() {
-            // The hole may have held all its promises, so it no longer knows that it has made none.
-            self.cx.settings.founder = false;
+            self.cx.log_had_a_hole = true;
             self.shards.iter_mut().flatten().for_each(|shard| shard.replica.note_hole());
         }
         for (id, piece) in wire::split(batch).flatten() {
@@ -220,7 +219,7 @@ impl<O: Object> Host<O> {
     /// start without [`Settings::founder`].
     pub fn has_founded(&mut self) -> bool {
         let mut replicas = self.shards.iter().flatten().map(|shard| &shard.replica);
-        if !self.cx.settings.founder
+        if self.cx.log_had_a_hole
             || replicas.all(|it| {
                 it.is_open() && (it.standing.disk.founded || it.tenancy.seat.is_none())
                     || it.tenancy.is_gone()

@@ -308,8 +308,7 @@ impl Replica {
             fragments_end: self.fragments.end(),
             // Nor does a store without its log refute a hold, once that loss is accepted.
             has_hole: has_hole
-                || !self.standing.disk.founded
-                    && (self.own_log().index > 0 || self.standing.disk.is_open_ended),
+                || !self.standing.disk.founded && (self.own_log().index > 0 || cx.log_had_a_hole),
             has_forgotten: has_hole,
             is_open_ended: self.standing.disk.is_open_ended,
             is_blank: self.standing.disk.is_blank(),
@@ -452,8 +451,11 @@ impl Replica {
         }
     }
 
+    /// A hole may have held all its promises, so with one it no longer knows that it has made none.
     fn is_founder(&self, cx: &Context) -> bool {
-        cx.settings.founder && self.tenancy.seat.is_some_and(|seat| self.tenancy.since(seat) == 0)
+        cx.settings.founder
+            && !cx.log_had_a_hole
+            && self.tenancy.seat.is_some_and(|seat| self.tenancy.since(seat) == 0)
     }
 
     /// Disks that have all been emptied look just like new ones, and a shard begun on them would give every item a

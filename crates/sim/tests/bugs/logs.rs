@@ -459,6 +459,7 @@ fn three_founders_that_have_lost_their_logs_wait_for_the_operator() {
         wait 2000
         crash west central north
         erase * west central north
+        lose-spare west central north
         founding west central north
         heal
         wait 8000

@@ -1,0 +1,48 @@
+# Two old disks at once
+
+*5 January 2027*
+
+**The problem.** A restarted replica learns what it may have forgotten from three peers. That allows for one forgetful disk. Somebody who
+followed the operating docs and made every slip they could think of put two old folders back at once, behind a cut, beside two replicas that had
+lagged. Each old disk was the other's third answer, and items got second winners. Machines that boot without their volumes lead there by themselves: the
+real folders are then the old ones.
+
+## Options
+
+| Option | |
+|---|---|
+| Count only the answers of replicas that have rejoined, or else wait for all | Safe with any minority of old disks, and needs no signs. But after a power cut with one machine dead nothing would order, and the contract says that three answers will do. |
+| A counter on every disk, sent with each heartbeat and stored by the peers | Finds every snapshot from before the last contact. It costs a write on each node for each peer, and a second path to disk beside the shards'. Not built. |
+| **Look for signs in what is stored anyway, and count no answer of a disk that shows one** | Chosen (`life/doubt.rs`). An ordinary restart is as it was. |
+
+There are three signs, since each has a blind spot. Without any one of them, its story gives milk to two shoppers.
+
+| Sign | Finds | Misses |
+|---|---|---|
+| The log's first file has another inode or time of birth | `cp`, `tar`, `rsync`, however recent | Snapshots of a device, and a real folder that comes back |
+| The seat has had a life that did not run on this disk | Anything from before the node's last start | A snapshot of a running node |
+| A peer has an edit of this node that the disk lacks | Under load, any snapshot more than a moment older than the cut | Quiet shards |
+
+The second needed more than comparing counts. An old disk that restarts twice overtakes the life that it does not know, and peers kept only the
+greatest. So lives now name their *branch*, the starts of one disk since it last rejoined, and two branches that overlap join to a life that nobody has. That
+spreads as any life does, and voids every answer that was given before. A life that has rejoined is known to three peers, so one of any three
+answers that is not itself old brings it to light.
+
+The third is also judged by the asker, since a peer may answer before it has found itself out.
+
+## What it costs
+
+A sign is no proof. Folders that were moved to new machines are copies, and a clone that ran for a second has had a life. So doubt never discards anything:
+it only makes two such nodes wait for all regions, or for an operator's word. With one in doubt, or with every region there, nobody waits.
+
+**Wrong guesses.** That an answer in doubt should never count for the bar: a sound replica then took the highest of three logs where it used to take the
+third of four, and nobody could be elected when that peer died. And that a majority in doubt should wait for `accept-loss`, as an empty one does: three
+machines that had started without their volumes would then need it, with nothing lost.
+
+## What no rule can tell
+
+South and east are cut off. West and central are snapshotted while running. They and north decide a claim. West and central are put back,
+north dies, and the cut heals. Now take the same story without the claim, in which west and central merely restart. The four that are connected have the same
+bytes in both. The contract has them order in the second, so they do in the first. The first option above would refuse both.
+
+The simulator's `old-disks` gives a shard two forgetful disks at once, by its own account of which must show a sign.
