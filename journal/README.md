@@ -22,6 +22,7 @@ Start with the first two.
 | [durable-reads](durable-reads.md) | Why a read waits until a peer's edit is on this disk too |
 | [quiet-claims](quiet-claims.md) | What made the bytes of a claim vary, on a list with a long past |
 | [succession](succession.md) | Passing a seat's promises on in a move, and counting a replaced node until it has handed over |
+| [two-old-disks](two-old-disks.md) | Three signs that a disk is old, so that two of them cannot rejoin on each other's word |
 | [stranded-sessions](stranded-sessions.md) | Asking for a version vector before a list; reads at a node that is refilling |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
