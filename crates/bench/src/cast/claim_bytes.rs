@@ -1,11 +1,13 @@
 //! What claims cost in bytes between regions, in a cluster that has nothing else to do.
 //!
 //! Nodes never fall silent, so the bytes of an idle stretch are taken off those of the stretch with the claims.
+//! That works only for steady traffic. The comparing of replicas comes in bursts, which would pass for a claim's bytes
+//! or, in the idle stretch, hide them. So the nodes count it, and it is left out of both stretches.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use trellis_client::Session;
 
@@ -18,6 +20,7 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 /// The network is idle when two stretches in a row differ by less than this share.
 const STEADY_WITHIN: f64 = 0.05;
 const MOST_STRETCHES: u32 = 15;
+const COMPARISON_BYTES: &str = "trellis_comparison_bytes_total";
 
 /// For one claim.
 #[derive(Clone, Copy)]
@@ -27,7 +30,7 @@ pub struct Cost {
     pub in_all: f64,
 }
 
-/// Bytes that each region has received from the others.
+/// Bytes that each region has received from the others, except to compare replicas.
 struct Reading {
     at: Instant,
     bytes: BTreeMap<String, f64>,
@@ -37,20 +40,22 @@ impl Reading {
     /// From the network between the nodes if we run it, or else from the nodes.
     fn take(scene: &Scene) -> Result<Self> {
         let mut bytes = BTreeMap::<String, f64>::new();
-        match scene.cluster {
-            Some(cluster) => {
-                for traffic in cluster.network().traffic().into_iter().filter(|it| it.from != it.to) {
-                    *bytes.entry(traffic.to).or_default() += traffic.bytes as f64;
-                }
+        for member in &scene.map.members {
+            let received = bytes.entry(member.region.clone()).or_default();
+            let metrics = match Metrics::of(&scene.http, member) {
+                Ok(metrics) => metrics,
+                // Somebody else's cut may keep us out too.
+                Err(_) if scene.cluster.is_none() => continue,
+                Err(error) => return Err(error),
+            };
+            *received -= metrics.value(COMPARISON_BYTES).context("a node does not count its comparing")?;
+            if scene.cluster.is_none() {
+                *received += metrics.bytes_abroad("trellis_peer_received_bytes_total", &member.region);
             }
-            None => {
-                for member in &scene.map.members {
-                    let received =
-                        |it: Metrics| it.bytes_abroad("trellis_peer_received_bytes_total", &member.region);
-                    *bytes.entry(member.region.clone()).or_default() +=
-                        Metrics::of(&scene.http, member).map_or(0.0, received);
-                }
-            }
+        }
+        let traffic = scene.cluster.into_iter().flat_map(|cluster| cluster.network().traffic());
+        for traffic in traffic.filter(|it| it.from != it.to) {
+            *bytes.entry(traffic.to).or_default() += traffic.bytes as f64;
         }
         Ok(Self { at: Instant::now(), bytes })
     }

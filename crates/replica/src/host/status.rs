@@ -138,6 +138,8 @@ counters! {
     objects_repaired,
     /// Objects whose summaries were sent to a peer, to be compared.
     objects_compared,
+    /// Bytes that peers sent only to compare their stores with this one, in the background.
+    comparison_bytes,
     /// Objects and outcomes that a comparison showed to be missing or wrong here, with no damage to explain it.
     differences_repaired,
     /// Objects of which a peer had other contents, with the same edits or turns.

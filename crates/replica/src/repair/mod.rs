@@ -95,6 +95,12 @@ pub enum RepairMessage {
     Losses(LossRecord),
 }
 
+impl RepairMessage {
+    fn is_for_comparing(&self) -> bool {
+        matches!(self, Self::Compare(_) | Self::Testimony(None, ..) | Self::OutcomesDiffer(_))
+    }
+}
+
 /// What a repair asks of the store.
 pub enum RepairWork {
     Scrub {
@@ -489,6 +495,9 @@ impl<O: Object> Shard<O> {
     }
 
     pub fn on_repair(&mut self, cx: &mut Context, from: NodeId, message: RepairMessage) {
+        if message.is_for_comparing() {
+            cx.counters.comparison_bytes += crate::wire::size(&message) as u64;
+        }
         match message {
             RepairMessage::Losses(record) => self.on_losses(cx, record),
             // Until the log is replayed, objects lack some of what the replica's progress says that they have.
