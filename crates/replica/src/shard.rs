@@ -322,6 +322,7 @@ impl<O: Object> Shard<O> {
             leader: replica.group.leader(),
             term: replica.group.term(),
             applied: replica.group.applied(),
+            compacted: replica.group.log().start.index,
             copied: replica.sources.has_copy,
             ready: replica.is_ready_to_succeed(cx),
             handed_over: replica.has_handed_over(),

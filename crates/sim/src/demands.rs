@@ -142,17 +142,27 @@ impl World {
                 undecided = self.claim_at(&key, &heirs, TIME_TO_RECOVER)?;
                 undecided.retain(|(node, _)| self.map.is_seated(*node, shard));
             }
-            // One of them only seemed settled, with holes that it had yet to find. Their repair may need a fourth region.
-            let has_holes =
-                |node: &NodeId| self.shard_status(*node, shard).is_some_and(|it| it.damage.holes > 0);
             demand!(
-                undecided.is_empty() || inside.iter().any(has_holes),
+                undecided.is_empty() || self.is_lost_among(&inside, &key),
                 "a connected majority did not order",
                 "{undecided:?}\n{}",
                 self.describe_nodes()
             );
         }
         Ok(())
+    }
+
+    /// Whether none of these replicas can know the list's latest turn, so that to order would be to guess. Those that
+    /// are up to date have lost the list in a hole, and the others lack entries that no log among them has any more.
+    fn is_lost_among(&self, nodes: &[NodeId], key: &Key) -> bool {
+        let status = |node: &NodeId| Some((*node, self.shard_status(*node, self.shard_of(key))?));
+        let Some(replicas) = nodes.iter().map(status).collect::<Option<Vec<_>>>() else { return false };
+        let (lost, whole): (Vec<_>, Vec<_>) = replicas.into_iter().partition(|(node, status)| {
+            self.machine(*node).has_lost_rows
+                && (self.copy_at(*node, key).is_none() || status.damage.first_keys.contains(key))
+        });
+        let compacted = lost.iter().map(|(_, status)| status.compacted).min();
+        compacted.is_some_and(|compacted| whole.iter().all(|(_, status)| status.applied < compacted))
     }
 
     pub fn demand_refusal(&mut self, node: NodeId, key: &Key) -> Checked {

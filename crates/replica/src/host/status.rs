@@ -188,6 +188,8 @@ pub struct ShardStatus {
     pub leader: Option<Seat>,
     pub term: u64,
     pub applied: u64,
+    /// Its Raft log has only the entries after this one. A peer that lacks earlier ones must copy the objects.
+    pub compacted: u64,
     /// As a successor: it has copied the shard, and can take the seat.
     pub copied: bool,
     /// And enough of the other seats are in reach for it to count at once if it did.

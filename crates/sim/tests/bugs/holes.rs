@@ -187,3 +187,52 @@ fn one_word_from_the_operator_is_enough_when_every_store_is_gone() {
     ",
     );
 }
+
+#[test]
+fn a_bare_majority_orders_a_list_of_which_only_one_of_them_has_a_copy_left() {
+    for ruined in ["west", "central", "west central", "central north"] {
+        tell(&format!(
+            "
+            with no cache
+            with checkpoints every 150
+            ann@west add milk 1     -> ok
+            ann@west claim milk     -> won 1
+            wait 2000
+            cut south east
+            wait 3000
+            ruin {ruined}
+            bob@west claim milk     -> lost to ann, unheard south east
+            cat@central claim milk  -> lost to ann, unheard south east
+            dan@north claim milk    -> lost to ann, unheard south east
+        "
+        ));
+    }
+}
+
+/// To central and north it is the same whether or not ann has claimed the milk.
+#[test]
+fn a_bare_majority_waits_for_a_fourth_region_if_its_only_up_to_date_copy_of_a_list_is_lost() {
+    let claims =
+        "ann@west claim milk session -> won 1\nann@west release milk session -> released\n".repeat(10);
+    tell(&format!(
+        "
+        with tiny limits
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1   -> ok
+        wait 2000
+        cut central north
+        {claims}
+        ann@west claim milk   -> won 1, unheard central north
+        wait 2000
+        ruin west
+        reconnect
+        cut south east
+        wait 5000
+        bob@north claim milk  -> unknown | no_majority
+        heal
+        settle
+        bob@north again       -> lost to ann
+    "
+    ));
+}
