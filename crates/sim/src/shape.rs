@@ -35,7 +35,7 @@ pub struct Shape {
     pub hosts: usize,
 
     pub tiny_limits: bool,
-    /// Without it, one flipped bit makes a hole.
+    /// A real node's log always has it. A run that flips bits does without, or none of them would make a hole.
     pub log_parity: bool,
     pub cache_bytes: usize,
     pub checkpoint_every: Duration,
@@ -133,7 +133,7 @@ impl Shape {
             shards: dice.one_of(&[1, 1, 2, 3]),
             hosts: dice.one_of(&[1, 1, 2]),
             tiny_limits: dice.chance(0.75),
-            log_parity: false,
+            log_parity: true,
             cache_bytes: dice.one_of(&[0, 2000, 20_000, 1 << 24]),
             checkpoint_every: dice.span(ms(150), ms(30_000)),
             edit_id_life: dice.one_of(&[ms(65_000), ms(2000)]),
@@ -164,6 +164,8 @@ impl Shape {
         } else if regions > 1 && dice.chance(0.2) {
             shape.make_many_lives(dice);
         }
+        shape.log_parity =
+            !shape.faults.iter().any(|kind| matches!(kind, Kind::FlippedBit | Kind::LonelyFlippedBit));
         // A node alone has nobody to make up for most of these.
         for feature in Feature::draw(dice, forced)
             .into_iter()
@@ -350,4 +352,10 @@ fn draw_mix(dice: &mut Dice) -> Mix {
     // Claims that meet no edit take the fast path, so some runs have little else.
     mix.claim *= dice.one_of(&[0, 1, 1, 1, 4, 20]);
     mix
+}
+
+#[test]
+fn most_seeds_have_the_parity_that_a_real_log_has() {
+    let with_parity = (0..1000).filter(|seed| Shape::draw(&mut Dice::new(*seed), &[]).log_parity).count();
+    assert!((600..900).contains(&with_parity), "{with_parity} of 1,000");
 }
