@@ -528,3 +528,26 @@ fn each_hosts_last_batch_outlives_a_hole_at_the_end_unless_more_was_written() {
     commit(&mut log, 1, [10]);
     assert_eq!(last_batches(log.into_disk()), [[0; 0]; 0]);
 }
+
+#[test]
+fn a_write_that_a_full_disk_cut_short_never_mends_later_batches_back_into_itself() {
+    for room in 0..1100 {
+        let (mut log, _) = recover_with_parity(SimulatedDisk::new(room));
+        commit(&mut log, 0, [1]);
+        let used = log.disk_mut().used();
+        log.disk_mut().set_capacity(used + room);
+        log.append(0, 41, &batch(41));
+        assert!(!log.write().unwrap());
+
+        let (mut log, mut synced) = recover_with_parity(log.into_disk());
+        for number in (46..).step_by(23).filter(|number| number % 41 != 0).take(40) {
+            log.append(0, number, &batch(number));
+            if !log.write().unwrap() {
+                break;
+            }
+            log.sync().unwrap();
+            synced.push((Reading::Replay, number));
+            assert_eq!(recover_with_parity(log.disk_mut().clone()).1, synced, "with room for {room} bytes");
+        }
+    }
+}

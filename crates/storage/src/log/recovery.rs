@@ -239,7 +239,9 @@ impl<D: Disk> Files<'_, D> {
             let offset = stripes.offset_of(position - last.start) + stripes.data_bytes();
             let length = trailer.len().min(last.length.saturating_sub(offset) as usize);
             read_or_zeros(self.disk, &last.name, offset.min(last.length), &mut trailer[..length])?;
-            let stale = Trailer::decode(&trailer[..length], stripes, salt);
+            // One that a full disk cut short counts too, since `read` takes what a file lacks for zeros.
+            trailer[length..].fill(0);
+            let stale = Trailer::decode(&trailer, stripes, salt);
             if stale.is_some_and(|it| it.position() == position && it.end() > end) {
                 self.disk.write(&last.name, offset, &vec![0; length])?;
             }
