@@ -229,10 +229,9 @@ impl LocalCluster {
         self.processes().for_each(|mut process| process.kill_at(deadline));
     }
 
-    /// Freezes a node. Its sockets stay open, so its peers hear only silence.
+    /// Returns once the node is frozen. Its sockets stay open, so its peers hear only silence.
     pub fn pause(&self, name: &str) -> Result<()> {
-        self.process(name)?.signal(Signal::STOP);
-        Ok(())
+        Ok(self.process(name)?.freeze()?)
     }
 
     pub fn resume(&self, name: &str) -> Result<()> {

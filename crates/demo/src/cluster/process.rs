@@ -3,7 +3,7 @@
 use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,6 +61,16 @@ impl Process {
             // It fails only if the process has just ended.
             let _ = kill_process(Pid::from_child(child), signal);
         }
+    }
+
+    /// On a busy machine some threads go on answering well after the signal, so this waits until all have stopped.
+    pub fn freeze(&mut self) -> std::io::Result<()> {
+        self.signal(Signal::STOP);
+        if let Some(child) = &self.child {
+            let stopped_or_ended = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::io::retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(child)), stopped_or_ended))?;
+        }
+        Ok(())
     }
 
     pub fn kill(&mut self) {
