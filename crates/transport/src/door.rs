@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -17,7 +17,7 @@ use crate::connection::{Connection, Established};
 use crate::handshake::{Introduction, receive};
 use crate::hub::Hub;
 use crate::line::Track;
-use crate::peer::Peer;
+use crate::peer::{FAILURE_REMEMBERED, Peer};
 use crate::tls::{Binding, Session};
 use crate::{dial, inquiry};
 
@@ -71,6 +71,9 @@ pub(crate) async fn accept(hub: Arc<Hub>, listener: TcpListener) {
 
 /// Dials once, and again for as long as new frames wait.
 pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>, track: Track) {
+    // No request is passed on to a node whose dial has lately failed, so none would find out that it is back.
+    // Probes do, for as long as the failure is remembered. They must not prolong that, or they would never end.
+    let (mut is_probe, mut probe_until) = (false, Instant::now());
     loop {
         let address = hub.addresses.lock().next(peer.node);
         let attempt = async {
@@ -78,16 +81,23 @@ pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>, track: Track) {
             let socket = dial::connect(&hub.config.name, hub.config.proxy.as_deref(), address).await?;
             establish(&hub, socket, Some(Wanted { address, node: peer.node, track })).await
         };
-        peer.dial_begins();
+        if !is_probe {
+            peer.dial_begins();
+        }
         let Err(error) = attempt.await else { return };
         address.iter().for_each(|address| hub.addresses.lock().note_failure(peer.node, address));
         let is_mismatch = error.kind() == io::ErrorKind::InvalidData;
-        if peer.dial_fails(is_mismatch) {
-            tracing::warn!(node = peer.node.0, address, "cannot connect to a peer: {error}");
+        if !is_probe {
+            probe_until = Instant::now() + FAILURE_REMEMBERED;
+            if peer.dial_fails(is_mismatch) {
+                tracing::warn!(node = peer.node.0, address, "cannot connect to a peer: {error}");
+            }
         }
         peer.line(track).drop_waiting();
         sleep(if is_mismatch { REDIAL_MISMATCH_AFTER } else { REDIAL_AFTER }).await;
-        if peer.line(track).end_dial_if_unwanted() {
+        let is_idle_lane = track != Track::Heartbeats && peer.line(track).queued_bytes() == 0;
+        is_probe = is_idle_lane && Instant::now() < probe_until;
+        if !is_probe && peer.line(track).end_dial_if_unwanted() {
             return;
         }
     }

@@ -14,7 +14,7 @@ use crate::namesakes::Namesakes;
 /// A dial that has taken this long counts as failing.
 const HANGING: Duration = Duration::from_millis(700);
 /// Then someone should try again.
-const FAILURE_REMEMBERED: Duration = Duration::from_secs(5);
+pub(crate) const FAILURE_REMEMBERED: Duration = Duration::from_secs(5);
 
 /// What has passed over the direct link to one node, heartbeats and frames relayed for others included.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -120,6 +120,23 @@ fn a_stop_and_a_restart_at_another_address_are_noticed() {
 }
 
 #[test]
+fn a_node_that_is_no_neighbour_stops_counting_as_failing_when_it_is_back() {
+    let mut cluster = Cluster::new(2, None, None);
+    wait_until(|| {
+        cluster.nodes[1].transport.stop();
+        wait_until(|| {
+            cluster.nodes[0].transport.send(id(1), Lane::Live, Channel(0), "lost");
+            cluster.nodes[0].transport.is_failing(id(1))
+        });
+        wait_until(|| cluster.nodes[0].transport.queued_bytes(id(1), Lane::Live) == 0);
+        cluster.start(1, |_| {});
+        wait_until(|| !cluster.nodes[0].transport.is_failing(id(1)));
+        // Otherwise the failure was only forgotten, as it may be first on a slow machine.
+        traffic(&cluster, 0, 1).connections > 0
+    });
+}
+
+#[test]
 fn a_watched_node_shows_in_peers() {
     let cluster = Cluster::new(2, NEAR, None);
     cluster.nodes[0].transport.watch(id(1));
