@@ -54,6 +54,7 @@ Start with the first two.
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
 | [pinning-rules](pinning-rules.md) | A story, told by message, for each rule that safety rests on; invariants in production; mutation testing |
+| [flaky-tests](flaky-tests.md) | Why tests failed now and then, and what excuses a bare majority |
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |

@@ -1,0 +1,26 @@
+# Tests that failed now and then
+
+2027-01-05
+
+**The problem.** One test that fails once in twenty runs teaches people to run it again. So the suite was repeated on a machine
+with two to four times more work than cores, and each failure was traced. Most were faults of the store.
+
+| What failed | How often | Cause | Cure |
+|---|---|---|---|
+| A crash looked like damage to the log | 15 of 175,000 random cases with parity, so one run in 25 | A full disk had cut a write short within a stripe's trailer. Recovery could not decode that trailer, so it left it. The next one took the missing bytes for zeros, could, and "mended" a synced page back into the failed write | Both now read it the same way |
+| A read got `no_replica` beside a frozen node | 5 of 65 runs | A dial of the other replica had failed while that was starting. That was held against it for 5 s, in which nothing was sent to it | It is dialled again meanwhile |
+| An edit got `unknown` there | 1 of 65 | Probably, the node still answered the read after `SIGSTOP` had been sent, so the edit was the first to meet its silence | `pause` waits until every thread has stopped |
+
+**A wrong guess:** that the second and third were only the machine's slowness.
+
+## What excuses a bare majority
+
+The simulator excused any bare majority that did not order if any of its stores had a hole. Without the excuse, 3,000 seeds `--with holes`
+were still clean. So rot was aimed at the three just as they were joined, and they were given no time to catch up. Ten of 4,000 then had a hole and did not order.
+In one, the nodes had yet to rejoin. The rest:
+
+| Seeds | What had happened | Now |
+|---|---|---|
+| 3 | The up-to-date replicas had lost the claimed list, and the others were behind all their logs. Nobody could know its latest turn | Excused |
+| 5 | The same, but the hole had other rows. A catch-up concludes nothing from a damaged source, so the laggards never got their snapshot | Fails: [a known fault](../docs/guarantees.md). They would have to take the hole over |
+| 1 | One replica was still repairing its outcomes in tiny pages, and its own claim was not decided in time | Fails |
