@@ -22,7 +22,7 @@ pub struct FilesId(pub u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Provenance {
-    /// It has not been a full member, so it has no promises that it could have forgotten unawares.
+    /// It has been neither a founder nor a full member, so it has no promises that it could have forgotten unawares.
     #[default]
     New,
     /// It last had its whole log in these files.

@@ -264,6 +264,10 @@ impl Replica {
             let first = Life::first(since, count, self.origin);
             let branch = self.standing.disk.branch.filter(|_| count > 1).unwrap_or(first.branch);
             self.standing.disk.branch = Some(branch);
+            if self.is_founder(cx) && self.standing.disk.provenance == Provenance::New {
+                // Its word counts from the first moment.
+                self.standing.disk.provenance = Provenance::Files(cx.settings.files);
+            }
             // Also if unchanged: what this start has learnt from the spare copy of the log's end, the next cannot.
             self.write(cx, &Record::Disk(self.standing.disk));
             self.lives.set(me, Life { branch, ..first });
