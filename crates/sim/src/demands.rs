@@ -81,7 +81,8 @@ impl World {
             let tenants = || self.map.tenants(shard).iter().map(|tenant| tenant.node);
             let gone = tenants().filter(|node| self.is_gone(*node)).count();
             let in_doubt = tenants().filter(|node| is_in_doubt(*node)).count();
-            gone > 0 && (self.shape.regions == 3 || in_doubt > 1)
+            let heirs = self.map.tenants(shard).iter().filter(|tenant| tenant.succession.is_some()).count();
+            gone > 0 && (self.shape.regions == 3 || in_doubt > 0 && in_doubt + heirs > 1)
         };
         if self.map.shard_ids().any(is_stuck) {
             let is_sound =
