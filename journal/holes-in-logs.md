@@ -73,6 +73,7 @@ The same path saves edits that built on a row which the store has lost.
 - *Only seats have fragments.* A node that was replaced kept the last copy of an entry to itself. Its promises now carry them.
 - *What a start learns from the copy of the last notes, the next will learn too.* The copy counts only for a log that ends there. A second start took an
   all-hole log for one that had left no trace, and a shard waited for the operator with nothing lost (seed 13145 on `d67861f`). Each start now logs what it knows.
+- *What could not be read stays so.* A last frame that came back lay beyond the point where the log had gone on, and was replayed on less than it builds on. The node could not start.
 - *A founder knows that it has promised nothing.* Not with a hole in its log. In the cluster's first second, that refuted a claim which had been answered.
 - *A sound replica should refuse reads while the damaged ones know of more.* It shows nothing older than it did before.
 

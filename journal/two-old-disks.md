@@ -38,6 +38,7 @@ it only makes two such nodes wait for all regions, or for an operator's word. Wi
 **Wrong guesses.** That an answer in doubt should never count for the bar: a sound replica then took the highest of three logs where it used to take the
 third of four, and nobody could be elected when that peer died. And that a majority in doubt should wait for `accept-loss`, as an empty one does: three
 machines that had started without their volumes would then need it, with nothing lost.
+And that a disk need note its files only once it is a full member: a founder's word counts before that, and copies from a cluster's first moment forked 4 of 100,000 seeds.
 
 ## What no rule can tell
 

@@ -551,3 +551,35 @@ fn a_write_that_a_full_disk_cut_short_never_mends_later_batches_back_into_itself
         }
     }
 }
+
+/// It was taken for a write of the run that had stepped over the hole, and replayed on less than it builds on.
+#[test]
+fn a_last_frame_that_can_be_read_again_is_not_replayed_behind_a_hole() {
+    for last in 10..30 {
+        let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+        commit(&mut log, 0, 1..last);
+        for number in [last, last + 1] {
+            log.append(0, number, &batch(number));
+            log.write().unwrap();
+            log.sync().unwrap();
+        }
+        let mut disk = log.into_disk();
+        let flip =
+            |disk: &mut SimulatedDisk, at: &(String, u64)| disk.garble(&at.0, at.1..at.1 + 1, |_, it| !it);
+        let [early, torn, returning] = [2, last, last + 1].map(|number| place_of(&mut disk, number));
+        [&early, &torn, &returning].into_iter().for_each(|at| flip(&mut disk, at));
+        let mut disk = recover(disk, 1).0.into_disk();
+        flip(&mut disk, &returning);
+        assert!(!recover(disk, 1).1.contains(&(Reading::Replay, last + 1)));
+    }
+}
+
+fn place_of(disk: &mut SimulatedDisk, number: u64) -> (String, u64) {
+    let (wanted, files) = (batch(number), disk.list().unwrap());
+    let find = |(name, length): (String, u64)| {
+        let mut bytes = vec![0; length as usize];
+        disk.read(&name, 0, &mut bytes).unwrap();
+        bytes.windows(wanted.len()).position(|it| it == wanted).map(|at| (name, at as u64))
+    };
+    files.into_iter().filter(|(name, _)| name.ends_with(".log")).find_map(find).unwrap()
+}

@@ -278,6 +278,10 @@ impl<'a> Reader<'a> {
         for index in 0..segments.written.len() {
             let next_start = segments.written.get(index + 1).map_or(LAST_POSITION, |next| next.start);
             let segment = &mut segments.written[index];
+            // The log went on from a stretch in a new segment, which may not exist yet. A frame beyond that point in an
+            // older one was unreadable then, and follows the hole.
+            let went_on_at = self.head.salvage.and_then(|it| it.until).filter(|until| *until > segment.start);
+            let next_start = went_on_at.map_or(next_start, |until| until.min(next_start));
             self.skip_to(segment.start);
             if self.position >= next_start {
                 continue;
