@@ -2,8 +2,8 @@
 //!
 //! Nothing is advertised while links work. A node that doubts its link to a neighbour lists it as *wanted*
 //! in its heartbeats, and every neighbour with a route answers with an *offer* of that whole path. Those may
-//! be relayed in turn, so reach is transitive; every link on them works both ways, so it is symmetric. A frame
-//! carries its path and cannot loop.
+//! be relayed in turn, so reach is transitive. Every link on them works both ways, so it is symmetric wherever the
+//! relays have both ends for neighbours. A frame carries its path and cannot loop.
 //!
 //! Offers alone would keep a dead node in reach until the last relay had timed out and said so. So an offer
 //! carries the node's latest pulse, and counts only while that advances. A dead node then times out as if no
@@ -34,7 +34,7 @@ const COST_OF_CHANGE: Duration = Duration::from_millis(20);
 pub(crate) struct Route {
     pub relays: Vec<NodeId>,
     pub round_trip: Duration,
-    /// No link on it has been coming and going.
+    /// No link on it has been coming and going, and the other end can find it too.
     pub steady: bool,
 }
 
@@ -57,13 +57,16 @@ pub(crate) fn choose(
     let is_detour = |node: &NodeId| {
         *node == own || *node == to || neighbours.get(node).is_some_and(|near| near.link.is_steady(now))
     };
+    // A relay offers routes only to its own neighbours, so the target may have no way back past a stranger to this
+    // node. If it passed for well, a leader that can answer nobody would keep its followers for ever.
+    let leads_back = |relays: &[NodeId]| relays.iter().all(|node| neighbours.contains_key(node));
     let relayed =
         neighbours.iter().filter(|(id, relay)| **id != to && relay.link.is_up()).filter_map(|(id, relay)| {
             let offer = relay.offers.iter().find(|offer| offer.to == to)?;
             (!offer.relays.iter().any(is_detour)).then(|| Route {
                 relays: [*id].iter().chain(&offer.relays).copied().collect(),
                 round_trip: relay.link.round_trip() + Duration::from_micros(offer.round_trip_micros.into()),
-                steady: offer.steady && relay.link.is_steady(now),
+                steady: offer.steady && relay.link.is_steady(now) && leads_back(&offer.relays),
             })
         });
     let relayed = relayed.filter(|route| route.round_trip <= SLOWEST_RELAYED);

@@ -4,7 +4,7 @@ use rand::Rng;
 use trellis_mesh::Health::{Ailing, Down, Well};
 
 use crate::SEEDS;
-use crate::world::World;
+use crate::world::{World, id};
 
 #[test]
 fn a_dead_or_one_way_link_never_looks_like_a_dead_node() {
@@ -122,5 +122,20 @@ fn reach_is_exactly_connectedness_over_links_that_work_both_ways() {
                 )
             });
         }
+    }
+}
+
+#[test]
+fn a_node_that_may_have_no_way_back_does_not_pass_for_well() {
+    for seed in SEEDS {
+        // Only the links 0–1, 1–2 and 2–3 work, and 0 and 2 are strangers. So 2 can offer 3 no route to 0.
+        let mut world = World::new(seed, 4, 4);
+        world.nodes[0].mesh.set_neighbours(&[1, 3].map(id));
+        world.nodes[2].mesh.set_neighbours(&[1, 3].map(id));
+        world.cut(0, 3);
+        world.cut(1, 3);
+        world.run(15_000);
+        assert_eq!((world.health(3, 0), world.health(3, 1), world.health(1, 3)), (Down, Well, Well));
+        assert_eq!(world.health(0, 3), Ailing);
     }
 }
