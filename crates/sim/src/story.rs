@@ -24,6 +24,7 @@
 //! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
 //! | `skew SECONDS NODE…` | their clocks are so far ahead, until `mend` |
 //! | `scans MILLISECONDS NODE…`, `narrow BYTES NODE…` | each scan takes about so long; the bulk lane to them carries so much a second |
+//! | `position NODE N` | a read of the first list there, without a token, shows that position |
 //! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `reconnect` | ends the troubles of the network, and no others |
@@ -295,6 +296,15 @@ impl Teller {
                     "the story went otherwise",
                     "{bytes:?} bytes"
                 );
+                return Ok(());
+            }
+            ["position", node, position] => {
+                let (node, key, position) =
+                    (self.node(node)?, self.world.clients.keys[0].clone(), number::<u64>(position)?);
+                let ticket = self.world.ask(node, &key, trellis_replica::Action::Read);
+                let answer = self.world.await_answer(ticket)?;
+                let is_there = matches!(&answer, trellis_replica::Answer::Shown { view, .. } if view.position == position);
+                demand!(is_there, "the story went otherwise", "{answer:?}");
                 return Ok(());
             }
             ["flawless"] => self.world.clients.expect_perfection = true,

@@ -465,3 +465,48 @@ fn no_checkpoint_makes_a_restarted_refill_begin_again() {
     "
     ));
 }
+
+#[test]
+fn a_refill_leaves_out_no_list_that_has_only_a_claim_which_the_log_lacks() {
+    for cache in ["", "with no cache"] {
+        tell(&format!(
+            "
+            {cache}
+            with 2 lists
+            with checkpoints every 150
+            cat@west:1 add tea 1  -> ok          # so that there is something to catch up on
+            drop Raft.Append from west
+            ann@west claim milk   -> absent
+            crash south
+            wipe south
+            wait 2000
+            mend south
+            wait 3000
+            position south 1
+        "
+        ));
+    }
+}
+
+#[test]
+fn a_refill_does_not_end_before_the_claims_that_were_made_meanwhile_have_come() {
+    tell(
+        "
+        ann@west add milk 1   -> ok
+        wait 1000
+        crash south
+        wipe south
+        hold Fetched to south
+        mend south
+        await Fetched to south
+        drop Offer Confirmed Raft.Append to south
+        ann@west claim milk session  -> won 1
+        wait 3000
+        deliver first Fetched to south           # from before the claim
+        drop Fetched to south
+        wait 500
+        pass Fetched
+        bob@south read        -> milk 1, ann has milk
+    ",
+    );
+}

@@ -233,6 +233,13 @@ impl Replica {
         !self.is_catching_up() && !self.streams.has_gap()
     }
 
+    /// A catch-up brings the entries up to where it began, which may be minutes ago. Lists would show none of the claims
+    /// since. Without a leader those entries are not coming, so they are not waited for.
+    fn follows_log(&self, cx: &Context) -> bool {
+        let leader = self.group.leader().map(|seat| self.tenancy.node(seat)).filter(|node| cx.reaches(*node));
+        leader.and_then(|node| self.sources.get(node)).is_none_or(|it| self.copied() >= it.progress.copied)
+    }
+
     /// Any so many of the other seats include one of each majority that this seat was part of.
     pub(super) fn answers_needed(&self) -> usize {
         self.tenancy.seats().len() - self.majority() + 1
@@ -608,7 +615,10 @@ impl Replica {
         *verified |= !alone && targets.iter().all(|(seat, target)| met(target) || !in_reach.has(*seat));
         let (DiskState { founded, filled, forgot, founded_in, is_open_ended, provenance, .. }, has_log) =
             (self.standing.disk, self.standing.bar.is_none());
-        let has_objects = self.standing.verified && self.follows_streams() && self.has_a_whole_copy(cx);
+        let has_objects = self.standing.verified
+            && self.follows_streams()
+            && self.follows_log(cx)
+            && self.has_a_whole_copy(cx);
         self.set_disk_state(
             cx,
             DiskState {

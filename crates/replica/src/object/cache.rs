@@ -181,7 +181,7 @@ impl<O: Object> Cache<O> {
             cx.counters.evictions += 1;
             cx.count_cached(slot.counted_bytes as usize, 0);
             self.evicted.seen.join(slot.seen());
-            self.evicted.index = self.evicted.index.max(slot.head.index);
+            self.evicted.index = self.evicted.index.max(slot.head.least_index());
         }
         unwritten * 2 > looks
     }

@@ -46,6 +46,11 @@ pub struct Head {
 }
 
 impl Head {
+    /// `index` is 0 until the log has the first turn. An object that has no edits would pass for untouched meanwhile.
+    pub fn least_index(&self) -> u64 {
+        self.index.max(self.turn.min(1))
+    }
+
     /// Whether an id that has no outcome here must not run.
     pub fn is_too_old(&self, id: RequestId) -> bool {
         id.unix_millis() < self.expired_before.max(self.forgotten_before)

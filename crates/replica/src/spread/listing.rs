@@ -272,7 +272,9 @@ impl Scan {
                 }
                 read += row.len();
                 let ((head, seen), _) = decode_row(row).expect("the store returns what was written to it");
-                if let Some(key) = Key::from_bytes(key).filter(|_| selection.includes(&seen, head.index)) {
+                if let Some(key) =
+                    Key::from_bytes(key).filter(|_| selection.includes(&seen, head.least_index()))
+                {
                     let summary = Summary::new(key, &head, seen);
                     listed += wire::size(&summary);
                     objects.push(summary);
@@ -354,7 +356,8 @@ impl<O: Object> Shard<O> {
         let replica = &self.replica;
         let selection = Selection { scope, to: replica.mark() };
         let selected = self.cache.slots.values().filter(|slot| {
-            selection.includes(slot.seen(), slot.head.index) && *slot.key.as_bytes() >= *selection.scope.start
+            selection.includes(slot.seen(), slot.head.least_index())
+                && *slot.key.as_bytes() >= *selection.scope.start
         });
         let mut in_memory: Vec<_> =
             selected.map(|slot| Summary::new(slot.key.clone(), &slot.head, slot.seen().clone())).collect();
