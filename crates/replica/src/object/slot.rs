@@ -62,6 +62,16 @@ impl Head {
         id.unix_millis() + EXPIRY_SLACK_MILLIS / 2 < horizon || self.is_too_old(id)
     }
 
+    /// The horizon to tell a peer with this object's outcomes. The source of this copy may have dropped more than
+    /// this replica's `own` would.
+    pub fn horizon(&self, own: u64) -> u64 {
+        if self.forgotten_before == 0 {
+            own
+        } else {
+            own.max(self.forgotten_before.saturating_add(EXPIRY_SLACK_MILLIS))
+        }
+    }
+
     /// Moves on to a peer's later head, given the horizons there and here.
     pub fn adopt(&mut self, theirs: &Self, their_horizon: u64, own_horizon: u64) {
         // However wrong the peer's horizon, it cannot have dropped what it never had.

@@ -178,7 +178,9 @@ impl Supply {
         let Self { to, case, mut max_bytes, mut supplied } = self;
         for (key, positions) in &supplied.asked {
             // The row first: outcomes are stored with it or before it.
-            let stored = remains.head(key)?.map_or(0, |head| head.position);
+            let head = remains.head(key)?.unwrap_or_default();
+            supplied.horizon = head.horizon(supplied.horizon);
+            let stored = head.position;
             let mut unknown = vec![positions.clone()];
             if max_bytes > 0 && !positions.is_empty() {
                 let stretch = remains.outcomes(key, positions.clone(), max_bytes)?;

@@ -228,7 +228,7 @@ impl<O: Object> Visit<'_, O> {
             baselines,
             turn: slot.head.turn,
             index: slot.head.index,
-            horizon: self.cx.expiry.horizon(),
+            horizon: slot.head.horizon(self.cx.expiry.horizon()),
             is_partial: self.replica.is_unusable(&slot.key),
             body,
         };
@@ -291,8 +291,9 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         if let Body::Outcomes(run) = fetched.body {
-            return self.store_history(from, run);
+            return self.store_history(from, run, fetched.horizon);
         }
+        fetched.horizon = fetched.horizon.max(self.replica.stored_ahead.horizon(&self.slot.key));
         if matches!(&fetched.body, Body::Whole { outcomes, .. } if !echo.bulk && self.expects_step_among(outcomes))
         {
             return self.ask_again_at_once(from);

@@ -42,6 +42,9 @@ pub struct StoredAhead(BTreeMap<Key, Ahead>);
 struct Ahead {
     through: u64,
     runs: u8,
+    /// The latest of the peers that served them. The object may come from another, which has dropped fewer outcomes.
+    /// Going by that one alone, an id whose outcome the runs lack would pass for new, and run again.
+    horizon: u64,
     at: Duration,
 }
 
@@ -54,9 +57,18 @@ impl StoredAhead {
         self.0.get(key).map_or(0, |it| it.runs)
     }
 
+    pub fn horizon(&self, key: &Key) -> u64 {
+        self.0.get(key).map_or(0, |it| it.horizon)
+    }
+
+    fn note_horizon(&mut self, key: &Key, horizon: u64, at: Duration) {
+        let ahead = self.0.entry(key.clone()).or_default();
+        (ahead.horizon, ahead.at) = (ahead.horizon.max(horizon), at);
+    }
+
     fn add_run(&mut self, key: &Key, through: u64, at: Duration) {
         let ahead = self.0.entry(key.clone()).or_default();
-        *ahead = Ahead { through, runs: ahead.runs.saturating_add(1), at };
+        *ahead = Ahead { through, runs: ahead.runs.saturating_add(1), at, ..*ahead };
     }
 
     pub fn forget_through(&mut self, key: &Key, position: u64) {
@@ -188,13 +200,14 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Takes a run that answers this replica's own fetch, so it begins where the outcomes here ended.
-    pub fn store_history(&mut self, from: NodeId, run: Run) {
+    pub fn store_history(&mut self, from: NodeId, run: Run, horizon: u64) {
         let stored = self.replica.stored_ahead.through(&self.slot.key).max(self.slot.history.stored_through);
         if run.through <= stored.max(self.slot.head.position) || self.slot.busy().history_jobs.write.is_some()
         {
             return;
         }
         self.cx.counters.history_pages += 1;
+        self.replica.stored_ahead.note_horizon(&self.slot.key, horizon, self.cx.now());
         self.replica.write(self.cx, &Record::History(self.slot.key.clone(), run.clone()));
         self.slot.busy().history_jobs.write = Some(run.through);
         self.slot.busy().history_jobs.begun_by = Some(self.replica.origin);
@@ -222,4 +235,45 @@ impl<O: Object> Visit<'_, O> {
             self.replica.send(self.cx, from, Lane::Order, &fetch);
         }
     }
+}
+
+#[test]
+fn a_history_from_two_peers_is_known_to_lack_what_either_had_dropped() {
+    use trellis_lattice::list::List;
+
+    use super::fetch::Echo;
+    use crate::object::slot::Head;
+    use crate::rig::{ME, Rig, key};
+
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    let echo = Echo { asker: rig.replica().origin, sent: Duration::ZERO, bulk: true };
+    let answer = |horizon, body| {
+        let (server, seen, baselines) = (Origin(1), Default::default(), Default::default());
+        let (is_abridged, is_partial) = (false, false);
+        Box::new(Fetched {
+            key: key(),
+            echo,
+            server,
+            seen,
+            is_abridged,
+            baselines,
+            turn: 9,
+            index: 9,
+            horizon,
+            is_partial,
+            body,
+        })
+    };
+    let dropped = Run { after: 0, through: 9, outcomes: Vec::new() };
+    rig.visit().on_fetched(NodeId(1), answer(1_000_000, Body::Outcomes(dropped)), None);
+    rig.visit().on_staged(NodeId(1), 9);
+
+    // This peer has only just started, and has dropped nothing.
+    let head = Head { turn: 9, position: 9, newest_id: 5000 << 16, ..Head::default() };
+    let object = rig.cx.bytes(|out| List::empty(&key()).encode(out));
+    let whole = Body::Whole { head, object, beyond: None, after: 9, outcomes: Vec::new() };
+    rig.visit().on_fetched(NodeId(2), answer(0, whole), None);
+    assert_eq!(rig.slot.head.position, 9);
+    assert!(rig.slot.head.is_too_old(crate::RequestId((5000u128 << 80).to_be_bytes())));
+    assert!(rig.slot.head.horizon(0) > 5000, "whoever copies from here must be told in turn");
 }
