@@ -42,7 +42,7 @@
 //! | `with N sessions` | opens a story in which they shop in the background |
 //! | `with no head start` | opens a story that begins as the nodes first start, with no leader |
 //! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
-//! | `with tiny limits\|no cache\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
+//! | `with tiny limits\|small pages\|no cache\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
 //! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too (or `none`).
@@ -96,6 +96,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     for line in opening {
         match line.split_whitespace().collect::<Vec<_>>()[1..] {
             ["tiny", "limits"] => shape.tiny_limits = true,
+            ["small", "pages"] => shape.features.push(Feature::SmallPages),
             ["log", "holes"] => {
                 // A checkpoint would let go of what the story means to erase.
                 (shape.features, shape.checkpoint_every) = (vec![Feature::LogHoles], ms(1 << 40));

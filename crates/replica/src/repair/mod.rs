@@ -88,7 +88,8 @@ pub enum RepairMessage {
     Testimony(Option<Case>, Key, Testimony),
     NamesWanted(Case, NamesWanted),
     Names(Case, Names),
-    OutcomesWanted(Case, Vec<Positions>),
+    /// With the most bytes that the answer should have.
+    OutcomesWanted(Case, Vec<Positions>, usize),
     Outcomes(Case, Supplied),
     Compare(Page),
     OutcomesDiffer(Vec<Positions>),
@@ -513,7 +514,9 @@ impl<O: Object> Shard<O> {
             }
             RepairMessage::NamesWanted(case, wanted) => self.list_names(cx, from, case, wanted),
             RepairMessage::Names(case, names) => self.on_names(cx, from, case, names),
-            RepairMessage::OutcomesWanted(case, wanted) => self.supply_outcomes(cx, from, case, wanted),
+            RepairMessage::OutcomesWanted(case, wanted, max_bytes) => {
+                self.supply_outcomes(cx, from, case, wanted, max_bytes)
+            }
             RepairMessage::Outcomes(case, supplied) => self.replica.on_outcomes(cx, from, case, supplied),
             RepairMessage::Compare(page) => self.replica.on_compare(cx, from, page),
             RepairMessage::OutcomesDiffer(positions) => self.replica.damage.outcome_search.doubt(positions),
@@ -543,7 +546,7 @@ impl<O: Object> Shard<O> {
             RepairResult::Supplied(to, case, supplied) => {
                 self.replica.send_repair(cx, to, Lane::Bulk, RepairMessage::Outcomes(case, supplied));
             }
-            RepairResult::OutcomesStored(case, missing) => self.replica.on_outcomes_stored(cx, case, missing),
+            RepairResult::OutcomesStored(case, missing) => self.on_outcomes_stored(cx, case, missing),
             RepairResult::Summarized(page) => self.replica.send_summaries(cx, page),
             RepairResult::Compared(to, differences) => self.replica.report_differences(cx, to, differences),
         }

@@ -8,26 +8,29 @@
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
 use super::remains::Remains;
-use super::{Case, RepairMessage, RepairResult, RepairWork, Retry, next_seat};
+use super::{ASK_AGAIN, Case, RepairMessage, RepairResult, RepairWork, Retry, next_seat};
 use crate::disk::job::{decode_outcome, outcome_key, outcome_owner, outcome_rows};
 use crate::host::context::Context;
 use crate::object::history::{EXPIRY_SLACK_MILLIS, Kept};
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::store::{Hole, Store, Table};
-use crate::{Seat, Seats, ShardId};
+use crate::{Limits, Seat, Seats, ShardId};
 
 /// A longer stretch without rows is not tried against a hole's fingerprints position by position.
 const MAX_TRIED_POSITIONS: u64 = 1 << 22;
 /// Most lists have an outcome or two. A scan for those would read hundreds of other lists' outcomes, in every run.
 const MAX_READ_SINGLY: u64 = 8;
 const MAX_ASKED_AT_ONCE: usize = 1024;
+/// A page that took longer was probably held up by a fault, and says little about the next.
+const MAX_PAGE_TIME: Duration = Duration::from_secs(5);
 
 /// Of one object's outcomes.
 pub type Positions = (Key, Range<u64>);
@@ -248,6 +251,33 @@ pub struct OutcomeSearch {
     was_in_vain: bool,
     is_lost: bool,
     retry: Retry,
+    pace: Pace,
+}
+
+/// Fits the pages to the link. One page for each round trip would leave a wide link idle, and a page that is asked
+/// for again while it is on its way would fill a narrow one.
+#[derive(Default)]
+struct Pace {
+    doublings: u32,
+    /// When the page that is awaited was first asked for.
+    asked: Option<Duration>,
+    /// How long the last one took beyond the round trip.
+    took: Duration,
+}
+
+impl Pace {
+    fn page_bytes(&self, limits: &Limits) -> usize {
+        limits.history_bytes.saturating_mul(1 << self.doublings).min(limits.max_history_bytes)
+    }
+
+    fn note_answer(&mut self, cx: &Context, from: NodeId) {
+        let Some(asked) = self.asked.take() else { return };
+        self.took = cx.since(asked).saturating_sub(cx.peers.link(from).round_trip).min(MAX_PAGE_TIME);
+        let is_prompt = self.took < ASK_AGAIN;
+        let can_grow = self.page_bytes(&cx.settings.limits) < cx.settings.limits.max_history_bytes;
+        self.doublings =
+            if is_prompt { self.doublings + u32::from(can_grow) } else { self.doublings.saturating_sub(1) };
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -295,10 +325,11 @@ impl Replica {
         let (is_current, search) = (self.damage.is_current(case), &mut self.damage.outcome_search);
         let is_awaited =
             is_current && search.stage == Stage::Asking && search.batch() == asked && cx.can_write();
-        let Some(seat) = self.tenancy.seat_of(from).filter(|seat| is_awaited && search.asking == Some(*seat))
-        else {
-            return;
-        };
+        // An answer counts however late it comes, unless the seat that is asked now has seen more of the wanted.
+        let counts = |seat: &Seat| search.asking == Some(*seat) || search.passed == 0;
+        let Some(seat) = self.tenancy.seat_of(from).filter(|seat| is_awaited && counts(seat)) else { return };
+        search.asking = Some(seat);
+        search.pace.note_answer(cx, from);
         // A peer whose clock is ahead may have dropped outcomes that still count here.
         if horizon > cx.expiry.horizon() + EXPIRY_SLACK_MILLIS / 2 {
             let supplied =
@@ -318,22 +349,26 @@ impl Replica {
         let horizon = cx.expiry.expired_before().max(self.losses.outcomes_given_up_before());
         self.run_repair(cx, RepairWork::StoreOutcomes(Restore { case, outcomes, horizon }));
     }
-
-    pub(super) fn on_outcomes_stored(&mut self, cx: &mut Context, case: Case, unexplained: u64) {
-        cx.counters.differences_repaired += unexplained;
-        if self.damage.is_current(case) {
-            self.damage.outcome_search.stage = Stage::Asking;
-        }
-    }
 }
 
 impl<O: Object> Shard<O> {
+    pub(super) fn on_outcomes_stored(&mut self, cx: &mut Context, case: Case, unexplained: u64) {
+        cx.counters.differences_repaired += unexplained;
+        if self.replica.damage.is_current(case) {
+            self.replica.damage.outcome_search.stage = Stage::Asking;
+            if cx.can_write() && !self.replica.damage.is_narrowing {
+                self.tick_outcome_search(cx, case);
+            }
+        }
+    }
+
     pub(super) fn supply_outcomes(
         &mut self,
         cx: &mut Context,
         to: NodeId,
         case: Case,
         asked: Vec<Positions>,
+        max_bytes: usize,
     ) {
         // They are served from the store, so the next question should find them there.
         let is_only_in_memory = |(key, positions): &Positions| {
@@ -345,7 +380,7 @@ impl<O: Object> Shard<O> {
         }
         let (outcomes, unknown, horizon) = (Vec::new(), Vec::new(), cx.expiry.horizon());
         let supplied = Supplied { asked, outcomes, unknown, has_more: false, horizon };
-        let max_bytes = cx.settings.limits.history_bytes;
+        let max_bytes = max_bytes.min(cx.settings.limits.max_history_bytes);
         self.replica.run_repair(cx, RepairWork::Supply(Supply { to, case, max_bytes, supplied }));
     }
 
@@ -383,9 +418,11 @@ impl<O: Object> Shard<O> {
                 if std::mem::replace(&mut search.asking, asking) != asking {
                     search.passed = 0;
                 }
-                search.retry.note_asked(cx, round_trip);
+                search.retry.note_asked(cx, round_trip + 2 * search.pace.took);
                 if let Some(seat) = asking {
-                    let wanted = RepairMessage::OutcomesWanted(case, search.batch().to_vec());
+                    search.pace.asked.get_or_insert(cx.now());
+                    let max_bytes = search.pace.page_bytes(&cx.settings.limits);
+                    let wanted = RepairMessage::OutcomesWanted(case, search.batch().to_vec(), max_bytes);
                     return replica.send_repair(cx, replica.tenancy.node(seat), Lane::Bulk, wanted);
                 }
                 let has_heard_all = std::mem::take(&mut search.exhausted).covers(others);

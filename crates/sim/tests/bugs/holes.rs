@@ -236,3 +236,23 @@ fn a_bare_majority_waits_for_a_fourth_region_if_its_only_up_to_date_copy_of_a_li
     "
     ));
 }
+
+#[test]
+fn lost_outcomes_come_back_at_the_pace_of_the_link() {
+    let claims = "ann@west claim milk session -> absent\n".repeat(300);
+    tell(&format!(
+        "
+        with tiny limits
+        with small pages
+        with checkpoints every 150
+        {claims}
+        wait 2000
+        hold Repair to central
+        ruin central
+        await Repair to central
+        pass Repair
+        wait 5000
+        expect central not damaged
+    "
+    ));
+}
