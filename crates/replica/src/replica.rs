@@ -24,6 +24,7 @@ use crate::order::stability::Stability;
 use crate::order::tidy::Untidy;
 use crate::repair::Damage;
 use crate::repair::losses::Losses;
+use crate::repair::unspread::Unspread;
 use crate::spread::baseline::Baselines;
 use crate::spread::catch_up::CatchUp;
 use crate::spread::history::StoredAhead;
@@ -72,6 +73,7 @@ pub struct Replica {
     pub checkpoints: Checkpoints,
     pub damage: Damage,
     pub losses: Losses,
+    pub unspread: Unspread,
 }
 
 pub fn node_of(origin: Origin) -> NodeId {
@@ -113,6 +115,7 @@ impl Replica {
             checkpoints: Checkpoints::new(cx),
             damage: Damage::default(),
             losses: Losses::new(id),
+            unspread: Unspread::default(),
         }
     }
 

@@ -212,6 +212,7 @@ impl<O: Object> Shard<O> {
         if self.replica.is_open() {
             self.replica.write(cx, &Record::Present(cx.expiry.present()));
             self.replica.checkpoints.next = cx.now();
+            self.replica.unspread.skipped_generation = self.replica.checkpoints.generation + 1;
             self.checkpoint(cx);
         }
     }
@@ -313,6 +314,7 @@ impl<O: Object> Shard<O> {
         let expired = cx.expiry.horizon().saturating_sub(EXPIRY_SLACK_MILLIS);
         cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, expired } });
         replica.log_bookmark_again(cx);
+        replica.log_unspread_again(cx);
     }
 
     pub fn checkpointed(&mut self, cx: &mut Context) {

@@ -1,7 +1,7 @@
 //! One shard's records in the log. Each is written with the generation of the checkpoint that it follows.
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Seen};
+use trellis_lattice::{Dot, Key, Seen};
 
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
@@ -53,4 +53,6 @@ pub enum Record<'a> {
     Reached(LogEnd),
     /// How far a catch-up has come. No checkpoint keeps it, so it is written again in each generation.
     Bookmark(Option<Bookmark>),
+    /// The objects that no peer is known to have, each with its first edit.
+    Unspread(Vec<(Key, Dot)>),
 }

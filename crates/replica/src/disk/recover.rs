@@ -96,6 +96,7 @@ impl<O: Object> Shard<O> {
     pub fn replay(&mut self, cx: &mut Context, generation: u64, record: Record) -> Result<(), Malformed> {
         let replica = &mut self.replica;
         replica.weigh_hole(Some(generation));
+        replica.unspread.note_record(cx, &record);
         if let Record::Reached(end) = record {
             replica.note_reached(end);
             return Ok(());
@@ -179,7 +180,7 @@ impl<O: Object> Shard<O> {
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
             Record::Present(millis) => cx.expiry.corroborate(millis),
-            Record::Reached(_) => {}
+            Record::Reached(_) | Record::Unspread(_) => {}
             Record::Disk(state) => replica.standing.disk = state,
         }
         Ok(())

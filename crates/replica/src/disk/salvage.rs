@@ -102,6 +102,7 @@ impl<O: Object> Shard<O> {
     pub fn salvage(&mut self, cx: &mut Context, generation: u64, record: Record) {
         self.replica.weigh_hole(Some(generation));
         if self.replica.checkpoints.salvage.hole == Hole::Matters {
+            self.replica.unspread.note_record(cx, &record);
             self.replica.salvage_record(cx, generation, record);
         } else if self.replay(cx, generation, record).is_err() {
             self.replica.note_hole();

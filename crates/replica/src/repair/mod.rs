@@ -10,7 +10,8 @@
 //! - Peers may copy objects from it, but conclude nothing from that ([`Damage::withholds_progress`]).
 //!
 //! The store knows a [`Hole`] only by a range and some hashes, so [`names`] asks the peers which objects those
-//! are. [`outcomes`] does the same for lost outcomes. [`scrub`] finds holes before a request does, and [`compare`]
+//! are, and the log has those that are [`unspread`]. [`outcomes`] does the same for lost outcomes.
+//! [`scrub`] finds holes before a request does, and [`compare`]
 //! finds what no checksum can.
 //!
 //! Each repair ends in one of two ways. A peer that has not lost the same rows has come as far as this replica had.
@@ -26,6 +27,7 @@ pub mod object;
 pub mod outcomes;
 mod remains;
 pub mod scrub;
+pub mod unspread;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

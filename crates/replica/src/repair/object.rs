@@ -27,7 +27,7 @@ use crate::order::entry::Entry;
 use crate::replica::{Replica, node_of};
 use crate::spread::fetch::Fetched;
 use crate::spread::stream::Change;
-use crate::store::Table;
+use crate::store::{Hole, Table};
 use crate::{Action, Digest, Frontier, Refusal, Seat, Seats};
 
 /// How long a request waits for the repair, beyond two round trips.
@@ -369,7 +369,9 @@ impl<O: Object> Visit<'_, O> {
         if best > Coverage::Behind {
             self.take_waiting_entries();
         }
-        let may_be_orphan = self.may_be_orphan();
+        // Any one peer may lack it, so only all together show that it is lost.
+        let may_be_orphan =
+            self.may_be_orphan() || self.missing_first_edit().is_some() && !heard.covers(others);
         let well = in_reach.and(self.replica.seats_at_least(self.cx, Health::Well));
         let own = self.provisional();
         let has_turns = best > Coverage::Behind && own.entries.is_empty() && !may_be_orphan;
@@ -393,6 +395,29 @@ impl<O: Object> Visit<'_, O> {
         let mut holes = self.replica.damage.holes_of(Table::Objects);
         self.slot.frontier(Point::Merged) == Default::default()
             && holes.any(|hole| hole.fingerprints.is_some() && hole.matches(&key))
+    }
+
+    /// The edit with which this node began the object, if no peer is known to have got it and nothing is left here.
+    fn missing_first_edit(&self) -> Option<Dot> {
+        let is_empty = || {
+            self.slot.frontier(Point::Merged) == Default::default()
+                && self.replica.damage.objects[&self.slot.key].changes.is_empty()
+                && self.unsalvaged().next().is_none()
+        };
+        self.replica.unspread.first_edit(&self.slot.key).filter(|_| is_empty())
+    }
+
+    /// Tells all replicas of an object that was lost whole, lest they show it as empty.
+    fn note_if_orphan(&mut self) {
+        let Some(first) = self.missing_first_edit() else { return };
+        self.replica.unspread.forget(&self.slot.key);
+        if !self.replica.damage.is_accepted {
+            let start = object_key(self.replica.id, self.slot.key.as_bytes());
+            let keys = start.clone()..[&start[..], &[0]].concat();
+            let hole = Hole { id: 0, table: Table::Objects, keys, fingerprints: None };
+            let spans = Span::between(first.number.saturating_sub(1), first).into_iter().collect();
+            self.replica.losses.note_orphans(self.cx.clock.wall_micros / 1000, hole, spans);
+        }
     }
 
     /// Whether a majority of the seats have all that this replica has, and other contents.
@@ -453,6 +478,7 @@ impl<O: Object> Visit<'_, O> {
 
     fn finish_repair(&mut self) {
         self.note_losses();
+        self.note_if_orphan();
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;
         self.slot.busy().has_waiters_for_repair = false;

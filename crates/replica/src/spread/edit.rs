@@ -139,6 +139,7 @@ impl<O: Object> Visit<'_, O> {
         let change =
             Change { key: self.slot.key.clone(), dot, author: self.slot.frontier(Point::Merged), payload };
         self.log(&Record::Change(change.clone()));
+        self.replica.unspread.note_change(self.cx, &change);
         self.merge_change(&change);
         let piece = self.replica.sent.push(self.cx, self.replica.id, dot.number, &Message::Change(change));
         for node in self.replica.tenancy.listeners() {

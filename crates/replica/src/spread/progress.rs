@@ -182,6 +182,7 @@ impl Replica {
             self.baselines.release_covered(|dot| mine.have.has(dot));
         }
         self.sent.forget_old(cx.now());
+        self.forget_spread_names();
         self.tick_strays(cx);
         self.tick_salvage(cx);
         self.tick_tidying(cx);

@@ -37,8 +37,8 @@ impl World {
         let seen = self.clients.acknowledged.get(key).cloned().unwrap_or_default();
         !self.token_covers(key, &left, &Frontier { turn: 0, seen })
             && (holes.any(|hole| hole.table == Table::Objects && hole.matches(&row_key))
-                // The disk that had the hole may be gone by now.
-                || self.shape.nodes().any(|node| self.machine(node).has_forgotten || self.is_guest(node) || self.is_gone(node)))
+                // The hole may be closed by now, or the disk that had it gone.
+                || self.shape.nodes().any(|node| self.machine(node).has_lost_rows || self.machine(node).has_forgotten || self.is_guest(node) || self.is_gone(node)))
     }
 
     /// Rot spares a majority of the regions, but one of those may have an heir that got nothing from its predecessor.

@@ -256,3 +256,33 @@ fn lost_outcomes_come_back_at_the_pace_of_the_link() {
     "
     ));
 }
+
+#[test]
+fn a_list_that_never_left_its_node_does_not_read_as_empty_though_rot_took_its_name_too() {
+    for restart in ["", "crash south"] {
+        tell(&format!(
+            "
+            with 2 lists
+            with no cache
+            with checkpoints every 150
+            ann@west:1 add tea 1    -> ok
+            cut south
+            wait 3000
+            bob@south add milk 1    -> ok
+            wait 3000
+            {restart}
+            ruin south
+            cat@south:1 read
+            wait 1000
+            heal
+            wait 8000
+            dan@south read          -> behind
+            dan@west read           -> behind
+            eve@south:1 read        -> tea 1
+            accept-loss south
+            wait 3000
+            dan@west read           -> empty
+        "
+        ));
+    }
+}
