@@ -54,7 +54,7 @@ impl Replica {
         self.lives.restore(&state.lives);
         self.standing.disk = state.disk;
         (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
-        cx.expiry.corroborate(state.present);
+        cx.expiry.corroborate(state.present, false);
         for (key, remains) in state.unsalvaged {
             self.restore_remains(&key, remains)?;
         }
@@ -179,7 +179,7 @@ impl<O: Object> Shard<O> {
             }
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
-            Record::Present(millis) => cx.expiry.corroborate(millis),
+            Record::Present(millis) => cx.expiry.corroborate(millis, false),
             Record::Reached(_) | Record::Unspread(_) => {}
             Record::Disk(state) => replica.standing.disk = state,
         }

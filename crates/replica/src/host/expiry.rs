@@ -2,11 +2,11 @@
 //!
 //! Forgetting cannot be undone: if outcomes were dropped up to a time that lies in the future, no id could be
 //! judged until that time came. So the *horizon*, before which they may be dropped, moves no faster than this
-//! process is seen to run. It jumps only to make up for time that was spent down, and only once the clocks of all
-//! regions have kept to one time for as long as an outcome lives. No peer moves it.
+//! process is seen to run. It jumps only to make up for time that was spent down, once the clocks have been believed
+//! for as long as an outcome lives, and no further than the ids of recorded outcomes bear out. No peer moves it.
 //!
 //! Old ids are refused sooner than that, but only by clocks that all regions agree on, and that fit what this node
-//! or a peer believed before.
+//! or a peer believed before. A new cluster has no earlier belief, so it goes by the earliest clock that it has seen.
 
 use std::time::Duration;
 
@@ -28,32 +28,43 @@ pub struct Expiry {
     last_uptime: Duration,
     /// The latest time that this node or a peer is known to have believed, moved on since. Zero if none.
     reference: Duration,
+    /// A running peer has vouched for the reference, so clocks that are ahead of it show no downtime. They are wrong.
+    is_vouched_for: bool,
     /// The cluster is being founded, so there can be no earlier belief.
     is_founding: bool,
+    /// The earliest time that any region's clock has shown since this start, moved on since.
+    earliest: Duration,
+    /// The latest time in the id of an outcome that was recorded or copied since this start.
+    newest_id: Duration,
     believed: Option<Timeline>,
     /// What a majority of the clocks say instead, since they leapt.
     rival: Option<Timeline>,
 }
 
 /// A reading of the clocks, and all later ones that followed from it without a leap.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Timeline {
     now: Duration,
     /// For how long the clocks have kept to it.
     age: Duration,
-    is_confirmed: bool,
+    /// For how much of that the clocks of all regions have.
+    unanimous_for: Duration,
+    /// For how much of it old ids have been refused. None if they are not.
+    confirmed_for: Option<Duration>,
 }
 
 impl Expiry {
     pub fn new(life: Duration, uptime: Duration) -> Self {
-        let (horizon, trusted, reference, is_founding) = Default::default();
         Self {
             life,
-            horizon,
-            trusted,
-            reference,
-            is_founding,
+            horizon: Duration::ZERO,
+            trusted: Duration::ZERO,
             last_uptime: uptime,
+            reference: Duration::ZERO,
+            is_vouched_for: false,
+            is_founding: false,
+            earliest: Duration::MAX,
+            newest_id: Duration::ZERO,
             believed: None,
             rival: None,
         }
@@ -69,11 +80,25 @@ impl Expiry {
         self.reference.as_millis() as u64
     }
 
-    /// Takes another's [`present`](Self::present).
-    pub fn corroborate(&mut self, millis: u64) {
-        if !self.believed.is_some_and(|it| it.is_confirmed) {
+    /// Whether that is more than a time from the disk, which is behind by however long the node was down.
+    pub fn vouches(&self) -> bool {
+        self.is_confirmed() || self.is_vouched_for
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.believed.is_some_and(|it| it.confirmed_for.is_some())
+    }
+
+    /// Takes another's [`present`](Self::present), and whether that one [`vouches`](Self::vouches) for it.
+    pub fn corroborate(&mut self, millis: u64, is_vouched_for: bool) {
+        if !self.is_confirmed() {
             self.reference = self.reference.max(Duration::from_millis(millis));
+            self.is_vouched_for |= is_vouched_for;
         }
+    }
+
+    pub fn note_outcome(&mut self, id_millis: u64) {
+        self.newest_id = self.newest_id.max(Duration::from_millis(id_millis));
     }
 
     pub fn trust_clocks(&mut self) {
@@ -96,6 +121,9 @@ impl Expiry {
         self.believed.iter_mut().chain(&mut self.rival).for_each(|timeline| timeline.now += step);
         self.reference += if self.reference.is_zero() { Duration::ZERO } else { step };
         self.trusted = Duration::ZERO;
+        let readings = [clock.wall_micros, clock.passed_micros, clock.passed_everywhere_micros];
+        let known = readings.into_iter().filter(|micros| *micros > 0).map(Duration::from_micros);
+        self.earliest = known.fold(self.earliest.saturating_add(step), Duration::min);
         if clock.passed_micros == 0 {
             return;
         }
@@ -103,14 +131,25 @@ impl Expiry {
         self.horizon = self.horizon.max(passed.saturating_sub(self.life).min(self.horizon + step));
 
         let is_unanimous = self.agree(passed, Duration::from_micros(clock.passed_everywhere_micros));
-        let Some(Timeline { age, is_confirmed, .. }) = self.follow(passed, step, is_unanimous) else {
+        // The belief may be from wrong clocks at the founding. It would make ids expire if they went wrong again.
+        if is_unanimous
+            && passed + self.life / 2 < self.reference
+            && self.horizon < passed.saturating_sub(self.life)
+        {
+            (self.believed, self.reference, self.is_vouched_for) = (None, Duration::ZERO, false);
+        }
+        let Some(Timeline { age, confirmed_for: Some(confirmed_for), .. }) =
+            self.follow(passed, step, is_unanimous)
+        else {
             return;
         };
-        let overrules = age >= self.life * LIVES_TO_OVERRULE;
-        if is_confirmed || overrules {
-            (self.trusted, self.reference, self.is_founding) = (passed, passed, false);
-            if age >= self.life && is_unanimous || overrules {
+        (self.trusted, self.reference, self.is_founding) = (passed, passed, false);
+        // Until then young ids may have run, whose outcomes would go early if the clocks are wrong.
+        if confirmed_for >= self.life {
+            if age >= self.life * LIVES_TO_OVERRULE {
                 self.horizon = self.horizon.max(passed.saturating_sub(self.life));
+            } else if is_unanimous {
+                self.horizon = self.horizon.max(passed.min(self.newest_id).saturating_sub(self.life));
             }
         }
     }
@@ -122,19 +161,27 @@ impl Expiry {
     /// Counts a reading towards its timeline, and returns that if it is the believed one.
     fn follow(&mut self, now: Duration, step: Duration, is_unanimous: bool) -> Option<Timeline> {
         let extend = |timeline: Option<Timeline>| {
-            timeline.filter(|it| self.agree(it.now, now)).map(|it| Timeline { now, age: it.age + step, ..it })
+            timeline.filter(|it| self.agree(it.now, now)).map(|it| Timeline {
+                now,
+                age: it.age + step,
+                unanimous_for: it.unanimous_for + step * u32::from(is_unanimous),
+                confirmed_for: it.confirmed_for.map(|time| time + step),
+            })
         };
         let (believed, rival) = (extend(self.believed), extend(self.rival));
-        let mut timeline =
-            believed.or(rival).unwrap_or(Timeline { now, age: Duration::ZERO, is_confirmed: false });
-        let is_entrenched = self.believed.is_some_and(|it| it.is_confirmed);
-        if believed.is_none() && is_entrenched && timeline.age < self.life * LIVES_TO_OVERRULE {
+        let mut timeline = believed.or(rival).unwrap_or(Timeline { now, ..Timeline::default() });
+        let overrules = timeline.age >= self.life * LIVES_TO_OVERRULE;
+        if believed.is_none() && self.is_confirmed() && !overrules {
             self.rival = Some(timeline);
             return None;
         }
-        let fits =
-            self.is_founding || now.abs_diff(self.reference) <= self.life / 2 || timeline.age >= self.life;
-        timeline.is_confirmed |= is_unanimous && fits;
+        let is_near = |time: Duration| now.abs_diff(time) <= self.life / 2;
+        let fits = is_near(self.reference)
+            || self.is_founding && is_near(self.earliest)
+            || !self.is_vouched_for && timeline.unanimous_for >= self.life;
+        if is_unanimous && fits || overrules {
+            timeline.confirmed_for.get_or_insert_default();
+        }
         (self.believed, self.rival) = (Some(timeline), None);
         self.believed
     }
@@ -158,7 +205,7 @@ mod tests {
         fn start(downtime: u64) -> Self {
             let (mut expiry, now) = (Expiry::new(Duration::from_secs(HOUR), Duration::ZERO), 1_800_000_000);
             expiry.restore((now - downtime - HOUR) * 1000);
-            expiry.corroborate((now - downtime) * 1000);
+            expiry.corroborate((now - downtime) * 1000, false);
             Self { expiry, uptime: 0, now }
         }
 
@@ -169,6 +216,7 @@ mod tests {
                 let [passed_micros, passed_everywhere_micros] =
                     [majority_ahead, slowest_ahead].map(|ahead| (self.now + ahead) * 1_000_000);
                 let uptime = Duration::from_secs(self.uptime);
+                self.expiry.note_outcome(self.now * 1000);
                 self.expiry.advance(Clock {
                     uptime,
                     wall_micros: passed_micros,
@@ -222,7 +270,7 @@ mod tests {
         let mut node = Node::start(MONTH);
         node.run(1, 0, 0);
         assert_eq!(node.lags(), [MONTH, MONTH]);
-        node.expiry.corroborate(node.now * 1000);
+        node.expiry.corroborate(node.now * 1000, true);
         node.run(1, 0, 0);
         assert_eq!(node.lags(), [0, MONTH]);
         node.run(HOUR, 0, 0);
@@ -230,11 +278,28 @@ mod tests {
     }
 
     #[test]
-    fn one_region_that_stays_behind_holds_the_horizon_back_for_only_a_day() {
+    fn one_region_that_stays_behind_holds_the_horizon_back_for_only_a_day_and_an_hour() {
         let mut node = Node::start(MONTH);
         node.now -= HOUR;
-        node.run(24 * HOUR + 1, HOUR, 0);
+        node.run(25 * HOUR + 1, HOUR, 0);
         node.now += HOUR;
+        assert_eq!(node.lags(), [0, 0]);
+    }
+
+    #[test]
+    fn clocks_that_are_believed_too_soon_take_no_outcome_of_a_right_id_early() {
+        let mut node = Node::start(0);
+        node.run(20 * HOUR, MONTH, MONTH);
+        assert!(node.expiry.horizon() <= (node.now - HOUR) * 1000);
+        node.run(1, 0, 0);
+        assert_eq!(node.lags(), [0, 0]);
+    }
+
+    #[test]
+    fn a_majority_that_is_wrong_for_an_hour_is_not_believed_when_the_rest_join_it_for_a_moment() {
+        let mut node = Node::start(0);
+        node.run(2 * HOUR, MONTH, 0);
+        node.run(2, MONTH, MONTH);
         assert_eq!(node.lags(), [0, 0]);
     }
 }

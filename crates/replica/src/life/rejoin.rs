@@ -59,6 +59,7 @@ pub struct Rejoined {
     lacks_its_log: bool,
     /// The Unix millisecond, if it has reason to believe its clocks.
     present: u64,
+    vouches_for_present: bool,
     holds: Vec<Offer>,
     progress: Progress,
     /// What its progress leaves out.
@@ -327,6 +328,7 @@ impl Replica {
             lacks_its_log: self.standing.disk.lacks_its_log(),
             founder: self.is_founder(cx),
             present: cx.expiry.present(),
+            vouches_for_present: cx.expiry.vouches(),
             holds: self.holds.to_vec(),
             progress,
             baseline,
@@ -352,7 +354,7 @@ impl Replica {
             self.standing.rejoined = self.standing.rejoined.with(seat);
         }
         self.note_source(cx, from, answer.progress.clone());
-        cx.expiry.corroborate(answer.present);
+        cx.expiry.corroborate(answer.present, answer.vouches_for_present);
         let standing = &mut self.standing;
         if !standing.verified && standing.targets.iter().all(|(other, _)| *other != seat) {
             standing.targets.push((seat, answer.progress.clone()));

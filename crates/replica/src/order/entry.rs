@@ -193,6 +193,7 @@ impl<O: Object> Visit<'_, O> {
         slot.head.position += 1;
         slot.head.stamp = operation.time.max(slot.head.stamp.saturating_add(1));
         slot.head.newest_id = slot.head.newest_id.max(rank(operation.id));
+        self.cx.expiry.note_outcome(operation.id.unix_millis());
         let outcome = Outcome {
             id: operation.id,
             fingerprint: fingerprint(step),

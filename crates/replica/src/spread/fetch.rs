@@ -403,6 +403,7 @@ impl<O: Object> Visit<'_, O> {
         }
         slot.history.recent.extend(outcomes.iter().filter(|kept| kept.outcome.position > known).cloned());
         slot.head.adopt(head, horizon, self.cx.expiry.horizon());
+        self.cx.expiry.note_outcome(head.newest_id >> 16);
         slot.heard_after = head.turn;
         self.note_untidiness();
     }
