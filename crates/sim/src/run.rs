@@ -37,6 +37,9 @@ pub fn run(seed: u64, forced: &[Feature], detail: Detail) -> Run {
 
 pub(crate) fn live(world: &mut World) -> Checked {
     let is_calm = world.shape.faults.is_empty();
+    if world.shape.has(Feature::ClockLeaps) && world.dice.chance(0.4) {
+        world.begin_with_wrong_clocks()?;
+    }
     world.boot()?;
     // Some storms break while the cluster is still being founded.
     if is_calm || world.shape.has(Feature::Incarnations) || world.dice.chance(0.9) {

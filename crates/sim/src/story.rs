@@ -41,6 +41,7 @@
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
 //! | `with no head start` | opens a story that begins as the nodes first start, with no leader |
+//! | `with skew SECONDS NODE…` | opens a story whose cluster is founded under such clocks |
 //! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
 //! | `with tiny limits\|small pages\|no cache\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
 //!
@@ -92,7 +93,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     let lines = story.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
     let (opening, plot): (Vec<_>, Vec<_>) =
         lines.filter(|it| !it.is_empty()).partition(|it| it.starts_with("with "));
-    let (mut shape, mut is_founded) = (Shape::plain(), true);
+    let (mut shape, mut is_founded, mut skews) = (Shape::plain(), true, Vec::new());
     for line in opening {
         match line.split_whitespace().collect::<Vec<_>>()[1..] {
             ["tiny", "limits"] => shape.tiny_limits = true,
@@ -102,6 +103,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
                 (shape.features, shape.checkpoint_every) = (vec![Feature::LogHoles], ms(1 << 40));
             }
             ["no", "head", "start"] => is_founded = false,
+            ["skew", ..] => skews.push(&line["with ".len()..]),
             ["no", "cache"] => shape.cache_bytes = 0,
             ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,
             [sessions, "sessions"] => shape.sessions_per_object = number(sessions)?,
@@ -117,6 +119,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
         sessions: BTreeMap::new(),
         unanswered: BTreeMap::new(),
     };
+    skews.into_iter().try_for_each(|line| teller.act(line))?;
     teller.world.boot()?;
     if is_founded {
         teller.world.demand_settling()?;

@@ -279,6 +279,7 @@ impl World {
     ) -> Ticket {
         self.clients.tickets_issued += 1;
         let (ticket, sent) = (Ticket(self.clients.tickets_issued), self.now());
+        id_of(&action).into_iter().for_each(|id| self.note_id_sent(id));
         let request = Request { ticket, shard: self.shard_of(&key), key, session, action };
         self.trace.event(sent, || {
             let token = translation::token_from(&request.session);
@@ -363,8 +364,14 @@ impl World {
         self.close(&open, answer)
     }
 
-    fn close(&mut self, open: &OpenRequest, answer: Answer) -> Checked {
+    fn close(&mut self, open: &OpenRequest, given: Answer) -> Checked {
         let (now, Request { ticket, key, action, .. }) = (self.now(), &open.request);
+        // The checker knows the right time, which these nodes never did. It is told only that the attempt had no effect.
+        let is_misled = id_of(action).is_some_and(|id| Some(id.unix_millis()) <= self.misled.newest_id);
+        let answer = match given {
+            Answer::Refused(Refusal::IdExpired) if is_misled => Answer::Refused(Refusal::Overloaded),
+            _ => given.clone(),
+        };
         let (replica, mut translated) = (self.name_replica(open.node, open.request.shard), None);
         let has_list = open.had_list && self.has_every_list(open.node, open.request.shard);
         let is_replica = open.was_seated && self.is_replica(open.node, open.request.shard);
@@ -391,7 +398,7 @@ impl World {
         });
         match open.asker {
             Asker::Session(session) => self.resume(session, Some(&answer), translated.as_ref()),
-            Asker::Examiner => drop(self.clients.answers.insert(ticket.0, answer)),
+            Asker::Examiner => drop(self.clients.answers.insert(ticket.0, given)),
             Asker::GaveUp => {}
         }
         Ok(())
@@ -428,6 +435,14 @@ fn hurry(call: &mut Call, share: f64) {
 }
 
 /// An answer's name, and its token if it has one.
+/// Of a request that can get `id_expired`.
+fn id_of(action: &Action) -> Option<RequestId> {
+    match action {
+        Action::Order { id, .. } | Action::Outcome { id } => Some(*id),
+        _ => None,
+    }
+}
+
 fn classify(answer: &Answer) -> (&'static str, Option<&Frontier>) {
     match answer {
         Answer::Edited { token } => ("edited", Some(token)),

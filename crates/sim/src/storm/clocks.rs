@@ -3,13 +3,57 @@
 use std::time::Duration;
 
 use trellis_mesh::NodeId;
+use trellis_replica::RequestId;
 
 use crate::dice::ms;
-use crate::world::{Ailment, Trouble, World};
+use crate::failure::Checked;
+use crate::world::{self, Ailment, Trouble, World};
 
 const HOUR: Duration = Duration::from_secs(3600);
+const TIME_TO_HEAR_CLOCKS: Duration = ms(2000);
+
+/// The one case in which no store can tell a young id from an old one: the clocks of all regions are ahead, and have
+/// been since the founding. A right store would give an old id `id_expired` then, and that is final.
+#[derive(Default)]
+pub struct Misled {
+    /// Until when a node may still have such readings.
+    until: Duration,
+    /// The latest id that was sent by then, as a Unix millisecond.
+    pub newest_id: Option<u64>,
+}
 
 impl World {
+    /// Sets some or all wall clocks wrong before the nodes first start, for up to most of the storm.
+    pub fn begin_with_wrong_clocks(&mut self) -> Checked {
+        self.history.setup.node_clocks_skewed = true;
+        let share = self.dice.one_of(&[0.5, 0.8, 1.0]);
+        let nodes = self.shape.nodes().filter(|_| self.dice.chance(share)).collect();
+        let span = self.dice.up_to(self.shape.storm);
+        for trouble in self.wrong_clocks(nodes) {
+            let id = self.begin(trouble)?;
+            self.agenda.after(span, world::Event::Storm(super::Event::End(id)));
+        }
+        Ok(())
+    }
+
+    /// After any change of a wall clock.
+    pub fn review_clocks(&mut self) {
+        let least = self.unix_micros() + self.shape.outcome_life.as_micros() as u64 / 2;
+        let is_ahead =
+            |region| self.shape.nodes_in(region).any(|node| self.clock_of(node).system_micros > least);
+        if !(0..self.shape.regions).all(is_ahead) {
+            self.misled.until = self.misled.until.min(self.now() + TIME_TO_HEAR_CLOCKS);
+        } else if !self.is_founded {
+            self.misled.until = Duration::MAX;
+        }
+    }
+
+    pub fn note_id_sent(&mut self, id: RequestId) {
+        if self.now() < self.misled.until {
+            self.misled.newest_id = self.misled.newest_id.max(Some(id.unix_millis()));
+        }
+    }
+
     /// Leaps the monotonic clocks of the victim and perhaps of others, for good. Or else returns the troubles
     /// that set their wall clocks wrong, or that suspend them with their monotonic clocks standing still.
     pub fn leap_clocks(&mut self, victim: NodeId) -> Vec<Trouble> {
@@ -24,13 +68,15 @@ impl World {
                 Vec::new()
             }
             2 => nodes.into_iter().map(|node| Trouble::Node(node, Ailment::Suspended)).collect(),
-            _ => {
-                // One bad time server makes many clocks wrong in the same way, and then they outvote the rest.
-                let common = Some(self.some_wrong_clock()).filter(|_| self.dice.chance(0.7));
-                let wrong = |node| Trouble::Node(node, common.unwrap_or_else(|| self.some_wrong_clock()));
-                nodes.into_iter().map(wrong).collect()
-            }
+            _ => self.wrong_clocks(nodes),
         }
+    }
+
+    fn wrong_clocks(&mut self, nodes: Vec<NodeId>) -> Vec<Trouble> {
+        // One bad time server makes many clocks wrong in the same way, and then they outvote the rest.
+        let common = Some(self.some_wrong_clock()).filter(|_| self.dice.chance(0.7));
+        let wrong = |node| Trouble::Node(node, common.unwrap_or_else(|| self.some_wrong_clock()));
+        nodes.into_iter().map(wrong).collect()
     }
 
     fn some_wrong_clock(&mut self) -> Ailment {

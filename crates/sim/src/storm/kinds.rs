@@ -143,8 +143,6 @@ impl World {
                 return self
                     .afflict_all(nodes.into_iter().map(|node| Trouble::Node(node, ailment)).collect());
             }
-            // A cluster that has never seen the right time cannot know a wrong one.
-            Kind::ClockLeap if !self.is_founded => return Ok(()),
             Kind::ClockLeap => {
                 let troubles = self.leap_clocks(victim);
                 return self.afflict_all(troubles);

@@ -1,6 +1,6 @@
 //! The storm: faults that strike at random, or lie in wait for a delicate moment.
 
-mod clocks;
+pub mod clocks;
 mod kinds;
 mod log_holes;
 mod operator;

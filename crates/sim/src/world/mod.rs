@@ -92,6 +92,7 @@ pub struct World {
     pub last_frame_at: Duration,
     /// Every shard has once been settled everywhere. Until then each founder is needed, with its number.
     pub is_founded: bool,
+    pub misled: crate::storm::clocks::Misled,
     /// Every edit that was acknowledged before this is on several disks.
     pub spread_until: Duration,
     /// Since when nothing has been wrong, and every replica settled.
@@ -164,6 +165,7 @@ impl World {
             log_holes: Default::default(),
             last_frame_at: Duration::ZERO,
             is_founded: false,
+            misled: Default::default(),
             spread_until: Duration::ZERO,
             calm_since: Duration::ZERO,
             last_arrivals: vec![[Duration::ZERO; 4]; MAX_NODES.pow(2)],
@@ -186,7 +188,10 @@ impl World {
     pub fn boot(&mut self) -> Checked {
         self.agenda.after(REVIEW_EVERY, Event::Review);
         for node in self.dice.shuffled(self.shape.nodes()) {
-            self.start(node)?;
+            // One whose clock was set wrong has started with that.
+            if !self.is_running(node) {
+                self.start(node)?;
+            }
             let gap = self.dice.up_to(ms(40));
             self.run_for(gap)?;
         }
@@ -298,6 +303,9 @@ impl World {
     /// Brings a node into line with a trouble that has just begun or ended.
     fn feel(&mut self, trouble: Trouble) -> Checked {
         let Trouble::Node(node, ailment) = trouble else { return Ok(()) };
+        if let Ailment::WrongClock { .. } = ailment {
+            self.review_clocks();
+        }
         let is_down = self.is_down(node);
         if (is_down || matches!(ailment, Ailment::WrongConfig(_) | Ailment::Twin(_))) && self.is_running(node)
         {

@@ -104,3 +104,55 @@ fn a_minority_calls_no_id_expired() {
     ",
     );
 }
+
+const EVERYONE: &str = "west central north south east";
+
+#[test]
+fn clocks_that_were_all_ahead_from_the_founding_leave_no_mark_however_long_that_lasted() {
+    tell(&format!(
+        "
+        with outcomes for 20000
+        with skew 2592000 {EVERYONE}
+        ann@west add milk 1    -> ok
+        ann@west claim milk    -> id_expired    # as an old id would get under right clocks
+        wait 50000
+        heal
+        wait 2000
+        bob@east claim milk    -> won 1
+        skew 2592000 {EVERYONE}
+        wait 2000
+        bob@west again         -> won 1
+    "
+    ));
+}
+
+#[test]
+fn one_right_clock_at_the_founding_keeps_the_wrong_ones_from_being_believed() {
+    tell(
+        "
+        with skew 2592000 west central north south
+        ann@west add milk 1    -> ok
+        ann@west claim milk    -> won 1
+        skew 2592000 east
+        wait 2000
+        ann@north again        -> won 1
+    ",
+    );
+}
+
+#[test]
+fn a_node_that_first_starts_under_wrong_clocks_keeps_to_the_time_of_its_peers() {
+    tell(
+        "
+        with outcomes for 20000
+        crash south
+        wipe south
+        skew 2592000 west central north east
+        mend south
+        skew 2592000 south
+        wait 50000
+        ann@south add milk 1   -> ok
+        ann@south claim milk   -> won 1
+    ",
+    );
+}
