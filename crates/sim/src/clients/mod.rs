@@ -315,7 +315,7 @@ impl World {
     }
 
     fn has_every_list(&self, node: NodeId, shard: ShardId) -> bool {
-        self.shard_status(node, shard).is_some_and(|status| !status.refilling)
+        self.shard_status(node, shard).is_some_and(|status| !status.refilling && !status.damage.is_lost)
     }
 
     pub fn abandon_requests_at(&mut self, node: NodeId) {
