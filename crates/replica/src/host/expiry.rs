@@ -143,14 +143,18 @@ impl Expiry {
         else {
             return;
         };
-        (self.trusted, self.reference, self.is_founding) = (passed, passed, false);
+        (self.reference, self.is_founding) = (passed, false);
+        // A majority is not enough. The votes of regions that are reached only through relays may be from before a
+        // correction of their clocks.
+        let overrules = age >= self.life * LIVES_TO_OVERRULE;
+        if !is_unanimous && !overrules {
+            return;
+        }
+        self.trusted = passed;
         // Until then young ids may have run, whose outcomes would go early if the clocks are wrong.
         if confirmed_for >= self.life {
-            if age >= self.life * LIVES_TO_OVERRULE {
-                self.horizon = self.horizon.max(passed.saturating_sub(self.life));
-            } else if is_unanimous {
-                self.horizon = self.horizon.max(passed.min(self.newest_id).saturating_sub(self.life));
-            }
+            let borne_out = if overrules { passed } else { passed.min(self.newest_id) };
+            self.horizon = self.horizon.max(borne_out.saturating_sub(self.life));
         }
     }
 

@@ -156,3 +156,18 @@ fn a_node_that_first_starts_under_wrong_clocks_keeps_to_the_time_of_its_peers() 
     ",
     );
 }
+
+#[test]
+fn votes_from_before_the_clocks_were_corrected_expire_no_id() {
+    tell(&format!(
+        "
+        with skew 2592000 {EVERYONE}
+        ann@west add milk 1    -> ok
+        cut west from north south east          # so it reaches them through central, and hears no more of their clocks
+        wait 3000
+        mend {EVERYONE}
+        wait 2000
+        ann@west claim milk    -> won 1
+    "
+    ));
+}
