@@ -196,7 +196,8 @@ impl World {
     }
 
     fn new_claim(&mut self, key: &Key) -> Call {
-        let (list, id) = (key.name().into(), self.new_id().to_string());
+        let age = -self.misled.seconds_ahead_of(self.unix_micros());
+        let (list, id) = (key.name().into(), self.id_aged(age).to_string());
         Call::Claim(ClaimRequest {
             list,
             id,
@@ -323,7 +324,8 @@ impl World {
             for id in self.clients.books[key].unanswered() {
                 let ticket = self.ask(self.replicas_of(key)[0], key, Action::Outcome { id });
                 let answer = self.await_answer(ticket)?;
-                let is_clear = matches!(answer, Answer::Recorded { .. } | Answer::Refused(Refusal::NotFound));
+                let is_clear = matches!(answer, Answer::Recorded { .. } | Answer::Refused(Refusal::NotFound))
+                    || self.misled.covers(id) && matches!(answer, Answer::Refused(Refusal::IdExpired));
                 demand!(is_clear, "a healed cluster did not say what became of an id", "{answer:?}");
             }
             self.clients.books[key].balance(view, &self.faults_of(Some(self.shard_of(key))))?;

@@ -367,7 +367,7 @@ impl World {
     fn close(&mut self, open: &OpenRequest, given: Answer) -> Checked {
         let (now, Request { ticket, key, action, .. }) = (self.now(), &open.request);
         // The checker knows the right time, which these nodes never did. It is told only that the attempt had no effect.
-        let is_misled = id_of(action).is_some_and(|id| Some(id.unix_millis()) <= self.misled.newest_id);
+        let is_misled = id_of(action).is_some_and(|id| self.misled.covers(id));
         let answer = match given {
             Answer::Refused(Refusal::IdExpired) if is_misled => Answer::Refused(Refusal::Overloaded),
             _ => given.clone(),

@@ -19,7 +19,20 @@ pub struct Misled {
     /// Until when a node may still have such readings.
     until: Duration,
     /// The latest id that was sent by then, as a Unix millisecond.
-    pub newest_id: Option<u64>,
+    newest_id: Option<u64>,
+}
+
+impl Misled {
+    /// Whether the id may have been given `id_expired` then, or a later one of its list may.
+    pub fn covers(&self, id: RequestId) -> bool {
+        Some(id.unix_millis()) <= self.newest_id
+    }
+
+    /// A device whose clock was ahead may have had an id expired whose time has yet to come.
+    pub fn seconds_ahead_of(&self, unix_micros: u64) -> i64 {
+        self.newest_id
+            .map_or(0, |newest| (newest + 1).saturating_sub(unix_micros / 1000).div_ceil(1000) as i64)
+    }
 }
 
 impl World {
