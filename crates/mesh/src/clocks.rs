@@ -72,7 +72,8 @@ impl ClockRule {
             uptime: now.uptime,
             wall_micros: at(wall),
             passed_micros: at(bounds.passed),
-            passed_everywhere_micros: bounds.passed_everywhere.map_or(0, at),
+            // A machine that was suspended reads the rule before the next vote. Its own clock may be corrected by then.
+            passed_everywhere_micros: bounds.passed_everywhere.map_or(0, |passed| at(passed.min(own))),
         }
     }
 }
@@ -133,4 +134,13 @@ fn a_right_clock_is_left_alone_when_its_links_are_slow_one_way() {
     let mut clocks = Clocks::new(3);
     clocks.count(vec![(Region(0), own), (Region(1), peer), (Region(2), peer)]);
     assert_eq!(clocks.rule().read(now).wall_micros, now.system_micros);
+}
+
+#[test]
+fn an_old_vote_does_not_speak_for_a_local_clock_that_has_been_set_back_since() {
+    let then = Now { uptime: Duration::from_secs(9), system_micros: 1 << 50 };
+    let mut clocks = Clocks::new(1);
+    clocks.count(vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
+    let now = Now { system_micros: 1 << 49, ..then };
+    assert_eq!(clocks.rule().read(now).passed_everywhere_micros, now.system_micros);
 }
