@@ -61,6 +61,22 @@ The simulator found each of these in the first version.
 - *A lost edit needs no record.* The shard's `have` still counts it, so it passed for retired. The replica that ends a repair without it now
   lists it by object, and tells its peers. A list by shard would be smaller, but its origins could then never be retired.
 
+## A list that only one node had
+
+Peers name what a hole hid, and the store keeps a hash of each name. A list that had not spread, and whose hash was lost too, read as empty.
+
+| Design | Cost |
+|---|---|
+| Take every untouched name within such a hole for lost, if any edit had not spread | Each cut-off node with a hole needs an operator, and new lists answer `behind` in all regions, mostly with nothing lost |
+| Keep the names in the shard's base | It is in the same file, and at its end, where the newest rows are |
+| **Keep them in the log until a peer has the first edit** (`repair/unspread.rs`) | A comparison for each edit, and one record after each checkpoint while there are any |
+
+## The pace of a repair
+
+Lost outcomes were asked for once in each tick, a page of fixed size at a time: 30 outcomes a second in seed 108793 of `e43089d`, over links of 5 ms.
+The next page is now asked for as soon as the last is stored, and pages double while they come promptly. An answer used to be dropped if another
+peer had been asked meanwhile, which on a narrow link could be every answer. It now counts.
+
 ## Still open
 
 The log, and edits that build on lost ones, have [since been dealt with](holes-in-logs.md).

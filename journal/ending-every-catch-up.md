@@ -75,6 +75,14 @@ Compressing long objects would have been less work. But the tests of giant lists
   cut short now asks for everything in one pass, and gives up having the lists in use first.
 - A checkpoint ended the log record that held the bookmark, and the next was up to a second away. It is now logged again with each checkpoint.
 
+## A refill that ended too soon
+
+In seed 34282 of `fec6b60` a refilled node showed a list as untouched. That looked like a lost list, but a peer had it whole. There were two causes, and
+mending either mends the seed.
+
+- The list had no edits, and its one claim was decided in one round trip and not yet in the log. A listing goes by edits and log indexes, and left it out.
+- The refill ended at the index at which it had begun, four seconds earlier. It now also needs what the leader last reported, if there is one.
+
 ## What it leaves
 
 - A restart in the middle of one long history, or of one long list, begins that one again.

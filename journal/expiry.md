@@ -34,6 +34,39 @@ those are beyond doubt, and destroy nothing. A peer's horizon marks only the lis
 The price is lateness. After the whole cluster has been down for over half an hour, old ids may run, or get their
 outcome, for up to an hour longer. And some case must remain: if every clock is wrong alike for a day, that is the time.
 
+## Clocks that are wrong from the start
+
+2027-01-05. The simulator had let no clock leap before its cluster was founded. Now 40% of the seeds with leaps begin under wrong clocks.
+
+One case has no right answer. A cluster is founded under right clocks and gets an id from a month ago; or under clocks that are all a month
+ahead, and gets an id from now. The nodes see the same, and the first must get `id_expired`. Everything else was the store's fault:
+
+| What went wrong | Now |
+|---|---|
+| A new cluster believed the first time that all regions agreed on, also if the last right clock had only just joined the wrong ones | It believes only the earliest time that it has seen |
+| It kept that belief for a day after all clocks were set back, so young ids expired when they went wrong again | It drops a belief that all regions fall behind, unless the horizon already rests on it |
+| After an hour under wrong clocks the horizon went a month ahead, though no id had | It goes no further than the newest recorded id, less an hour |
+| A new node took an hour of wrong clocks for downtime, though its peers had told it the time | A running peer's word rules that out |
+| The horizon jumped at the moment when the clocks were first believed, past young ids that had just run | It waits an hour from then |
+| Regions that were reached only through relays kept their wrong votes after the correction, and outvoted the node | Refusing takes all regions |
+| A machine that woke from suspension judged by the last vote | Its own clock counts as it is now |
+
+Not refusing during a cluster's first hour would end the one case too, but the contract has old ids refused from the start.
+
+### What remains
+
+Clients take the time from the nodes. So after an hour of believed wrong clocks their ids bear those out, and the outcomes are dropped, as they must be
+under right clocks. Those ids must never run again, so young ones will have to be refused when that hour really comes. The store refuses
+them for the whole month before it too, since the horizon is one number. The cure is the set of intervals that was set aside above, in the store,
+bases, fetches, repairs, digests and backups. Simply moving the horizon back is none: clocks that are wrongly set back would let old ids run twice.
+
+## What a copy lacks
+
+A long history comes in runs, and the list after them, perhaps from another peer. Only that last peer's horizon marked the list. If it had started
+on an empty disk, it had none, and the copy lacked outcomes without knowing it: such an id could have run again. Seed 33740 of `fec6b60` showed it as
+a repair that no damage explained. The clocks that were set back there only made a comparison look at old outcomes. The latest horizon of all sources now counts,
+and each passes on its own copy's mark, in a repair too.
+
 ## Making it final
 
 `not_found` and `id_expired` now take a turn, as an operation without a step (`order/lookup.rs`). That counts every

@@ -97,3 +97,10 @@ link the heartbeats' connection needs them too, where the proxy revives the old 
 
 Both ends write to one connection for each lane. That halves the sockets, and lets a node answer one whose
 address it does not know yet.
+
+## A route with no way back
+
+2027-01-05. Every link of a route works both ways, so reach was taken for symmetric. But a relay offers routes only to its own neighbours. In seed 520264
+of `691761a` the followers reached their leader through two relays, the second of which had none of them for a neighbour. The leader reached nobody, they
+called it well, and no election came. A route through a node that is no neighbour now makes its target `Ailing`. Refusing such a route would
+lose a node whose way back takes another path, and passing offers on for strangers would make every cut cost more heartbeats.

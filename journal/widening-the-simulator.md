@@ -81,5 +81,4 @@ Rot, the operator's slips and the new kinds of edit were not run against the old
 - A leader whose links carry 1 KB a second while its heartbeats pass keeps its shard, and the majority beside it cannot order. As with links that
   drop frames unseen, answers are checked but progress is not demanded.
 - With three regions, a disk that is gone and a restart of another node need `vouch`. The simulated operator gives it after three seconds.
-- A founder that loses its disk and its address before the first election leaves its shards unfounded. A cluster whose clocks are all hours ahead
-  from its first moment calls young ids expired. No seed does either.
+- A founder that loses its disk and its address before the first election leaves its shards unfounded. No seed does that.
