@@ -104,3 +104,6 @@ address it does not know yet.
 of `691761a` the followers reached their leader through two relays, the second of which had none of them for a neighbour. The leader reached nobody, they
 called it well, and no election came. A route through a node that is no neighbour now makes its target `Ailing`. Refusing such a route would
 lose a node whose way back takes another path, and passing offers on for strangers would make every cut cost more heartbeats.
+
+That left a single follower which its leader could not answer, while the others called the leader well. So a node also watches any stranger that
+relays for it, which then has it for a neighbour. Only if that link is dead too is there still no way back.

@@ -151,6 +151,9 @@ impl Mesh {
         let is_round = self.begin_round_if_due(uptime);
         self.judge(uptime);
         self.choose_routes(uptime);
+        if is_round {
+            self.watch_relays(now);
+        }
         if is_round || self.changed {
             self.count_clocks(now);
         }
@@ -309,6 +312,15 @@ impl Mesh {
                 self.neighbours.values_mut().for_each(|other| other.has_news |= other.wants.contains(&id));
             }
         }
+    }
+
+    /// A relay offers routes only to its own neighbours. One that does not know this node leaves the target no way back.
+    fn watch_relays(&mut self, now: Now) {
+        let routes = self.neighbours.values().filter(|it| it.chosen).filter_map(|it| it.route.as_ref());
+        let relays = routes.flat_map(|route| route.relays.iter().copied());
+        let strangers: Vec<_> =
+            relays.filter(|node| self.neighbours.get(node).is_none_or(|it| !it.chosen)).collect();
+        strangers.into_iter().for_each(|node| self.watch(now, node));
     }
 
     /// Every change of `peers` wakes every host, so a round trip that merely wobbles is left as it was.

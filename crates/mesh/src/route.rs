@@ -59,7 +59,8 @@ pub(crate) fn choose(
     };
     // A relay offers routes only to its own neighbours, so the target may have no way back past a stranger to this
     // node. If it passed for well, a leader that can answer nobody would keep its followers for ever.
-    let leads_back = |relays: &[NodeId]| relays.iter().all(|node| neighbours.contains_key(node));
+    let leads_back =
+        |relays: &[NodeId]| relays.iter().all(|node| neighbours.get(node).is_some_and(|it| it.chosen));
     let relayed =
         neighbours.iter().filter(|(id, relay)| **id != to && relay.link.is_up()).filter_map(|(id, relay)| {
             let offer = relay.offers.iter().find(|offer| offer.to == to)?;

@@ -134,8 +134,22 @@ fn a_node_that_may_have_no_way_back_does_not_pass_for_well() {
         world.nodes[2].mesh.set_neighbours(&[1, 3].map(id));
         world.cut(0, 3);
         world.cut(1, 3);
+        world.cut(0, 2);
         world.run(15_000);
         assert_eq!((world.health(3, 0), world.health(3, 1), world.health(1, 3)), (Down, Well, Well));
         assert_eq!(world.health(0, 3), Ailing);
+    }
+}
+
+#[test]
+fn a_node_makes_itself_known_to_a_stranger_that_relays_for_it() {
+    for seed in SEEDS {
+        let mut world = World::new(seed, 4, 4);
+        world.nodes[0].mesh.set_neighbours(&[1, 3].map(id));
+        world.nodes[2].mesh.set_neighbours(&[1, 3].map(id));
+        world.cut(0, 3);
+        world.cut(1, 3);
+        world.run(15_000);
+        world.throughout(70_000, |world| (world.health(0, 3), world.health(3, 0)) == (Well, Well));
     }
 }
