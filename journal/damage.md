@@ -77,6 +77,9 @@ Lost outcomes were asked for once in each tick, a page of fixed size at a time: 
 The next page is now asked for as soon as the last is stored, and pages double while they come promptly. An answer used to be dropped if another
 peer had been asked meanwhile, which on a narrow link could be every answer. It now counts.
 
+A sweep of that found an older fault. A repair skipped the rows that it could still read, but the store's cache can lead to a row that the disk no
+longer leads to. The hole was then closed without them. Every supplied row is now written.
+
 ## Still open
 
 The log, and edits that build on lost ones, have [since been dealt with](holes-in-logs.md).

@@ -204,7 +204,8 @@ impl Supply {
     }
 }
 
-/// Stores those of a peer's outcomes that are missing here.
+/// Stores a peer's outcomes. A row that can still be read is written again too: the store's cache may lead to it
+/// though the disk no longer does, and it would be gone once its hole is closed.
 pub struct Restore {
     case: Case,
     outcomes: Vec<(Key, Kept)>,
@@ -216,9 +217,9 @@ impl Restore {
         let (store, shard, mut rows, mut unexplained) = (remains.store(), remains.shard(), Vec::new(), 0);
         for (key, kept) in &self.outcomes {
             let mut was_absent = false;
-            for row in outcome_rows(shard, key, kept) {
+            for mut row in outcome_rows(shard, key, kept) {
                 match store.get(row.table, &row.key).map_err(S::holes_behind) {
-                    Ok(Some(_)) => continue,
+                    Ok(Some(own)) => row.value = Some(own.to_vec()),
                     Ok(None) => was_absent = true,
                     Err(holes) => drop(holes?),
                 }
@@ -442,5 +443,73 @@ impl<O: Object> Shard<O> {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::store::{Row, Scrubbed, Visitor};
+    use crate::{Outcome, RequestId};
+
+    /// Finds every row, and keeps what is written.
+    #[derive(Default)]
+    struct Cached(RefCell<Vec<Row>>);
+
+    impl Store for Cached {
+        type Error = ();
+
+        fn get(&self, _: Table, _: &[u8]) -> Result<Option<Bytes>, ()> {
+            Ok(Some(Bytes::from_static(b"cached")))
+        }
+
+        fn write(&self, rows: Vec<Row>) -> Result<(), ()> {
+            self.0.borrow_mut().extend(rows);
+            Ok(())
+        }
+
+        fn scan(&self, _: Table, _: Range<&[u8]>, _: bool, _: Visitor) -> Result<(), ()> {
+            Err(())
+        }
+
+        fn reset(&self, _: Row) -> Result<(), ()> {
+            Err(())
+        }
+
+        fn expire_outcomes(&self, _: u64) {}
+
+        fn holes_behind((): ()) -> Result<Vec<Hole>, ()> {
+            Err(())
+        }
+
+        fn scan_remains(&self, _: Table, _: Range<&[u8]>, _: Visitor) -> Result<Vec<Hole>, ()> {
+            Err(())
+        }
+
+        fn holes(&self) -> Vec<Hole> {
+            Vec::new()
+        }
+
+        fn scrub(&self, _: u32) -> Result<Scrubbed, ()> {
+            Err(())
+        }
+
+        fn narrow(&self, _: u32, _: u64, _: Vec<Hole>) -> Result<Vec<Hole>, ()> {
+            Err(())
+        }
+    }
+
+    #[test]
+    fn a_lost_outcome_that_the_cache_still_finds_is_written_again() {
+        let (id, unheard, bytes) = (RequestId([0; 16]), Seats::NONE, Bytes::new());
+        let outcome = Outcome { id, fingerprint: 0, position: 1, stamp: 0, unheard, bytes };
+        let outcomes = vec![(crate::rig::key(), Kept { newest_id: 0, outcome })];
+        let (store, restore) = (Cached::default(), Restore { case: Case(0), outcomes, horizon: 0 });
+        assert!(restore.run(&mut Remains::new(&store, ShardId(0), &mut Vec::new())).is_ok());
+        assert_eq!(store.0.borrow().len(), 2, "the outcome, and its place in the index");
     }
 }
