@@ -212,7 +212,7 @@ impl<O: Object> Shard<O> {
         if self.replica.is_open() {
             self.replica.write(cx, &Record::Present(cx.expiry.present()));
             self.replica.checkpoints.next = cx.now();
-            self.replica.unspread.skipped_generation = self.replica.checkpoints.generation + 1;
+            self.replica.unspread.is_log_damaged = true;
             self.checkpoint(cx);
         }
     }

@@ -21,8 +21,9 @@ const MAX_NAMES: usize = 1024;
 pub struct Unspread {
     /// Each object with its first edit.
     names: BTreeMap<Key, Dot>,
-    /// The generation that begins after damage to the log. A record in it would keep the damaged file from being deleted.
-    pub skipped_generation: u64,
+    /// The log has been found damaged since there were last none. A record after each checkpoint would keep it from
+    /// ever being empty, and the damaged file from being deleted.
+    pub is_log_damaged: bool,
 }
 
 impl Unspread {
@@ -68,8 +69,7 @@ impl Replica {
     /// For the generation that has just begun, since the log will let go of the earlier ones.
     pub fn log_unspread_again(&mut self, cx: &mut Context) {
         self.forget_spread_names();
-        let is_skipped = self.checkpoints.generation == self.unspread.skipped_generation;
-        if !self.unspread.names.is_empty() && cx.can_write() && !is_skipped {
+        if !self.unspread.names.is_empty() && cx.can_write() && !self.unspread.is_log_damaged {
             let names = self.unspread.names.iter().map(|(key, dot)| (key.clone(), *dot)).collect();
             self.write(cx, &Record::Unspread(names));
         }
@@ -80,5 +80,6 @@ impl Replica {
         let has_spread = |dot: Dot| self.sources.known.iter().any(|it| it.progress.have.has(dot));
         let has_peers = self.tenancy.seats().len() > 1;
         self.unspread.names.retain(|_, dot| has_peers && !has_spread(*dot));
+        self.unspread.is_log_damaged &= !self.unspread.names.is_empty();
     }
 }
