@@ -19,9 +19,12 @@ There are three signs, since each has a blind spot. Without any one of them, its
 
 | Sign | Finds | Misses |
 |---|---|---|
-| The log's first file has another inode or time of birth | `cp`, `tar`, `rsync`, however recent | Snapshots of a device, and a real folder that comes back |
-| The seat has had a life that did not run on this disk | Anything from before the node's last start | A snapshot of a running node |
+| A file's inode has changed by another hand than the node's | `cp`, `tar`, `rsync`, however recent | Snapshots of a device, and a real folder that comes back |
+| The seat has had a life that did not run on this disk | Anything from before the node's last start | A snapshot of a running node; a start that an operator vouched for behind the cut, which only one sound peer knows of |
 | A peer has an edit of this node that the disk lacks | Under load, any snapshot more than a moment older than the cut | Quiet shards |
+
+The first went by one file's inode and time of birth at first. An outsider then put copies back *onto* the folders, which keeps both, and had second
+winners on 16 lists of 16. It now goes by the time of the inode's last change, which no tool can set. `chown -R` therefore counts as a copy.
 
 The second needed more than comparing counts. An old disk that restarts twice overtakes the life that it does not know, and peers kept only the
 greatest. So lives now name their *branch*, the starts of one disk since it last rejoined, and two branches that overlap join to a life that nobody has. That
@@ -45,5 +48,6 @@ And that a disk need note its files only once it is a full member: a founder's w
 South and east are cut off. West and central are snapshotted while running. They and north decide a claim. West and central are put back,
 north dies, and the cut heals. Now take the same story without the claim, in which west and central merely restart. The four that are connected have the same
 bytes in both. The contract has them order in the second, so they do in the first. The first option above would refuse both.
+The same goes for two real folders that return after their nodes ran on copies behind the cut, by an operator's word.
 
 The simulator's `old-disks` gives a shard two forgetful disks at once, by its own account of which must show a sign.

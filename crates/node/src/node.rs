@@ -11,7 +11,7 @@ use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
 use trellis_replica::{FilesId, Limits, Settings};
 use trellis_security::Signer;
-use trellis_storage::{DataFolder, StoreOptions};
+use trellis_storage::DataFolder;
 use trellis_transport::{Frame, Shell, Transport};
 
 use crate::admission::{Admission, Budget};
@@ -93,13 +93,12 @@ impl Node {
         let Admitted { folder, secret, tls, reception, place } = admitted;
         let (membership, mailbox) = Membership::new(reception, folder.clone());
         let memory = memory(config);
-        let store = folder.open_store(StoreOptions { memory_bytes: memory.store })?;
-        let files = FilesId(folder.files_id());
+        let files = FilesId(folder.files_id()?);
         let mut hosts: Vec<_> =
             (0..config.threads).map(|index| new_host(config, &place, files, index)).collect();
         let Place { node: id, map, .. } = place;
         let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32, memory.queues));
-        let disk = Disk::open(&folder, Arc::new(store), &mut hosts, inboxes.clone())?;
+        let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
 
         let budget = budget_for_clients(config, map.shards.len());
         if budget.connections == MIN_CONNECTIONS {

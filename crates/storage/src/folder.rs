@@ -12,16 +12,16 @@
 //! whole log is marked for salvage *before* the replacement is created, and no crash can hide the loss.
 
 use std::ffi::OsString;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
-use std::time::UNIX_EPOCH;
+use std::time::SystemTime;
 
 use crate::disk::FileDisk;
-use crate::log::{HEAD_FILE, Log, LogError, LogOptions, Reading, Recovery};
+use crate::log::{Log, LogError, LogOptions, Reading, Recovery, TAIL};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions};
 
@@ -30,6 +30,8 @@ const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOG: &str = "log";
 const STORE: &str = "store";
 const OWNER_PREFIX: &str = "owner-";
+/// A write sets a file's two times together, though not on every file system to the nanosecond.
+const TIMES_ALIKE_NANOS: u64 = 10_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -194,12 +196,28 @@ impl DataFolder {
         Ok(store)
     }
 
-    /// A number that stays the same until the log's files are copied, or put back from a copy. Call this after
-    /// [`Self::open_store`]. It goes by a file that is often written and never replaced, so `rsync` changes it too.
-    pub fn files_id(&self) -> u64 {
-        let Ok(head) = fs::metadata(self.path.join(LOG).join(HEAD_FILE)) else { return 0 };
-        let born = head.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-        head.ino().rotate_left(32) ^ born.as_nanos() as u64
+    /// A number that stays the same until the folder is copied, or a copy is put back over it. `chown` changes it too.
+    ///
+    /// It is the time at which the identity file's inode last changed, which no copy can keep. A tool that skips that
+    /// file for being the same does so by keeping the times of files, and the log's tail then shows that it was here.
+    pub fn files_id(&self) -> Result<u64, FolderError> {
+        let nanos = |seconds: i64, nanos: i64| {
+            (seconds as u64).wrapping_mul(1_000_000_000).wrapping_add(nanos as u64)
+        };
+        let changed = |file: &Metadata| nanos(file.ctime(), file.ctime_nsec());
+        let was_backdated = |file: Metadata| {
+            changed(&file).abs_diff(nanos(file.mtime(), file.mtime_nsec())) > TIMES_ALIKE_NANOS
+        };
+        let id = || {
+            let identity = File::open(self.path.join(IDENTITY_FILES[0]))?;
+            if fs::metadata(self.path.join(LOG).join(TAIL)).is_ok_and(was_backdated) {
+                // The tail is about to be written again, and will then show nothing.
+                identity.set_modified(SystemTime::now())?;
+                identity.sync_all()?;
+            }
+            Ok(changed(&identity.metadata()?))
+        };
+        id().map_err(|cause| self.failed(cause))
     }
 
     /// A store's rows do not say whose they are, and another cluster's would spread from here to every replica.

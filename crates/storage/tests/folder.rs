@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
 
 use proptest::prelude::*;
 use trellis_replica::store::{Row, Store, Table};
@@ -182,17 +184,29 @@ fn deleting_a_folders_files_does_not_unlock_it() {
 }
 
 #[test]
-fn a_folder_keeps_the_id_of_its_files_when_it_is_moved_and_a_copy_has_another() {
+fn a_folder_keeps_the_id_of_its_files_until_it_is_copied_or_a_copy_is_put_back() {
     let parent = tempfile::tempdir().unwrap();
-    let [first, moved, copy] = ["first", "moved", "copy"].map(|name| parent.path().join(name));
-    let id = used_folder(&first).files_id();
-    fs::rename(&first, &moved).unwrap();
-    assert!(std::process::Command::new("cp").arg("-a").args([&moved, &copy]).status().unwrap().success());
-    let id_after_a_start = |path| {
-        let folder = open(path, "demo", "west-1").unwrap();
-        start(&folder);
-        folder.files_id()
+    let id_at_a_start = |name: &str| {
+        let folder = open(&parent.path().join(name), "demo", "west-1").unwrap();
+        let id = folder.files_id().unwrap();
+        let (mut log, _) = folder.open_log(LogOptions::new(1), &mut |_, _| {}).unwrap();
+        log.append(0, 1, b"tea");
+        log.write().and_then(|_| log.sync()).unwrap();
+        id
     };
-    assert_eq!(id_after_a_start(&moved), id);
-    assert_ne!(id_after_a_start(&copy), id);
+    let run = |command: &str| {
+        // File times are coarse.
+        std::thread::sleep(Duration::from_millis(30));
+        assert!(Command::new("sh").args(["-c", command]).current_dir(&parent).status().unwrap().success());
+    };
+    let mut id = used_folder(&parent.path().join("first")).files_id().unwrap();
+    run("mv first data && cp -a data copy");
+    assert_eq!(id_at_a_start("data"), id);
+    assert_ne!(id_at_a_start("copy"), id);
+    // The last leaves alone what is the same, as `rsync` does.
+    for put_back in ["cp -a copy/. data", "cp -r copy/. data", "cp -a copy/log data"] {
+        run(put_back);
+        assert_ne!(std::mem::replace(&mut id, id_at_a_start("data")), id, "{put_back}");
+        assert_eq!(id_at_a_start("data"), id, "after {put_back}");
+    }
 }

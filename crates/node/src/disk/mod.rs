@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use trellis_replica::BatchId;
 use trellis_replica::store::Store;
-use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, Scrubbed};
+use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, Scrubbed, StoreOptions};
 
 use self::jobs::JobThreads;
 use crate::worker::{Event, Host, Inboxes};
@@ -37,12 +37,13 @@ struct LogNews {
 impl Disk {
     /// Brings `hosts` back to where the last run left them.
     pub fn open(
-        folder: &DataFolder,
-        store: Arc<ObjectStore>,
+        folder: Arc<DataFolder>,
+        store_memory_bytes: usize,
         hosts: &mut [Host],
         inboxes: Arc<Inboxes>,
     ) -> Result<Self> {
-        let (log, found) = recovery::recover(folder, &store, hosts)?;
+        let store = Arc::new(folder.open_store(StoreOptions { memory_bytes: store_memory_bytes })?);
+        let (log, found) = recovery::recover(&folder, &store, hosts)?;
         let jobs = JobThreads::start(&store, &inboxes)?;
         let news = Arc::new(LogNews::default());
         news.times_damaged.store(found.mended_pages + u64::from(found.damaged), Relaxed);

@@ -276,6 +276,7 @@ impl World {
     fn vouch_for(&mut self, node: NodeId) -> Checked {
         if !self.forgetful.contains_key(&node) || !self.machine(node).may_be_old {
             self.trace.event(self.now(), || format!("n{} is vouched for", node.0));
+            self.machine_mut(node).vouched_life = self.machine(node).life;
             self.plan(node, ms(0), Step::Input(Input::Vouch));
         }
         Ok(())

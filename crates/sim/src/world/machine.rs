@@ -47,8 +47,9 @@ pub struct Machine {
     pub logged_bytes: u64,
     pub replayed_bytes: u64,
     pub life: u64,
-    /// The last one in which it was seen to be settled.
+    /// The last one in which it was seen to be settled by its peers' answers, and the last that was vouched for.
     pub settled_life: u64,
+    pub vouched_life: u64,
     /// A life that ended before all that it had sent was on the wire.
     pub muffled_life: Option<u64>,
     pub resumed_at: Duration,
@@ -110,6 +111,7 @@ impl Machine {
             replayed_bytes: 0,
             life: 0,
             settled_life: 0,
+            vouched_life: 0,
             muffled_life: None,
             resumed_at: Duration::ZERO,
             copy: None,

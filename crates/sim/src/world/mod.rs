@@ -258,7 +258,10 @@ impl World {
         let settled = self.shape.nodes().filter(|node| is_watched(node) && self.is_settled_everywhere(*node));
         for node in settled.collect::<Vec<_>>() {
             self.forgetful.remove(&node);
-            self.machine_mut(node).settled_life = self.machine(node).life;
+            let machine = self.machine_mut(node);
+            if machine.vouched_life != machine.life {
+                machine.settled_life = machine.life;
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{LAST_POSITION, LogError};
 use crate::disk::{Disk, read_or_zeros};
 
-pub(crate) const NAME: &str = "head";
+pub(super) const NAME: &str = "head";
 const FORMAT: u64 = 1;
 const COPY_BYTES: usize = 56;
 const SECOND_COPY: u64 = 4096;

@@ -19,10 +19,10 @@ mod writer;
 use std::collections::VecDeque;
 use std::io;
 
-pub(crate) use head::NAME as HEAD_FILE;
 pub use recovery::{Reading, Recovery};
 pub use scrub::Scrubbed;
 pub use stripe::Stripes;
+pub(crate) use stripe::TAIL;
 pub use writer::{LogEvent, LogStats, LogWriter};
 
 use crate::disk::{Disk, is_out_of_room};
@@ -31,7 +31,7 @@ use head::Head;
 use last_batches::LastBatches;
 use scrub::Scrub;
 use segments::Segments;
-use stripe::{OpenStripe, TAIL};
+use stripe::OpenStripe;
 
 /// Positions read from disk are refused beyond this, so that sums of them cannot overflow.
 const LAST_POSITION: u64 = 1 << 62;

@@ -19,7 +19,7 @@ use super::LAST_POSITION;
 use crate::disk::{Disk, read_or_zeros};
 
 /// It is written after each sync of the log, but is itself synced only in a pause. So it never covers a torn write.
-pub(super) const TAIL: &str = "tail";
+pub(crate) const TAIL: &str = "tail";
 const HEADER_BYTES: usize = 24;
 
 /// The shape of a log's stripes, which never changes for a log.
