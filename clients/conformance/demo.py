@@ -55,7 +55,11 @@ class Demo:
         self._order("kill", self.node(region)["name"])
 
     def pause(self, region):
-        os.kill(self.node(region)["pid"], signal.SIGSTOP)
+        """On a busy machine a node goes on answering well after the signal, so this waits where it can tell."""
+        pid = self.node(region)["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        if (status := Path(f"/proc/{pid}/status")).exists():
+            eventually(f"{region} is frozen", lambda: "T (stopped)" in status.read_text())
 
     def mend(self):
         """Undoes every disturbance, and waits until each region hears from all the others."""
