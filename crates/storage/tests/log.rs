@@ -583,3 +583,19 @@ fn place_of(disk: &mut SimulatedDisk, number: u64) -> (String, u64) {
     };
     files.into_iter().filter(|(name, _)| name.ends_with(".log")).find_map(find).unwrap()
 }
+
+#[test]
+fn a_damaged_last_frame_is_reported_though_the_newest_copy_of_the_head_is_lost_too() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+    commit(&mut log, 0, 1..=8);
+    log.append(0, 9, &batch(9));
+    assert!(log.write().unwrap());
+    log.sync().unwrap();
+    log.seal().unwrap();
+    let mut disk = log.into_disk();
+    disk.garble("head", 0..4096, |_, _| 0);
+    for (name, length) in disk.list().unwrap().into_iter().filter(|(name, _)| name.ends_with(".log")) {
+        disk.garble(&name, 0..length, |_, byte| if byte == 9 { 8 } else { byte });
+    }
+    assert_eq!(recover(disk, 1).1, [replayed(1..=8), vec![DAMAGE]].concat());
+}

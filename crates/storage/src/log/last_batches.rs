@@ -5,6 +5,7 @@
 
 use std::io;
 
+use super::LAST_POSITION;
 use super::frame::{Frame, Group};
 use crate::disk::{Disk, read_or_zeros};
 
@@ -37,11 +38,14 @@ impl LastBatches {
         group.with_frame(end, salt, |frame| disk.write(NAME, 0, frame))
     }
 
-    pub(super) fn load(disk: &mut impl Disk, end: u64, salt: u64) -> io::Result<Vec<Vec<u8>>> {
+    /// Where the log ended when they were saved, and the batches.
+    pub(super) fn load(disk: &mut impl Disk, salt: u64) -> io::Result<Option<(u64, Vec<Vec<u8>>)>> {
         let length = disk.list()?.iter().find(|(name, _)| name == NAME).map_or(0, |(_, length)| *length);
         let mut bytes = vec![0; length as usize];
         read_or_zeros(disk, NAME, 0, &mut bytes)?;
-        let frame = Frame::find(&bytes, end, salt).filter(|frame| frame.position == end);
-        Ok(frame.iter().flat_map(Frame::batches).map(<[u8]>::to_vec).collect())
+        let end = bytes.first_chunk().map(|word| u64::from_le_bytes(*word));
+        let end = end.filter(|end| *end <= LAST_POSITION / 2);
+        let frame = end.and_then(|end| Frame::find(&bytes, end, salt).filter(|frame| frame.position == end));
+        Ok(frame.map(|frame| (frame.position, frame.batches().map(<[u8]>::to_vec).collect())))
     }
 }

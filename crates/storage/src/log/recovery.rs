@@ -1,7 +1,7 @@
 //! Reading the log back, and telling a torn tail from damage.
 //!
 //! Only one frame is ever unsynced. So an unreadable stretch is a torn tail exactly when nothing was written
-//! after it: no intact frame, no later segment, and no note in the head or the tail that the log got further.
+//! after it: no intact frame, no later segment, and no note in the head, the tail or the last batches that the log got further.
 //! Anything else, unless parity mends it, is damage. The stretch from there to the log's end goes into the head, and stays there until the
 //! hosts have released all that was recovered, so every restart until then reads the log the same way.
 //! What is written after that stretch is replayed as usual: a node forgets once for each damage, not at every
@@ -54,6 +54,8 @@ impl<D: Disk> Log<D> {
         let mut head = load_head(&mut disk, &files, &mut segments)?;
         let tail = Trailer::load_tail(&mut disk, &files, options.stripes, options.salt)?;
         head.reached = head.reached.max(tail.as_ref().map_or(0, Trailer::end));
+        let last_batches = LastBatches::load(&mut disk, options.salt)?;
+        head.reached = head.reached.max(last_batches.as_ref().map_or(0, |(saved_at, _)| *saved_at));
         let mut files = Files { disk: &mut disk, options, tail, mended_pages: 0 };
         if head.salvage.is_some() {
             // New damage widens the stretch, so it must be found before any batch is shown.
@@ -68,10 +70,9 @@ impl<D: Disk> Log<D> {
         if head.salvage.is_some_and(|stretch| stretch.until.is_none()) {
             unless_out_of_room(keep_remains(files.disk, &segments, options.stripes, &unreadable))?;
         }
-        if recovery.damaged {
-            LastBatches::load(files.disk, end, options.salt)?
-                .iter()
-                .for_each(|batch| visit(Reading::Last, batch));
+        if let Some((_, batches)) = last_batches.filter(|(saved_at, _)| recovery.damaged && *saved_at == end)
+        {
+            batches.iter().for_each(|batch| visit(Reading::Last, batch));
         }
         let open = match segments.written.back_mut() {
             Some(last) => files.reopen(last, end)?,
