@@ -9,9 +9,17 @@ with two to four times more work than cores, and each failure was traced. Most w
 |---|---|---|---|
 | A crash looked like damage to the log | 15 of 175,000 random cases with parity, so one run in 25 | A full disk had cut a write short within a stripe's trailer. Recovery could not decode that trailer, so it left it. The next one took the missing bytes for zeros, could, and "mended" a synced page back into the failed write | Both now read it the same way |
 | A read got `no_replica` beside a frozen node | 5 of 65 runs | A dial of the other replica had failed while that was starting. That was held against it for 5 s, in which nothing was sent to it | It is dialled again meanwhile |
+| A damaged last frame went unreported | 1 of 300 runs of 1,000 random cases | Three flipped bits hit that frame and both halves of the head's newest copy, in a log without parity | The copy of the last batches also says how far the log got |
 | An edit got `unknown` there | 1 of 65 | Probably, the node still answered the read after `SIGSTOP` had been sent, so the edit was the first to meet its silence | `pause` waits until every thread has stopped |
 
-**A wrong guess:** that the second and third were only the machine's slowness.
+**A wrong guess:** that the failures beside a frozen node were only the machine's slowness.
+
+## A first copy that comes last
+
+The libraries' run under faults lost an acknowledged `add` in 2 of about 70 runs. A gateway held up the first copy of a `set`, which has no
+`only_seen`. The repeat was answered behind a cut, and others added. A second later the first copy reached a node that lacked the repeat, and took
+what they had added. That node cannot tell it from a `set` that has just been made, so only a library can prevent it: by sending
+`only_seen` from the first copy on. A `remove` would then leave whatever its session has not been shown. This is open, and the check is as it was.
 
 ## What excuses a bare majority
 
