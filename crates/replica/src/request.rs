@@ -62,6 +62,12 @@ pub enum Presence {
     Cold,
 }
 
+impl Presence {
+    pub fn bytes(self) -> Option<usize> {
+        if let Self::Cached { bytes, .. } = self { Some(bytes) } else { None }
+    }
+}
+
 /// An edit as its object's type encodes it. Most fit inline.
 pub type EditBytes = SmallVec<[u8; 40]>;
 

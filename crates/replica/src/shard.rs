@@ -41,6 +41,7 @@ pub struct Shard<O> {
     next_chores: Duration,
     /// When to look again at what waits on its objects, unless this term ends first.
     next_look: (Duration, u64),
+    last_look: Duration,
     awaits_leader: bool,
     /// Since when it has had a seat and been unable to order.
     unable_since: Option<Duration>,
@@ -57,6 +58,7 @@ impl<O: Object> Shard<O> {
             last_input: cx.now(),
             next_chores: Duration::ZERO,
             next_look: (Duration::MAX, 0),
+            last_look: Duration::ZERO,
             awaits_leader: false,
             unable_since: Some(cx.now()),
             health: Default::default(),
@@ -260,8 +262,7 @@ impl<O: Object> Shard<O> {
 
     /// Runs the timers, and says whether the shard is catching up.
     pub fn tick(&mut self, cx: &mut Context, may_pull: bool) -> bool {
-        self.cache.stir_busy();
-        self.next_look.0 = Duration::MAX;
+        self.look_at_waiters(cx);
         if !self.replica.is_open() {
             return false;
         }
@@ -299,6 +300,16 @@ impl<O: Object> Shard<O> {
                 };
         }
         self.replica.catch_up.pull().is_some()
+    }
+
+    fn look_at_waiters(&mut self, cx: &Context) {
+        match cx.look_interval().map(|interval| self.last_look + interval) {
+            Some(due) if cx.now() < due && self.health == self.current_health(cx) => self.next_look.0 = due,
+            _ => {
+                self.cache.stir_busy();
+                (self.last_look, self.next_look.0) = (cx.now(), Duration::MAX);
+            }
+        }
     }
 
     fn is_stalled(&self, cx: &Context) -> bool {
@@ -365,4 +376,28 @@ impl Replica {
             || self.has_news(cx)
             || self.has_leader_chores(cx)
     }
+}
+
+#[test]
+fn the_more_objects_wait_the_less_often_each_is_looked_at_unless_a_peer_is_lost() {
+    use crate::rig::{ME, Rig, key};
+    let Rig { cx, shard, slot } = &mut Rig::new(crate::Tenant::founder(ME));
+    let mut slot = std::mem::replace(slot, crate::object::slot::Slot::new(key(), None).unwrap());
+    slot.busy().has_waiters_for_repair = true;
+    shard.cache.slots.insert(Box::new(slot));
+    shard.cache.lists.busy.push(key());
+    let mut looks_in = |cx: &mut Context, ticks| {
+        let looks = (0..ticks).filter(|_| {
+            cx.clock.uptime += Duration::from_millis(25);
+            shard.tick(cx, false);
+            shard.cache.slots.get_mut(&key()).unwrap().stirred = false;
+            shard.cache.lists.stirred.pop().is_some()
+        });
+        looks.count()
+    };
+    assert_eq!(looks_in(cx, 40), 40);
+    cx.busy_objects = 12_500;
+    assert_eq!(looks_in(cx, 40), 2);
+    cx.peers.set(NodeId(1), Default::default());
+    assert_eq!(looks_in(cx, 1), 1);
 }

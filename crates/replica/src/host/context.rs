@@ -49,6 +49,8 @@ pub struct Context {
     /// Kept behind gaps, by all shards together. Between counts it only rises.
     pub early_changes: usize,
     pub parked_tasks: usize,
+    /// Those on which something waits, as counted within the last second.
+    pub busy_objects: usize,
     pub scratch: Vec<u8>,
     pub long_view: LongView,
     passing: BytesMut,
@@ -76,6 +78,7 @@ impl Context {
             pinned_bytes: 0,
             early_changes: 0,
             parked_tasks: 0,
+            busy_objects: 0,
             scratch: Vec::new(),
             long_view: LongView::default(),
             passing: BytesMut::new(),
@@ -125,6 +128,16 @@ impl Context {
     /// Whether anything more to or from this node would only lengthen a queue.
     pub fn is_jammed(&self, node: NodeId) -> bool {
         Lane::ALL.into_iter().any(|lane| self.queueing(node, lane) > JAMMED)
+    }
+
+    /// The least time between two looks at what waits on a shard's objects, if it has to be kept. Over jammed links tens
+    /// of thousands wait, and a look at each in every tick would leave no time for edits and reads.
+    pub fn look_interval(&self) -> Option<Duration> {
+        /// Some twenty times what a look takes.
+        const PER_OBJECT: Duration = Duration::from_micros(40);
+        const FEW_OBJECTS: usize = 1000;
+        const MAX_INTERVAL: Duration = Duration::from_secs(1);
+        (self.busy_objects > FEW_OBJECTS).then(|| (PER_OBJECT * self.busy_objects as u32).min(MAX_INTERVAL))
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -282,6 +282,11 @@ impl<O: Object> Host<O> {
         self.shard(shard).map_or(Presence::Cold, |shard| shard.cache.presence(key))
     }
 
+    /// Whether a read of this long object would share the view that an earlier one wrote.
+    pub fn has_long_view(&self, key: &Key) -> bool {
+        self.cx.long_view.has_merged(key)
+    }
+
     /// Why another object should not be read, if some room is to be kept for more urgent ones.
     pub fn obstacle_to_loading(&self) -> Option<Refusal> {
         /// Enough to keep any disk busy, and little to wait behind.
@@ -298,6 +303,12 @@ impl<O: Object> Host<O> {
         let frontier =
             self.shard(shard).and_then(|shard| Some(shard.cache.get(key)?.frontier(Point::Merged)));
         frontier.is_some_and(|frontier| frontier.covers(session) && session.covers(&frontier))
+    }
+
+    /// Whether the object is in memory, and lacks something that the session has seen.
+    pub fn is_behind(&self, shard: ShardId, key: &Key, session: &Frontier) -> bool {
+        let slot = self.shard(shard).and_then(|shard| shard.cache.get(key));
+        slot.is_some_and(|slot| slot.head.turn < session.turn || !slot.seen().covers(&session.seen))
     }
 
     /// Takes the messages of a frame that are for this host's shards.
@@ -642,6 +653,7 @@ impl<O: Object> Host<O> {
             self.next_pinned_count = self.cx.now() + IDLE_TICK;
             let shards = self.shards.iter().flatten();
             self.cx.early_changes = shards.clone().map(|it| it.replica.streams.early_changes()).sum();
+            self.cx.busy_objects = shards.clone().map(|it| it.cache.lists.busy.len()).sum();
             self.cx.pinned_bytes = shards.map(|it| it.replica.sent.heap_bytes()).sum();
         }
     }

@@ -42,6 +42,10 @@ impl LongView {
         kept.bytes.clone()
     }
 
+    pub fn has_merged(&self, key: &Key) -> bool {
+        self.0.as_ref().is_some_and(|kept| kept.key == *key && kept.state.0 == Point::Merged)
+    }
+
     pub fn forget(&mut self, key: &Key) {
         self.0.take_if(|kept| kept.key == *key);
     }

@@ -4,6 +4,7 @@
 //! the host before they are.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
 use raft::{Config, ProgressState, Raft, RawNode, SnapshotStatus, StateRole, Storage};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::prefetch;
 use trellis_mesh::{Lane, NodeId};
 
+use super::congestion::Congestion;
 use super::early_appends::EarlyAppends;
 use super::entry::Command;
 use super::log_allowance::LogAllowance;
@@ -138,6 +140,7 @@ pub struct Group {
     pub unapplied: BTreeSet<u64>,
     /// Entries whose commit the followers must be told of at once. Others ride on the next message.
     awaited: VecDeque<u64>,
+    congestion: Congestion,
     awaited_snapshot: Option<u64>,
     snapshot_era: u64,
     append_bytes: u64,
@@ -159,6 +162,7 @@ impl Group {
             dispatched: 0,
             unapplied: BTreeSet::new(),
             awaited: VecDeque::new(),
+            congestion: Congestion::default(),
             awaited_snapshot: None,
             snapshot_era: 0,
             early: EarlyAppends::default(),
@@ -220,6 +224,10 @@ impl Group {
 
     pub fn leading_term(&self) -> Option<u64> {
         (self.raft().state == StateRole::Leader).then(|| self.term())
+    }
+
+    pub fn is_congested(&self, now: Duration) -> bool {
+        self.congestion.exists(self.term(), self.raft().raft_log.committed, now)
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -296,7 +304,10 @@ impl Replica {
             self.group.propose_deferred();
         }
         if urgency == Urgency::Awaited {
-            self.group.awaited.push_back(self.group.raft().raft_log.last_index());
+            let log = &self.group.raft().raft_log;
+            let (index, committed) = (log.last_index(), log.committed);
+            self.group.awaited.push_back(index);
+            self.group.congestion.note_proposal(term, index, committed, cx.now());
         }
     }
 

@@ -171,7 +171,9 @@ impl<O: Object> Visit<'_, O> {
         let paced = desk.tail.0 > turn && patience.now < desk.last_proposed + PACE;
         if !paced {
             let is_clear = desk.held.is_empty() && desk.retiring.max(desk.long) <= turn;
-            let free = can_propose && is_clear && self.replica.has_majority(self.cx);
+            let can_commit =
+                self.replica.has_majority(self.cx) && !self.replica.group.is_congested(patience.now);
+            let free = can_propose && is_clear && can_commit;
             let operations = self.gathered(&mut desk, patience, free);
             let retires = self.advance_retiring(&mut desk.before_retiring, free);
             if free
