@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::IpAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -14,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use trellis_mesh::{Lane, NodeId};
 
 use crate::connection::{Connection, Established};
+use crate::failures::Failures;
 use crate::handshake::{Introduction, receive};
 use crate::hub::Hub;
 use crate::line::Track;
@@ -45,27 +49,39 @@ pub(crate) static MAX_HANDSHAKES: LazyLock<usize> = LazyLock::new(|| {
 });
 
 pub(crate) async fn accept(hub: Arc<Hub>, listener: TcpListener) {
-    let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
+    let mut handshakes: VecDeque<(IpAddr, JoinHandle<()>)> = VecDeque::new();
+    let failures = Arc::new(Mutex::new(Failures::default()));
     loop {
         let Ok((socket, address)) = listener.accept().await else {
             // Most likely out of descriptors, which others may soon free.
             sleep(Duration::from_millis(50)).await;
             continue;
         };
+        if !failures.lock().allow(address.ip(), Instant::now()) {
+            hub.refused_handshakes.fetch_add(1, Relaxed);
+            continue;
+        }
         // Silent strangers push each other out, where a refusal would let them shut members out.
-        handshakes.retain(|handshake| !handshake.is_finished());
+        handshakes.retain(|(_, handshake)| !handshake.is_finished());
         if handshakes.len() >= *MAX_HANDSHAKES
-            && let Some(oldest) = handshakes.pop_front()
+            && let Some((from, oldest)) = handshakes.pop_front()
         {
+            failures.lock().note_failure(from);
             oldest.abort();
             let _ = oldest.await;
         }
-        let hub = hub.clone();
-        handshakes.push_back(tokio::spawn(async move {
-            if let Err(error) = establish(&hub, socket, None).await {
-                tracing::debug!(%address, %error, "turned a connection away");
+        let (hub, failures) = (hub.clone(), failures.clone());
+        let handshake = tokio::spawn(async move {
+            match establish(&hub, socket, None).await {
+                Ok(Visitor::Member) => failures.lock().note_member(address.ip()),
+                Ok(Visitor::Inquirer) => {}
+                Err(error) => {
+                    failures.lock().note_failure(address.ip());
+                    tracing::debug!(%address, %error, "turned a connection away");
+                }
             }
-        }));
+        });
+        handshakes.push_back((address.ip(), handshake));
     }
 }
 
@@ -110,7 +126,12 @@ struct Wanted<'a> {
     track: Track,
 }
 
-async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<'_>>) -> io::Result<()> {
+enum Visitor {
+    Member,
+    Inquirer,
+}
+
+async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<'_>>) -> io::Result<Visitor> {
     socket.set_nodelay(true)?;
     let handshake = async {
         let Some(credentials) = &hub.credentials else {
@@ -126,7 +147,7 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
         Ok((socket, Some(session), peer))
     };
     let (socket, session, peer) = timeout(HANDSHAKE_WITHIN, handshake).await??;
-    let Some(peer) = peer else { return Ok(()) };
+    let Some(peer) = peer else { return Ok(Visitor::Inquirer) };
     let dialled_by_lower = wanted.is_some() == (hub.config.node < peer.node);
     tune(&socket, peer.track)?;
     // A socket wakes the runtime that it was registered with.
@@ -161,7 +182,7 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
             hub.with_mesh(|mesh, now| mesh.connection_closed(now, node));
         }
     });
-    Ok(())
+    Ok(Visitor::Member)
 }
 
 /// `None` if it was only an inquiry.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Instant, SystemTime};
 
 use arc_swap::ArcSwap;
@@ -36,6 +36,7 @@ pub(crate) struct Hub {
     pub addresses: Mutex<Addresses>,
     /// Others may have no way to dial this node, so it opens every lane itself.
     pub opens_all_lanes: AtomicBool,
+    pub refused_handshakes: AtomicU64,
     /// The nodes that share shards with this one. Frames for them are dropped while they are `Down`.
     pub chosen: ArcSwap<BTreeSet<NodeId>>,
     /// Every node that there has been traffic with.
@@ -70,6 +71,7 @@ impl Hub {
             runtimes,
             started,
             addresses: Mutex::default(),
+            refused_handshakes: AtomicU64::new(0),
             opens_all_lanes: AtomicBool::new(false),
             chosen: ArcSwap::default(),
             known: ArcSwap::default(),

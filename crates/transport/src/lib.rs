@@ -18,6 +18,7 @@ mod config;
 mod connection;
 mod dial;
 mod door;
+mod failures;
 mod frame;
 mod handshake;
 mod hub;

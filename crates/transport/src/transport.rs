@@ -1,6 +1,7 @@
 //! The handle that the rest of a node holds.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use socket2::SockRef;
@@ -55,7 +56,7 @@ impl Transport {
 
     /// For a node that others may be unable to dial: it keeps every lane to its neighbours open from its own end.
     pub fn set_opens_all_lanes(&self, opens: bool) {
-        self.hub.opens_all_lanes.store(opens, std::sync::atomic::Ordering::Relaxed);
+        self.hub.opens_all_lanes.store(opens, Relaxed);
     }
 
     /// Changes [`Config::cluster`] for later handshakes. Connections that are open stay so.
@@ -127,6 +128,11 @@ impl Transport {
             known.values().map(|peer| peer.traffic(routes.get(&peer.node).cloned())).collect();
         all.sort_unstable_by_key(|traffic| traffic.node);
         all
+    }
+
+    /// Connections that were closed unread, since too many handshakes from their address had just failed.
+    pub fn refused_handshakes(&self) -> u64 {
+        self.hub.refused_handshakes.load(Relaxed)
     }
 
     /// Closes the listener and every connection. The shell is not called after this returns.
