@@ -57,9 +57,12 @@ pub struct ServeArgs {
     /// The memory budget [default: 1024]
     #[arg(long, value_name = "MIB")]
     pub memory_mib: Option<usize>,
-    /// The work that one household may cause on this node, in percent of a core; 0 lifts all its limits [default: 10]
+    /// The work that one household may cause on this node, in percent of a core; 0 lifts all its limits [default: 40]
     #[arg(long, value_name = "PERCENT")]
     pub household_percent: Option<u32>,
+    /// What one household may add to the lists through this node, in a day [default: 64]
+    #[arg(long, value_name = "MIB")]
+    pub household_disk_mib: Option<u32>,
     /// How much a whole region stores for an absent one, before it stops recognising that one's repeats [default: 131072]
     #[arg(long, value_name = "MIB")]
     pub remember_mib: Option<u64>,
@@ -109,6 +112,7 @@ pub struct Config {
     pub threads: usize,
     pub memory_mib: usize,
     pub household_percent: u32,
+    pub household_disk_mib: u32,
     pub remember_mib: u64,
     pub scrub_mib: u32,
     pub shards: u32,
@@ -152,7 +156,8 @@ impl Default for Config {
             secret_file: None,
             threads: std::thread::available_parallelism().map_or(1, |cores| (2 * cores.get() + 1) / 3),
             memory_mib: 1024,
-            household_percent: 10,
+            household_percent: 40,
+            household_disk_mib: 64,
             remember_mib: 128 << 10,
             scrub_mib: 2,
             shards: 1024,
@@ -191,6 +196,7 @@ impl Config {
             threads: args.threads.unwrap_or(file.threads),
             memory_mib: args.memory_mib.unwrap_or(file.memory_mib),
             household_percent: args.household_percent.unwrap_or(file.household_percent),
+            household_disk_mib: args.household_disk_mib.unwrap_or(file.household_disk_mib),
             remember_mib: args.remember_mib.unwrap_or(file.remember_mib),
             scrub_mib: args.scrub_mib.unwrap_or(file.scrub_mib),
             shards: args.shards.unwrap_or(file.shards),

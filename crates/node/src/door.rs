@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use prost::Message;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 use trellis_api::response::Answer;
 use trellis_api::{Error, ErrorCode, Joined, Overload, Request, Responses, request};
 use trellis_security::Grant;
@@ -123,7 +124,12 @@ impl<'a> Door<'a> {
         error
     }
 
-    pub async fn ask(&self, request: request::Call, account: &Account) -> Result<Rendered, Error> {
+    pub async fn ask(
+        &self,
+        request: request::Call,
+        account: &Account,
+        deadline: Option<Instant>,
+    ) -> Result<Rendered, Error> {
         let (call, is_join) = (self.check(&request)?, is_join(&request));
         // It may be a megabyte of tokens, and the answer is seconds away.
         drop(request);
@@ -133,7 +139,7 @@ impl<'a> Door<'a> {
             render::joined(&mut responses, 0, &self.join(&call));
             Rendered::of(Part::free(responses))
         } else {
-            self.submit(call, account).await
+            until(deadline, self.submit(call, account)).await
         };
         answer
             .and_then(|answer| answer.ok_or_else(errors::unknown))
@@ -211,6 +217,15 @@ impl<'a> Door<'a> {
         }
         Ok(())
     }
+}
+
+/// A request goes on when its client stops waiting, so the error at the deadline is `unknown`.
+pub async fn until<T>(
+    deadline: Option<Instant>,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let Some(deadline) = deadline else { return work.await };
+    timeout_at(deadline, work).await.unwrap_or_else(|_| Err(errors::unknown()))
 }
 
 fn is_join(request: &request::Call) -> bool {

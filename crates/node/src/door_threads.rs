@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use crate::node::Node;
 use crate::worker::Doze;
 
-pub fn start(node: &Arc<Node>) -> io::Result<Vec<Handle>> {
+pub fn start(node: &Arc<Node>) -> io::Result<Arc<[Handle]>> {
     // Sockets cost up to half of what shards do.
     let count = node.inboxes.all().len().div_ceil(2);
     (0..count).map(|number| spawn(node.clone(), number == 0)).collect()

@@ -36,6 +36,10 @@ pub fn cut_short() -> Error {
     invalid("the body did not arrive whole; send the request again")
 }
 
+pub fn compressed() -> Error {
+    invalid("this node takes no compressed messages; turn compression off")
+}
+
 pub fn stopping() -> Error {
     Error::new(ErrorCode::NoReplica, "this node is stopping; ask another")
 }

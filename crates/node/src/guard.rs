@@ -13,6 +13,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
+use tokio::time::Instant;
 use trellis_api::{Error, ErrorCode, request};
 use trellis_security::{Grant, Rights, Signer};
 
@@ -114,6 +115,8 @@ pub fn household(node: &Node, request: &Request) -> Option<HouseholdId> {
 pub struct Caller {
     pub node: Arc<Node>,
     pub account: Account,
+    /// When it stops waiting for an answer, if it has said so.
+    pub deadline: Option<Instant>,
     grant: Option<Arc<Grant>>,
 }
 
@@ -121,7 +124,7 @@ impl Caller {
     /// Counts the error, if the request could not be read.
     pub async fn ask(&self, request: Result<request::Call, Error>) -> Result<Rendered, Error> {
         let door = self.door();
-        door.ask(request.map_err(|error| door.refuse(error))?, &self.account).await
+        door.ask(request.map_err(|error| door.refuse(error))?, &self.account, self.deadline).await
     }
 
     pub fn door(&self) -> Door<'_> {
@@ -134,7 +137,7 @@ impl FromRequestParts<Arc<Node>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self, Infallible> {
         let account = parts.extensions.remove().expect("the listener has admitted the call");
-        Ok(Self { node: node.clone(), account, grant: parts.extensions.remove() })
+        Ok(Self { node: node.clone(), account, deadline: None, grant: parts.extensions.remove() })
     }
 }
 

@@ -77,7 +77,7 @@ pub async fn wait(
         for (port, router) in [(&ports.http, http_routes(&lobby)), (&ports.grpc, grpc_routes(&lobby))] {
             let (admission, tls) = (admission.clone(), tls.map(|tls| tls.for_clients.clone()));
             let listener = Listener {
-                threads: vec![Handle::current()],
+                threads: [Handle::current()].into(),
                 admission,
                 tls,
                 router,

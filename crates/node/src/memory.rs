@@ -25,7 +25,7 @@ pub struct Memory {
 /// For each worker.
 #[derive(Clone, Copy)]
 pub struct QueueLimits {
-    /// In each line of its inbox, and as many again under way.
+    /// In each line of its inbox, as many again under way, and as many again that wait for other regions.
     pub requests: usize,
     /// Of peers' frames, and as much again that waits for the log. Writes under a credential for all lists are refused at half of that.
     pub bytes: usize,

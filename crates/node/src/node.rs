@@ -75,6 +75,7 @@ pub fn budget_for_clients(config: &Config, shards: usize) -> Budget {
         bytes: memory(config).clients,
         connections: (spare - (spare / 2).min(MAX_RESERVED_FILES)).max(MIN_CONNECTIONS),
         household_work: u64::from(config.household_percent) * 10_000,
+        household_growth: u64::from(config.household_disk_mib) << 20,
     }
 }
 

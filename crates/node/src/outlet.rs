@@ -163,7 +163,7 @@ impl Outflow {
 #[test]
 fn only_the_stream_that_is_not_read_stops_and_its_end_frees_the_budget() {
     use crate::admission::{Admission, Budget, HouseholdId};
-    let admission = Admission::new(Budget { bytes: 1 << 30, connections: 1, household_work: 1 });
+    let admission = Admission::new(Budget { bytes: 1 << 30, ..Budget::EXAMPLE });
     let account = admission.account(HouseholdId::UNLIMITED, Duration::ZERO);
     let (unread, reading) = (Outlet::new(account.for_stream()), Outlet::new(account.for_stream()));
     unread.0.send(vec![0; 2 * STOP_READING_AT]);

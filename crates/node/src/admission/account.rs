@@ -7,14 +7,17 @@ use trellis_api::Overload;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bucket::Bucket;
+use super::growth::Growth;
 use super::pool::{Level, Pool, Share};
+use super::{Budget, cost};
 
 /// A household may save up its allowance for this long.
 const WORK_BURST: Duration = Duration::from_secs(2);
 /// Short, so that even saved-up work arrives too slowly to form a queue.
 const PACE_BURST: Duration = Duration::from_millis(5);
-/// Its sockets are read faster than its requests are admitted, so that it is told `overloaded` and not merely kept waiting.
-const PACE_OVER_WORK: u64 = 2;
+/// By default that leaves a quarter of a percent of the time, so fewer than 1% of neighbours' requests meet a stall.
+const WORK_OVER_STALLS: u64 = 160;
+const STALL_BURST: Duration = Duration::from_secs(2);
 /// Within the places that a worker has for their reads. A credential for all lists gets 100,000 of them.
 const MAX_WATCHES: usize = 114_286;
 /// What one pipeline may hold, whatever is free.
@@ -45,6 +48,9 @@ pub(super) struct Pools {
     pub bytes: Pool,
     pub connections: Pool,
     pub watches: Pool,
+    /// The part of `bytes` that requests hold while they wait for other regions. Over a jammed link they wait for
+    /// seconds, and must leave room for edits and reads.
+    waiting: Pool,
 }
 
 impl Pools {
@@ -58,6 +64,7 @@ impl Pools {
             bytes: Pool::new(bytes),
             connections: Pool::new(connections),
             watches: Pool::new(MAX_WATCHES),
+            waiting: Pool::new(bytes / 2),
         })
     }
 }
@@ -76,35 +83,50 @@ pub(super) struct Household {
     bytes: Level,
     connections: Level,
     watches: Level,
+    waiting: Level,
     allowance: Option<Allowance>,
 }
 
-struct Allowance {
+pub(super) struct Allowance {
     /// Beyond this, requests are refused.
     work: Bucket,
     /// Beyond this, sockets are not read. Refusing is work too, so nothing else bounds what a flood costs.
     pace: Bucket,
+    /// Work that a worker does in one piece. Every neighbour waits for it, so it must be rare, not only small in sum.
+    stalls: Bucket,
+    growth: Growth,
+}
+
+impl Allowance {
+    pub fn new(budget: &Budget) -> Self {
+        Self {
+            work: Bucket::new(budget.household_work, WORK_BURST),
+            pace: Bucket::new((2 * budget.household_work).div_ceil(3), PACE_BURST),
+            stalls: Bucket::new(budget.household_work.div_ceil(WORK_OVER_STALLS), STALL_BURST),
+            growth: Growth::new(budget.household_growth),
+        }
+    }
+
+    fn owes_nothing(&self, now: Duration) -> bool {
+        [&self.work, &self.pace, &self.stalls].iter().all(|it| it.is_full(now))
+            && self.growth.owes_nothing(now)
+    }
 }
 
 impl Household {
-    pub fn new(id: HouseholdId, pools: Arc<Pools>, work_per_second: u64) -> Arc<Self> {
-        let allowance = || Allowance {
-            work: Bucket::new(work_per_second, WORK_BURST),
-            pace: Bucket::new(PACE_OVER_WORK * work_per_second, PACE_BURST),
+    pub fn new(id: HouseholdId, pools: Arc<Pools>, allowance: Option<Allowance>) -> Arc<Self> {
+        let share = match id {
+            HouseholdId::UNLIMITED => Share::SEVEN_EIGHTHS,
+            HouseholdId::STRANGERS | HouseholdId::OPERATORS => Share::THIRD,
+            _ => Share::FIFTH,
         };
-        let (share, allowance) = match id {
-            HouseholdId::UNLIMITED => (Share::SEVEN_EIGHTHS, None),
-            HouseholdId::STRANGERS | HouseholdId::OPERATORS => (Share::THIRD, None),
-            _ => (Share::FIFTH, Some(allowance())),
-        };
-        let (bytes, connections, watches) = Default::default();
-        Arc::new(Self { id, pools, share, bytes, connections, watches, allowance })
+        let (bytes, connections, watches, waiting) = Default::default();
+        Arc::new(Self { id, pools, share, bytes, connections, watches, waiting, allowance })
     }
 
     /// Whether a new one in its place would be just the same.
     pub fn can_be_forgotten(self: &Arc<Self>, now: Duration) -> bool {
-        Arc::strong_count(self) == 1
-            && self.allowance.as_ref().is_none_or(|it| it.work.is_full(now) && it.pace.is_full(now))
+        Arc::strong_count(self) == 1 && self.allowance.as_ref().is_none_or(|it| it.owes_nothing(now))
     }
 
     fn places(&self, kind: Kind) -> (&Pool, &Level) {
@@ -148,18 +170,19 @@ pub struct Account(Arc<Ledger>);
 struct Ledger {
     household: Arc<Household>,
     bytes: Level,
+    waiting: Level,
     max_bytes: usize,
 }
 
 impl Account {
     pub(super) fn new(household: Arc<Household>) -> Self {
         let max_bytes = if household.id == HouseholdId::STRANGERS { MAX_STRANGER_BYTES } else { usize::MAX };
-        Self(Arc::new(Ledger { household, bytes: Level::default(), max_bytes }))
+        Self(Arc::new(Ledger { household, bytes: Level::default(), waiting: Level::default(), max_bytes }))
     }
 
     /// For the node's own requests, which no client may crowd out.
     pub fn exempt() -> Self {
-        Self::new(Household::new(HouseholdId::UNLIMITED, Pools::new(usize::MAX / 256, 0), 0))
+        Self::new(Household::new(HouseholdId::UNLIMITED, Pools::new(usize::MAX / 256, 0), None))
     }
 
     /// Another of the same household, so that a pipeline that is not read does not stop the others on its connection.
@@ -168,7 +191,12 @@ impl Account {
             return self.clone();
         }
         let household = self.0.household.clone();
-        Self(Arc::new(Ledger { household, bytes: Level::default(), max_bytes: MAX_STREAM_BYTES }))
+        Self(Arc::new(Ledger {
+            household,
+            bytes: Level::default(),
+            waiting: Level::default(),
+            max_bytes: MAX_STREAM_BYTES,
+        }))
     }
 
     pub fn household(&self) -> HouseholdId {
@@ -210,7 +238,7 @@ impl Account {
     }
 
     fn check_bytes(&self, of: impl Fn(Share) -> Share) -> Result<(), Overload> {
-        let Ledger { household, bytes, max_bytes } = &*self.0;
+        let Ledger { household, bytes, max_bytes, .. } = &*self.0;
         if !self.is_stranger() {
             household.check_bytes(of(household.share))?;
         }
@@ -231,7 +259,7 @@ impl Account {
 
     /// Only what cannot be refused brings it here, such as refusals that are not read. Then its connections must end.
     pub(super) fn is_far_over(&self) -> bool {
-        let Ledger { household, bytes, max_bytes } = &*self.0;
+        let Ledger { household, bytes, max_bytes, .. } = &*self.0;
         let capacity = household.pools.bytes.capacity();
         match household.id {
             HouseholdId::STRANGERS => bytes.get() / 2 > *max_bytes,
@@ -247,6 +275,22 @@ impl Account {
         let holds_less = household.bytes.get() < household.pools.counted(bytes);
         let hold = self.hold(bytes);
         if holds_less { Ok(hold) } else { self.check_household_room().map(|()| hold) }
+    }
+
+    /// For a request that waits for other regions, and meanwhile holds `bytes` that are charged as usual.
+    pub fn try_wait(&self, bytes: usize) -> Result<Wait, Overload> {
+        let Ledger { household, waiting, max_bytes, .. } = &*self.0;
+        let pools = &household.pools;
+        let reasons = (Overload::HouseholdWaiting, Overload::NodeWaiting);
+        household.check((&pools.waiting, &household.waiting), household.share, reasons)?;
+        if waiting.get() >= max_bytes / 2 {
+            return Err(Overload::ConnectionMemory);
+        }
+        // Over HTTP/1, each takes a whole connection.
+        let connection = if waiting.get() == 0 { cost::CONNECTION_BYTES } else { 0 };
+        let wait = Wait { account: self.clone(), bytes: pools.counted(bytes) + connection };
+        wait.levels().iter().for_each(|level| level.raise(wait.bytes));
+        Ok(wait)
     }
 
     /// For memory that is already taken.
@@ -267,9 +311,29 @@ impl Account {
         Place(self.0.household.clone(), kind)
     }
 
+    /// What is refused slows the household's sockets instead, so that a flood does not turn into a flood of refusals.
     pub fn try_work(&self, units: u64, now: Duration) -> Result<(), Overload> {
-        let is_allowed = self.0.household.allowance.as_ref().is_none_or(|it| it.work.try_charge(units, now));
-        if is_allowed { Ok(()) } else { Err(Overload::HouseholdWork) }
+        self.spend(Overload::HouseholdWork, |it| it.work.try_charge(units, now))
+            .inspect_err(|_| self.charge_intake(units.min(cost::MAX_OF_REFUSAL), now))
+    }
+
+    pub fn try_stall(&self, units: u64, now: Duration) -> Result<(), Overload> {
+        self.spend(Overload::HouseholdLongLists, |it| it.stalls.try_charge(units, now))
+    }
+
+    /// See [`Growth::try_write`].
+    pub fn try_write(
+        &self,
+        list: u64,
+        size: Option<usize>,
+        bytes: usize,
+        now: Duration,
+    ) -> Result<(), Overload> {
+        self.spend(Overload::HouseholdDisk, |it| it.growth.try_write(list, size, bytes, now))
+    }
+
+    fn spend(&self, lacking: Overload, try_charge: impl FnOnce(&Allowance) -> bool) -> Result<(), Overload> {
+        if self.0.household.allowance.as_ref().is_none_or(try_charge) { Ok(()) } else { Err(lacking) }
     }
 
     /// For work that is already done.
@@ -324,6 +388,25 @@ impl Drop for Hold {
     }
 }
 
+/// Memory that counts as waiting for other regions until this is dropped.
+pub struct Wait {
+    account: Account,
+    bytes: usize,
+}
+
+impl Wait {
+    fn levels(&self) -> [&Level; 3] {
+        let Ledger { household, waiting, .. } = &*self.account.0;
+        [waiting, &household.waiting, &household.pools.waiting.used]
+    }
+}
+
+impl Drop for Wait {
+    fn drop(&mut self) {
+        self.levels().iter().for_each(|level| level.lower(self.bytes));
+    }
+}
+
 /// A connection or a watch, which is counted until this is dropped.
 pub struct Place(Arc<Household>, Kind);
 
@@ -346,7 +429,8 @@ mod tests {
     }
 
     fn account(pools: &Arc<Pools>, id: HouseholdId) -> Account {
-        Account::new(Household::new(id, pools.clone(), 1000))
+        let allowance = (id != HouseholdId::UNLIMITED).then(|| Allowance::new(&Budget::EXAMPLE));
+        Account::new(Household::new(id, pools.clone(), allowance))
     }
 
     fn fill(account: &Account) -> Vec<Hold> {
@@ -398,6 +482,19 @@ mod tests {
             (unread.len(), account(&pools, HouseholdId::of_prefix("smiths")).check_room()),
             (3, Ok(()))
         );
+    }
+
+    #[test]
+    fn claims_that_wait_for_other_regions_leave_room_for_edits_however_many_households_make_them() {
+        let pools = pools();
+        let ids = (0..1000).map(|number| HouseholdId::of_prefix(&number.to_string()));
+        let accounts = Vec::from_iter(ids.chain([HouseholdId::UNLIMITED]).map(|id| account(&pools, id)));
+        let claim = |account: &Account| Some((account.try_wait(MIB / 8).ok()?, account.hold(MIB / 8)));
+        let waiting =
+            Vec::from_iter(accounts.iter().rev().flat_map(|it| std::iter::from_fn(move || claim(it))));
+        assert!(waiting.len() > 300 && accounts.iter().all(|it| it.check_room().is_ok()));
+        drop(waiting);
+        assert_eq!(pools.waiting.used.get(), 0);
     }
 
     #[test]

@@ -12,13 +12,9 @@ use tokio::sync::Notify;
 use trellis_api::Overload;
 
 use super::account::Kind;
-use super::bucket::Bucket;
-use super::strangers::Ticket;
+use super::strangers::{Pace, Ticket};
 use super::{Account, Admission, Hold, HouseholdId, Place, cost};
 
-/// Enough for fifty probes a second, and for the console's files at once.
-const STRANGER_PACE: u64 = 5000;
-const STRANGER_BURST: Duration = Duration::from_millis(500);
 /// After a stranger has sent this much it is asked to connect anew, and after twice this it is cut off. That bounds
 /// every buffer and table that HTTP lets a client fill, whether or not we know of it.
 const MAX_STRANGER_INPUT: usize = 64 << 10;
@@ -79,7 +75,7 @@ struct State {
 
 struct Stranger {
     ticket: Ticket,
-    pace: Bucket,
+    pace: Pace,
     input: usize,
 }
 
@@ -92,11 +88,7 @@ impl Connection {
                 memory: account.hold(cost::CONNECTION_BYTES),
                 _place: account.take_place(Kind::Connection),
                 account,
-                stranger: Some(Stranger {
-                    ticket,
-                    pace: Bucket::new(STRANGER_PACE, STRANGER_BURST),
-                    input: 0,
-                }),
+                stranger: Some(Stranger { ticket, pace: admission.crowd.join(), input: 0 }),
                 open_calls: 0,
                 max_open_calls: 0,
                 idle_since: now,
@@ -110,6 +102,18 @@ impl Connection {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.lock().stranger.is_some()
+    }
+
+    /// Returns once it has shown a good credential.
+    pub async fn introduced(&self) {
+        let introduced = self.introduced.notified();
+        if self.is_stranger() {
+            introduced.await;
+        }
     }
 
     /// For how long its socket must not be read.
@@ -274,10 +278,12 @@ impl OpenCall {
 
     /// Returns if that delay is void, since it was a stranger's, and the connection has now shown a credential.
     pub async fn excused(&self) {
-        let introduced = self.connection.introduced.notified();
-        if !self.was_stranger || self.connection.lock().stranger.is_some() {
-            introduced.await;
-        }
+        if self.was_stranger { self.connection.introduced().await } else { std::future::pending().await }
+    }
+
+    /// Whether it came before its connection had shown a credential.
+    pub fn was_stranger(&self) -> bool {
+        self.was_stranger
     }
 
     /// `bytes` is what it will take beyond the usual. `household` is that of its credential, if that is good.
@@ -336,7 +342,7 @@ mod tests {
     const START: Duration = Duration::from_secs(100);
 
     fn admission() -> Arc<Admission> {
-        Admission::new(Budget { bytes: 100 << 20, connections: 30, household_work: 100_000 })
+        Admission::new(Budget::EXAMPLE)
     }
 
     fn connect(admission: &Arc<Admission>) -> Arc<Connection> {
@@ -409,8 +415,7 @@ mod tests {
 
     #[test]
     fn a_crowd_of_strangers_whose_calls_wait_leaves_room_for_a_client() {
-        let admission =
-            Admission::new(Budget { bytes: 100 << 20, connections: 1000, household_work: 100_000 });
+        let admission = Admission::new(Budget { connections: 1000, ..Budget::EXAMPLE });
         let crowd = [(); 200].map(|()| connect(&admission));
         let flood = |it| std::iter::from_fn(move || Connection::open_call(it, 0, START)).take(500);
         let _waiting: Vec<_> = crowd.iter().flat_map(flood).collect();

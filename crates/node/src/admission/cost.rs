@@ -18,26 +18,48 @@ pub const CALL_SLOT_BYTES: usize = 512;
 /// What is left of a refused call until the refusal is read.
 pub const REFUSAL_BYTES: usize = 2 << 10;
 
+/// What an empty list takes on disk, with the longest name.
+pub const STORED_LIST_BYTES: usize = 512;
+/// What an edit or a claim takes there beside its own bytes.
+const STORED_ROW_BYTES: usize = 64;
+
 /// Reading a list from the store. A new list costs the same, since it stays in memory until a checkpoint.
-pub const LOAD: u64 = 500;
+pub const LOAD: u64 = 2000;
 /// Taking an HTTP request or a gRPC call in, and checking its credential.
-pub const CALL: u64 = 60;
+pub const CALL: u64 = 40;
 /// The same for a request on a pipeline.
 pub const PIPELINED: u64 = 4;
+/// The most that a refused request is charged.
+pub const MAX_OF_REFUSAL: u64 = 120;
 
 pub fn of_action(action: &Action) -> u64 {
     match action {
         Action::Read => 5,
-        Action::Edit { .. } => 40,
-        Action::Order { .. } | Action::OrderedRead => 100,
+        Action::Edit { .. } => 80,
+        Action::Order { .. } | Action::OrderedRead => 80,
         // It may search the store, and then takes a place in the order to be sure that there is no outcome.
-        Action::Outcome { .. } => 300,
+        Action::Outcome { .. } => 1200,
     }
 }
 
-/// Copying, rendering and encrypting.
+/// The most that it adds to its list. Even a lookup or an ordered read leaves a new list on the disk.
+pub fn stored_bytes(action: &Action) -> Option<usize> {
+    match action {
+        Action::Read => None,
+        Action::Edit { edit, .. } => Some(STORED_ROW_BYTES + edit.len()),
+        Action::Order { operation, .. } => Some(STORED_ROW_BYTES + operation.len()),
+        Action::OrderedRead | Action::Outcome { .. } => Some(0),
+    }
+}
+
+/// How long a worker stalls to write a list's view, if that is longer than a usual request waits anyway.
+pub fn of_long_view(bytes: usize) -> Option<u64> {
+    (bytes >= 256 << 10).then_some(500 + bytes as u64 / 2048)
+}
+
+/// Copying, rendering and encrypting. A long answer is dearer, since it keeps a door thread busy for a stretch.
 pub fn of_answer(bytes: usize) -> u64 {
-    bytes as u64 / 128
+    (bytes / 128 + bytes.saturating_sub(64 << 10) / 40) as u64
 }
 
 /// Decoding a list that was read, and the neighbours' lists that it pushes out of the cache.

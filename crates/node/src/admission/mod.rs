@@ -3,10 +3,13 @@
 //! | What runs out | Who is charged | Beyond its share |
 //! |---|---|---|
 //! | Memory: connections, calls, watches, bodies, and answers until the socket has taken them | a connection or pipeline, and its household (`account`, `pool`) | calls and long answers are refused |
+//! | The same memory, and a worker's places, while other regions are slow | the requests that wait for them (`account`, `shedding`) | such requests are refused, and no edit or local read |
 //! | Watches | a household | its next watch is refused |
 //! | Open files | a household; strangers as one (`connection`, `strangers`) | its next connection is refused; the oldest stranger is closed |
-//! | Time for reading sockets | a household; each stranger (`bucket`) | its sockets wait |
+//! | Time for reading sockets | a household; each stranger, and all together (`bucket`, `strangers`) | its sockets wait |
 //! | Workers' time, disk reads and new lists | a household (`cost`, `loads`) | requests are refused |
+//! | A worker's pauses to copy long lists | a household (`cost`) | reads of such lists are refused |
+//! | The disk | a household (`growth`) | requests that may add to it are refused |
 //! | A worker, when all together ask too much | the heaviest household or list, then everybody (`shedding`, `turnstile`) | requests are refused |
 //!
 //! A *household* is all the credentials for one prefix. Credentials for every list share one account that has no
@@ -19,6 +22,7 @@ mod account;
 mod bucket;
 mod connection;
 pub mod cost;
+mod growth;
 mod loads;
 mod pool;
 mod shedding;
@@ -32,13 +36,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
-pub use self::account::{Account, Hold, HouseholdId, Place};
-use self::account::{Household, Kind, Pools};
+pub use self::account::{Account, Hold, HouseholdId, Place, Wait};
+use self::account::{Allowance, Household, Kind, Pools};
 pub use self::bucket::Bucket;
 pub use self::connection::{Closure, Connection, Fate, OpenCall, Unsent};
 pub use self::loads::{Loads, Passage};
-pub use self::shedding::{MAX_PLACES, Shares, Shedding, roomy};
-use self::strangers::Strangers;
+pub use self::shedding::{Awaits, MAX_PLACES, Shares, Shedding, roomy};
+use self::strangers::{Crowd, Strangers};
 pub use self::turnstile::Turnstile;
 
 /// What a node gives its clients.
@@ -48,16 +52,25 @@ pub struct Budget {
     pub connections: usize,
     /// Units of [`cost`] a second. Zero puts every household on the unlimited account.
     pub household_work: u64,
+    /// What a household may add to the disk in a day.
+    pub household_growth: u64,
+}
+
+#[cfg(test)]
+impl Budget {
+    pub const EXAMPLE: Self =
+        Self { bytes: 100 << 20, connections: 30, household_work: 100_000, household_growth: 1 << 20 };
 }
 
 /// Times are uptimes.
 pub struct Admission {
     pools: Arc<Pools>,
-    household_work: u64,
+    budget: Budget,
     unlimited: Arc<Household>,
     all_strangers: Arc<Household>,
     households: Mutex<Households>,
     strangers: Mutex<Strangers<Weak<Connection>>>,
+    crowd: Crowd,
     closures: [AtomicU64; Closure::NAMES.len()],
 }
 
@@ -77,15 +90,16 @@ pub struct Usage {
 }
 
 impl Admission {
-    pub fn new(Budget { bytes, connections, household_work }: Budget) -> Arc<Self> {
-        let pools = Pools::new(bytes, connections);
+    pub fn new(budget: Budget) -> Arc<Self> {
+        let pools = Pools::new(budget.bytes, budget.connections);
         Arc::new(Self {
-            unlimited: Household::new(HouseholdId::UNLIMITED, pools.clone(), 0),
-            all_strangers: Household::new(HouseholdId::STRANGERS, pools.clone(), 0),
+            unlimited: Household::new(HouseholdId::UNLIMITED, pools.clone(), None),
+            all_strangers: Household::new(HouseholdId::STRANGERS, pools.clone(), None),
             pools,
-            household_work,
+            budget,
             households: Mutex::default(),
             strangers: Mutex::new(Strangers::new()),
+            crowd: Crowd::new(),
             closures: Default::default(),
         })
     }
@@ -95,7 +109,7 @@ impl Admission {
         Account::new(match id {
             HouseholdId::STRANGERS => self.all_strangers.clone(),
             HouseholdId::OPERATORS => self.household(id, now),
-            _ if id == HouseholdId::UNLIMITED || self.household_work == 0 => self.unlimited.clone(),
+            _ if id == HouseholdId::UNLIMITED || self.budget.household_work == 0 => self.unlimited.clone(),
             _ => self.household(id, now),
         })
     }
@@ -107,7 +121,8 @@ impl Admission {
             by_id.retain(|_, household| !household.can_be_forgotten(now));
             *sweep_at = 1024 + 2 * by_id.len();
         }
-        by_id.entry(id).or_insert_with(|| Household::new(id, self.pools.clone(), self.household_work)).clone()
+        let allowance = || (id != HouseholdId::OPERATORS).then(|| Allowance::new(&self.budget));
+        by_id.entry(id).or_insert_with(|| Household::new(id, self.pools.clone(), allowance())).clone()
     }
 
     /// Whether another connection may be accepted.
@@ -137,7 +152,7 @@ impl Admission {
     }
 
     pub fn usage(&self) -> Usage {
-        let Pools { bytes, connections, watches } = &*self.pools;
+        let Pools { bytes, connections, watches, .. } = &*self.pools;
         Usage {
             bytes: bytes.used.get(),
             max_bytes: bytes.capacity(),
@@ -151,7 +166,7 @@ impl Admission {
 
 #[test]
 fn a_household_in_debt_is_remembered_among_a_crowd_that_is_forgotten() {
-    let admission = Admission::new(Budget { bytes: 1 << 20, connections: 10, household_work: 1000 });
+    let admission = Admission::new(Budget { household_work: 1000, ..Budget::EXAMPLE });
     let (account, now) =
         (|prefix: &str, now| admission.account(HouseholdId::of_prefix(prefix), now), Duration::ZERO);
     account("smiths", now).charge_work(1_000_000, now);

@@ -29,7 +29,7 @@ const FAIR_SHARE: u32 = 64;
 
 /// The reads of watches have places of their own, since one that is passed on keeps its place while it waits.
 const MOST_WATCHING: usize = 131_072;
-pub const MAX_PLACES: usize = QueueLimits::MAX.requests + MOST_WATCHING;
+pub const MAX_PLACES: usize = 2 * QueueLimits::MAX.requests + MOST_WATCHING;
 /// Once half of all places are taken, one flow may have one in this many.
 const FAIR_PART: usize = 64;
 
@@ -68,26 +68,33 @@ pub struct Shedding {
     late_since: Option<Duration>,
     wary_until: Duration,
     shares: Shares,
-    under_way: usize,
+    /// Of each kind.
     max_under_way: usize,
-    under_way_by_flow: HashMap<u64, u32>,
+    local: UnderWay,
+    with_peers: UnderWay,
     watching: usize,
+}
+
+/// What a request may have to wait for. Each kind has places of its own, so that none crowds out another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Awaits {
+    Disk,
+    /// Over a jammed link that takes seconds.
+    Peers,
+    /// A watch's read.
+    Change,
+}
+
+#[derive(Default)]
+struct UnderWay {
+    count: usize,
+    by_flow: HashMap<u64, u32>,
 }
 
 impl Shedding {
     pub fn new(unfair: Overload, max_under_way: usize) -> Self {
-        let (review, late_since, wary_until, shares, under_way_by_flow) = Default::default();
-        Self {
-            unfair,
-            review,
-            late_since,
-            wary_until,
-            shares,
-            under_way: 0,
-            max_under_way,
-            under_way_by_flow,
-            watching: 0,
-        }
+        let (review, late_since, wary_until, shares, local, with_peers) = Default::default();
+        Self { unfair, review, late_since, wary_until, shares, max_under_way, local, with_peers, watching: 0 }
     }
 
     pub fn review_if_due(&mut self, turnstile: &Turnstile, now: Duration) {
@@ -95,23 +102,43 @@ impl Shedding {
     }
 
     /// Whoever is admitted must be reported to [`Self::leave`]. Times are uptimes.
-    pub fn admit(&mut self, flow: u64, arrived: Duration, now: Duration) -> Result<(), Overload> {
+    pub fn admit(
+        &mut self,
+        flow: u64,
+        awaits: Awaits,
+        arrived: Duration,
+        now: Duration,
+    ) -> Result<(), Overload> {
         self.judge_wait(flow, now.saturating_sub(arrived), now)?;
-        if self.under_way >= self.max_under_way {
+        let under_way = match awaits {
+            Awaits::Disk => &mut self.local,
+            Awaits::Peers => &mut self.with_peers,
+            Awaits::Change if self.watching >= MOST_WATCHING => return Err(Overload::QueueFull),
+            Awaits::Change => {
+                self.watching += 1;
+                return Ok(());
+            }
+        };
+        if under_way.count >= self.max_under_way {
             return Err(Overload::QueueFull);
         }
-        let of_flow = self.under_way_by_flow.entry(flow).or_default();
-        if self.under_way >= self.max_under_way / 2 && *of_flow as usize >= self.max_under_way / FAIR_PART {
+        let of_flow = under_way.by_flow.entry(flow).or_default();
+        if under_way.count >= self.max_under_way / 2 && *of_flow as usize >= self.max_under_way / FAIR_PART {
             return Err(self.unfair);
         }
         *of_flow += 1;
-        self.under_way += 1;
+        under_way.count += 1;
         Ok(())
     }
 
-    pub fn leave(&mut self, flow: u64) {
-        self.under_way -= 1;
-        if let Entry::Occupied(mut of_flow) = self.under_way_by_flow.entry(flow) {
+    pub fn leave(&mut self, flow: u64, awaits: Awaits) {
+        let under_way = match awaits {
+            Awaits::Disk => &mut self.local,
+            Awaits::Peers => &mut self.with_peers,
+            Awaits::Change => return self.watching -= 1,
+        };
+        under_way.count -= 1;
+        if let Entry::Occupied(mut of_flow) = under_way.by_flow.entry(flow) {
             *of_flow.get_mut() -= 1;
             if *of_flow.get() == 0 {
                 of_flow.remove();
@@ -119,27 +146,20 @@ impl Shedding {
         }
     }
 
-    /// For a read that awaits a change. It must be reported to [`Self::leave_watching`].
-    pub fn admit_watching(&mut self, flow: u64, arrived: Duration, now: Duration) -> Result<(), Overload> {
-        self.judge_wait(flow, now.saturating_sub(arrived), now)?;
-        if self.watching >= MOST_WATCHING {
-            return Err(Overload::QueueFull);
-        }
-        self.watching += 1;
-        Ok(())
-    }
-
-    pub fn leave_watching(&mut self) {
-        self.watching -= 1;
+    /// Until then it does no harm to take a request for local that is not.
+    pub fn is_filling(&self) -> bool {
+        self.local.count >= self.max_under_way / 4
     }
 
     /// After a burst, each request would look in another cold corner of the table.
     pub fn shrink(&mut self) {
-        self.under_way_by_flow.shrink_to(roomy(self.under_way_by_flow.len()));
+        for UnderWay { by_flow, .. } in [&mut self.local, &mut self.with_peers] {
+            by_flow.shrink_to(roomy(by_flow.len()));
+        }
     }
 
     pub fn under_way(&self) -> usize {
-        self.under_way
+        self.local.count + self.with_peers.count
     }
 
     pub fn queue_ran_empty(&mut self) {
@@ -184,7 +204,10 @@ mod tests {
         let serve = |number| {
             let (list, arrived) = (list_of(number), Duration::from_micros(number * gap_micros));
             now = now.max(arrived);
-            let served = shedding.admit(list, arrived, now).map(|()| shedding.leave(list)).is_ok();
+            let served = shedding
+                .admit(list, Awaits::Disk, arrived, now)
+                .map(|()| shedding.leave(list, Awaits::Disk))
+                .is_ok();
             now += Duration::from_micros(if served { 10 } else { 1 });
             (list, served.then_some(now - arrived))
         };
@@ -209,14 +232,22 @@ mod tests {
     fn the_queue_after_a_pause_is_served_whole() {
         let mut shedding = Shedding::new(Overload::ListShare, QueueLimits::MAX.requests);
         let now = |number: u64| Duration::from_secs(1) + Duration::from_micros(number * 10);
-        assert!((0..5000).all(|number| shedding.admit(1, Duration::ZERO, now(number)).is_ok()));
+        assert!((0..5000).all(|number| shedding.admit(1, Awaits::Disk, Duration::ZERO, now(number)).is_ok()));
     }
 
     #[test]
     fn a_list_whose_requests_never_end_leaves_room_for_others() {
         let (mut shedding, now) =
             (Shedding::new(Overload::ListShare, QueueLimits::MAX.requests), Duration::ZERO);
-        while shedding.admit(1, now, now).is_ok() {}
-        assert!(shedding.admit(2, now, now).is_ok());
+        while shedding.admit(1, Awaits::Disk, now, now).is_ok() {}
+        assert!(shedding.admit(2, Awaits::Disk, now, now).is_ok());
+    }
+
+    #[test]
+    fn claims_that_never_end_leave_edits_their_places_even_on_the_same_list() {
+        let (mut shedding, now) = (Shedding::new(Overload::ListShare, 2048), Duration::ZERO);
+        (0..100).for_each(|list| while shedding.admit(list, Awaits::Peers, now, now).is_ok() {});
+        assert_eq!(shedding.admit(100, Awaits::Peers, now, now), Err(Overload::QueueFull));
+        assert!((0..1000).all(|_| shedding.admit(0, Awaits::Disk, now, now).is_ok()));
     }
 }

@@ -104,7 +104,7 @@ fn split_message(bytes: &[u8]) -> Result<Option<Split<'_>>, Error> {
         return Ok(None);
     };
     match (flags, u32::from_be_bytes(length) as usize) {
-        (1.., _) => Err(errors::invalid("this node takes no compressed messages; turn compression off")),
+        (1.., _) => Err(errors::compressed()),
         (_, length @ ..=MAX_MESSAGE_BYTES) => Ok(rest.split_at_checked(length)),
         _ => Err(door::too_large()),
     }

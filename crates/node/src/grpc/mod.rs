@@ -4,6 +4,7 @@
 //! is checked, could not send answers that are already bytes, and would call a malformed request an internal error.
 
 mod framing;
+mod options;
 mod standard;
 
 use std::sync::Arc;
@@ -14,14 +15,15 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::{MethodRouter, post};
-use futures_util::{FutureExt, stream};
+use futures_util::{FutureExt, Stream, stream};
 use prost::Message;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 use trellis_api::Error;
 use trellis_api::request::Call;
 
 use self::framing::{Incoming, respond};
+use self::options::GrpcCaller;
 use crate::admission::cost;
 use crate::guard::{self, Caller};
 use crate::node::Node;
@@ -67,7 +69,8 @@ fn refusal(error: Error) -> Response {
 /// The one message of a call that is no stream.
 async fn receive<M: Message + Default>(caller: &Caller, body: Body) -> Result<M, Error> {
     let mut incoming = Incoming::new(body, &caller.account, cost::CALL_BYTES / 4);
-    let messages = timeout(door::BODY_TIMEOUT, incoming.next()).await.map_err(|_| errors::cut_short())??;
+    let arrival = door::until(caller.deadline, incoming.next());
+    let messages = timeout(door::BODY_TIMEOUT, arrival).await.map_err(|_| errors::cut_short())??;
     door::decode(messages.front().ok_or_else(errors::cut_short)?)
 }
 
@@ -75,14 +78,26 @@ fn respond_once(answer: Result<Part, Error>) -> Response {
     answer.map_or_else(refusal, |message| respond(stream::iter([Ok(vec![message])])))
 }
 
+fn respond_until(
+    deadline: Option<Instant>,
+    messages: impl Stream<Item = Result<Vec<Part>, Error>> + Send + 'static,
+) -> Response {
+    let Some(deadline) = deadline else { return respond(messages) };
+    let (mut messages, mut expiry) = (Box::pin(messages), Box::pin(sleep_until(deadline)));
+    respond(stream::poll_fn(move |context| match expiry.poll_unpin(context) {
+        Poll::Ready(()) => Poll::Ready(Some(Err(errors::unknown()))),
+        Poll::Pending => messages.as_mut().poll_next(context),
+    }))
+}
+
 fn single<M: Message + Default + 'static>(call: fn(M) -> Call) -> MethodRouter<Arc<Node>> {
-    post(async move |caller: Caller, body: Body| {
+    post(async move |GrpcCaller(caller), body: Body| {
         let request = receive(&caller, body).await.map(call);
         respond_once(caller.ask(request).await.map(|answer| answer.into_message()))
     })
 }
 
-async fn get_map(State(node): State<Arc<Node>>) -> Response {
+async fn get_map(GrpcCaller(Caller { node, .. }): GrpcCaller) -> Response {
     let map = node.map.borrow().clone();
     // A client would follow the map of a stray folder into another cluster.
     let refusal = node.membership.why_closed().map(errors::closed);
@@ -98,7 +113,7 @@ pub fn answer(answer: Result<impl Message, Error>) -> Response {
     respond_once(answer.map(|message| Part::free(message.encode_to_vec())))
 }
 
-async fn watch(caller: Caller, body: Body) -> Response {
+async fn watch(GrpcCaller(caller): GrpcCaller, body: Body) -> Response {
     let open = async { Watch::open(caller.clone(), receive(&caller, body).await?).await };
     let next = |watch: Option<Watch>| async {
         let mut watch = watch?;
@@ -106,22 +121,26 @@ async fn watch(caller: Caller, body: Body) -> Response {
         let watch = shown.is_ok().then_some(watch);
         Some((shown, watch))
     };
-    open.await.map_or_else(refusal, |watch| respond(stream::unfold(Some(watch), next)))
+    open.await.map_or_else(refusal, |watch| respond_until(caller.deadline, stream::unfold(Some(watch), next)))
 }
 
 /// Ends once every request that was taken has its answer, with an error if the requests ended in one.
-async fn pipeline(caller: Caller, body: Body) -> Response {
+async fn pipeline(GrpcCaller(caller): GrpcCaller, body: Body) -> Response {
     let (outlet, mut outflow) = Outlet::new(caller.account.for_stream());
+    let deadline = caller.deadline;
     let mut reading = Some(tokio::spawn(take_requests(caller, body, outlet)));
-    respond(stream::poll_fn(move |context| {
-        if let Some(message) = std::task::ready!(outflow.poll_message(context)) {
-            return Poll::Ready(Some(Ok(message)));
-        }
-        let Some(task) = &mut reading else { return Poll::Ready(None) };
-        let ended = std::task::ready!(task.poll_unpin(context));
-        reading = None;
-        Poll::Ready(ended.ok().and_then(Result::err).map(Err))
-    }))
+    respond_until(
+        deadline,
+        stream::poll_fn(move |context| {
+            if let Some(message) = std::task::ready!(outflow.poll_message(context)) {
+                return Poll::Ready(Some(Ok(message)));
+            }
+            let Some(task) = &mut reading else { return Poll::Ready(None) };
+            let ended = std::task::ready!(task.poll_unpin(context));
+            reading = None;
+            Poll::Ready(ended.ok().and_then(Result::err).map(Err))
+        }),
+    )
 }
 
 async fn take_requests(caller: Caller, body: Body, outlet: Outlet) -> Result<(), Error> {

@@ -3,7 +3,9 @@
 //! This is the only code that knows both the accounts and the HTTP library.
 
 mod body;
+mod sips;
 mod socket;
+mod usher;
 
 use std::convert::Infallible;
 use std::io::ErrorKind;
@@ -17,7 +19,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,7 +30,9 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use self::body::ChargedBody;
+use self::sips::Sips;
 use self::socket::ChargedSocket;
+use self::usher::{CallExecutor, Usher};
 use crate::admission::{Admission, Connection, Fate, OpenCall, cost};
 use crate::guard::{self, Refusal};
 use crate::node::Node;
@@ -55,7 +59,7 @@ trait Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Stream for T {}
 
 pub struct Listener {
-    pub threads: Vec<Handle>,
+    pub threads: Arc<[Handle]>,
     pub admission: Arc<Admission>,
     pub tls: Option<TlsAcceptor>,
     pub router: Router,
@@ -64,8 +68,7 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Shakes hands on this thread, so that a flood of handshakes holds up nobody who is connected. Then it deals each
-    /// connection to the thread that has the fewest tasks.
+    /// Shakes hands and serves strangers on this thread, so that a crowd of them holds up no client that is connected.
     pub async fn serve(self, socket: TcpListener) -> Infallible {
         let listener = Arc::new(self);
         let admission = &listener.admission;
@@ -85,25 +88,21 @@ impl Listener {
     /// An error here only means that the connection is gone.
     async fn greet(self: Arc<Self>, stream: TcpStream, connection: Arc<Connection>) -> Option<()> {
         stream.set_nodelay(true).ok()?;
-        let mut socket = ChargedSocket::new(stream, connection.clone());
+        let usher = Usher::new(connection, self.threads.clone());
+        let socket = ChargedSocket::new(stream, usher.clone());
         let Some(tls) = &self.tls else {
-            socket.move_to(self.idlest_thread()).ok()?.spawn(self.clone().attend(socket, connection));
+            usher.spawn(self.attend(socket, usher.clone()));
             return Some(());
         };
         let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket));
-        let mut stream = self.supervise(&connection, &Notify::new(), handshake).await?.ok()?.ok()?;
-        let thread = stream.get_mut().0.move_to(self.idlest_thread()).ok()?;
-        thread.spawn(self.clone().attend(Box::new(stream), connection));
+        let stream = self.supervise(&usher.connection, &Notify::new(), handshake).await?.ok()?.ok()?;
+        usher.spawn(self.attend(Box::new(stream), usher.clone()));
         Some(())
     }
 
-    fn idlest_thread(&self) -> &Handle {
-        self.threads.iter().min_by_key(|thread| thread.metrics().num_alive_tasks()).expect("there is one")
-    }
-
-    async fn attend(self: Arc<Self>, stream: impl Stream, connection: Arc<Connection>) {
+    async fn attend(self: Arc<Self>, stream: impl Stream, usher: Arc<Usher>) {
         let drain = Notify::new();
-        self.supervise(&connection, &drain, Box::pin(self.speak_http(stream, &connection, &drain))).await;
+        self.supervise(&usher.connection, &drain, Box::pin(self.speak_http(stream, &usher, &drain))).await;
     }
 
     /// Runs `work` until it ends, or the connection must. `drain` is notified once it should end soon.
@@ -137,7 +136,8 @@ impl Listener {
         result
     }
 
-    async fn speak_http(&self, stream: impl Stream, connection: &Arc<Connection>, drain: &Notify) {
+    async fn speak_http(&self, stream: impl Stream, usher: &Arc<Usher>, drain: &Notify) {
+        let connection = &usher.connection;
         let answer = service_fn(|mut request: Request<Incoming>| {
             let opened = connection.open_call(head_bytes(&request), uptime()).map(Arc::new).map(|call| {
                 request.extensions_mut().insert(call.clone());
@@ -153,7 +153,7 @@ impl Listener {
                 std::io::Result::Ok(response.map(|body| ChargedBody::new(body, call)))
             }
         });
-        let mut builder = Builder::new(TokioExecutor::new());
+        let mut builder = Builder::new(CallExecutor(usher.clone()));
         builder.http1().max_buf_size(MAX_HEAD_BYTES);
         builder
             .http2()
@@ -164,7 +164,8 @@ impl Listener {
             .max_pending_accept_reset_streams(MAX_STREAMS as usize)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES);
-        let mut served = pin!(builder.serve_connection(TokioIo::new(stream), answer));
+        let mut served =
+            pin!(builder.serve_connection(TokioIo::new(Sips::new(stream, usher.clone())), answer));
         tokio::select! {
             biased;
             _ = &mut served => return,
@@ -185,10 +186,15 @@ async fn charge_call(
     next: Next,
 ) -> Response {
     let call = request.extensions().get::<Arc<OpenCall>>().expect("the listener has put it there");
+    let was_stranger = call.was_stranger();
     match call.admit(guard::household(&node, &request), extra_bytes(&request), uptime()) {
         Ok(account) => request.extensions_mut().insert(account),
         Err(reason) => return refusal(node.door().refuse(reason.into())),
     };
+    if was_stranger {
+        // Lets the usher move this task first, or the tasks that its handler spawns would stay among the strangers.
+        tokio::task::yield_now().await;
+    }
     next.run(request).await
 }
 

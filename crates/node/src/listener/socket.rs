@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
 use tokio::time::{Sleep, sleep};
 
-use crate::admission::Connection;
+use super::usher::Usher;
 use crate::worker::uptime;
 
 /// A household's many connections would otherwise all wake, each time that it may read from one.
@@ -24,7 +23,8 @@ const OUTPUT_AT_A_TIME: usize = 128 << 10;
 
 pub struct ChargedSocket {
     stream: TcpStream,
-    connection: Arc<Connection>,
+    usher: Arc<Usher>,
+    is_on_door_thread: bool,
     pause: Option<Pin<Box<Sleep>>>,
     backoff: Duration,
     /// What has been read since a write had to wait.
@@ -33,10 +33,11 @@ pub struct ChargedSocket {
 }
 
 impl ChargedSocket {
-    pub fn new(stream: TcpStream, connection: Arc<Connection>) -> Self {
+    pub fn new(stream: TcpStream, usher: Arc<Usher>) -> Self {
         Self {
             stream,
-            connection,
+            usher,
+            is_on_door_thread: false,
             pause: None,
             backoff: Duration::ZERO,
             input_while_blocked: None,
@@ -45,11 +46,17 @@ impl ChargedSocket {
     }
 
     /// A socket wakes the runtime that it was registered with, and so does a timer.
-    pub fn move_to<'a>(&mut self, thread: &'a Handle) -> io::Result<&'a Handle> {
-        let _context = thread.enter();
-        self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
-        (self.pause, self.input_while_blocked) = (None, None);
-        Ok(thread)
+    fn follow_task(&mut self, context: &mut Context) -> io::Result<()> {
+        if !self.is_on_door_thread
+            && let Some(thread) = self.usher.door_thread()
+        {
+            let _runtime = thread.enter();
+            self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
+            (self.is_on_door_thread, self.pause, self.input_while_blocked) = (true, None, None);
+            // A read or a write may be waiting on the old registration.
+            context.waker().wake_by_ref();
+        }
+        Ok(())
     }
 
     fn is_choked(&self) -> bool {
@@ -61,7 +68,7 @@ impl ChargedSocket {
         loop {
             // Asked first, since a stranger's debt ends when it shows a credential.
             let now = uptime();
-            let debt = self.connection.pause(now);
+            let debt = self.usher.connection.pause(now);
             if debt.is_zero() {
                 (self.pause, self.backoff) = (None, Duration::ZERO);
                 return Poll::Ready(now);
@@ -81,6 +88,7 @@ impl AsyncRead for ChargedSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        self.follow_task(context)?;
         if self.is_choked() {
             // The task that reads also writes, and the write that gets through wakes it.
             return Poll::Pending;
@@ -89,7 +97,7 @@ impl AsyncRead for ChargedSocket {
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         let bytes = buffer.filled().len() - before;
         self.input_while_blocked = self.input_while_blocked.map(|input| input + bytes);
-        self.connection.note_read(bytes, now);
+        self.usher.connection.note_read(bytes, now);
         Poll::Ready(Ok(()))
     }
 }
@@ -104,6 +112,7 @@ impl AsyncWrite for ChargedSocket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.follow_task(context)?;
         if self.output >= OUTPUT_AT_A_TIME {
             self.output = 0;
             // Unlike a plain wake, this lets the runtime look at its other sockets first.

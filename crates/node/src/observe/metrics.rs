@@ -113,6 +113,8 @@ impl Snapshot {
         let help = "Memory charged to clients: connections, calls, watches and unread answers.";
         self.gauge("trellis_client_bytes", help, usage.bytes as f64);
         self.gauge("trellis_max_client_bytes", "The memory budget's part for that.", usage.max_bytes as f64);
+        let help = "Connections to the peers' port from an address with too many failed handshakes.";
+        self.counter("trellis_refused_handshakes", help, node.transport.refused_handshakes() as f64);
         let help = "Warnings of libraries that were left out of the log, since they came too often.";
         self.counter("trellis_dropped_log_lines", help, crate::logging::dropped_lines() as f64);
     }

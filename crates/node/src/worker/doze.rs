@@ -4,7 +4,8 @@
 //! their turns, and once after the sync. So each client gets two writes a beat, however many workers there are.
 //!
 //! In an overload it sleeps through several beats, answers or not. The workers have a queue anyway, and a refusal
-//! costs next to nothing only if it shares its read and its write with hundreds of others.
+//! costs next to nothing only if it shares its read and its write with hundreds of others. But it stays awake for
+//! households while only a credential for all lists is turned away, since they wait in no queue.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -72,7 +73,7 @@ impl Doze {
 
     /// For when the thread has run out of tasks. Says whether it must not wait for its sockets now.
     pub fn before_waiting(&mut self, node: &Node) -> bool {
-        if node.inboxes.turns_any_away() {
+        if node.inboxes.turns_all_away() {
             // Any relief that it has given lapses meanwhile.
             self.reading_since = None;
             std::thread::sleep(SLEEP_WHEN_SHEDDING);

@@ -31,6 +31,7 @@ use crate::outlet::Part;
 
 /// Few requests are shorter on the wire.
 const REQUEST_BYTES: usize = 64;
+const HOUSEHOLDS_LINGER: Duration = Duration::from_secs(600);
 
 /// The clock of the shell's own waits.
 pub fn uptime() -> Duration {
@@ -291,6 +292,8 @@ impl Inbox {
 pub struct Inboxes {
     inboxes: Vec<Inbox>,
     shards: u32,
+    /// An uptime in seconds.
+    households_until: AtomicU64,
     pub crowd: Crowd,
     pub dozers: Dozers,
 }
@@ -300,6 +303,7 @@ impl Inboxes {
         Self {
             inboxes: (0..workers).map(|_| Inbox::new(limits)).collect(),
             shards,
+            households_until: AtomicU64::new(0),
             crowd: Crowd::default(),
             dozers: Dozers::default(),
         }
@@ -314,9 +318,23 @@ impl Inboxes {
         self.share_of(class_of(account), uptime())
     }
 
-    pub fn turns_any_away(&self) -> bool {
+    /// Whether the door turns away some of every class that uses the node.
+    pub fn turns_all_away(&self) -> bool {
         let now = uptime();
-        (0..2).any(|class| self.share_of(class, now) < 1.0)
+        self.share_of(HOUSEHOLDS, now) < 1.0 || self.share_of(0, now) < 1.0 && !self.expects_households(now)
+    }
+
+    pub(super) fn note_household(&self, now: Duration) {
+        let until = (now + HOUSEHOLDS_LINGER).as_secs();
+        // All threads read it, so it is written only once a second.
+        if self.households_until.load(Relaxed) < until {
+            self.households_until.store(until, Relaxed);
+        }
+    }
+
+    /// Whether one has asked lately.
+    pub(super) fn expects_households(&self, now: Duration) -> bool {
+        now.as_secs() < self.households_until.load(Relaxed)
     }
 
     fn share_of(&self, class: usize, now: Duration) -> f64 {
@@ -409,7 +427,7 @@ mod tests {
     #[test]
     fn a_household_passes_a_full_queue_and_cannot_fill_its_own_with_any_number_of_lists() {
         let inboxes = Inboxes::new(1, 8, QueueLimits::MAX);
-        let admission = Admission::new(Budget { bytes: 1 << 20, connections: 1, household_work: 1 });
+        let admission = Admission::new(Budget::EXAMPLE);
         let [smiths, joneses] =
             ["smiths", "joneses"].map(|it| admission.account(HouseholdId::of_prefix(it), Duration::ZERO));
         (0..).find(|number| !has_room(&inboxes, &format!("list-{number}")));

@@ -84,8 +84,6 @@ pub struct Worker {
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
     shedding: ByClass<Shedding>,
     loads: Loads<(ShardId, Key), Pending>,
-    /// Until when households are expected, since one has asked lately.
-    households_until: Duration,
     tickets: Tickets,
     replies: Replies,
     waiting: Waiting,
@@ -123,7 +121,6 @@ impl Worker {
             shedding: [Overload::ListShare, Overload::HouseholdShare]
                 .map(|unfair| Shedding::new(unfair, limits.requests)),
             loads: Loads::new(),
-            households_until: Duration::ZERO,
             tickets: Tickets::new(),
             replies: Replies::default(),
             waiting: Waiting::default(),

@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use trellis_api::{Error, Overload};
-use trellis_replica::{Answer, Presence, Refusal, Request, Ticket};
+use trellis_replica::{Action, Answer, Presence, Refusal, Request, Ticket};
 
 use super::Worker;
 use super::inbox::{Tagged, class_of};
 use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
-use crate::admission::{Account, Passage, cost};
-use crate::call::Call;
+use crate::admission::{Account, Awaits, Passage, Shedding, Wait, cost};
 use crate::errors;
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -25,7 +24,6 @@ const LOAD_DEADLINE: Duration = Duration::from_secs(4);
 /// How long a read waits for a change. One that was passed on must be back before its asker's deadline.
 const WAIT_FOR_CHANGE: Duration = Duration::from_secs(30);
 const WAIT_FOR_CHANGE_FOR_PEER: Duration = Duration::from_secs(3);
-const HOUSEHOLDS_LINGER: Duration = Duration::from_secs(600);
 /// No longer than a refusal.
 const SHORT_ANSWER_BYTES: usize = 256;
 /// For a longer answer, memory is set aside before the host is asked. The host copies the list for each request, and
@@ -34,20 +32,42 @@ const RESERVE_FROM_BYTES: usize = 4 << 10;
 
 impl Worker {
     pub(super) fn admit(&mut self, reply: ReplyId, arrived: Duration, request: Tagged) {
-        let Tagged { tag, shard, list, call } = request;
-        if let Err(reason) = self.judge(reply, arrived, list, &call) {
-            return self.write_error(reply, tag, &reason.into());
-        }
-        let pending = Pending { reply, tag, shard, list, arrived, call, with: Holder::Host, room: None };
+        let awaits = self.awaits(reply, &request);
+        let _wait = match self.judge(reply, arrived, awaits, &request) {
+            Ok(wait) => wait,
+            Err(reason) => return self.write_error(reply, request.tag, &reason.into()),
+        };
+        let (Tagged { tag, shard, list, call }, with) = (request, Holder::Host);
+        let pending = Pending { reply, tag, shard, list, arrived, call, with, awaits, _wait, room: None };
         if self.seated[shard.0 as usize] { self.ask_host(pending) } else { self.pass_on(pending) }
     }
 
+    fn awaits(&self, reply: ReplyId, Tagged { shard, call, .. }: &Tagged) -> Awaits {
+        // A pipelined read holds next to nothing, so its token is worth a look only once places are getting scarce.
+        let is_worth_a_look =
+            || self.replies.is_single(reply) || self.shedding.iter().any(Shedding::is_filling);
+        match call.action {
+            _ if call.awaits_change => Awaits::Change,
+            Action::Read if is_worth_a_look() && self.host.is_behind(*shard, &call.key, &call.session) => {
+                Awaits::Peers
+            }
+            Action::Read | Action::Edit { .. } => Awaits::Disk,
+            Action::Order { .. } | Action::OrderedRead | Action::Outcome { .. } => Awaits::Peers,
+        }
+    }
+
     /// Whatever passes must end in [`Self::finish`] or [`Self::wait_for_change`].
-    fn judge(&mut self, reply: ReplyId, arrived: Duration, list: u64, call: &Call) -> Result<(), Overload> {
+    fn judge(
+        &mut self,
+        reply: ReplyId,
+        arrived: Duration,
+        awaits: Awaits,
+        request @ Tagged { list, call, .. }: &Tagged,
+    ) -> Result<Option<Wait>, Overload> {
         let account = self.replies.account(reply);
         account.check_room()?;
         if account.is_limited() {
-            self.households_until = self.now + HOUSEHOLDS_LINGER;
+            self.node.inboxes.note_household(self.now);
         }
         // One long list on its way to the log can take half of a small queue, and must not shut its neighbours out.
         let share = if account.is_limited() {
@@ -64,16 +84,24 @@ impl Worker {
         let is_own_call = !call.awaits_change && self.replies.is_single(reply);
         account
             .try_work(cost::of_action(&call.action) + if is_own_call { cost::CALL } else { 0 }, self.now)?;
-        let (shedding, flow) = (&mut self.shedding[class_of(account)], account.flow(list));
-        match call.awaits_change {
-            true => shedding.admit_watching(flow, arrived, self.now),
-            false => shedding.admit(flow, arrived, self.now),
-        }
+        let held = if awaits == Awaits::Peers { self.bytes_held(reply, request) } else { 0 };
+        let wait = (held > 0).then(|| account.try_wait(held)).transpose()?;
+        self.shedding[class_of(account)].admit(account.flow(*list), awaits, arrived, self.now)?;
+        Ok(wait)
+    }
+
+    /// What the account is charged for as long as the request waits.
+    fn bytes_held(&self, reply: ReplyId, Tagged { shard, call, .. }: &Tagged) -> usize {
+        let room = match call.shows_object().then(|| self.host.presence(*shard, &call.key)) {
+            Some(Presence::Cached { view_bytes: bytes @ RESERVE_FROM_BYTES.., .. }) => bytes,
+            _ => 0,
+        };
+        room + if self.replies.is_single(reply) { cost::CALL_BYTES } else { 0 }
     }
 
     /// A credential for all lists may fill the cache and the disk's queues, but not while households need them too.
     fn must_leave_room(&self, account: &Account) -> bool {
-        !account.is_limited() && self.now < self.households_until
+        !account.is_limited() && self.node.inboxes.expects_households(self.now)
     }
 
     /// Once the list's size is known, and there is room for the answer.
@@ -85,6 +113,12 @@ impl Worker {
             Passage::Now => {}
             Passage::Later => return self.loads.wait(list, name(), pending),
             Passage::TooMany => return self.fail(&pending, &Overload::HouseholdLoads.into()),
+        }
+        if account.is_limited()
+            && let Some(bytes) = cost::stored_bytes(&call.action)
+            && let Err(reason) = account.try_write(list, presence.bytes(), bytes, self.now)
+        {
+            return self.fail(&pending, &reason.into());
         }
         if call.awaits_change && self.waiting.expect(shard, &call.key, self.now) {
             self.host.watch(shard, call.key.clone(), true);
@@ -102,7 +136,11 @@ impl Worker {
                 if call.awaits_change && self.host.is_at(shard, &call.key, &call.session) {
                     return self.wait_for_change(pending);
                 }
-                match account.try_hold(bytes) {
+                let is_shared = || matches!(call.action, Action::Read) && self.host.has_long_view(&call.key);
+                let stall = cost::of_long_view(bytes).filter(|_| !is_shared());
+                let pay =
+                    |room| stall.map_or(Ok(()), |units| account.try_stall(units, self.now)).map(|()| room);
+                match account.try_hold(bytes).and_then(pay) {
                     Ok(room) => pending.room = Some(room),
                     Err(reason) => return self.fail(&pending, &reason.into()),
                 }
@@ -243,12 +281,9 @@ impl Worker {
 
     pub(super) fn finish(&mut self, pending: &Pending) {
         let account = self.replies.account(pending.reply);
-        let shedding = &mut self.shedding[class_of(account)];
-        if pending.call.awaits_change {
-            return shedding.leave_watching();
-        }
-        shedding.leave(account.flow(pending.list));
-        if pending.call.tried.first().is_none_or(|&node| node == self.node.id) {
+        self.shedding[class_of(account)].leave(account.flow(pending.list), pending.awaits);
+        if !pending.call.awaits_change && pending.call.tried.first().is_none_or(|&node| node == self.node.id)
+        {
             self.waits.observe(&pending.call.action, self.now.saturating_sub(pending.arrived));
         }
     }

@@ -11,7 +11,7 @@ use trellis_mesh::NodeId;
 use trellis_replica::{ShardId, Ticket};
 
 use super::replies::ReplyId;
-use crate::admission::{Hold, MAX_PLACES, roomy};
+use crate::admission::{Awaits, Hold, MAX_PLACES, Wait, roomy};
 use crate::call::Call;
 
 const PLACE_BITS: u32 = (2 * MAX_PLACES).ilog2() + 1;
@@ -24,6 +24,8 @@ pub struct Pending {
     pub arrived: Duration,
     pub call: Call,
     pub with: Holder,
+    pub awaits: Awaits,
+    pub _wait: Option<Wait>,
     /// Memory that is set aside for a long answer.
     pub room: Option<Hold>,
 }
