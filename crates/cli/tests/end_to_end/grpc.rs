@@ -10,7 +10,7 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::*;
 
-use crate::harness::{Cluster, EAST, WEST, block_on, new_id};
+use crate::harness::{Cluster, EAST, PATIENCE, WEST, block_on, new_id};
 
 async fn connect(cluster: &Cluster, node: &str) -> ListsClient<Channel> {
     ListsClient::connect(format!("http://{}", cluster.grpc(node))).await.unwrap()
@@ -188,4 +188,43 @@ fn of_rival_claims_on_one_pipeline_exactly_one_wins() {
     });
     assert_eq!(verdicts.iter().filter(|verdict| **verdict == Verdict::Won).count(), 1);
     assert_eq!(list.settles_on(json!({"milk": 1}))["position"], 30);
+}
+
+/// The status in the head or the trailers of an answer. A client library would end the call by its own timer.
+async fn raw_status(cluster: &Cluster, method: &str, header: (&str, &str), message: Vec<u8>) -> Status {
+    let socket = tokio::net::TcpStream::connect(cluster.grpc(WEST)).await.unwrap();
+    let (mut requests, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let request = http::Request::post(format!("http://{}/trellis.v1.Lists/{method}", cluster.grpc(WEST)));
+    let request = request.header("content-type", "application/grpc").header(header.0, header.1);
+    let (response, mut body) = requests.send_request(request.body(()).unwrap(), false).unwrap();
+    let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+    let _ = body.send_data(framed.into(), false);
+    let (head, mut answer) = response.await.unwrap().into_parts();
+    if let Some(status) = Status::from_header_map(&head.headers) {
+        return status;
+    }
+    while let Some(Ok(_)) = answer.data().await {}
+    Status::from_header_map(&answer.trailers().await.unwrap().unwrap()).unwrap()
+}
+
+#[test]
+fn a_call_ends_at_its_deadline_and_a_compressed_one_is_told_what_to_send() {
+    use prost::Message;
+    let cluster = Cluster::healthy();
+    let list = cluster.list().name;
+    let watch = WatchRequest { list: list.clone(), token: String::new() }.encode_to_vec();
+    let add = add(&list, "milk").encode_to_vec();
+    block_on(async {
+        for (method, message) in [("Watch", watch), ("Pipeline", Vec::new())] {
+            let status = raw_status(&cluster, method, ("grpc-timeout", "200m"), message);
+            let status = tokio::time::timeout(PATIENCE, status).await.expect(method);
+            assert_eq!(status.code(), Code::DeadlineExceeded, "{status}");
+        }
+        let status = raw_status(&cluster, "Add", ("grpc-timeout", "1M"), add.clone()).await;
+        assert_eq!(status.code(), Code::Ok, "{status}");
+        let status = raw_status(&cluster, "Add", ("grpc-encoding", "gzip"), add).await;
+        assert_eq!(status.code(), Code::Unimplemented, "{status}");
+        assert_eq!(status.metadata().get("grpc-accept-encoding").unwrap(), "identity");
+    });
 }

@@ -7,12 +7,13 @@ mod siege;
 mod wire;
 
 use std::process::{Child, Command, Stdio};
+use std::sync::OnceLock;
 use std::time::Instant;
 
 use trellis_demo::ClusterConfig;
 
 use self::plans::{ATTACKS, Attack, Attacker};
-use self::siege::{MEMORY_MIB, Siege};
+use self::siege::{MEMORY_MIB, Neighbour, SMITHS, Siege};
 use crate::harness::*;
 
 /// 5 MB, so that each attack on it would take the budget several times over.
@@ -23,7 +24,9 @@ const MAX_LOG_BYTES: u64 = 8 << 10;
 
 fn launch(nodes_per_region: usize) -> Cluster {
     let regions = Cluster::config().regions[..3].to_vec();
-    Cluster::launch(siege::config(ClusterConfig { regions, nodes_per_region, ..Cluster::config() }))
+    let config = siege::config(ClusterConfig { regions, nodes_per_region, ..Cluster::config() });
+    // On a slow machine an attacker could not ask for more than the default allows.
+    Cluster::launch(config.with("household_percent", 10))
 }
 
 fn withstand(siege: &Siege, attack: &Attack) {
@@ -72,6 +75,47 @@ fn a_request_that_is_passed_on_stays_charged() {
         let attack = Attack { sign: "trellis_overloaded_total{reason=\"household_", ..*attack };
         [WEST, "west-2"].into_iter().for_each(|node| withstand(&Siege { cluster: &cluster, node }, &attack));
     }
+}
+
+#[test]
+fn a_long_list_is_written_out_for_a_household_only_now_and_then() {
+    let cluster = launch(1);
+    let siege = Siege { cluster: &cluster, node: WEST };
+    siege.fill_list(1100).unwrap();
+    let attack = ATTACKS.iter().find(|it| it.name == "changed_long_reads").unwrap();
+    withstand(
+        &siege,
+        &Attack { sign: "trellis_overloaded_total{reason=\"household_long_lists\"}", ..*attack },
+    );
+}
+
+/// It may work fast, so that the test is short.
+#[test]
+fn a_household_cannot_fill_the_disk() {
+    let regions = Cluster::config().regions[..3].to_vec();
+    let config = siege::config(ClusterConfig { regions, ..Cluster::config() });
+    let cluster = Cluster::launch(config.with("household_disk_mib", 1).with("household_percent", 400));
+    let attack = ATTACKS.iter().find(|it| it.name == "new_lists").unwrap();
+    let attack = Attack { sign: "trellis_overloaded_total{reason=\"household_disk\"}", ..*attack };
+    withstand(&Siege { cluster: &cluster, node: WEST }, &attack);
+}
+
+/// The edits and reads are on the same account as the claims, as they are for an application server.
+#[test]
+fn claims_that_wait_on_jammed_links_crowd_out_no_edit_or_read() {
+    let cluster = launch(1);
+    let siege = Siege { cluster: &cluster, node: WEST };
+    siege.fill_list(400).unwrap();
+    cluster.network().set_bandwidth(Some(0.2)).unwrap();
+    let server = Neighbour { credential: &["write", "--all-lists"], ..SMITHS };
+    let (deadline, full_at) = (Instant::now() + 2 * PATIENCE, OnceLock::new());
+    let is_over = |requests, refusals| {
+        refusals > 0.0 && requests >= full_at.get_or_init(|| requests) + NEIGHBOUR_REQUESTS
+            || Instant::now() > deadline
+    };
+    let outcome = siege.suffer_as(server, Some(&plans::WAITING_CLAIMS), is_over).unwrap();
+    assert_eq!(outcome.failures, [""; 0]);
+    assert!(siege.metric("trellis_overloaded_total{reason=\"node_waiting\"}").unwrap() > 0.0);
 }
 
 /// As when a client's deadlines pass together. The calls and their cancellations reach the node in one piece.

@@ -27,6 +27,16 @@ pub struct Siege<'a> {
     pub node: &'a str,
 }
 
+/// Who goes on shopping during an attack.
+#[derive(Clone, Copy)]
+pub struct Neighbour {
+    pub credential: &'static [&'static str],
+    /// They share its requests. Each waits for its answer, so one alone falls ever further behind if answers take over 5 ms.
+    pub shoppers: u32,
+}
+
+pub const SMITHS: Neighbour = Neighbour { credential: &["write", "--prefix", "smiths."], shoppers: 1 };
+
 #[derive(Debug, Default)]
 pub struct Outcome {
     /// The neighbour's, from when each request was due.
@@ -38,6 +48,15 @@ pub struct Outcome {
     pub log_bytes: u64,
     /// How far the attack's sign has risen.
     pub turned_away: f64,
+}
+
+impl Outcome {
+    pub fn add(&mut self, other: Self) {
+        self.read_waits.extend(other.read_waits);
+        self.edit_waits.extend(other.edit_waits);
+        self.failures.extend(other.failures);
+        self.peak_mib = self.peak_mib.max(other.peak_mib);
+    }
 }
 
 impl Siege<'_> {
@@ -102,25 +121,47 @@ impl Siege<'_> {
 
     /// Goes on until `is_over`, which is told how many requests the neighbour has made and how far the sign has risen.
     pub fn suffer(&self, attack: Option<&Attack>, is_over: impl Fn(usize, f64) -> bool) -> Result<Outcome> {
-        let sign = || attack.map_or(Ok(0.0), |attack| self.metric(attack.sign));
+        self.suffer_as(SMITHS, attack, is_over)
+    }
+
+    /// The same, beside another neighbour.
+    pub fn suffer_as(
+        &self,
+        Neighbour { credential, shoppers }: Neighbour,
+        attack: Option<&Attack>,
+        is_over: impl Fn(usize, f64) -> bool,
+    ) -> Result<Outcome> {
+        let sign =
+            || attack.filter(|it| !it.sign.is_empty()).map_or(Ok(0.0), |attack| self.metric(attack.sign));
         let log_bytes = || anyhow::Ok(std::fs::metadata(&self.cluster.node(self.node)?.log)?.len());
         let (signs_before, log_before) = (sign()?, log_bytes()?);
         let target = attack.map(|attack| self.target(attack.by)).transpose()?;
-        let neighbour = Access::secured(self.authority(), &self.mint(&["write", "--prefix", "smiths."])?);
+        let neighbour = Access::secured(self.authority(), &self.mint(credential)?);
         let (stop, requests) = (AtomicBool::new(false), AtomicUsize::new(0));
         self.on_each_process(|pid| Ok(std::fs::write(format!("/proc/{pid}/clear_refs"), "5")?))?;
         let mut outcome = std::thread::scope(|scope| {
-            let shopping = scope.spawn(|| self.shop(&neighbour, &stop, &requests));
+            let start = |_| {
+                let shopper =
+                    scope.spawn(|| self.shop(&neighbour, shoppers * NEIGHBOUR_BEAT, &stop, &requests));
+                std::thread::sleep(NEIGHBOUR_BEAT);
+                shopper
+            };
+            let shopping = Vec::from_iter((0..shoppers).map(start));
             if let Some((attack, target)) = attack.zip(target.as_ref()) {
                 scope.spawn(|| runtime().block_on(persist(attack, target, &stop)));
             }
             let mut turned_away = 0.0;
-            while !is_over(requests.load(Relaxed), turned_away) && !shopping.is_finished() {
+            while !is_over(requests.load(Relaxed), turned_away) && !shopping.iter().any(|it| it.is_finished())
+            {
                 std::thread::sleep(Duration::from_millis(250));
                 turned_away = sign().map_or(turned_away, |signs| signs - signs_before);
             }
             stop.store(true, Relaxed);
-            shopping.join().unwrap().map(|outcome| Outcome { turned_away, ..outcome })
+            let mut sum = Outcome { turned_away, ..Outcome::default() };
+            shopping
+                .into_iter()
+                .try_for_each(|it| it.join().unwrap().map(|outcome| sum.add(outcome)))
+                .map(|()| sum)
         })?;
         outcome.log_bytes = log_bytes()? - log_before;
         outcome.peak_mib = self.on_each_process(peak_mib)?.into_iter().max().unwrap_or(0);
@@ -133,7 +174,13 @@ impl Siege<'_> {
     }
 
     /// Reads and edits a list, and now and then starts a new one.
-    pub fn shop(&self, access: &Access, stop: &AtomicBool, requests: &AtomicUsize) -> Result<Outcome> {
+    fn shop(
+        &self,
+        access: &Access,
+        beat: Duration,
+        stop: &AtomicBool,
+        requests: &AtomicUsize,
+    ) -> Result<Outcome> {
         let (http, address) = (Http::new(access, PATIENCE)?, self.cluster.node(self.node)?.http.to_string());
         let (mut outcome, mut list) = (Outcome::default(), String::new());
         let mut due = Instant::now();
@@ -151,9 +198,13 @@ impl Siege<'_> {
             };
             let read = || anyhow::Ok(Http::body(response?)?.read_to_string()?);
             outcome.failures.extend(read().err().map(|error| error.to_string()));
+            // The first has to connect, which strangers can delay. The example's probes time that.
+            if number == 0 {
+                due = Instant::now();
+            }
             waits.push(due.elapsed());
-            due += NEIGHBOUR_BEAT;
-            requests.store(number + 1, Relaxed);
+            due += beat;
+            requests.fetch_add(1, Relaxed);
         }
         Ok(outcome)
     }

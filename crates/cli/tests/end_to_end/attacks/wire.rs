@@ -10,7 +10,7 @@ use h2::client::{ResponseFuture, SendRequest};
 use prost::Message;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -43,6 +43,13 @@ impl Port {
         Ok(TlsConnector::from(Arc::new(config)).connect(self.address.ip().into(), socket).await?)
     }
 
+    /// The first bytes of a handshake, which make the server sign its half.
+    pub fn client_hello(&self) -> Result<Vec<u8>> {
+        let mut hello = Vec::new();
+        ClientConnection::new(Arc::new(self.tls.clone()), self.address.ip().into())?.write_tls(&mut hello)?;
+        Ok(hello)
+    }
+
     /// With a `window` of zero, no answer's body can be sent.
     pub async fn http2(&self, window: u32) -> Result<Http2> {
         let mut builder = h2::client::Builder::new();
@@ -63,6 +70,7 @@ impl Port {
     }
 }
 
+#[derive(Clone)]
 pub struct Http2 {
     requests: SendRequest<Bytes>,
     address: SocketAddr,
