@@ -39,6 +39,7 @@ Start with the first two.
 | [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |
 | [admission](admission.md) | One account for each household, charged for memory and work, so that no client can take a node down |
 | [small-budgets](small-budgets.md) | Why a flood took more than a small budget, and what HTTP/2 kept uncharged |
+| [neighbours](neighbours.md) | Strangers in sum, a bound on disk, room for the hot list, and why jammed links failed edits |
 | **Around it** | |
 | [returning-clients](returning-clients.md) | Going back to a restarted node by degrees |
 | [truthful-clients](truthful-clients.md) | What a client library may call final, and how its watch and its tokens keep up with its session |

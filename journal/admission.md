@@ -80,6 +80,4 @@ with both builds running side by side on the busy machine, three seeds: 52.6, 52
 ## What it leaves
 
 - The queues to peers have fixed bounds. The others [now follow the budget](small-budgets.md).
-- A worker writes a changed list's view in one piece, about 7 ms for a full one. Writing it elsewhere needs a table whose leaves can be shared.
-- Strangers are slowed one by one. Slowing them together would let a crowd delay a balancer's probes.
-- Handshakes at the peers' port are bounded in number and time, but not in CPU.
+- Long views, strangers in sum and handshakes at the peers' port had no bound. They [have one now](neighbours.md).

@@ -48,6 +48,7 @@ was the library's defence against floods of resets, which the accounts already s
 ## What it leaves
 
 - Under the two crowds of strangers a neighbour's p99 was 300 to 470 ms, against less than 100 in peace.
+  That is [mended](neighbours.md).
 - With three such floods of five nodes on one disk, the neighbour's p99 was 1.5 to 4.5 s, and 1.8 s before this work. One request of
   about 20,000 failed, in a run with the halved queues.
 - With 5,000 watches open as well, the flood took 229 MiB. It was not tried beside unread answers of a full list.
