@@ -90,7 +90,7 @@ pub enum Unfit {
     RestoredJoiner,
     #[error(
         "was restored, but the other members already form cluster {0} without it. To restore, stop every node, \
-         empty every folder, and restore again before any starts; to stay in that cluster, empty this folder"
+         move every folder aside, and restore again before any starts; to stay in that cluster, empty this folder"
     )]
     RestoredTooLate(ClusterId),
     #[error(
@@ -98,6 +98,11 @@ pub enum Unfit {
          give this node its own folder or an empty one, or else correct those addresses"
     )]
     OtherCluster { found: ClusterId, theirs: ClusterId },
+    #[error(
+        "is of cluster {found}, but cluster {theirs} now runs at the addresses of its members, as after a restore; \
+         move this folder aside, and to join that cluster, give this node an empty one"
+    )]
+    Displaced { found: ClusterId, theirs: ClusterId },
     #[error(
         "is empty, and the cluster has no member {0}; a new node takes `join` and `region`, not a line in `members`"
     )]
@@ -244,5 +249,20 @@ fn check_region(map: &ClusterMap, node: NodeId, intent: &Intent) -> Result<(), U
 impl ClusterMap {
     pub fn role_of(&self, node: NodeId) -> Role {
         Role::Member { cluster: self.charter.id, node, epoch: self.epoch }
+    }
+
+    /// Whether an empty folder may enter this cluster on the word of a node that its config does not name.
+    ///
+    /// That node may have been forgotten in a restore, and all that the folder then acknowledged would be thrown away with
+    /// the old cluster. So the config must have no way left to lead here: all of its `peers` and `joins` have gone.
+    pub fn has_outlived(&self, me: &Member, peers: &[&Member], joins: &[&String]) -> bool {
+        let is_in = |name: &str| self.node_named(name).is_some_and(|node| !self.standing(node).is_out());
+        let is_of_removed = |http: &String| {
+            let mut known = self.members.values().chain(self.former.iter().map(|(_, member)| member));
+            known.find(|it| it.http == *http).is_some_and(|it| !is_in(&it.name))
+        };
+        is_in(&me.name)
+            && peers.iter().all(|peer| !is_in(&peer.name) || self.has_left(peer))
+            && joins.iter().all(|http| is_of_removed(http))
     }
 }

@@ -77,6 +77,11 @@ pub enum Obstacle {
          To begin anew instead, stop every node, and give each an empty or a restored data folder"
     )]
     Founded { name: String, id: ClusterId },
+    #[error(
+        "{survivor} still runs, and is of a cluster that {name} was part of. To begin anew, stop {survivor} and \
+         that cluster's other nodes; to go on with that cluster, start the founders with `join` and `region`"
+    )]
+    Survivor { name: String, survivor: String },
     #[error("{name} does not answer at {address} ({reason}); every member must be running")]
     Silent { name: String, address: String, reason: String },
     #[error("{found} answers at {address}, not {name}; give each node its own `name`")]
@@ -130,7 +135,11 @@ impl ClusterMap {
             map.charter.disks.push(answer.disk);
         }
         (map.charter.id, map.charter.backup) = (id, map.common_backup(&restored)?);
-        Ok(map)
+        // A restore is meant to replace a cluster. `init` would hide that some of it is left.
+        let survivor = |it: &Introduction| {
+            Some(Obstacle::Survivor { name: it.member.name.clone(), survivor: it.survivor.clone()? })
+        };
+        survey.iter().flatten().find_map(survivor).filter(|_| restored.is_empty()).map_or(Ok(map), Err)
     }
 
     /// A shard that no founder has restored would look empty, where its lists are only missing.

@@ -20,6 +20,8 @@ pub struct Introduction {
     pub process: u64,
     pub disk: DiskId,
     pub role: Role,
+    /// The name of a running node that takes this waiting one for a member, of a cluster that its config does not lead to.
+    pub survivor: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@
 //! | `founding` | A cluster's id, and when one may be drawn |
 //! | `folder` | Whether a node may start on a data folder, and how an empty one gets its number |
 //! | `introduction` | What processes tell each other of who they are |
+//! | `displacement` | When another cluster has been put in this one's place |
 //! | `member` | A member, and how it stands |
 //! | `change` | Joins and removals, and why one may be refused |
 //! | `plan` | Where a region's shards ought to be |
@@ -16,6 +17,7 @@
 //! | `routes` | Whom a node watches, tells of a new map, and passes requests to |
 
 mod change;
+mod displacement;
 mod folder;
 mod founding;
 mod introduction;
@@ -27,6 +29,7 @@ mod routes;
 mod silence;
 
 pub use change::{Change, Refusal};
+pub use displacement::Strangers;
 pub use folder::{Entry, Folder, History, Intent, Place, Unfit, Way};
 pub use founding::{BackupId, Charter, ClusterId, DiskId, Obstacle, Shape};
 pub use introduction::{Introduction, Role, prevailing_cluster};

@@ -249,6 +249,117 @@ fn a_restored_folder_founds_its_own_cluster_or_is_refused() {
     list.get(EAST, &format!("?token={token}")).expect_error("session_lost");
 }
 
+const JOINERS: [&str; 3] = [WEST_2, "central-2", "east-2"];
+
+#[track_caller]
+fn await_obstacle(cluster: &Cluster, node: &str, words: &str) {
+    eventually("it says why it waits", || {
+        when(get(&cluster.url(node, "/readyz")), |it| it.status == 503 && it.text.contains(words))
+    });
+}
+
+#[track_caller]
+fn await_closing(cluster: &Cluster, node: &str) {
+    await_obstacle(cluster, node, "of another cluster");
+    add_at(cluster.node(node).unwrap(), "picnic").expect_error("no_replica");
+}
+
+/// Lists in which Ann has won the milk, and their backup.
+fn claimed_and_backed_up(cluster: &Cluster) -> (Vec<List<'_>>, PathBuf) {
+    let lists = concurrently(0..8, |_| cluster.list());
+    for list in &lists {
+        let session = list.session();
+        session.add(WEST, "milk", 1);
+        session.claim(WEST, "milk", "ann");
+    }
+    (lists, back_up(cluster))
+}
+
+fn wipe(cluster: &Cluster, nodes: &[&str]) {
+    nodes.iter().for_each(|node| cluster.kill(node).unwrap());
+    nodes.iter().for_each(|node| cluster.wipe_disk(node).unwrap());
+}
+
+fn expect_restored(cluster: &Cluster, lists: &[List]) {
+    [WEST, CENTRAL, EAST].into_iter().for_each(|node| cluster.wait_until_takes_claims(node).unwrap());
+    concurrently(lists, |list| assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["holder"], "ann"));
+}
+
+#[test]
+fn empty_founders_do_not_follow_a_joiner_that_a_restore_forgot() {
+    let cluster = with_spares();
+    cluster.join(WEST_2).unwrap();
+    cluster.wait_until_at_rest().unwrap();
+    let (lists, backup) = claimed_and_backed_up(&cluster);
+    wipe(&cluster, &[WEST, CENTRAL, EAST]);
+    start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
+    [WEST, CENTRAL, EAST].into_iter().for_each(|node| await_obstacle(&cluster, node, "stop west-2"));
+    init(&cluster, EAST).fails_in_one_line(1, "west-2 still runs");
+
+    cluster.kill(CENTRAL).unwrap();
+    cluster.restore(&backup, cluster.node(CENTRAL).unwrap()).unwrap();
+    cluster.start(CENTRAL).unwrap();
+    expect_restored(&cluster, &lists);
+    await_closing(&cluster, WEST_2);
+}
+
+#[test]
+fn joiners_that_a_restore_forgot_stop_serving_though_they_have_majorities_of_their_own() {
+    let cluster = with_spares();
+    JOINERS.iter().for_each(|node| cluster.join(node).unwrap());
+    cluster.wait_until_at_rest().unwrap();
+    let (lists, backup) = claimed_and_backed_up(&cluster);
+    let founders = [WEST, CENTRAL, EAST];
+    founders.iter().for_each(|node| cluster.kill(node).unwrap());
+    founders.iter().for_each(|node| cluster.save_disk(node, "old").unwrap());
+    wipe(&cluster, &founders);
+    cluster.restore(&backup, cluster.node(WEST).unwrap()).unwrap();
+    start_waiting(&cluster, &founders);
+    expect_restored(&cluster, &lists);
+    JOINERS.iter().for_each(|node| await_closing(&cluster, node));
+
+    // Its `join` names only a node that is as forgotten as itself.
+    cluster.kill(WEST_2).unwrap();
+    let (west_2, east_2) = (cluster.node(WEST_2).unwrap(), cluster.node("east-2").unwrap());
+    let odd = Node { config: cluster.dir().join("odd.toml"), ..west_2.clone() };
+    let stray = cluster.start_stray(odd, std::slice::from_ref(east_2), &[]).unwrap();
+    expect_refusal(stray, "now runs at the addresses of its members");
+
+    // The restore is called off.
+    founders.iter().for_each(|node| cluster.kill(node).unwrap());
+    founders.iter().for_each(|node| cluster.restore_disk(node, "old").unwrap());
+    start_waiting(&cluster, &[WEST, CENTRAL, EAST, WEST_2]);
+    JOINERS.iter().for_each(|node| cluster.wait_until_takes_claims(node).unwrap());
+}
+
+#[test]
+fn a_restore_waits_for_a_founder_that_it_forgot_and_no_empty_one_follows_that() {
+    let cluster = Cluster::of(three_regions());
+    let (lists, backup) = claimed_and_backed_up(&cluster);
+    wipe(&cluster, &[WEST, CENTRAL]);
+    cluster.restore(&backup, cluster.node(CENTRAL).unwrap()).unwrap();
+    for node in [CENTRAL, WEST] {
+        start_waiting(&cluster, &[node]);
+        await_obstacle(&cluster, node, "stop east-1");
+    }
+    wipe(&cluster, &[EAST]);
+    cluster.start(EAST).unwrap();
+    expect_restored(&cluster, &lists);
+}
+
+#[test]
+fn an_empty_founder_whose_fellows_have_been_removed_is_still_found_by_its_cluster() {
+    let cluster = with_spares();
+    JOINERS[1..].iter().for_each(|node| cluster.join(node).unwrap());
+    [CENTRAL, EAST].into_iter().for_each(|node| cluster.remove(node).unwrap());
+    cluster.wait_until_at_rest().unwrap();
+    let list = cluster.list();
+    list.add("east-2", "milk", 1);
+    wipe(&cluster, &[WEST, CENTRAL, EAST]);
+    cluster.restart(WEST);
+    list.reaches(WEST, &json!({"milk": 1}));
+}
+
 #[test]
 fn a_new_secret_tells_sessions_to_drop_their_tokens() {
     let cluster = Cluster::of(three_regions());

@@ -2,7 +2,7 @@
 
 use trellis_map::{
     BackupId, Change, ClusterId, ClusterMap, DiskId, Entry, Folder, History, Intent, Introduction, Member,
-    Obstacle, Place, Refusal, Role, Shape, Standing, Unfit, Way, prevailing_cluster,
+    Obstacle, Place, Refusal, Role, Shape, Standing, Strangers, Unfit, Way, prevailing_cluster,
 };
 use trellis_mesh::NodeId;
 
@@ -35,6 +35,7 @@ fn introduce(folder: &Folder, intent: &Intent) -> Introduction {
         process: folder.disk.0,
         disk: folder.disk,
         role: folder.role(intent),
+        survivor: None,
     }
 }
 
@@ -201,4 +202,54 @@ fn only_a_folder_with_a_new_address_outranks_a_twin_and_only_one_that_has_lately
     assert!(!own.is_outranked_by(hours(1), &moved, &map), "a copy");
     map.apply(&Change::Readdress { node: NodeId(0), at: moved.member.clone() }).unwrap();
     assert!(!moved.is_outranked_by(hours(1), &empty, &map), "the machine that was left behind");
+}
+
+#[test]
+fn init_is_refused_while_a_node_of_the_old_cluster_runs_but_a_restore_is_not() {
+    let haunt = |survey: &mut Vec<Result<Introduction, String>>| {
+        survey[3].as_mut().unwrap().survivor = Some("n10".into());
+    };
+    assert_eq!(found(haunt), Err(Obstacle::Survivor { name: "n3".into(), survivor: "n10".into() }));
+    let restoring = found(|survey| {
+        haunt(survey);
+        [0, 5].into_iter().for_each(|at| survey[at] = Ok(introduce(&restored(at, 1), &intent(at))));
+    });
+    assert!(restoring.is_ok());
+}
+
+#[test]
+fn an_empty_folder_follows_an_unnamed_node_only_if_all_that_its_config_names_have_gone() {
+    let mut cluster = Cluster::found(&REGIONS, 8);
+    let [me, fellow, other] = [0, 1, 2].map(|at| member(at, REGIONS[at]));
+    assert!(!cluster.map.has_outlived(&me, &[&fellow], &[]));
+    assert!(!cluster.map.has_outlived(&me, &[], &[&fellow.http]));
+    cluster.join(&fellow.region);
+    cluster.apply(Change::Dismiss { node: NodeId(1), destroyed: false }).unwrap();
+    assert!(cluster.map.has_outlived(&me, &[&fellow], &[&fellow.http]));
+    assert!(!cluster.map.has_outlived(&me, &[&fellow], &[&"balancer:1".into()]));
+    assert!(!cluster.map.has_outlived(&fellow, &[], &[]), "it has gone itself");
+    assert!(!cluster.map.has_outlived(&me, &[&fellow, &other], &[]));
+    cluster.apply(Change::Readdress { node: NodeId(2), at: moved(other.clone()) }).unwrap();
+    assert!(cluster.map.has_outlived(&me, &[&fellow, &other], &[]));
+}
+
+#[test]
+fn only_one_other_cluster_at_the_addresses_of_members_in_most_regions_displaces_this_one() {
+    let (mut map, mut strangers) = (found(|_| {}).unwrap(), Strangers::default());
+    let mut hear = |map: &ClusterMap, at: usize, role| {
+        let answer = Introduction { role, ..introduce(&blank(at), &intent(at)) };
+        strangers.note(ID, &founders()[at].peer, &answer);
+        strangers.successor_of(map)
+    };
+    let of = |cluster| Role::Member { cluster, node: NodeId(0), epoch: 0 };
+    let (successor, third) = (ClusterId(8), ClusterId(9));
+    for at in [0, 5, 1, 6] {
+        assert_eq!(hear(&map, at, of(successor)), None, "two regions");
+    }
+    assert_eq!(hear(&map, 3, of(third)), None);
+    assert_eq!(hear(&map, 2, of(successor)), Some(successor));
+    assert_eq!(hear(&map, 2, Role::Newcomer), Some(successor));
+    assert_eq!(hear(&map, 2, of(ID)), None);
+    map.apply(&Change::Dismiss { node: NodeId(2), destroyed: false }).unwrap();
+    assert_eq!(hear(&map, 2, of(successor)), None, "a removed node's machine");
 }

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use trellis_map::{
     BackupId, Change, ClusterId, DiskId, Entry, Folder, History, Intent, Introduction, Member, Obstacle,
-    Place, Refusal, Role, Unfit, Way, prevailing_cluster,
+    Place, Refusal, Role, Strangers, Unfit, Way, prevailing_cluster,
 };
 use trellis_mesh::NodeId;
 use trellis_storage::DataFolder;
@@ -50,6 +50,20 @@ const AWAITING_ADDRESSES: &str = "the cluster is moving to new addresses, and th
 const AWAITING_NAME: &str = "this folder has moved, and its old machine runs under its name on an empty one; it is taking \
                              the name back. If this lasts, stop the old machine, and do not run `trellis accept-loss`";
 
+fn awaiting_old_founder(restored: &str, old: &str) -> String {
+    format!(
+        "{restored} was restored, but {old} is still part of a cluster. To restore, stop {old} and move its folder \
+         aside; to go on with its cluster, stop {restored}"
+    )
+}
+
+fn awaiting_configured(Member { name, http, .. }: &Member) -> String {
+    format!(
+        "{name} takes this node for a member, but no node that this one's config names is of its cluster. In a restore, \
+         stop {name}; to enter its cluster, start one of those, or give this node `region` and `join` {http}"
+    )
+}
+
 pub struct Arrival<'a> {
     pub reception: &'a Reception,
     pub data: &'a DataFolder,
@@ -64,6 +78,19 @@ pub struct Arrival<'a> {
 enum Step {
     Arrive(Box<Place>),
     Wait(String),
+}
+
+/// What a folder with no history has heard in one round.
+#[derive(Default)]
+struct Canvass {
+    /// How many of the configured contacts were asked.
+    asked: usize,
+    /// The members of any cluster whose word counts, and what each answered.
+    met: Vec<Contact>,
+    answers: Vec<Answer>,
+    /// The name of a founder that waits on a restored folder.
+    restored: Option<String>,
+    obstacle: Option<String>,
 }
 
 impl Arrival<'_> {
@@ -146,6 +173,12 @@ impl Arrival<'_> {
         let (mut twin, ()) = tokio::join!(find_twin(self.reception, &place.map, place.node), poll);
         if let Some(theirs) = rival_cluster(&self.intent, own, &votes) {
             return Err(self.unfit(Unfit::OtherCluster { found: own, theirs }));
+        }
+        if answers.iter().any(|it| Strangers::is_suspicious(own, &it.from))
+            && let Some(theirs) =
+                find_successor(self.reception, &place.map, place.node, &mut Strangers::default()).await
+        {
+            return Err(self.unfit(Unfit::Displaced { found: own, theirs }));
         }
         let known_loss = place.map.last_loss.max(disk::last_loss(self.data));
         let refuse_if_given_up = |map: &ClusterMap| match map.last_loss > known_loss {
@@ -259,52 +292,86 @@ impl Arrival<'_> {
             let _ = self.reception.ask(&first, Some(Plea::Found(backup)), ASK_PATIENCE).await;
         }
 
-        let mut contacts = configured_contacts(self.reception.config());
-        contacts.extend(self.reception.take_visitor().map(Contact::Peer));
-        let (mut asked, mut answers) = (self.reception.ask_all(&contacts, SURVEY_PATIENCE), Vec::new());
-        let (mut met, mut until) = (Vec::new(), Instant::now() + SURVEY_PATIENCE);
-        while let Ok(Some((at, answer))) = tokio::time::timeout_at(until.into(), asked.next()).await {
-            match (answer, &contacts[at]) {
-                (Ok(answer), contact) if answer.from.cluster().is_some() => {
-                    // The others get a moment to outvote it, or to bring a later map.
-                    until = until.min(Instant::now() + ASK_PATIENCE / 3);
-                    met.push(contact.clone());
-                    answers.push(answer);
-                }
-                (Err(error @ NoAnswer::OtherSecret), Contact::Http(address)) => {
-                    bail!("cannot join through {address}: {error}")
-                }
-                (Err(error), Contact::Http(address)) => {
-                    obstacle = format!("cannot join through {address}: {error}")
-                }
-                (Err(error @ NoAnswer::OtherSecret), Contact::Peer(_)) => {
-                    obstacle = format!("a member turns this node away: {error}")
-                }
-                _ => {}
-            }
-        }
+        let Canvass { mut met, answers, asked, restored, obstacle: complaint } = self.canvass(folder).await?;
+        let obstacle = complaint.unwrap_or(obstacle);
         let Some(cluster) = prevailing_cluster(None, answers.iter().map(|it| &it.from)) else {
             return Ok(Step::Wait(obstacle));
         };
         let mut is_of_it = answers.iter().map(|it| it.from.cluster() == Some(cluster));
         met.retain(|_| is_of_it.next() == Some(true));
-        match latest_map(&answers, cluster) {
-            Some(map)
-                if !map.charter.disks.contains(&folder.disk)
-                    && backup.is_none()
-                    && self.may_be_left_behind(&map, &answers).await =>
-            {
-                Ok(Step::Wait(AWAITING_ADDRESSES.into()))
+        let Some(map) = latest_map(&answers, cluster) else { return Ok(Step::Wait(obstacle)) };
+        if !map.charter.disks.contains(&folder.disk) {
+            // If a founder was forgotten in a restore, the empty ones would enter its cluster, and all that they then
+            // acknowledged would be thrown away. So a restored node stays to hold them back, until it is outnumbered.
+            let restored = restored.or(backup.map(|_| me.name.clone()));
+            let is_outnumbered = backup.is_some() && 2 * met.len() > asked + 1;
+            let old = answers.iter().find(|it| it.from.cluster() == Some(cluster));
+            if let Some((restored, old)) = restored.zip(old).filter(|_| !is_outnumbered) {
+                return Ok(Step::Wait(awaiting_old_founder(&restored, &old.from.member.name)));
             }
-            Some(map) => {
-                let mut step = self.enter(folder, &map, &met).await?;
-                if let Step::Arrive(place) = &mut step {
-                    place.is_founding &= !self.may_be_an_old_image(cluster, &answers);
-                }
-                Ok(step)
+            if backup.is_none() && self.may_be_left_behind(&map, &answers).await {
+                return Ok(Step::Wait(AWAITING_ADDRESSES.into()));
             }
-            None => Ok(Step::Wait(obstacle)),
         }
+        let mut step = self.enter(folder, &map, &met).await?;
+        if let Step::Arrive(place) = &mut step {
+            place.is_founding &= !self.may_be_an_old_image(cluster, &answers);
+        }
+        Ok(step)
+    }
+
+    /// Asks the configured contacts, and a member that has called here.
+    async fn canvass(&self, folder: &Folder) -> Result<Canvass> {
+        let mut contacts = configured_contacts(self.reception.config());
+        let (mut found, mut survivor) = (Canvass { asked: contacts.len(), ..Canvass::default() }, None);
+        contacts.extend(self.reception.take_visitor().map(Contact::Peer).filter(|it| !contacts.contains(it)));
+        let mut asked = self.reception.ask_all(&contacts, SURVEY_PATIENCE);
+        let mut until = Instant::now() + SURVEY_PATIENCE;
+        while let Ok(Some((at, answer))) = tokio::time::timeout_at(until.into(), asked.next()).await {
+            match (answer, &contacts[at]) {
+                (Ok(answer), _) if at == found.asked && !self.may_follow(folder, &answer) => {
+                    let lists_me =
+                        |map: ClusterMap| map.members.values().any(|it| it.peer == self.intent.me.peer);
+                    survivor = answer.map().is_some_and(lists_me).then_some(answer.from.member);
+                }
+                (Ok(answer), contact) if answer.from.cluster().is_some() => {
+                    // The others get a moment to outvote it, or to bring a later map.
+                    until = until.min(Instant::now() + ASK_PATIENCE / 3);
+                    found.met.push(contact.clone());
+                    found.answers.push(answer);
+                }
+                (Ok(Answer { from, .. }), _)
+                    if matches!(from.role, Role::Founder { backup: Some(_), .. }) =>
+                {
+                    found.restored = Some(from.member.name)
+                }
+                (Err(error @ NoAnswer::OtherSecret), Contact::Http(address)) => {
+                    bail!("cannot join through {address}: {error}")
+                }
+                (Err(error), Contact::Http(address)) => {
+                    found.obstacle = Some(format!("cannot join through {address}: {error}"))
+                }
+                (Err(error @ NoAnswer::OtherSecret), Contact::Peer(_)) => {
+                    found.obstacle = Some(format!("a member turns this node away: {error}"))
+                }
+                _ => {}
+            }
+        }
+        if let Some(survivor) = survivor.as_ref().filter(|_| folder.history == History::Blank) {
+            found.obstacle.get_or_insert_with(|| awaiting_configured(survivor));
+        }
+        self.reception.set_survivor(survivor);
+        Ok(found)
+    }
+
+    /// Whether to go by the word of a member that has called here. See [`ClusterMap::has_outlived`].
+    fn may_follow(&self, folder: &Folder, visitor: &Answer) -> bool {
+        let (config, Some(map)) = (self.reception.config(), visitor.map()) else { return false };
+        let (peers, joins) =
+            (Vec::from_iter(configured_peers(config)), Vec::from_iter(configured_joins(config)));
+        peers.iter().any(|it| it.peer == visitor.from.member.peer)
+            || map.charter.disks.contains(&folder.disk)
+            || folder.history == History::Blank && map.has_outlived(&self.intent.me, &peers, &joins)
     }
 
     /// An image of a founder's disk from before `init` has the id that `init` surveyed. As a founder it would tell its
@@ -427,13 +494,19 @@ pub async fn init(reception: Arc<Reception>) -> Result<(), Obstacle> {
 
 /// Some of the addresses at which the operator says that the cluster is.
 pub fn configured_contacts(config: &Config) -> Vec<Contact> {
-    let peers = config.members.iter().chain(&config.others).filter(|member| member.name != config.name);
-    let peers = peers.map(|member| Contact::Peer(member.peer.clone()));
-    let joins =
-        config.join.iter().filter(|address| **address != config.me().http).cloned().map(Contact::Http);
+    let peers = configured_peers(config).map(|member| Contact::Peer(member.peer.clone()));
+    let joins = configured_joins(config).cloned().map(Contact::Http);
     let mut contacts = joins.choose_multiple(&mut rand::rng(), MAX_CONTACTS / 2);
     contacts.extend(peers.choose_multiple(&mut rand::rng(), MAX_CONTACTS - contacts.len()));
     contacts
+}
+
+fn configured_peers(config: &Config) -> impl Iterator<Item = &Member> {
+    config.members.iter().chain(&config.others).filter(|member| member.name != config.name)
+}
+
+fn configured_joins(config: &Config) -> impl Iterator<Item = &String> {
+    config.join.iter().filter(|address| **address != config.me().http)
 }
 
 /// The `configured` contacts, and then some of the node's neighbours.
@@ -446,6 +519,24 @@ pub fn with_neighbours(configured: &[Contact], map: &ClusterMap, node: NodeId) -
 /// The cluster that the config leads to, if that is not the folder's `own`.
 pub fn rival_cluster(intent: &Intent, own: ClusterId, votes: &[Introduction]) -> Option<ClusterId> {
     prevailing_cluster(Some(own).filter(|_| intent.way != Way::Joiner), votes).filter(|theirs| *theirs != own)
+}
+
+/// The cluster that has been put in the place of this one, if any. See [`Strangers`].
+pub async fn find_successor(
+    reception: &Reception,
+    map: &ClusterMap,
+    node: NodeId,
+    strangers: &mut Strangers,
+) -> Option<ClusterId> {
+    // Folders that have been moved out of a restore's way may run as their own cluster again.
+    map.member(node).filter(|listed| listed.peer == reception.config().me().peer)?;
+    let addresses = Vec::from_iter(map.landmarks().map(|it| it.peer.clone()));
+    let contacts = Vec::from_iter(addresses.iter().cloned().map(Contact::Peer));
+    let mut asked = reception.ask_all(&contacts, ASK_PATIENCE);
+    while let Some((at, answer)) = asked.next().await {
+        answer.iter().for_each(|it| strangers.note(map.charter.id, &addresses[at], &it.from));
+    }
+    strangers.successor_of(map)
 }
 
 pub fn latest_map(answers: &[Answer], cluster: ClusterId) -> Option<ClusterMap> {

@@ -48,7 +48,7 @@ const PUBLISH_LOSS_EVERY: Duration = Duration::from_millis(100);
 
 const SUPERSEDED: &str =
     "another machine now runs as this node, and this one only hands over its edits; ask another";
-const ASTRAY: &str = "the nodes that this one's config names are of another cluster than its data folder, so it \
+const ASTRAY: &str = "the nodes around this one are of another cluster than its data folder, as after a restore, so it \
                           takes no requests; ask another, and have an operator give it its own folder or an empty one";
 
 pub type Mailbox = mpsc::Receiver<(NodeId, Message)>;

@@ -14,7 +14,7 @@ use futures_util::{Stream, StreamExt, TryFutureExt};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use trellis_map::{BackupId, Change, ClusterId, DiskId, Introduction, Role};
+use trellis_map::{BackupId, Change, ClusterId, DiskId, Introduction, Member, Role};
 use trellis_mesh::NodeId;
 use trellis_security::Http;
 use trellis_transport::Inquirer;
@@ -111,6 +111,8 @@ struct State {
     found: BTreeMap<NodeId, String>,
     /// The peer address of the last member of any cluster that asked.
     visitor: Option<String>,
+    /// Whom [`Introduction::survivor`] names.
+    survivor: Option<Member>,
     asked_to_found: Option<Option<BackupId>>,
     surveyed_for: Option<ClusterId>,
     is_founding: bool,
@@ -141,6 +143,7 @@ impl Reception {
                 encoded_map,
                 found,
                 visitor: None,
+                survivor: None,
                 asked_to_found: None,
                 surveyed_for: None,
                 is_founding: false,
@@ -158,12 +161,14 @@ impl Reception {
     }
 
     pub fn introduction(&self) -> Introduction {
-        let (member, role) = (self.config.me().clone(), lock(&self.state).role);
-        Introduction { member, process: self.process, disk: self.disk, role }
+        let (member, state) = (self.config.me().clone(), lock(&self.state));
+        let survivor = state.survivor.as_ref().map(|it| it.name.clone());
+        Introduction { member, process: self.process, disk: self.disk, role: state.role, survivor }
     }
 
     pub fn set_role(&self, role: Role) {
-        lock(&self.state).role = role;
+        let mut state = lock(&self.state);
+        (state.role, state.survivor) = (role, None);
     }
 
     pub fn set_time_since_entry(&self, time: Option<Duration>) {
@@ -195,8 +200,14 @@ impl Reception {
         lock(&self.state).found.clone().into_iter().collect()
     }
 
+    /// The peer address of a member that has asked since the last call, or else that of the survivor.
     pub fn take_visitor(&self) -> Option<String> {
-        lock(&self.state).visitor.take()
+        let mut state = lock(&self.state);
+        state.visitor.take().or_else(|| state.survivor.as_ref().map(|it| it.peer.clone()))
+    }
+
+    pub fn set_survivor(&self, survivor: Option<Member>) {
+        lock(&self.state).survivor = survivor;
     }
 
     pub fn plead_to_found(&self, backup: Option<BackupId>) {

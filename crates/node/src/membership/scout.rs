@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use tokio::time::sleep;
-use trellis_map::{Change, Introduction, Role, Unfit};
+use trellis_map::{Change, Introduction, Role, Strangers, Unfit};
 use trellis_mesh::{Health, NodeId};
 
-use super::arrival::{ASK_PATIENCE, configured_contacts, find_twin, rival_cluster, with_neighbours};
+use super::arrival::{
+    ASK_PATIENCE, configured_contacts, find_successor, find_twin, rival_cluster, with_neighbours,
+};
 use super::message::Message;
 use super::reception::{Contact, Plea};
 use super::{current, disk, gossip};
@@ -26,6 +28,7 @@ const MOST_WITNESSES: usize = 4;
 pub async fn run(node: &Node) {
     let reception = &node.membership.reception;
     reception.found().iter().for_each(|(other, address)| node.transport.note_address(*other, address));
+    let mut strangers = Strangers::default();
     while current(node).regions.len() > 1 {
         let map = current(node);
         let correction = map.correction(node.id, reception.config().me());
@@ -41,10 +44,11 @@ pub async fn run(node: &Node) {
         let lost = neighbours.iter().filter(|&&other| is_lost(node, other)).count();
         // Nodes that have the next map already take no new link from this one.
         let awaits_loss = disk::last_loss(&node.membership.folder) > map.last_loss;
+        let mut is_urgent = readdress.is_some();
         if lost > 0 || awaits_loss || readdress.is_some() || node.membership.is_astray.load(Relaxed) {
-            look_around(node, &map, 2 * lost > neighbours.len()).await;
+            is_urgent |= look_around(node, &map, 2 * lost > neighbours.len(), &mut strangers).await;
         }
-        let age = if readdress.is_some() { Duration::ZERO } else { uptime() / 10 };
+        let age = if is_urgent { Duration::ZERO } else { uptime() / 10 };
         sleep(age.clamp(BETWEEN_ROUNDS.0, BETWEEN_ROUNDS.1)).await;
     }
 }
@@ -100,13 +104,23 @@ fn is_lost(node: &Node, other: NodeId) -> bool {
     node.transport.peers().link(other).health == Health::Down
 }
 
-async fn look_around(node: &Node, map: &ClusterMap, is_mostly_alone: bool) {
+/// Says whether a restore seems to be under way, which this node must not outlast for long.
+async fn look_around(
+    node: &Node,
+    map: &ClusterMap,
+    is_mostly_alone: bool,
+    strangers: &mut Strangers,
+) -> bool {
     let (reception, own) = (&node.membership.reception, map.charter.id);
     let configured = configured_contacts(reception.config());
     let contacts = with_neighbours(&configured, map, node.id);
     let (mut asked, mut votes) = (reception.ask_all(&contacts, ASK_PATIENCE), Vec::new());
+    let (mut is_suspicious, mut sees_restore) = (strangers.successor_of(map).is_some(), false);
     while let Some((at, answer)) = asked.next().await {
         let Ok(answer) = answer else { continue };
+        is_suspicious |= Strangers::is_suspicious(own, &answer.from);
+        sees_restore |= answer.from.survivor.is_some()
+            || matches!(answer.from.role, Role::Founder { backup: Some(_), .. });
         votes.extend((at < configured.len()).then(|| answer.from.clone()));
         if answer.from.cluster() != Some(own) {
             continue;
@@ -128,9 +142,12 @@ async fn look_around(node: &Node, map: &ClusterMap, is_mostly_alone: bool) {
         }
     }
     let rival = rival_cluster(&reception.config().intent(), own, &votes).filter(|_| is_mostly_alone);
+    let successor =
+        if is_suspicious { find_successor(reception, map, node.id, strangers).await } else { None };
+    let rival = rival.or(successor);
     // Silence changes nothing: edits taken here would still never reach the cluster that clients mean.
     if rival.is_none() && is_mostly_alone && votes.iter().all(|it| it.cluster() != Some(own)) {
-        return;
+        return sees_restore;
     }
     if node.membership.is_astray.swap(rival.is_some(), Relaxed) != rival.is_some() {
         match rival {
@@ -139,6 +156,7 @@ async fn look_around(node: &Node, map: &ClusterMap, is_mostly_alone: bool) {
         }
         node.membership.introduce(node.id, &current(node));
     }
+    sees_restore
 }
 
 pub fn note_address(node: &Node, other: &Introduction) {

@@ -83,7 +83,7 @@ pub fn found(shape: &Shape, folders: Vec<Folder>, dice: &mut Dice) -> (Vec<Machi
     }
     let introduce = |(intent, folder): &(Intent, Folder)| {
         let (member, role) = (intent.me.clone(), folder.role(intent));
-        Ok(Introduction { member, process: folder.disk.0, disk: folder.disk, role })
+        Ok(Introduction { member, process: folder.disk.0, disk: folder.disk, role, survivor: None })
     };
     let survey: Vec<_> = folders.iter().map(introduce).collect();
     let map =
