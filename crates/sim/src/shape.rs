@@ -227,7 +227,13 @@ impl Shape {
             }
             Feature::SlowRefill | Feature::WrongDevices | Feature::Backups | Feature::TotalLoss => {}
             Feature::Operator => {
-                let kinds = [Kind::NewAddress, Kind::WrongConfig, Kind::NewMachine, Kind::ClonedFolder];
+                let kinds = [
+                    Kind::NewAddress,
+                    Kind::WrongConfig,
+                    Kind::NewMachine,
+                    Kind::ClonedFolder,
+                    Kind::SwappedFolders,
+                ];
                 self.stress(dice.one_of(&kinds));
                 self.faults.extend(kinds.into_iter().filter(|_| dice.chance(0.5)));
             }

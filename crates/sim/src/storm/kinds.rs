@@ -50,6 +50,7 @@ pub enum Kind {
     WrongConfig,
     NewMachine,
     ClonedFolder,
+    SwappedFolders,
 }
 
 impl Kind {
@@ -191,6 +192,7 @@ impl World {
             Kind::NewAddress => return self.change_addresses(victim),
             Kind::WrongConfig => return self.spoil_config(victim),
             Kind::NewMachine => return self.replace_machine(victim),
+            Kind::SwappedFolders => return self.swap_folders(victim),
             Kind::ClonedFolder => return self.start_a_twin(victim),
         };
         self.afflict(trouble)

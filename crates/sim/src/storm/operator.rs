@@ -115,12 +115,35 @@ impl World {
                 self.machine_mut(node).intent.me = member(name, self.shape.region_of(node), &mut self.dice);
             }
         }
+        self.perhaps_lose_folder(victim);
+        Ok(())
+    }
+
+    /// Two machines get each other's folders, and the operator follows the refusal by swapping the names too. So each
+    /// node is at the address that the map has for the other. One folder may be lost on the way.
+    pub(super) fn swap_folders(&mut self, victim: NodeId) -> Checked {
+        let has_folder =
+            |node: &NodeId| !self.machine(*node).is_vacant && !self.machine(*node).has_been_a_twin;
+        let others = self.shape.nodes().filter(|node| *node != victim).filter(has_folder).collect::<Vec<_>>();
+        let may_swap = self.is_founded && has_folder(&victim);
+        let Some(other) = self.dice.any(others).filter(|_| may_swap) else { return Ok(()) };
+        let hosts = [other, victim].map(|node| self.machine(node).intent.me.clone());
+        for (node, host) in [victim, other].into_iter().zip(hosts) {
+            self.afflict(Trouble::Node(node, Ailment::Down))?;
+            let me = &mut self.machine_mut(node).intent.me;
+            (me.http, me.grpc, me.peer) = (host.http, host.grpc, host.peer);
+        }
+        self.trace.counts.add("world: folders swapped", 1);
+        self.perhaps_lose_folder(victim);
+        Ok(())
+    }
+
+    fn perhaps_lose_folder(&mut self, victim: NodeId) {
         let is_active = self.map.standing(victim) == Standing::Active;
         if is_active && self.has_room() && self.can_forget(victim, Forgetting::Wipe) && self.dice.chance(0.4)
         {
             self.forget(victim, Forgetting::Wipe);
         }
-        Ok(())
     }
 
     pub(super) fn spoil_config(&mut self, victim: NodeId) -> Checked {
