@@ -12,7 +12,7 @@ use crate::object::cache::Cache;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
-use crate::{Answer, Refusal, Request, Seats, ShardId, ShardStatus};
+use crate::{Answer, BatchId, Refusal, Request, Seats, ShardId, ShardStatus};
 
 /// How often a shard with nothing waiting looks after its peers, its log and its checkpoint.
 const CHORES_EVERY: Duration = Duration::from_millis(100);
@@ -45,6 +45,8 @@ pub struct Shard<O> {
     awaits_leader: bool,
     /// Since when it has had a seat and been unable to order.
     unable_since: Option<Duration>,
+    /// The log's newest batch when the replica settled. Until that is synced, a crash would undo it.
+    settled_by: Option<BatchId>,
     /// Who was in reach, and who was well, at the last chores.
     health: (Seats, Seats),
 }
@@ -61,6 +63,7 @@ impl<O: Object> Shard<O> {
             last_look: Duration::ZERO,
             awaits_leader: false,
             unable_since: Some(cx.now()),
+            settled_by: None,
             health: Default::default(),
         }
     }
@@ -212,6 +215,11 @@ impl<O: Object> Shard<O> {
 
     /// Ends a turn: looks again at whatever waits on the objects that were visited, and drives Raft.
     pub fn flush(&mut self, cx: &mut Context) {
+        self.advance_stirred(cx);
+        self.settled_by = self.replica.is_settled().then(|| self.settled_by.unwrap_or(cx.outbox.newest()));
+    }
+
+    fn advance_stirred(&mut self, cx: &mut Context) {
         let stirred = std::mem::replace(&mut self.stirred, Stirred::No);
         if stirred == Stirred::Objects && self.cache.lists.stirred.is_empty() {
             return self.cache.start_loads(cx, self.replica.id);
@@ -321,12 +329,14 @@ impl<O: Object> Shard<O> {
     pub fn status(&self, cx: &Context) -> ShardStatus {
         let replica = &self.replica;
         let remembered_bytes = replica.stability.remembered_bytes(&replica.own_mark());
+        // On this word an operator replaces the next disk, and the map lets the seat's last node go.
+        let is_settled = replica.is_settled() && self.settled_by.is_some_and(|it| cx.outbox.is_synced(it));
         ShardStatus {
             shard: replica.id,
             run: cx.run(),
             seat: replica.tenancy.seat,
             rejoined: replica.is_rejoined(),
-            settled: replica.is_settled() && !replica.damage.exists() && !replica.losses.awaits_acceptance(),
+            settled: is_settled && !replica.damage.exists() && !replica.losses.awaits_acceptance(),
             refilling: replica.is_refilling(),
             ordering: replica.can_order(cx),
             stalled: self.is_stalled(cx),

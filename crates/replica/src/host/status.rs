@@ -177,7 +177,7 @@ pub struct ShardStatus {
     pub seat: Option<Seat>,
     /// It has heard from enough peers since its start to count towards a majority.
     pub rejoined: bool,
-    /// It has made up for whatever its disk may have forgotten.
+    /// It has made up for whatever its disk may have forgotten, and has synced that.
     pub settled: bool,
     /// It began with an empty disk, and has yet to get every object.
     pub refilling: bool,

@@ -176,7 +176,7 @@ fn an_old_disk_is_not_trusted_for_reads_until_it_has_the_edits_as_well_as_the_lo
         mend north
         await north rejoined
         wait 2000
-        pass Fetched
+        pass Listed
         bob@north read  -> eggs 6, milk 1
     ",
     );
@@ -282,6 +282,28 @@ fn copies_of_all_five_folders_order_again_once_all_have_answered() {
         settle
         wait 3000
         bob@south claim milk session  -> lost to ann
+    ",
+    );
+}
+
+#[test]
+fn a_new_disk_is_not_called_settled_while_a_crash_would_empty_it_again() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        crash east
+        wipe east
+        hold Listed to east
+        mend east
+        await Listed to east
+        wait 1000
+        expect east not settled
+        stall east
+        pass Listed
+        wait 1000
+        expect east not settled
+        heal
+        await east settled
     ",
     );
 }
