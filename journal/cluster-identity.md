@@ -119,6 +119,39 @@ forked a running cluster: positions were given twice, and replicas stayed apart.
 A new id at each start would end that, but also the right to run an interrupted `init` again. So a folder keeps its right to found only if
 the survey asked this very process, or if every member that answers is still founding. Otherwise it enters as any empty disk.
 
+## The nodes that a restore forgets
+
+5 January 2027. The founders were stopped and restored in place, while nodes that had joined ran on or were started again. We tried 41 orders on
+real processes of 16 shards, with clients at every node: one, three or five joiners, one whose `join` names a stopped node, a removed one, or an
+old founder; up throughout, between the founders, or after them; the empty founders first, the restored one first, or all restored. 27 failed.
+
+| What happened | Cause | Now |
+|---|---|---|
+| The empty founders entered the old cluster, and acknowledged about 200 edits there. The restored one was refused, with the advice to empty every folder | A waiting node followed any member that called on it | It follows only the nodes that its config names, unless the caller's map shows that all of those have gone |
+| The same through an old founder, even when the restored one had started first | That one exited at the first sight of a cluster | It stays, and holds the empty ones back, until members outnumber it |
+| Five joiners served on beside the new cluster, and 130 items had two winners in 13 s | They had all five seats of half the shards, so none felt alone | A node that finds one other cluster at its members' addresses, in most regions, turns clients away |
+| So did one joiner, with edits alone | Its config led to no running node | The same |
+
+| Option | Why not |
+|---|---|
+| Never follow a caller | The last founder to remain could no longer have its disk replaced with the same command |
+| A restore waits while an old node calls | The contract has it found once all have met, and a node that is started later would remain. `init` does wait: it would hide that half a cluster is left |
+| Give way to any cluster that was restored from one's own | A rehearsal would close the real cluster |
+| Give way to one stranger at a member's address | So would a rehearsal on a dead member's machine |
+
+**What remains**, in 2 of the 41 orders. An empty founder that starts before any restored one, and finds an old founder running, enters the old cluster.
+It sees just what a replaced disk sees during an outage, and that must serve. Its edits spread in the old cluster, and are lost only if the operator then
+restores again. And whatever a forgotten node acknowledges before it finds the new cluster is undone, like all else that came after the backup.
+
+## The unit and the fleet
+
+The commands of `docs/deploying.md` were run word for word against five network namespaces, with stand-ins for `ssh` and `systemctl`. The
+stand-in ran the unit's command as its user, with no capabilities, and started it again as `Restart=` says. Then came a kill, a join and a restore.
+A trace showed 66 kinds of system call besides the eight busiest, all within the unit's filter, no memory both writable and executable, and no write outside the
+data folder. `systemd-analyze verify` has no complaint.
+
+`scripts/fleet` ran `init` at every start, so emptied folders would have passed for a new cluster. It now does so once for each `--dir`.
+
 ## Silence
 
 The first node to return from a region's outage was given all the region's shards, since the others had been silent for long

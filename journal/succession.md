@@ -50,6 +50,15 @@ its peers' bars, and when all have answered, the best real log is enough.
 down. Each gives a second winner; each has a story, and a planted mistake that the story catches.
 Mutation testing later found [two more](pinning-rules.md#the-survivors-that-were-left-and-four-more-files), in words from an earlier tenancy.
 
+So was the one that a backup straight after a total loss of power misses claims that are only held: a replica's reach now names its holds.
+An erase cannot be left half done: the store replaces the shard's file in one step, and a node that crashes before that finds the shard again, and erases it then.
+
+## Settled, but not on disk (2027-01-05)
+
+A replica called itself settled as soon as its memory was, though its log had stalled. On that word the simulator's operator replaced the next disk, the first
+node crashed, and two of three disks were empty (seed 1045, `--with operator`, once that swapped folders). The map lets a seat's last node go on the same word.
+Status is the one output that does not pass the outbox, so it now waits for the sync itself.
+
 ## When an heir cannot rejoin (2027-01-05)
 
 With three regions, an heir needs both other seats. Seed 29058 (on dbe0fd2) destroyed one of them a moment before the heir was seated, while
