@@ -130,7 +130,7 @@ old founder; up throughout, between the founders, or after them; the empty found
 | The empty founders entered the old cluster, and acknowledged about 200 edits there. The restored one was refused, with the advice to empty every folder | A waiting node followed any member that called on it | It follows only the nodes that its config names, unless the caller's map shows that all of those have gone |
 | The same through an old founder, even when the restored one had started first | That one exited at the first sight of a cluster | It stays, and holds the empty ones back, until members outnumber it |
 | Five joiners served on beside the new cluster, and 130 items had two winners in 13 s | They had all five seats of half the shards, so none felt alone | A node that finds one other cluster at its members' addresses, in most regions, turns clients away |
-| So did one joiner, with edits alone | Its config led to no running node | The same |
+| So did one joiner, with edits alone | Its config led to no running node | The same. It holds under a new name too, since a node now says who it is to any that has the secret |
 
 | Option | Why not |
 |---|---|
@@ -141,7 +141,7 @@ old founder; up throughout, between the founders, or after them; the empty found
 
 **What remains**, in 2 of the 41 orders. An empty founder that starts before any restored one, and finds an old founder running, enters the old cluster.
 It sees just what a replaced disk sees during an outage, and that must serve. Its edits spread in the old cluster, and are lost only if the operator then
-restores again. And whatever a forgotten node acknowledges before it finds the new cluster is undone, like all else that came after the backup.
+restores again. `restore`, which comes before any start, warns of such a founder. And whatever a forgotten node acknowledges before it finds the new cluster is undone, like all else that came after the backup.
 
 ## The unit and the fleet
 

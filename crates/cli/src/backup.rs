@@ -75,6 +75,14 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     println!("{} has its {} shards of {}", config.name, restore.shards.len(), describe(archive.manifest()));
     if config.members.len() > 1 {
         println!("Restore the other founders too, then start them all. They need no `trellis init`.");
+        // The folder is filled, so keys that are not yet in place are no failure.
+        let running =
+            Vec::from_iter(trellis_node::forgotten_founders(&config).unwrap_or_default()).join(", ");
+        if !running.is_empty() {
+            eprintln!(
+                "warning: a cluster still runs on {running}; before you start any founder, stop those nodes and move their folders aside"
+            );
+        }
     }
     Ok(())
 }

@@ -42,7 +42,7 @@ mod token;
 mod watch;
 mod worker;
 
-pub use backup::Restore;
+pub use backup::{Restore, forgotten_founders};
 pub use config::{Config, Listen, ServeArgs};
 pub use digests::{DigestQuery, DigestScope, Digests};
 pub use membership::{ClusterStatus, MemberCommand, MemberStatus};

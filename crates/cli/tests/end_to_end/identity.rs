@@ -333,11 +333,30 @@ fn joiners_that_a_restore_forgot_stop_serving_though_they_have_majorities_of_the
 }
 
 #[test]
+fn a_forgotten_joiner_stops_serving_though_the_restored_cluster_has_another_name() {
+    let cluster = with_spares();
+    cluster.join(WEST_2).unwrap();
+    cluster.wait_until_at_rest().unwrap();
+    let (lists, backup) = claimed_and_backed_up(&cluster);
+    wipe(&cluster, &[WEST, CENTRAL, EAST]);
+    for node in cluster.founders() {
+        let renamed = fs::read_to_string(&node.config).unwrap().replace("\"demo\"", "\"successor\"");
+        fs::write(&node.config, renamed).unwrap();
+        cluster.restore(&backup, node).unwrap();
+        cluster.start(&node.name).unwrap();
+    }
+    expect_restored(&cluster, &lists);
+    await_closing(&cluster, WEST_2);
+}
+
+#[test]
 fn a_restore_waits_for_a_founder_that_it_forgot_and_no_empty_one_follows_that() {
     let cluster = Cluster::of(three_regions());
     let (lists, backup) = claimed_and_backed_up(&cluster);
     wipe(&cluster, &[WEST, CENTRAL]);
-    cluster.restore(&backup, cluster.node(CENTRAL).unwrap()).unwrap();
+    let line =
+        format!("restore {} --config {}", backup.display(), cluster.node(CENTRAL).unwrap().config.display());
+    trellis(cluster.dir(), &line).fails_in_one_line(0, "still runs on east-1");
     for node in [CENTRAL, WEST] {
         start_waiting(&cluster, &[node]);
         await_obstacle(&cluster, node, "stop east-1");

@@ -4,4 +4,4 @@ pub mod copy;
 mod restore;
 
 pub use self::copy::on_host;
-pub use self::restore::{Restore, refuse_unfinished};
+pub use self::restore::{Restore, forgotten_founders, refuse_unfinished};

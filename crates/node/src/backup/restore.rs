@@ -1,19 +1,22 @@
 //! Filling the empty data folder of one founder of a new cluster with its shards from a backup.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use trellis_backup::{Archive, Progress};
-use trellis_map::{BackupId, DiskId, Folder, History, Shape};
+use trellis_map::{BackupId, DiskId, Folder, History, Role, Shape};
 use trellis_replica::ShardId;
 use trellis_replica::store::Store;
 use trellis_storage::{DataFolder, Identity, ObjectStore, StoreOptions};
 
 use crate::Config;
 use crate::map::ClusterMap;
-use crate::membership::disk;
+use crate::membership::{Reception, disk, running_members};
+use crate::secret::Secret;
+use crate::tls::Tls;
 
 /// While a file of this name is in a data folder, some of its shards may be missing.
 const UNFINISHED: &str = "restoring";
@@ -97,6 +100,20 @@ impl<'a> Restore<'a> {
         progress(&contents);
         Ok(())
     }
+}
+
+/// The other founders that still run as members of a cluster. An empty founder that met one would enter that cluster.
+pub fn forgotten_founders(config: &Config) -> Result<BTreeSet<String>> {
+    let Some(secret) = config.secret_file.as_deref().map(Secret::read).transpose()? else {
+        return Ok(BTreeSet::new());
+    };
+    let tls = config.tls.as_ref().map(|files| Tls::load(files, &config.me().peer)).transpose()?;
+    let for_peers = tls.as_ref().map(|tls| &tls.for_peers);
+    let reception = Reception::new(config, &secret, for_peers, (DiskId(0), Role::Newcomer))?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let names = runtime.block_on(running_members(&reception));
+    runtime.shutdown_background();
+    Ok(names)
 }
 
 pub fn refuse_unfinished(data: &Path) -> Result<()> {

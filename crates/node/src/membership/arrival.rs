@@ -22,7 +22,7 @@ use trellis_mesh::NodeId;
 use trellis_storage::DataFolder;
 
 use super::disk;
-use super::reception::{Answer, Contact, NoAnswer, Plea, Reception};
+use super::reception::{Answer, Contact, NoAnswer, Plea, Reception, who_answered};
 use crate::Config;
 use crate::map::ClusterMap;
 
@@ -157,9 +157,10 @@ impl Arrival<'_> {
         let (own, configured) = (place.map.charter.id, configured_contacts(self.reception.config()));
         let contacts = with_neighbours(&configured, &place.map, place.node);
         let (mut asked, mut answers) = (self.reception.ask_all(&contacts, ASK_PATIENCE), Vec::new());
-        let mut votes = Vec::new();
+        let (mut votes, mut is_suspicious) = (Vec::new(), false);
         let poll = async {
             while let Some((at, answer)) = asked.next().await {
+                is_suspicious |= who_answered(&answer).is_some_and(|it| Strangers::is_suspicious(own, it));
                 let Ok(answer) = answer else { continue };
                 votes.extend((at < configured.len()).then(|| answer.from.clone()));
                 answers.push(answer);
@@ -174,7 +175,7 @@ impl Arrival<'_> {
         if let Some(theirs) = rival_cluster(&self.intent, own, &votes) {
             return Err(self.unfit(Unfit::OtherCluster { found: own, theirs }));
         }
-        if answers.iter().any(|it| Strangers::is_suspicious(own, &it.from))
+        if is_suspicious
             && let Some(theirs) =
                 find_successor(self.reception, &place.map, place.node, &mut Strangers::default()).await
         {
@@ -345,13 +346,13 @@ impl Arrival<'_> {
                 {
                     found.restored = Some(from.member.name)
                 }
-                (Err(error @ NoAnswer::OtherSecret), Contact::Http(address)) => {
+                (Err(error @ NoAnswer::OtherSecret(_)), Contact::Http(address)) => {
                     bail!("cannot join through {address}: {error}")
                 }
                 (Err(error), Contact::Http(address)) => {
                     found.obstacle = Some(format!("cannot join through {address}: {error}"))
                 }
-                (Err(error @ NoAnswer::OtherSecret), Contact::Peer(_)) => {
+                (Err(error @ NoAnswer::OtherSecret(_)), Contact::Peer(_)) => {
                     found.obstacle = Some(format!("a member turns this node away: {error}"))
                 }
                 _ => {}
@@ -492,6 +493,15 @@ pub async fn init(reception: Arc<Reception>) -> Result<(), Obstacle> {
     asked.map(drop).map_err(|error| Obstacle::Silent { name, address, reason: error.to_string() })
 }
 
+/// The names of configured members that are running as part of some cluster.
+pub async fn running_members(reception: &Reception) -> BTreeSet<String> {
+    let contacts =
+        Vec::from_iter(configured_peers(reception.config()).map(|it| Contact::Peer(it.peer.clone())));
+    let answers: Vec<_> = reception.ask_all(&contacts, ASK_PATIENCE).collect().await;
+    let members = answers.iter().filter_map(|(_, it)| who_answered(it)).filter(|it| it.cluster().is_some());
+    members.map(|it| it.member.name.clone()).collect()
+}
+
 /// Some of the addresses at which the operator says that the cluster is.
 pub fn configured_contacts(config: &Config) -> Vec<Contact> {
     let peers = configured_peers(config).map(|member| Contact::Peer(member.peer.clone()));
@@ -534,7 +544,9 @@ pub async fn find_successor(
     let contacts = Vec::from_iter(addresses.iter().cloned().map(Contact::Peer));
     let mut asked = reception.ask_all(&contacts, ASK_PATIENCE);
     while let Some((at, answer)) = asked.next().await {
-        answer.iter().for_each(|it| strangers.note(map.charter.id, &addresses[at], &it.from));
+        if let Some(it) = who_answered(&answer) {
+            strangers.note(map.charter.id, &addresses[at], it);
+        }
     }
     strangers.successor_of(map)
 }

@@ -31,7 +31,7 @@ use trellis_map::{Change, Folder, Role};
 use trellis_mesh::NodeId;
 use trellis_storage::DataFolder;
 
-pub use self::arrival::{Arrival, init};
+pub use self::arrival::{Arrival, init, running_members};
 pub use self::commands::{ClusterStatus, MemberCommand, MemberStatus, already_founded, init_again};
 pub use self::gossip::await_news;
 use self::message::Message;

@@ -35,10 +35,11 @@ pub enum Contact {
 
 #[derive(Debug, thiserror::Error)]
 pub enum NoAnswer {
+    /// One that has the secret, and only another cluster name, says who it is.
     #[error(
         "that is not this cluster's secret or name; give every node the same `secret_file` and `cluster`"
     )]
-    OtherSecret,
+    OtherSecret(Option<Box<Introduction>>),
     #[error("{0}")]
     Silent(String),
 }
@@ -58,9 +59,26 @@ pub enum Plea {
 
 #[derive(Serialize, Deserialize)]
 struct Question {
+    cluster_name: String,
     from: Introduction,
     plea: Option<Plea>,
     nonce: u128,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    Answer(Answer),
+    /// A restore may change the name, and the nodes that it forgot must still learn that they have been displaced.
+    OtherName(Introduction),
+}
+
+/// Who is at an address, even if it would answer nothing else.
+pub fn who_answered(asked: &Result<Answer, NoAnswer>) -> Option<&Introduction> {
+    match asked {
+        Ok(answer) => Some(&answer.from),
+        Err(NoAnswer::OtherSecret(stranger)) => stranger.as_deref(),
+        Err(NoAnswer::Silent(_)) => None,
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,7 +152,7 @@ impl Reception {
         let (encoded_map, found, suspects, copies) = Default::default();
         Ok(Self {
             config: config.clone(),
-            key: hmac::Key::new(hmac::HMAC_SHA256, &secret.derive("inquiries", &config.cluster)),
+            key: hmac::Key::new(hmac::HMAC_SHA256, &secret.derive("inquiries", "")),
             inquirer: Arc::new(Inquirer::new(&config.name, config.peer_proxy.as_deref(), tls)?),
             process: rand::random(),
             disk,
@@ -239,7 +257,10 @@ impl Reception {
     pub fn answer(&self, bytes: &[u8]) -> Option<(Vec<u8>, Introduction, Option<Change>)> {
         let (tag, question) = bytes.split_at_checked(TAG_BYTES)?;
         hmac::verify(&self.key, &[b"question", question].concat(), tag).ok()?;
-        let Question { from: asker, plea, .. } = postcard::from_bytes(question).ok()?;
+        let Question { cluster_name, from: asker, plea, .. } = postcard::from_bytes(question).ok()?;
+        if cluster_name != self.config.cluster {
+            return Some((self.sign_reply(tag, &Reply::OtherName(self.introduction())), asker, None));
+        }
         self.note(&asker);
         let (from, mut state) = (self.introduction(), lock(&self.state));
         let (lacks_map, is_ours) = match (from.role, asker.role) {
@@ -278,10 +299,15 @@ impl Reception {
         let since_entry = state.since_entry.map(|(time, noted)| time + noted.elapsed());
         let map = lacks_map.then(|| state.encoded_map.clone());
         let is_founding = state.is_founding;
-        let answer = encode(&Answer { from, map, found, has_seen_twin, since_entry, is_founding });
         drop(state);
-        let signature = hmac::sign(&self.key, &[b"answer", tag, &answer].concat());
-        Some(([signature.as_ref(), &answer].concat(), asker, change))
+        let answer = Answer { from, map, found, has_seen_twin, since_entry, is_founding };
+        Some((self.sign_reply(tag, &Reply::Answer(answer)), asker, change))
+    }
+
+    fn sign_reply(&self, question_tag: &[u8], reply: &Reply) -> Vec<u8> {
+        let reply = encode(reply);
+        let signature = hmac::sign(&self.key, &[b"answer", question_tag, &reply].concat());
+        [signature.as_ref(), &reply].concat()
     }
 
     fn note(&self, other: &Introduction) {
@@ -300,7 +326,8 @@ impl Reception {
         plea: Option<Plea>,
         patience: Duration,
     ) -> Result<Answer, NoAnswer> {
-        let question = encode(&Question { from: self.introduction(), plea, nonce: rand::random() });
+        let (cluster_name, from) = (self.config.cluster.clone(), self.introduction());
+        let question = encode(&Question { cluster_name, from, plea, nonce: rand::random() });
         let tag = hmac::sign(&self.key, &[b"question", &question[..]].concat());
         let signed = [tag.as_ref(), &question].concat();
         let bytes = match contact {
@@ -315,10 +342,15 @@ impl Reception {
         let is_signed = |(signature, answer): &(&[u8], &[u8])| {
             hmac::verify(&self.key, &[b"answer", tag.as_ref(), answer].concat(), signature).is_ok()
         };
-        let (_, answer) = bytes.split_at_checked(TAG_BYTES).filter(is_signed).ok_or(NoAnswer::OtherSecret)?;
-        let answer: Answer = postcard::from_bytes(answer).map_err(|_| silent("it runs another build"))?;
-        self.note(&answer.from);
-        Ok(answer)
+        let (_, answer) =
+            bytes.split_at_checked(TAG_BYTES).filter(is_signed).ok_or(NoAnswer::OtherSecret(None))?;
+        match postcard::from_bytes(answer).map_err(|_| silent("it runs another build"))? {
+            Reply::Answer(answer) => {
+                self.note(&answer.from);
+                Ok(answer)
+            }
+            Reply::OtherName(stranger) => Err(NoAnswer::OtherSecret(Some(stranger.into()))),
+        }
     }
 
     /// The answers as they come, each with the index of its contact.
@@ -345,7 +377,9 @@ impl Reception {
         let http = self.config.access().and_then(|access| Http::new(&access, patience)).map_err(silent)?;
         let post = move || match http.post(&address, "/v1/join").send(&body).map(Http::body) {
             Ok(Ok(mut answer)) => answer.read_to_vec().map_err(silent),
-            Ok(Err(refused)) if matches!(refused.status.as_u16(), 401 | 403) => Err(NoAnswer::OtherSecret),
+            Ok(Err(refused)) if matches!(refused.status.as_u16(), 401 | 403) => {
+                Err(NoAnswer::OtherSecret(None))
+            }
             Ok(Err(refused)) => Err(silent(refused.message)),
             Err(error) => Err(silent(format!("{error}; is that the HTTP address of a running member?"))),
         };

@@ -14,7 +14,7 @@ use super::arrival::{
     ASK_PATIENCE, configured_contacts, find_successor, find_twin, rival_cluster, with_neighbours,
 };
 use super::message::Message;
-use super::reception::{Contact, Plea};
+use super::reception::{Contact, Plea, who_answered};
 use super::{current, disk, gossip};
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -117,10 +117,11 @@ async fn look_around(
     let (mut asked, mut votes) = (reception.ask_all(&contacts, ASK_PATIENCE), Vec::new());
     let (mut is_suspicious, mut sees_restore) = (strangers.successor_of(map).is_some(), false);
     while let Some((at, answer)) = asked.next().await {
+        if let Some(it) = who_answered(&answer) {
+            is_suspicious |= Strangers::is_suspicious(own, it);
+            sees_restore |= it.survivor.is_some() || matches!(it.role, Role::Founder { backup: Some(_), .. });
+        }
         let Ok(answer) = answer else { continue };
-        is_suspicious |= Strangers::is_suspicious(own, &answer.from);
-        sees_restore |= answer.from.survivor.is_some()
-            || matches!(answer.from.role, Role::Founder { backup: Some(_), .. });
         votes.extend((at < configured.len()).then(|| answer.from.clone()));
         if answer.from.cluster() != Some(own) {
             continue;
