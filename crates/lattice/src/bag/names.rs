@@ -17,6 +17,8 @@ pub(super) struct Found {
     /// Its writer's numbers up to here have all arrived, or no longer matter.
     pub through: u64,
     pub highest: u64,
+    /// Some of its writer's edits are over a minute old. A number beside an id leaves no trace of a gap below it then.
+    pub has_lapsed: bool,
 }
 
 impl Found {
@@ -33,14 +35,16 @@ struct Numbers {
     beyond: BTreeMap<u64, bool>,
     /// How many of those are.
     behind_gap: usize,
+    has_lapsed: bool,
 }
 
 impl Numbers {
     fn through(through: u64) -> Self {
-        Self { through, ..Self::default() }
+        Self { through, has_lapsed: through > 0, ..Self::default() }
     }
 
     fn note(&mut self, number: u64, naming: Naming) {
+        self.has_lapsed |= naming == Naming::Lapsed;
         if naming == Naming::Lapsed || number <= self.through.saturating_add(1) {
             self.through = self.through.max(number);
         } else {
@@ -59,7 +63,7 @@ impl Numbers {
 
     fn found(&self, rows: u32) -> Found {
         let highest = self.beyond.keys().next_back().copied().unwrap_or(self.through);
-        Found { rows, through: self.through, highest }
+        Found { rows, through: self.through, highest, has_lapsed: self.has_lapsed }
     }
 }
 
@@ -147,7 +151,7 @@ impl NameIndex {
     pub fn find(&self, wanted: EditName, forgotten: u64) -> Found {
         let rows = wanted.key().and_then(|key| self.keys.get(&key)).copied().unwrap_or(0);
         match wanted.numbered.and_then(|it| self.writers.get(&it.writer)) {
-            None => Found { rows, through: forgotten, highest: forgotten },
+            None => Numbers::through(forgotten).found(rows),
             Some(numbers) => numbers.found(rows),
         }
     }

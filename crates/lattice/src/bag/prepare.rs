@@ -72,7 +72,9 @@ impl Bag {
             let has_gap = name.numbered.is_some_and(|it| found.has_gap_below(it.number));
             let has_past = submission.covers_session && !submission.lacks_object && !has_gap;
             let knows_all = !row.only_seen && name.numbered.is_none_or(|it| found.highest < it.number);
-            let named = has_past.then(|| self.name_increases(pile, &row, knows_all)).flatten();
+            // A lower number that was held back may still come, with the increase that is missing here.
+            let may_have_gap = found.has_lapsed && !name.by_number;
+            let named = has_past.then(|| self.name_increases(pile, &row, knows_all, may_have_gap)).flatten();
             let blind = || Blind { had, turn: submission.turn, shrunk: 0, summed: 0 };
             row.detail = named.unwrap_or_else(|| Detail::Blind(Box::new(blind())));
         }
@@ -137,13 +139,22 @@ impl Bag {
             })
     }
 
-    fn name_increases(&self, pile: Pile, decrease: &Row, knows_all: bool) -> Option<Detail> {
+    fn name_increases(
+        &self,
+        pile: Pile,
+        decrease: &Row,
+        knows_all: bool,
+        may_have_gap: bool,
+    ) -> Option<Detail> {
         pile.tally(self.context(), Point::Merged, |scene, tally| {
             let (parts, overdraft) = match knows_all {
                 _ if !tally.allows_naming() => return None,
                 true => tally.parts_for(scene, -decrease.amount)?,
                 false => tally.parts_known_to(scene, decrease)?,
             };
+            if overdraft > 0 && may_have_gap {
+                return None;
+            }
             let overdraft = if decrease.only_seen { 0 } else { overdraft };
             // An overdraft never ends, so it must not be owed to an earlier decrease that is gone.
             let standing = tally.standing();

@@ -164,6 +164,31 @@ fn a_number_beside_an_id_does_not_stand_for_a_lower_one_that_is_yet_to_come() {
     }
 }
 
+#[test]
+fn a_decrease_takes_from_its_writers_held_back_add_though_the_numbers_between_them_have_lapsed() {
+    for (only_seen, others) in [(true, 0), (true, 500), (false, 0), (false, 500)] {
+        let mut list = Replica::new(list::KIND, 1);
+        for number in 0..others {
+            list.edit(&Edit::Add { item: &format!("item {number}"), quantity: 1 }.encode());
+        }
+        add(&mut list, "tea", 1, &beside_an_id(2));
+        list.collect(Replica::whole_cut);
+        let (mut late, mut other) = (list.copy(2), list.copy(3));
+        let manner = Manner { only_seen, token: list.token(), ..beside_an_id(3) };
+        list.try_edit(&Edit::Change { item: "milk", by: -2 }.encode(), &manner).unwrap();
+        add(&mut late, "milk", 5, &beside_an_id(1));
+        list.merge(&late);
+        assert_eq!(list.items()["milk"], 3);
+
+        // It also ends with that add.
+        other.merge(&late);
+        other.edit(&Edit::Remove { item: "milk" }.encode());
+        other.edit(&Edit::Add { item: "milk", quantity: 4 }.encode());
+        list.merge(&other);
+        assert_eq!(list.items()["milk"], 4);
+    }
+}
+
 /// The cut waits only for what was made before the removal had reached every replica.
 #[test]
 fn an_edit_that_its_writers_removal_overtook_stays_removed_once_that_is_forgotten() {
