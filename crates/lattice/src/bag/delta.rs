@@ -139,6 +139,9 @@ impl Bag {
             shelf.visit(cx.merged, Some(cx.agreed), |_, pile| fresh += pile.count_fresh(cx.agreed));
         }
         self.fresh = fresh as u32;
+        if self.has_row_ahead {
+            self.recount_rows_ahead();
+        }
     }
 }
 

@@ -75,6 +75,8 @@ pub(crate) struct Bag {
     clears: Vec<Clear>,
     collected: Option<Box<Collected>>,
     retired: Retired,
+    /// Some row may be [ahead of](Row::is_ahead_of) `agreed`.
+    has_row_ahead: bool,
     names: Option<Box<NameIndex>>,
 }
 
@@ -84,12 +86,13 @@ impl Bag {
         let retired = Retired::read(&mut reader, &seen)?;
         let (clears, collected) = (read_clears(&mut reader)?, Collected::read(&mut reader, &seen.agreed)?);
         let bag = Self { seen, retired, clears, collected, ..Self::default() };
-        let (mut fresh, mut young) = (0, 0);
-        let shelf = Shelf::decode(reader, bag.context(), |dot| {
-            fresh += u32::from(!bag.seen.agreed.has(dot));
-            young += u32::from(!bag.collected().is_old(dot));
+        let (mut fresh, mut young, mut has_row_ahead) = (0, 0, false);
+        let shelf = Shelf::decode(reader, bag.context(), |row| {
+            fresh += u32::from(!bag.seen.agreed.has(row.dot));
+            young += u32::from(!bag.collected().is_old(row.dot));
+            has_row_ahead |= row.is_ahead_of(&bag.seen.agreed);
         })?;
-        Ok(Self { shelf, fresh, young, ..bag })
+        Ok(Self { shelf, fresh, young, has_row_ahead, ..bag })
     }
 
     /// Must come last in an object's bytes.
@@ -188,6 +191,7 @@ impl Bag {
         if let Some(index) = &mut self.names {
             rows.iter().for_each(|row| index.note(row.name, Collected::or_nothing(&self.collected)));
         }
+        self.has_row_ahead |= rows.iter().any(|row| row.is_ahead_of(&self.seen.agreed));
         self.fresh = self.fresh.saturating_add(rows.len() as u32);
         self.young = self.young.saturating_add(rows.len() as u32);
         let (cx, shelf) = self.shelf_mut();

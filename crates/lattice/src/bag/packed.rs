@@ -292,9 +292,9 @@ impl<'a> Unpacker<'a> {
         self.coder.read_content(&mut content, dot)
     }
 
-    /// Checks bytes from outside, shows `note` each dot, and counts them.
+    /// Checks bytes from outside, shows `note` each row, and counts them.
     #[inline]
-    pub fn check(mut self, agreed: &Seen, mut note: impl FnMut(Dot)) -> Result<usize, Malformed> {
+    pub fn check(mut self, agreed: &Seen, mut note: impl FnMut(&Row)) -> Result<usize, Malformed> {
         let mut count = 0;
         while !self.bytes.is_empty() {
             note(check_dot(&self.read()?, agreed, self.coder.origins)?);
@@ -306,13 +306,10 @@ impl<'a> Unpacker<'a> {
 
 /// Only rows within `agreed` may be folds.
 #[inline]
-pub(super) fn check_dot(
-    &Row { dot, kind, .. }: &Row,
-    agreed: &Seen,
-    merged: &Seen,
-) -> Result<Dot, Malformed> {
+pub(super) fn check_dot<'a>(row: &'a Row, agreed: &Seen, merged: &Seen) -> Result<&'a Row, Malformed> {
+    let Row { dot, kind, .. } = *row;
     let within = if kind == Kind::Fold { agreed } else { merged };
-    if dot.number > 0 && dot.is_edit() && within.has(dot) { Ok(dot) } else { Err(Malformed) }
+    if dot.number > 0 && dot.is_edit() && within.has(dot) { Ok(row) } else { Err(Malformed) }
 }
 
 /// As much of a row as can be read quickly.

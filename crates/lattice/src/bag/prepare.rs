@@ -52,12 +52,8 @@ impl Bag {
         if submission.only_seen && is_decrease
             || row.is_removal() && (submission.only_seen || submission.lacks_object)
         {
-            // A token from after a retirement that has yet to come here leaves out dots that it covers. It is from a
-            // later turn, so it covers all that is agreed here, and only what every replica has agreed on is retired.
-            let is_later = submission.token.retirements() > cx.agreed.retirements();
-            let implied = if is_later { cx.agreed } else { &Seen::NONE };
-            let reach = |origin| cx.reach(submission.token, origin).max(implied.get(origin));
-            let within_token = |dot: Dot| Dot { number: dot.number.min(reach(dot.origin)), ..dot };
+            let within_token =
+                |dot: Dot| Dot { number: dot.number.min(cx.reach(submission.token, dot.origin)), ..dot };
             let saw = row.saw.iter().map(within_token).collect();
             (had, row.only_seen) = (std::mem::replace(&mut row.saw, saw), true);
             if !submission.lacks_object && self.cuts_into_sum(item, pile, &row) {

@@ -8,7 +8,7 @@
 //! that packed dots and deltas go by. A removal that has seen its retirement has seen its dots.
 
 use super::Bag;
-use super::row::Row;
+use super::row::{Detail, Row};
 use super::shelf::Redo;
 use crate::points::Points;
 use crate::wire::{Put, Reader};
@@ -151,6 +151,37 @@ impl Bag {
         let (cx, shelf) = self.shelf_mut();
         shelf.repack(&old, cx.merged);
         shelf.rebuild(cx);
+    }
+
+    /// Follows `agreed`, all of which a row that is ahead of it covers.
+    ///
+    /// The log has a retirement before any row that saw it. So if such a row is itself agreed, its token is from turns
+    /// that an operator has given up. It loses that retirement, or it would take every later add.
+    pub(super) fn recount_rows_ahead(&mut self) {
+        let mut is_any_left = false;
+        let (cx, shelf) = self.shelf_mut();
+        let last = Dot { origin: Origin::RETIRED, number: cx.agreed.retirements() };
+        shelf.sweep(cx, true, |_, _, pile| {
+            let rows = pile.rows();
+            if !rows.iter().any(|row| row.is_ahead_of(cx.agreed)) {
+                return Redo::Keep;
+            }
+            let mut rows = rows.into_owned();
+            for row in rows.iter_mut().filter(|row| row.is_ahead_of(cx.agreed)) {
+                if !cx.agreed.has(row.dot) {
+                    is_any_left = true;
+                    continue;
+                }
+                row.saw.set(last);
+                if let Detail::Blind(blind) = &mut row.detail
+                    && !blind.had.is_empty()
+                {
+                    blind.had.set(last);
+                }
+            }
+            Redo::Rows(rows, None)
+        });
+        self.has_row_ahead = is_any_left;
     }
 
     /// A removal that saw an origin which is forgotten would seem to wait for it. This also counts every item anew,

@@ -165,6 +165,12 @@ impl Row {
         Some((self.name.key()?, self.kind as u8, self.amount))
     }
 
+    /// Whether its session had seen a retirement that `agreed` lacks.
+    #[inline]
+    pub fn is_ahead_of(&self, agreed: &Seen) -> bool {
+        self.saw.retirements() > agreed.retirements()
+    }
+
     /// The dots that must all be seen to have seen it.
     pub fn dots(&self) -> impl Iterator<Item = Dot> + '_ {
         let is_fold = self.kind == Kind::Fold;
@@ -172,12 +178,21 @@ impl Row {
     }
 }
 
-impl Context<'_> {
+impl<'c> Context<'c> {
     /// The last dot of `origin` that `seen` covers.
     #[inline]
     pub fn reach(self, seen: &Seen, origin: Origin) -> u64 {
         let by_original = if origin.is_shadow() { self.retired.reach(seen, origin.original()) } else { 0 };
-        self.retired.reach(seen, origin).max(by_original)
+        self.retired.reach(seen, origin).max(by_original).max(self.implied_by(seen).get(origin))
+    }
+
+    /// A token from after a retirement leaves out the retired dots, and a bag that has yet to take that retirement
+    /// cannot spell them out. But the token is from a later turn, so it covers all that is agreed here. And only what
+    /// every replica has agreed on is retired.
+    #[inline]
+    fn implied_by(self, seen: &Seen) -> &'c Seen {
+        static NONE: Seen = Seen::NONE;
+        if seen.retirements() > self.agreed.retirements() { self.agreed } else { &NONE }
     }
 
     #[inline]
@@ -193,8 +208,8 @@ impl Context<'_> {
     {
         let shadows = self.merged.iter().filter(|dot| dot.origin.is_shadow());
         let shadows = shadows.map(move |dot| Dot { number: self.reach(&row.saw, dot.origin), ..dot });
-        let dots =
-            row.saw.iter().chain(self.retired.stood_for(&row.saw)).chain(shadows.filter(|it| it.number > 0));
+        let retired = self.retired.stood_for(&row.saw).chain(self.implied_by(&row.saw).iter());
+        let dots = row.saw.iter().chain(retired).chain(shadows.filter(|it| it.number > 0));
         dots.take(if row.kind == Kind::Fold { 0 } else { usize::MAX })
     }
 

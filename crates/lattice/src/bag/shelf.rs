@@ -14,7 +14,7 @@ use super::tally::Tally;
 use super::{ITEM_OVERHEAD, dense, is_name};
 use crate::table::{Body, Name, Rows, Stamp, Table, Verdict, put_row};
 use crate::wire::{Put, Reader, clamp};
-use crate::{Dot, Malformed, Point, Purpose, Seen};
+use crate::{Malformed, Point, Purpose, Seen};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Shelf {
@@ -326,8 +326,8 @@ impl Shelf {
         out.put(&tables[1]);
     }
 
-    /// Shows `note` every dot. It trusts the stored quantities.
-    pub fn decode(mut reader: Reader, cx: Context, mut note: impl FnMut(Dot)) -> Result<Self, Malformed> {
+    /// Shows `note` every row. It trusts the stored quantities.
+    pub fn decode(mut reader: Reader, cx: Context, mut note: impl FnMut(&Row)) -> Result<Self, Malformed> {
         let mut ledger = Ledger::default();
         let (shown_bytes, hidden_bytes) = (reader.sized()?, reader.0);
         let shown = ledger.decode_table(shown_bytes, true, cx, &mut note)?;
@@ -450,7 +450,7 @@ impl Ledger {
         bytes: &[u8],
         is_shown: bool,
         cx: Context,
-        note: &mut impl FnMut(Dot),
+        note: &mut impl FnMut(&Row),
     ) -> Result<Table, Malformed> {
         let mut tall = Vec::new();
         Rows(bytes).check(|row| {

@@ -530,6 +530,9 @@ const STORIES: &[(&str, &[i64])] = &[
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob -2 b only_seen", &[3]),
+    // An old disk cannot spell that retirement out, and another replica has yet to take it.
+    ("bob -1 a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen", &[1]),
+    ("bob +5 a; restart a; tidy; retire b; read ann b; ann remove d; bob +1 a; settle a", &[1]),
 ];
 
 #[test]

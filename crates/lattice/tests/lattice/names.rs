@@ -215,6 +215,29 @@ fn an_edit_that_its_writers_removal_overtook_stays_removed_once_that_is_forgotte
 }
 
 #[test]
+fn a_removal_whose_token_names_a_retirement_that_was_given_up_takes_no_later_add() {
+    let mut list = Replica::new(list::KIND, 1);
+    list.edit(&Edit::Add { item: "milk", quantity: 5 }.encode());
+    list.settle();
+    let mut given_up = list.copy(2);
+    given_up.settle();
+    given_up.retire(&list.ever_seen());
+    let manner = Manner { token: given_up.token(), only_seen: true, ..Manner::under(7) };
+    let removal = Replica::new(list::KIND, 3).try_edit(&Edit::Remove { item: "milk" }.encode(), &manner);
+
+    let mut list = list.copy(4);
+    list.receive(&removal.unwrap());
+    assert!(list.items().is_empty());
+    list.reload();
+    list.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+    list.settle();
+    let shown = list.items();
+    list.retire(&list.ever_seen());
+    assert_eq!(list.items(), shown);
+    assert_ne!(shown.get("milk"), None);
+}
+
+#[test]
 fn a_token_is_too_old_only_if_it_lacks_more_than_32_edits() {
     let (mut list, mut tokens) = (Replica::new(list::KIND, 1), Vec::new());
     for _ in 0..100 {
