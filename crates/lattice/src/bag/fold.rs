@@ -160,7 +160,10 @@ impl Pass<'_> {
         folded.sort_unstable_by_key(Row::place);
         // Removals that each left some of the edits, by their writers' numbers, would take the sum.
         let after = Tally::of(Scene { rows: &folded, cx }, 0..folded.len());
-        (after.standing().len() == others().count() + 1 && after.value() == tally.value()).then_some(folded)
+        let kept = after.standing().iter().filter(|edit| folded[edit.row].kind != Kind::Fold);
+        let is_same = |(now, before): (&Standing, &Standing)| pinned[before.row] || now.worth == before.worth;
+        let is_same = kept.zip(others()).all(is_same) && after.value() == tally.value();
+        (is_same && after.standing().len() == others().count() + 1).then_some(folded)
     }
 
     /// An increase forgives its writer's lower numbers, also a decrease that is yet to come. Its offer must then still

@@ -203,6 +203,10 @@ impl Earliest {
         is_lower
     }
 
+    pub fn may_include(&self, dot: Dot) -> bool {
+        self.dots.iter().any(|low| low.origin == dot.origin && low.number <= dot.number)
+    }
+
     /// Whether one of them comes before this dot at its origin.
     pub fn precedes(&self, dot: Dot) -> bool {
         self.dots.iter().any(|low| low.origin == dot.origin && low.number < dot.number)

@@ -5,7 +5,8 @@
 //! rows away, and a dot that is seen is never taken again, so no stale delta brings one back.
 //!
 //! - [`row`] is one edit, [`prepare`] makes it, and [`names`] tells whether it is a repeat;
-//! - [`tally`] says which edits stand, [`regain`] what a decrease that named nothing takes, and [`sum`] adds those up;
+//! - [`tally`] says which edits stand, [`blind`] what a decrease that named nothing takes, and [`sum`] adds those up;
+//! - [`past`] adds up only what one decrease saw, and [`order`] finds the edits that another saw;
 //! - [`pile`] has the rows of one item, and [`shelf`] keeps the piles in the form that [`packed`] gives them;
 //! - [`dense`] is the shorter form in which a long pile is stored;
 //! - [`delta`] takes differences and joins them;
@@ -13,16 +14,18 @@
 //! - [`retired`] keeps the version vectors short;
 //! - [`shadow`] saves an edit whose predecessor is lost.
 
+mod blind;
 mod collect;
 mod delta;
 mod dense;
 mod fold;
 mod forget;
 mod names;
+mod order;
 mod packed;
+mod past;
 mod pile;
 mod prepare;
-mod regain;
 mod retired;
 mod row;
 mod shadow;

@@ -49,7 +49,7 @@ pub(super) enum Detail {
         overdraft: i64,
     },
     /// A decrease whose replica was behind its session or its writer, and so could name nothing.
-    /// It shrinks by every increase that it saw and that has been removed since, and [regains](super::regain) what it can.
+    /// It shrinks by every increase that it saw and that has been removed since, and [regains](super::blind) what it can.
     Blind(Box<Blind>),
     Fold(Box<Summed>),
 }

@@ -8,10 +8,13 @@
 //! Taken literally that costs the square of the edits. Here each increase knows the stretch of decreases about which
 //! there is any doubt, so an edit costs in proportion to those that were concurrent with it.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 
+use super::order::Order;
 use super::row::{Context, Kind, Row};
-use crate::{Dot, Seen};
+use crate::Seen;
 
 /// One edit that no removal has seen.
 #[derive(Clone, Debug)]
@@ -59,6 +62,15 @@ impl<'a> Scene<'a> {
         sum.min(most)
     }
 
+    /// Whether the edit is a part of the quantity that a decrease found.
+    pub fn is_found_by(self, edit: &Standing, decrease: &Standing) -> bool {
+        match edit.worth {
+            ..0 => self.is_after(decrease, edit),
+            0 => false,
+            1.. => self.knows(&self.rows[decrease.row], edit),
+        }
+    }
+
     /// Through their copies, two edits may each have seen the other. Then neither came after.
     pub fn is_after(self, edit: &Standing, other: &Standing) -> bool {
         self.knows(&self.rows[edit.row], other) && !self.knows(&self.rows[other.row], edit)
@@ -92,10 +104,8 @@ pub(super) struct Sum {
     plain: i128,
     /// Each with the total of those up to it.
     decreases: Vec<(Standing, i128)>,
-    /// Finds decreases by their dots, by the dots that they saw, and by their writers' numbers.
-    by_dot: Index,
-    by_saw: Index,
-    by_number: Index,
+    /// Of the decreases.
+    order: Order,
     increases: Vec<Increase>,
     known_to_increases: Knowledge,
     /// The increases whose bonus is above zero. Further edits can only lower a bonus.
@@ -119,6 +129,13 @@ struct Offer {
     bonus: i128,
     /// Of the offers up to it.
     best: i128,
+}
+
+/// What it takes to [`pop`](Sum::pop) an edit: the offers from some place on, as they were before it.
+#[derive(Default)]
+pub(super) struct Undo {
+    from: usize,
+    offers: Vec<Offer>,
 }
 
 impl Sum {
@@ -166,69 +183,63 @@ impl Sum {
     }
 
     /// A set may be pushed only if it is the largest.
-    pub fn push(&mut self, scene: Scene, edit: &Standing) {
+    pub fn push(&mut self, scene: Scene, edit: &Standing) -> Undo {
         self.plain += i128::from(edit.worth);
         match edit.worth {
             _ if scene.rows[edit.row].kind == Kind::Count => {}
             ..0 => self.push_decrease(scene, edit),
             0 => {}
-            1.. => self.push_increase(scene, edit),
+            1.. => return self.push_increase(scene, edit),
+        }
+        Undo::default()
+    }
+
+    /// Takes back the last increase or decrease that was pushed.
+    pub fn pop(&mut self, scene: Scene, edit: &Standing, undo: Undo) {
+        self.plain -= i128::from(edit.worth);
+        if edit.worth < 0 {
+            self.decreases.pop();
+            self.order.pop(scene, edit);
+        } else {
+            self.increases.pop();
+            self.offers.splice(undo.from.., undo.offers);
         }
     }
 
     fn push_decrease(&mut self, scene: Scene, edit: &Standing) {
         let at = self.decreases.len();
-        for copy in scene.copies(edit) {
-            copy.dots().for_each(|dot| self.by_dot.note(dot.origin.0, dot.number, at));
-            copy.name.numbered.inspect(|it| self.by_number.note(it.writer, it.number, at));
-        }
-        scene.cx.saw(&scene.rows[edit.row]).for_each(|dot| self.by_saw.note(dot.origin.0, dot.number, at));
+        self.order.push(scene, edit);
         self.decreases.push((edit.clone(), self.decreased_before(at) - i128::from(edit.worth)));
     }
 
-    fn push_increase(&mut self, scene: Scene, edit: &Standing) {
+    fn push_increase(&mut self, scene: Scene, edit: &Standing) -> Undo {
         let (from, until) = self.stretch(scene, edit);
         let (reach, total) = self.increases.last().map_or((0, 0), |last| (last.reach, last.total));
         let (reach, total) = (reach.max(until), total + i128::from(edit.worth));
         let new = Increase { edit: edit.clone(), from, until, reach, total };
-        self.lower_offers(scene, &new);
+        let undo = self.lower_offers(scene, &new);
         if let Some(bonus) = self.bonus(scene, &new) {
             let best = self.offers.last().map_or(bonus, |last| last.best.max(bonus));
             self.offers.push(Offer { increase: self.increases.len(), bonus, best });
         }
         self.known_to_increases.include(scene.cx, &scene.rows[edit.row]);
         self.increases.push(new);
+        undo
     }
 
     fn decreased_before(&self, at: usize) -> i128 {
         at.checked_sub(1).map_or(0, |last| self.decreases[last].1)
     }
 
-    /// An increase's `from` and `until`. The indexes give bounds that may be too wide.
+    /// An increase's `from` and `until`.
     fn stretch(&self, scene: Scene, edit: &Standing) -> (usize, usize) {
         let row = &scene.rows[edit.row];
         if self.decreases.is_empty() || row.kind == Kind::Fold {
             return (0, 0);
         }
-        let (mut from, mut until) = (self.decreases.len(), 0);
-        for origin in self.by_dot.keys() {
-            let last_seen = scene.cx.reach(&row.saw, crate::Origin(origin));
-            from = from.min(self.by_dot.first_above(origin, last_seen));
-            until = until.max(self.by_dot.end_through(origin, last_seen));
-        }
-        if let Some(it) = row.name.numbered {
-            from = from.min(self.by_number.first_above(it.writer, it.number.saturating_sub(1)));
-            until = until.max(self.by_number.end_through(it.writer, it.number.saturating_sub(1)));
-        }
-        for copy in scene.copies(edit) {
-            let Dot { origin, number } = copy.dot;
-            from = from.min(self.by_saw.first_above(origin.0, number.saturating_sub(1)));
-            if let Some(it) = copy.name.numbered {
-                from = from.min(self.by_number.first_above(it.writer, it.number));
-            }
-        }
+        let Range { start: from, end: until } = self.order.in_doubt(scene, edit);
         let is_after = |at: usize| scene.is_after(edit, &self.decreases[at].0);
-        from = (from..until).find(|at| !is_after(*at)).unwrap_or(until);
+        let from = (from..until).find(|at| !is_after(*at)).unwrap_or(until);
         (from, (from..until).rfind(|at| is_after(*at)).map_or(from, |last| last + 1))
     }
 
@@ -243,9 +254,10 @@ impl Sum {
                 && self.decreases[other.from..increase.until].iter().rev().all(is_no_obstacle)
     }
 
-    fn lower_offers(&mut self, scene: Scene, new: &Increase) {
+    fn lower_offers(&mut self, scene: Scene, new: &Increase) -> Undo {
         let untouched = self.offers.partition_point(|offer| self.increases[offer.increase].reach <= new.from);
-        for Offer { increase, mut bonus, .. } in self.offers.split_off(untouched) {
+        let undo = Undo { from: untouched, offers: self.offers.split_off(untouched) };
+        for &Offer { increase, mut bonus, .. } in &undo.offers {
             if !self.counts_for(scene, &self.increases[increase], new) {
                 bonus -= i128::from(new.edit.worth);
             }
@@ -254,6 +266,7 @@ impl Sum {
                 self.offers.push(Offer { increase, bonus, best });
             }
         }
+        undo
     }
 
     /// What it forgives, less the increases that then do not count, if that is above zero and a new offer.
@@ -279,54 +292,15 @@ impl Sum {
     }
 }
 
-/// Numbers under keys, noted at places that never fall.
-#[derive(Clone, Debug, Default)]
-struct Index(HashMap<u64, Extremes>);
-
-/// Both rise in their numbers and in their places.
-#[derive(Clone, Debug, Default)]
-struct Extremes {
-    /// Those that are higher than all before them.
-    highs: Vec<(u64, usize)>,
-    /// Those that are lower than all after them.
-    lows: Vec<(u64, usize)>,
-}
-
-impl Index {
-    fn keys(&self) -> impl Iterator<Item = u64> {
-        self.0.keys().copied()
-    }
-
-    fn note(&mut self, key: u64, number: u64, at: usize) {
-        let Extremes { highs, lows } = self.0.entry(key).or_default();
-        if highs.last().is_none_or(|(high, _)| *high < number) {
-            highs.push((number, at));
-        }
-        lows.truncate(lows.partition_point(|(low, _)| *low < number));
-        lows.push((number, at));
-    }
-
-    /// The first place with a number above this one, or `usize::MAX`.
-    fn first_above(&self, key: u64, number: u64) -> usize {
-        let highs = self.0.get(&key).map_or(&[][..], |it| &it.highs);
-        highs.get(highs.partition_point(|(high, _)| *high <= number)).map_or(usize::MAX, |(_, at)| *at)
-    }
-
-    /// One past the last place with a number up to this one, or 0.
-    fn end_through(&self, key: u64, number: u64) -> usize {
-        let lows = self.0.get(&key).map_or(&[][..], |it| &it.lows);
-        lows[..lows.partition_point(|(low, _)| *low <= number)].last().map_or(0, |(_, at)| at + 1)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;
 
+    use super::super::past::Pasts;
     use super::super::retired::Retired;
     use super::super::row::Detail;
     use super::*;
-    use crate::{EditName, Numbered, Origin};
+    use crate::{Dot, EditName, Numbered, Origin};
 
     /// The rule as it is stated.
     fn literal_value(scene: Scene, edits: &[Standing]) -> i128 {
@@ -382,6 +356,19 @@ mod tests {
         (1..=60).map(row).collect()
     }
 
+    fn random_edits(rows: &[Row], seed: u64, random: &mut SmallRng) -> Vec<Standing> {
+        let mut edits: Vec<_> =
+            (0..rows.len()).map(|row| Standing { row, twins: Vec::new(), worth: rows[row].amount }).collect();
+        for _ in 0..seed % 4 {
+            let twin = edits.remove(random.random_range(0..edits.len())).row;
+            edits.choose_mut(random).unwrap().twins.push(twin);
+        }
+        if seed % 3 == 0 {
+            edits.shuffle(random);
+        }
+        edits
+    }
+
     #[test]
     fn it_gives_what_the_literal_rule_does_in_any_order_and_after_each_edit() {
         for seed in 0..300 {
@@ -391,23 +378,36 @@ mod tests {
                 rows: &rows,
                 cx: Context { agreed: &Seen::NONE, merged: &Seen::NONE, retired: &retired, clears: &[] },
             };
-            let mut edits: Vec<_> = (0..rows.len())
-                .map(|row| Standing { row, twins: Vec::new(), worth: rows[row].amount })
-                .collect();
-            for _ in 0..seed % 4 {
-                let twin = edits.remove(random.random_range(0..edits.len())).row;
-                edits.choose_mut(&mut random).unwrap().twins.push(twin);
-            }
-            if seed % 3 == 0 {
-                edits.shuffle(&mut random);
-            }
+            let edits = random_edits(&rows, seed, &mut random);
             let mut sum = Sum::default();
             for (at, edit) in edits.iter().enumerate() {
                 match sum.can_push(scene, edit) {
-                    true => sum.push(scene, edit),
+                    true => drop(sum.push(scene, edit)),
                     false => sum = Sum::of(scene, edits[..=at].iter()),
                 }
                 assert_eq!(sum.value(), literal_value(scene, &edits[..=at]), "seed {seed}, edit {at}");
+            }
+        }
+    }
+
+    #[test]
+    fn so_does_the_sum_of_each_edits_past_whichever_came_before() {
+        for seed in 0..300 {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let (rows, retired) = (random_rows(&mut random), Retired::default());
+            let scene = Scene {
+                rows: &rows,
+                cx: Context { agreed: &Seen::NONE, merged: &Seen::NONE, retired: &retired, clears: &[] },
+            };
+            let mut edits = random_edits(&rows, seed, &mut random);
+            let mut pasts = Pasts::new(scene, &edits, if seed % 5 == 0 { 1 } else { edits.len() });
+            for next in 0..edits.len() {
+                let at = if seed % 2 == 0 { next } else { random.random_range(0..edits.len()) };
+                let past = edits.iter().filter(|edit| scene.is_found_by(edit, &edits[at])).cloned();
+                let (value, enough) =
+                    (literal_value(scene, &Vec::from_iter(past)), random.random_range(1..9));
+                assert_eq!(pasts.found_by(&edits, at, enough), value.min(enough), "seed {seed}, edit {at}");
+                edits[at].worth -= edits[at].worth.signum() * random.random_range(0..2);
             }
         }
     }

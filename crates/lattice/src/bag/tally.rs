@@ -7,7 +7,8 @@
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
-use super::regain::{Shrunk, Taking};
+use super::blind::{Blinds, Taking};
+use super::forget::Earliest;
 use super::row::{Context, Detail, Kind, Parts, Row};
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use crate::{Dot, EditName, Origin, Seen};
@@ -99,10 +100,9 @@ pub(super) struct Tally {
     taken: Vec<i64>,
     /// The counted increases, oldest first, but for some that nothing is left of.
     spare: Vec<usize>,
-    /// What the blind decreases know, and those of them with `only_seen`. Such a row's arrival changes their worth.
+    /// What the blind decreases know. Such a row's removal changes their worth.
     known_to_blind: Knowledge,
-    known_to_bounded: Knowledge,
-    shrunk: Shrunk,
+    blinds: Blinds,
     sum: Sum,
 }
 
@@ -191,46 +191,57 @@ impl Tally {
     /// Takes in more rows, each after those that its replica had. Most cost next to nothing, a removal costs in
     /// proportion to the edits that stand, and a twin in proportion to all rows.
     pub fn extend(&mut self, scene: Scene, new: impl Iterator<Item = usize>) {
-        let (mut is_stale, mut has_new_twin) = (false, false);
+        let (mut is_stale, mut has_new_twin, mut has_removal) = (false, false, false);
+        let first = self.members.len();
         for at in new {
             self.enrol(scene, at);
             has_new_twin |= self.twins(scene, at).len() > 1 || scene.rows[at].is_echo();
             let (row, edit) = (&scene.rows[at], Standing { row: at, twins: Vec::new(), worth: 0 });
-            is_stale |=
-                has_new_twin || row.is_removal() || row.amount > 0 && self.known_to_bounded.may_know(row);
+            has_removal |= row.is_removal();
+            is_stale |= has_new_twin || has_removal;
             if row.counts() && self.is_spent(scene, &edit) {
                 self.note_spent(scene, &edit);
                 is_stale |= self.known_to_blind.may_know(row);
             } else if row.counts() {
-                is_stale = is_stale || self.disturbs_shrunk(scene, &edit);
+                is_stale = is_stale || self.disturbs_blinds(scene, &edit);
                 self.standing.push(edit);
                 is_stale = is_stale || !self.count_last(scene);
             }
         }
         if has_new_twin {
             *self = Self::of(scene, std::mem::take(&mut self.members).into_iter());
-        } else if is_stale {
+        } else if is_stale && (has_removal || self.blinds.has_cycle()) {
             self.refresh(scene);
+        } else if is_stale {
+            let mut news = Earliest::default();
+            self.members[first..].iter().for_each(|at| _ = news.include(&scene.rows[*at]));
+            self.count(scene, Some(news));
+            if self.blinds.has_cycle() {
+                self.refresh(scene);
+            }
         }
     }
 
-    fn disturbs_shrunk(&self, scene: Scene, edit: &Standing) -> bool {
+    fn disturbs_blinds(&self, scene: Scene, edit: &Standing) -> bool {
         let mut named = scene.rows[edit.row].parts().iter().filter_map(|(dot, _)| self.increase(scene, *dot));
-        self.shrunk.depend_on(scene, edit) || named.any(|at| self.shrunk.depend_on(scene, &self.standing[at]))
+        self.blinds.depend_on(scene, edit)
+            || named.any(|at| self.blinds.yield_to_a_taking_from(scene, &self.standing[at]))
     }
 
-    fn regain(&mut self, scene: Scene) {
-        if self.shrunk.has_pending() {
-            let named = |edit: &Standing| {
-                let parts = scene.rows[edit.row].parts().iter();
-                parts.filter_map(|(dot, part)| Some((self.increase(scene, *dot)?, *part)))
-            };
-            let edits = self.standing.iter().enumerate();
-            let takings: Vec<_> = edits
-                .flat_map(|(by, edit)| named(edit).map(move |(from, amount)| Taking { by, from, amount }))
-                .collect();
-            self.shrunk.regain(scene, &mut self.standing, &takings);
+    fn settle_blinds(&mut self, scene: Scene) {
+        if !self.blinds.has_pending() {
+            return;
         }
+        let named = |edit: &Standing| {
+            let parts = scene.rows[edit.row].parts().iter();
+            parts.filter_map(|(dot, part)| Some((self.increase(scene, *dot)?, *part)))
+        };
+        let edits =
+            self.standing.iter().enumerate().take(if self.blinds.may_regain() { usize::MAX } else { 0 });
+        let takings: Vec<_> = edits
+            .flat_map(|(by, edit)| named(edit).map(move |(from, amount)| Taking { by, from, amount }))
+            .collect();
+        self.blinds.settle(scene, &mut self.standing, &takings);
     }
 
     /// Says whether that could be done without counting anew.
@@ -238,7 +249,7 @@ impl Tally {
         let last = self.standing.len() - 1;
         self.place(scene, last);
         self.weigh(scene, last);
-        self.regain(scene);
+        self.settle_blinds(scene);
         let edit = &self.standing[last];
         let can_push = self.sum.can_push(scene, edit);
         if can_push {
@@ -263,13 +274,22 @@ impl Tally {
             }
             !is_spent
         });
-        (self.standing, self.increases, self.fold) = (standing, HashMap::default(), None);
-        (self.known_to_blind, self.known_to_bounded, self.shrunk) = Default::default();
+        self.standing = standing;
+        self.count(scene, None);
+    }
+
+    /// If only `news` have come since the last count, what does not depend on them is not worked out again.
+    fn count(&mut self, scene: Scene, news: Option<Earliest>) {
+        (self.increases, self.fold, self.known_to_blind, self.blinds) = Default::default();
+        let before = news.map(|news| (news, Vec::from_iter(self.standing.iter().map(|edit| edit.worth))));
         self.taken.clear();
         self.unsummed.clear();
         (0..self.standing.len()).for_each(|at| self.place(scene, at));
         (0..self.standing.len()).for_each(|at| self.weigh(scene, at));
-        self.regain(scene);
+        if let Some((news, worths)) = before {
+            self.blinds.keep_unaffected(scene, &mut self.standing, news, &worths);
+        }
+        self.settle_blinds(scene);
         self.sum = Sum::of(scene, self.standing.iter());
         self.spare =
             self.sum.increases().filter_map(|edit| self.increase(scene, scene.rows[edit.row].dot)).collect();
@@ -330,13 +350,11 @@ impl Tally {
                 self.known_to_blind.include(scene.cx, row);
                 let shrunk = blind.shrunk.saturating_add(self.removed_since(scene, row, |_| true));
                 let mut rest = row.asked().saturating_sub(shrunk).max(0);
-                if rest < row.asked() {
-                    self.shrunk.include(scene, at, row);
-                }
+                let has_shrunk = rest < row.asked();
                 if row.only_seen {
-                    self.known_to_bounded.include(scene.cx, row);
                     rest = scene.increases_known(row, self.standing.iter(), rest);
                 }
+                self.blinds.include(scene, at, row, has_shrunk, rest);
                 -rest
             }
         };
@@ -395,7 +413,7 @@ impl Tally {
 
     /// Whether a new decrease may name what it takes from.
     pub fn allows_naming(&self) -> bool {
-        !self.shrunk.has_regained()
+        !self.blinds.has_regained()
     }
 
     /// What a new decrease of `amount` takes from, newest first, and how much of it there is nothing for.

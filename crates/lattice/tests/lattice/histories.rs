@@ -499,6 +499,12 @@ const STORIES: &[(&str, &[i64])] = &[
          bob -1 a only_seen; library remove c",
         &[0],
     ),
+    // A blind decrease with `only_seen` takes the quantity that its token showed, and no more.
+    ("ann +5 a; ann -4 a; bob +3 b; ann -3 c only_seen", &[3]),
+    ("ann -4 a; ann +2 a; sync a b; bob +3 b; ann -3 c only_seen", &[3]),
+    ("ann +2 a; bob +3 b; ann -2 c only_seen; ann -2 c only_seen", &[3]),
+    ("ann =2 a; phone =1 b; sync b a; read ann a; bob +3 b; ann -3 c only_seen", &[3]),
+    ("ann +5 a; ann -4 a; heal; tidy 0; tidy 0; ann +1 a; bob +3 b; ann -3 c only_seen", &[3]),
     // Both copies of a blind decrease are summed, or one is too young for it.
     ("ann +5 a; ann -1 b; again 1 c; heal; tidy 0; tidy 0; bob -1 a", &[3]),
     ("ann +5 a; ann -1 b; again 1 c; heal; tidy 0; tidy 0; bob +1 b; checkout a", &[4, 1]),

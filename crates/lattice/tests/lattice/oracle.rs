@@ -138,7 +138,7 @@ impl<'a> Item<'a> {
             .into_iter()
             .partition(|edit| edit.copies.iter().any(|copy| is_removed(copy, usize::MAX, &|_| true)));
 
-        let (all, mut shrunk) = (standing.clone(), Vec::new());
+        let (all, mut waiting) = (standing.clone(), Vec::new());
         let known = |fact: &Fact, edit: &Counted| if edit.is_known_to(fact) { edit.worth.max(0) } else { 0 };
         for (at, edit) in standing.iter_mut().enumerate().filter(|(_, edit)| edit.worth < 0) {
             let fact = edit.copies[0];
@@ -153,21 +153,22 @@ impl<'a> Item<'a> {
                 spent.iter().filter(|up| known(fact, up) > 0).filter(stood).map(|up| up.worth).sum();
             let most = if fact.only_seen { all.iter().map(|up| known(fact, up)).sum() } else { i64::MAX };
             edit.worth = -(-fact.amount - gone).clamp(0, most);
-            shrunk.extend((gone > 0).then_some(at));
+            waiting.extend((gone > 0 || fact.only_seen && edit.worth < 0).then_some((at, gone > 0)));
         }
         let mut item = Self { standing, has_regained: false };
-        while !shrunk.is_empty() {
-            item.regain(shrunk.remove(0), &mut shrunk);
+        while !waiting.is_empty() {
+            item.settle(waiting.remove(0), &mut waiting);
         }
         item
     }
 
-    /// A blind decrease that has shrunk takes what is left of all that it saw, once those before it have.
-    fn regain(&mut self, at: usize, waiting: &mut Vec<usize>) {
+    /// A blind decrease with `only_seen` takes no more than the quantity that it saw, and one that has shrunk takes what
+    /// is left of that, once those before it have.
+    fn settle(&mut self, (at, has_shrunk): (usize, bool), waiting: &mut Vec<(usize, bool)>) {
         while let Some(earlier) =
-            waiting.iter().position(|it| self.standing[at].is_after(&self.standing[*it]))
+            waiting.iter().position(|it| self.standing[at].is_after(&self.standing[it.0]))
         {
-            self.regain(waiting.remove(earlier), waiting);
+            self.settle(waiting.remove(earlier), waiting);
         }
         let (edit, all) = (&self.standing[at], &self.standing);
         let is_past =
@@ -176,8 +177,10 @@ impl<'a> Item<'a> {
         let later = all.iter().filter(|it| it.is_after(edit)).flat_map(Counted::parts);
         let named = later.filter(|(dot, _)| dot.is_some_and(|dot| past.iter().any(|up| up.has(dot))));
         let worth = edit.copies[0].amount.max(named.map(|it| it.1).sum::<i64>() - value(&past));
-        if worth < edit.worth {
+        if has_shrunk && worth < edit.worth {
             (self.standing[at].worth, self.has_regained) = (worth, true);
+        } else if edit.copies[0].only_seen {
+            self.standing[at].worth = edit.worth.max(-value(&past).max(0));
         }
     }
 

@@ -53,12 +53,16 @@ fn standing(history: &[Row]) -> Vec<Edit> {
         .collect()
 }
 
-/// The least and the most that a decrease may still take, since it dies with what it decreased.
-fn worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) {
+fn past_of(decrease: &Row, history: &[Row]) -> Vec<Row> {
     let is_past = |row: &&Row| {
         row.dot & decrease.had != 0 || row.name.0 == decrease.name.0 && row.name.1 < decrease.name.1
     };
-    let then = standing(&history.iter().filter(is_past).copied().collect::<Vec<_>>());
+    history.iter().filter(is_past).copied().collect()
+}
+
+/// The least and the most that a decrease may still take, since it dies with what it decreased.
+fn worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) {
+    let then = standing(&past_of(decrease, history));
     let found: Vec<Row> = then.iter().filter(|edit| knows(decrease, edit)).map(|edit| edit[0]).collect();
     let increases = |is_kept| {
         let rows = found.iter().filter(|row| alive.iter().any(|edit| edit[0].name == row.name) == is_kept);
@@ -72,6 +76,46 @@ fn worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) {
         true => ((backed - gone).max(0), asked.min(kept)),
         false => ((asked - gone).max(0), asked - (backed - kept).max(0)),
     }
+}
+
+/// The same. With `only_seen` it also takes no more than the edits that it knows came to, then or now.
+fn bounded_worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) {
+    let (least, most) = worth(decrease, history, alive);
+    if !decrease.only_seen || least >= most {
+        return (least, most);
+    }
+    let shown = most_shown(decrease, &past_of(decrease, history)).max(most_shown(decrease, history));
+    (least, most.min(shown))
+}
+
+/// The most that the standing edits which a decrease knows can come to, in any causal order.
+fn most_shown(decrease: &Row, history: &[Row]) -> i64 {
+    let alive = standing(history);
+    let is_earlier =
+        |edit: &Edit| edit[0].amount > 0 || !edit.iter().any(|copy| knows(copy, &vec![*decrease]));
+    let known: Vec<_> = alive.iter().filter(|edit| knows(decrease, edit) && is_earlier(edit)).collect();
+    let amount = |edit: &&Edit| match edit[0].amount {
+        ..0 => edit.iter().map(|copy| -worth(copy, history, &alive).0).max().unwrap(),
+        amount => amount,
+    };
+    let amounts: Vec<i64> = known.iter().map(amount).collect();
+    let is_after = |edit: &Edit, other: &Edit| {
+        edit.iter().all(|copy| knows(copy, other)) && !other.iter().any(|copy| knows(copy, edit))
+    };
+    let past = |edit: &&Edit| (0..known.len()).filter(|j| is_after(edit, known[*j])).map(|j| 1 << j).sum();
+    let past: Vec<u32> = known.iter().map(past).collect();
+    totals(&amounts, &past).last().copied().unwrap_or(i64::MAX)
+}
+
+/// Where each causal order ends, if the total stops at zero on the way. `past` has a bit for each earlier edit.
+fn totals(amounts: &[i64], past: &[u32]) -> BTreeSet<i64> {
+    let mut ends = BTreeSet::from([(0_u32, 0_i64)]);
+    for _ in amounts {
+        let steps = ends.iter().flat_map(|end| (0..amounts.len()).map(move |i| (*end, i)));
+        let possible = steps.filter(|((done, _), i)| done >> i & 1 == 0 && past[*i] & !done == 0);
+        ends = possible.map(|((done, total), i)| (done | 1 << i, (total + amounts[i]).max(0))).collect();
+    }
+    ends.into_iter().map(|(_, total)| total).collect()
 }
 
 /// Whether the item may show this where these rows are known. One copy of each edit counts, any one.
@@ -92,7 +136,8 @@ fn allows_with(history: &[Row], edits: &[Edit], rows: &[Row], winner: Option<usi
     let every = || 0..rows.len();
     let counts = |at: usize| rows[at].kind == Kind::Change || winner == Some(at);
     let gain: Vec<i64> = every().map(|at| if counts(at) { rows[at].amount.max(0) } else { 0 }).collect();
-    let worths = rows.iter().map(|row| if row.amount < 0 { worth(row, history, edits) } else { (0, 0) });
+    let worths =
+        rows.iter().map(|row| if row.amount < 0 { bounded_worth(row, history, edits) } else { (0, 0) });
     let (least, most): (Vec<i64>, Vec<i64>) = worths.unzip();
     let is_after =
         |i: usize, j: usize| knows(&rows[i], &edits[j]) && !(gain[i] > 0 && knows(&rows[j], &edits[i]));
@@ -110,15 +155,8 @@ fn allows_with(history: &[Row], edits: &[Edit], rows: &[Row], winner: Option<usi
         return true;
     }
 
-    // Where each causal order ends, if the total stops at zero on the way. If one just adds up, that is the answer.
-    let mut ends = BTreeSet::from([(0_u32, 0_i64)]);
-    for _ in every() {
-        let steps = ends.iter().flat_map(|end| every().map(move |i| (*end, i)));
-        let possible = steps.filter(|((done, _), i)| done >> i & 1 == 0 && past[*i] & !done == 0);
-        ends =
-            possible.map(|((done, total), i)| (done | 1 << i, (total + gain[i] - least[i]).max(0))).collect();
-    }
-    let totals: BTreeSet<i64> = ends.into_iter().map(|(_, total)| total).collect();
+    // If some causal order just adds up, that is the answer.
+    let totals = totals(&Vec::from_iter(every().map(|i| gain[i] - least[i])), &past);
     !totals.contains(&added_up) && quantity <= totals.last().copied().unwrap_or(gained)
 }
 
