@@ -108,8 +108,11 @@ struct Decided {
 }
 
 impl Decided {
+    /// A retirement that is yet to come stands for all that is agreed.
     fn spell_out(&self, seen: &Seen) -> Seen {
-        self.retired.iter().take(seen.retirements() as usize).chain([seen]).flat_map(Seen::iter).collect()
+        let retired = self.retired.iter().take(seen.retirements() as usize);
+        let agreed = (seen.retirements() > self.seen.retirements()).then_some(&self.seen);
+        retired.chain(agreed).chain([seen]).flat_map(Seen::iter).collect()
     }
 }
 
@@ -224,8 +227,8 @@ struct Oracle {
     /// What the last collection had.
     old: Seen,
     log: Vec<Decided>,
-    /// By what was bought, the count of retirements, and the facts of one item.
-    quantities: HashMap<(Seen, usize, Vec<Dot>), i64>,
+    /// By what was bought, the count of retirements, and the facts of one item, each with whether it is agreed.
+    quantities: HashMap<(Seen, usize, Vec<(Dot, bool)>), i64>,
 }
 
 impl Oracle {
@@ -316,7 +319,8 @@ impl Oracle {
     fn items(&mut self, seen: &Seen, turn: usize) -> Items {
         let mut items = Items::new();
         for (item, facts) in &self.facts {
-            let dots = facts.iter().map(|fact| fact.dot).filter(|dot| seen.has(*dot)).collect();
+            let dots = facts.iter().map(|fact| fact.dot).filter(|dot| seen.has(*dot));
+            let dots = dots.map(|dot| (dot, self.log[turn].seen.has(dot))).collect();
             let key = (self.log[turn].bought.clone(), self.log[turn].retired.len(), dots);
             let quantity = self.quantities.get(&key).copied().unwrap_or_else(|| {
                 let known = self.known(item, seen, turn);
