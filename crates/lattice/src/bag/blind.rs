@@ -12,6 +12,9 @@ use super::past::Pasts;
 use super::row::Row;
 use super::sum::{Knowledge, Scene, Standing};
 
+/// The bounds in a cycle mostly meet at once, but could also close in by one unit in each round.
+const MAX_ROUNDS: usize = 32;
+
 /// A part that one standing edit names of another, by their places.
 pub(super) struct Taking {
     pub by: usize,
@@ -27,8 +30,7 @@ pub(super) struct Blinds {
     known: Knowledge,
     known_to_shrunk: Knowledge,
     has_regained: bool,
-    /// Twins and writers' numbers can make a cycle among them. Every replica must break it at the same place, and only
-    /// settling all at once does that.
+    /// Twins and writers' numbers can make a cycle among them. They can then only be settled all at once.
     has_cycle: bool,
 }
 
@@ -37,6 +39,8 @@ struct Pending {
     /// Among the standing edits.
     at: usize,
     has_shrunk: bool,
+    /// What it asked for, less what it has shrunk by.
+    rest: i64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,14 +51,13 @@ enum Progress {
 }
 
 impl Blinds {
-    /// `rest` is what the decrease takes so far.
     pub fn include(&mut self, scene: Scene, at: usize, decrease: &Row, has_shrunk: bool, rest: i64) {
         if has_shrunk {
             self.known_to_shrunk.include(scene.cx, decrease);
         }
         if has_shrunk || decrease.only_seen {
             self.known.include(scene.cx, decrease);
-            self.pending.extend((has_shrunk || rest > 0).then_some(Pending { at, has_shrunk }));
+            self.pending.extend((has_shrunk || rest > 0).then_some(Pending { at, has_shrunk, rest }));
         }
     }
 
@@ -116,17 +119,46 @@ impl Blinds {
     pub fn settle(&mut self, scene: Scene, standing: &mut [Standing], takings: &[Taking]) {
         let mut pending = std::mem::take(&mut self.pending);
         pending.sort_unstable_by_key(|it| scene.rows[standing[it.at].row].place());
+        let pending = self.in_causal_order(scene, standing, &pending);
+        if self.has_cycle {
+            return self.settle_cycle(scene, standing, &pending, takings);
+        }
         let mut pasts = Pasts::new(scene, standing, pending.len());
-        for Pending { at, has_shrunk } in self.in_causal_order(scene, standing, &pending) {
-            if scene.rows[standing[at].row].only_seen {
-                standing[at].worth =
-                    -(pasts.found_by(standing, at, (-standing[at].worth).into()).max(0) as i64);
+        for it in pending {
+            standing[it.at].worth = it.worth_beside(scene, &mut pasts, standing, takings);
+            self.has_regained |= standing[it.at].worth < -it.rest;
+        }
+    }
+
+    /// Breaking a cycle at one of its decreases would give another quantity once some of them are summed. So each takes
+    /// what it surely can: the least is worked out from the most that the others take, and the most from the least.
+    fn settle_cycle(
+        &mut self,
+        scene: Scene,
+        least: &mut [Standing],
+        pending: &[Pending],
+        takings: &[Taking],
+    ) {
+        let mut most = least.to_vec();
+        for it in pending {
+            (least[it.at].worth, most[it.at].worth) = (0, -scene.rows[most[it.at].row].asked());
+        }
+        let mut pasts = [&*least, &most].map(|edits| Pasts::new(scene, edits, pending.len()));
+        for _ in 0..MAX_ROUNDS {
+            let mut has_changed = false;
+            for it in pending {
+                let worths = (
+                    it.worth_beside(scene, &mut pasts[1], &most, takings),
+                    it.worth_beside(scene, &mut pasts[0], least, takings),
+                );
+                has_changed |= worths != (least[it.at].worth, most[it.at].worth);
+                (least[it.at].worth, most[it.at].worth) = worths;
             }
-            let worth = if has_shrunk { -left_for(scene, &mut pasts, standing, at, takings) } else { 0 };
-            if worth < standing[at].worth {
-                (standing[at].worth, self.has_regained) = (worth, true);
+            if !has_changed {
+                break;
             }
         }
+        self.has_regained |= pending.iter().any(|it| least[it.at].worth < -it.rest);
     }
 
     fn in_causal_order(&mut self, scene: Scene, standing: &[Standing], pending: &[Pending]) -> Vec<Pending> {
@@ -162,15 +194,20 @@ impl Blinds {
     }
 }
 
-/// How much of a decrease the edits that stand and that it saw can still cover.
-fn left_for(scene: Scene, pasts: &mut Pasts, standing: &[Standing], at: usize, takings: &[Taking]) -> i64 {
-    let (decrease, row) = (&standing[at], &scene.rows[standing[at].row]);
-    let most = scene.increases_known(row, standing.iter(), row.asked());
-    if most <= -decrease.worth {
-        return most;
+impl Pending {
+    fn worth_beside(self, scene: Scene, pasts: &mut Pasts, standing: &[Standing], takings: &[Taking]) -> i64 {
+        let (decrease, row) = (&standing[self.at], &scene.rows[standing[self.at].row]);
+        let is_later =
+            |it: &&Taking| scene.knows(row, &standing[it.from]) && scene.is_after(&standing[it.by], decrease);
+        let (mut most, mut named_later) = (self.rest, 0);
+        if self.has_shrunk {
+            most = most.max(scene.increases_known(row, standing.iter(), row.asked()));
+        }
+        if most > self.rest {
+            named_later = takings.iter().filter(is_later).map(|it| i128::from(it.amount)).sum();
+        }
+        let found = pasts.found_by(standing, self.at, named_later + i128::from(most)).max(0);
+        let kept = if row.only_seen { found.min(self.rest.into()) } else { self.rest.into() };
+        -(kept.max(found - named_later) as i64)
     }
-    let is_later =
-        |it: &&Taking| scene.knows(row, &standing[it.from]) && scene.is_after(&standing[it.by], decrease);
-    let named_later: i128 = takings.iter().filter(is_later).map(|it| i128::from(it.amount)).sum();
-    (pasts.found_by(standing, at, named_later + i128::from(most)) - named_later).max(0) as i64
 }

@@ -163,12 +163,11 @@ impl Coder {
         changes.into_iter().for_each(|dot| self.put_dot(out, dot));
         match &row.detail {
             Detail::None => {}
-            Detail::Fold(summed) => put_summed(out, summed),
+            Detail::Fold(summed) => put_summed(out, summed, &row.saw),
             Detail::Blind(blind) => {
                 out.put_number(BLIND);
                 out.put_number(blind.turn);
                 out.put_signed(blind.shrunk);
-                out.put_signed(blind.summed);
                 let changes = blind.had.changes_from(&expected_had(&row.saw, row.only_seen));
                 out.put_number(changes.len() as u64);
                 changes.into_iter().for_each(|dot| self.put_dot(out, dot));
@@ -203,7 +202,7 @@ impl Coder {
         let depth = self.depth.wrapping_add(step);
         let saw = self.read_changes(reader, count, self.expected(dot, only_seen, back))?;
         let detail = match kind {
-            Kind::Fold if !is_void => Detail::Fold(read_summed(reader)?),
+            Kind::Fold if !is_void => Detail::Fold(read_summed(reader, &saw)?),
             Kind::Change if amount < 0 => {
                 self.read_decrease(reader, amount, expected_had(&saw, only_seen))?
             }
@@ -225,9 +224,9 @@ impl Coder {
     ) -> Result<Detail, Malformed> {
         Ok(match reader.number()? {
             BLIND => {
-                let (turn, shrunk, summed) = (reader.number()?, reader.signed()?, reader.signed()?);
+                let (turn, shrunk) = (reader.number()?, reader.signed()?);
                 let had = reader.number().and_then(|count| self.read_changes(reader, count, expected))?;
-                Detail::Blind(Box::new(Blind { had, turn, shrunk, summed }))
+                Detail::Blind(Box::new(Blind { had, turn, shrunk }))
             }
             ONE_PART => {
                 let part = (self.read_dot(reader)?, amount.saturating_neg());

@@ -6,19 +6,18 @@
 //! edit that was concurrent with the sealed ones could tell the sum from its parts.
 //!
 //! An edit behind a gap in its writer's numbers is never summed, since the missing edit must come before it and may not
-//! take it. All that saw it would have to wait too, for up to 30 days. So once many do, they are summed *around* it.
+//! take it. All that saw it would have to wait too, for up to 30 days. So those are summed *around* it,
+//! into [shares](super::shares).
 
 use super::forget::{Earliest, Pass};
-use super::row::{Detail, Kind, Row, Span, Summed};
+use super::row::{Detail, Kind, Parts, Row, Span, Summed};
+use super::shares::Split;
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use super::tally::Tally;
 use crate::{Dot, EditName, Seen};
 
 /// If the sealed edits cannot be summed, fewer may be. Each try costs in proportion to the item's rows.
 const MAX_TRIES: usize = 8;
-/// Up to this many sealed edits wait for a gap to be filled. The missing edit comes after them and before the one that
-/// they saw, so it has no place in their order. Where decreases are forgiven, a sum can then count it otherwise.
-const MAX_WAITING: usize = 128;
 
 impl Pass<'_> {
     /// The edits to seal, if they are enough to be worth it. At least `unfolded` others came after each, so a token
@@ -54,8 +53,7 @@ impl Pass<'_> {
         let is_sealed = |row: &Row| self.is_settled(row) && row.dots().all(|dot| seal.has(dot));
         let mut inside: Vec<_> =
             tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
-        let pinned =
-            if inside.len() > MAX_WAITING { self.pinned(scene, &tally) } else { vec![false; rows.len()] };
+        let pinned = self.pinned(scene, &tally);
         inside.retain(|edit| !pinned[edit.row]);
         for tries in 0..MAX_TRIES {
             disentangle(scene, &mut inside, &pinned);
@@ -73,13 +71,14 @@ impl Pass<'_> {
     }
 
     /// Which rows must stay as they are until some gap is filled: those behind it, the spent ones that they keep from
-    /// being forgotten, and the sets that one of them competes with.
+    /// being forgotten, and sets that compete.
     fn pinned(self, scene: Scene, tally: &Tally) -> Vec<bool> {
         let has_gap = scene.rows.iter().any(|row| self.is_behind_gap(row));
         let mut pinned: Vec<_> = scene.rows.iter().map(|row| has_gap && self.cut.seen.has(row.dot)).collect();
         let is_behind_gap = |edit: &Standing| scene.copies(edit).any(|row| self.is_behind_gap(row));
         let is_set = |edit: &Standing| scene.rows[edit.row].kind == Kind::Set;
-        let has_set = tally.standing().iter().any(|edit| is_set(edit) && is_behind_gap(edit));
+        let sets = || tally.standing().iter().filter(|edit| is_set(edit));
+        let has_set = sets().any(is_behind_gap) || has_gap && sets().count() > 1;
         for edit in tally.standing() {
             edit.copies().for_each(|at| pinned[at] = is_behind_gap(edit) || has_set && is_set(edit));
         }
@@ -96,7 +95,7 @@ impl Pass<'_> {
 
         // What the summed edits saw is lost, and the sum stands for every dot up to its own.
         let mut known = Knowledge::default();
-        summed().for_each(|row| known.include(cx, row));
+        inside.iter().flat_map(|edit| scene.faces(edit)).for_each(|row| known.include(cx, row));
         let is_earlier = |row: &Row| dots.has(row.dot) || known.may_know(row);
         let is_entangled = |(at, row): (usize, &Row)| {
             !is_inside[at] && row.counts() && (row.kind == Kind::Fold || !pinned[at] && is_earlier(row))
@@ -105,83 +104,98 @@ impl Pass<'_> {
         {
             return None;
         }
-        let others = || tally.standing().iter().filter(|edit| !is_inside[edit.row]);
-        let (around, outside): (Vec<_>, Vec<_>) =
-            others().partition(|edit| pinned[edit.row] && scene.copies(edit).any(is_earlier));
-
-        // With the edits that it goes around, the fold must add up to what they all did. It takes over as much of a blind
-        // decrease as that could take from the summed edits, so that this much ends with the sum.
-        let mut folded = rows.to_vec();
-        let sum = Sum::of(scene, inside.iter().chain(&around).copied());
-        let mut amount = sum.value() - Sum::of(scene, around.iter().copied()).plain();
-        for edit in &around {
-            if let Detail::Blind(blind) = &mut folded[edit.row].detail {
-                let part = increases_known(scene, inside, edit).min(-edit.worth);
-                blind.summed = blind.summed.saturating_add(part);
-                amount -= i128::from(part);
-            }
-        }
-        let increases =
-            inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(rows[edit.row].increases()));
-        let newest = summed().filter(|row| !row.is_void).max_by_key(|row| row.place())?;
-        let fold = Row {
-            dot: newest.dot,
-            depth: newest.depth,
-            kind: Kind::Fold,
-            amount: amount.try_into().ok()?,
-            name: EditName::default(),
-            only_seen: false,
-            is_void: false,
-            saw: dots,
-            detail: Detail::Fold(Box::new(Summed { increases, spans: spans_of(summed()) })),
-        };
-        // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared below.
-        let is_at_rest = rows.iter().zip(pinned).all(|(row, is_pinned)| *is_pinned || self.is_settled(row));
-        if parts_sets(scene, inside, &outside)
-            || !is_at_rest && could_forgive_otherwise(scene, &fold, &sum, &outside)
-            || inside.len() <= MAX_WAITING && self.could_forgive_a_missing_number(scene, inside, &outside)
-        {
+        let outside: Vec<_> = tally.standing().iter().filter(|edit| !is_inside[edit.row]).collect();
+        if parts_sets(scene, inside, &outside) {
             return None;
         }
 
-        for edit in outside.iter().filter(|edit| saw_a_part(scene, &fold, inside, edit)) {
-            // It must still end with the sum. Having seen the sum's dots, it would seem to have seen any removal among them.
-            let decrease = &rows[edit.row];
-            if rest().any(|row| fold.saw.has(row.dot) && !decrease.saw.has(row.dot))
-                || increases_known(scene, inside, edit) < decrease.asked()
-            {
+        let sum = Sum::of(scene, inside.iter().copied());
+        let increases = inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(scene.increases_in(edit)));
+        let mut detail = Summed { increases, spans: spans_of(summed()), shares: Vec::new() };
+        let newest = summed().filter(|row| !row.is_void).max_by_key(|row| row.place())?;
+        let mut fold = Row {
+            dot: newest.dot,
+            depth: newest.depth,
+            kind: Kind::Fold,
+            amount: sum.value().try_into().ok()?,
+            name: EditName::default(),
+            only_seen: false,
+            is_void: false,
+            saw: dots.clone(),
+            detail: Detail::None,
+        };
+        let is_observer = |edit: &&Standing| {
+            let row = &rows[edit.row];
+            let has_use_for_parts = row.amount > 0 || row.blind().is_some();
+            row.kind != Kind::Count
+                && (has_use_for_parts && !cx.knows(row, &fold) || scene.copies(edit).any(is_earlier))
+        };
+        let observers: Vec<_> = outside.iter().copied().filter(is_observer).collect();
+        let mut folded = rows.to_vec();
+        if observers.iter().any(|edit| pinned[edit.row] || self.needs_shares(scene, edit, inside)) {
+            let is_final = have_final_worths(scene, tally, &is_inside, &observers);
+            detail.shares =
+                is_final.then(|| Split { scene, observers: &observers }.shares(inside, &fold))??;
+        } else {
+            // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared below.
+            let is_at_rest =
+                rows.iter().zip(pinned).all(|(row, is_pinned)| *is_pinned || self.is_settled(row));
+            if !is_at_rest && could_forgive_otherwise(scene, &fold, &sum, &outside) {
                 return None;
             }
-            folded[edit.row].saw.join(&fold.saw);
+            for edit in outside.iter().filter(|edit| saw_a_part(scene, &fold, inside, edit)) {
+                // It must still end with the sum. Having seen the sum's dots, it would seem to have seen any removal among them.
+                let decrease = &rows[edit.row];
+                if rest().any(|row| fold.saw.has(row.dot) && !decrease.saw.has(row.dot))
+                    || increases_known(scene, inside, edit) < decrease.asked()
+                {
+                    return None;
+                }
+                folded[edit.row].saw.join(&fold.saw);
+            }
         }
+        fold.detail = Detail::Fold(Box::new(detail));
         let mut is_inside = is_inside.iter();
         folded.retain(|_| is_inside.next() == Some(&false));
         folded.push(fold);
         folded.sort_unstable_by_key(Row::place);
+
         // Removals that each left some of the edits, by their writers' numbers, would take the sum.
         let after = Tally::of(Scene { rows: &folded, cx }, 0..folded.len());
-        let kept = after.standing().iter().filter(|edit| folded[edit.row].kind != Kind::Fold);
-        let is_same = |(now, before): (&Standing, &Standing)| pinned[before.row] || now.worth == before.worth;
-        let is_same = kept.zip(others()).all(is_same) && after.value() == tally.value();
-        (is_same && after.standing().len() == others().count() + 1).then_some(folded)
+        let (sums, kept): (Vec<_>, Vec<_>) =
+            after.standing().iter().partition(|edit| folded[edit.row].kind == Kind::Fold);
+        let keeps_worths = kept.iter().map(|edit| edit.worth).eq(outside.iter().map(|edit| edit.worth));
+        (!sums.is_empty() && keeps_worths && after.value() == tally.value()).then_some(folded)
     }
 
-    /// An increase forgives its writer's lower numbers, also a decrease that is yet to come. Its offer must then still
-    /// pay for the decreases that it did not see, which a sum would hide.
-    fn could_forgive_a_missing_number(
-        self,
-        scene: Scene,
-        inside: &[&Standing],
-        outside: &[&Standing],
-    ) -> bool {
-        outside.iter().any(|edit| {
-            let row = &scene.rows[edit.row];
-            row.amount > 0
-                && row.name.by_number
-                && !self.writers.stands_for(row.name)
-                && inside.iter().any(|summed| summed.worth < 0 && !scene.is_after(edit, summed))
-        })
+    /// Whether a lower number of the observer's writer may yet come, or the last fold kept shares for it.
+    fn needs_shares(self, scene: Scene, observer: &Standing, inside: &[&Standing]) -> bool {
+        let row = &scene.rows[observer.row];
+        row.name.by_number && !self.writers.stands_for(row.name)
+            || inside.iter().any(|edit| edit.share.is_some() && !scene.cx.knows(row, &scene.rows[edit.row]))
     }
+}
+
+/// A missing edit can change what a blind observer takes, and so what is left for a summed decrease that saw it.
+/// And one that has shrunk yields to decreases that name what it saw, which shares do not tell.
+fn have_final_worths(scene: Scene, tally: &Tally, is_inside: &[bool], observers: &[&Standing]) -> bool {
+    let rows = || observers.iter().map(|edit| (edit.row, &scene.rows[edit.row]));
+    let has_shrunk = |row: &Row| {
+        row.blind().is_some_and(|it| it.shrunk > 0) || tally.removed_since(scene, row, |_| true) > 0
+    };
+    let is_bounded = |row: &Row| row.only_seen && row.blind().is_some();
+    let is_same_if_they_take = |all: bool| {
+        let mut changed = scene.rows.to_vec();
+        for (at, row) in rows().filter(|(_, row)| is_bounded(row)) {
+            changed[at].detail =
+                Detail::Named { parts: Parts::new(), overdraft: if all { row.asked() } else { 0 } };
+        }
+        let then = Tally::of(Scene { rows: &changed, ..scene }, 0..changed.len());
+        then.standing().iter().zip(tally.standing()).all(|(a, b)| !is_inside[a.row] || a.worth == b.worth)
+    };
+    !rows().any(|(_, row)| has_shrunk(row))
+        && (!rows().any(|(_, row)| is_bounded(row))
+            || is_same_if_they_take(true) && is_same_if_they_take(false))
 }
 
 /// Leaves out the edits that came after one which is not `inside`. Depths do not show them all, since a session can be
@@ -264,7 +278,7 @@ fn could_forgive_otherwise(scene: Scene, fold: &Row, sum: &Sum, outside: &[&Stan
 }
 
 fn count_rows(edits: &[&Standing]) -> usize {
-    edits.iter().map(|edit| edit.copies().count()).sum()
+    edits.iter().filter(|edit| edit.share.is_none()).map(|edit| edit.copies().count()).sum()
 }
 
 fn dots_of(scene: Scene, edits: &[&Standing]) -> Seen {

@@ -129,7 +129,9 @@ impl Pass<'_> {
         let is_long_spent = |row: &Row| old_removals.know(row) || cx.is_cleared(row, self.cut.turn);
         // How far a blind decrease shrinks is not final until all its past has arrived.
         let mut unsettled = Knowledge::default();
-        rows.iter()
+        (0..rows.len())
+            .filter(|at| stands[*at])
+            .map(|at| &rows[at])
             .filter(|row| row.blind().is_some() && !self.is_settled(row))
             .for_each(|row| unsettled.include(cx, row));
 

@@ -10,7 +10,7 @@
 //! - [`pile`] has the rows of one item, and [`shelf`] keeps the piles in the form that [`packed`] gives them;
 //! - [`dense`] is the shorter form in which a long pile is stored;
 //! - [`delta`] takes differences and joins them;
-//! - [`collect`] drops what no replica needs any more, by [`forget`] and [`fold`];
+//! - [`collect`] drops what no replica needs any more, by [`forget`] and [`fold`], which keeps [`shares`] around a gap;
 //! - [`retired`] keeps the version vectors short;
 //! - [`shadow`] saves an edit whose predecessor is lost.
 
@@ -29,6 +29,7 @@ mod prepare;
 mod retired;
 mod row;
 mod shadow;
+mod shares;
 mod shelf;
 mod sum;
 mod tally;

@@ -26,11 +26,13 @@ impl Order {
         questions: usize,
     ) -> Option<Self> {
         const FEW_QUESTIONS: usize = 8;
-        (questions > FEW_QUESTIONS).then(|| {
-            let mut order = Self::default();
-            edits.for_each(|edit| order.push(scene, edit));
-            order
-        })
+        (questions > FEW_QUESTIONS).then(|| Self::of(scene, edits))
+    }
+
+    pub fn of<'a>(scene: Scene, edits: impl Iterator<Item = &'a Standing>) -> Self {
+        let mut order = Self::default();
+        edits.for_each(|edit| order.push(scene, edit));
+        order
     }
 
     pub fn push(&mut self, scene: Scene, edit: &Standing) {
@@ -45,16 +47,19 @@ impl Order {
     }
 
     fn for_each_key(&mut self, scene: Scene, edit: &Standing, visit: impl Fn(&mut Index, u64, u64, usize)) {
-        for copy in scene.copies(edit) {
+        for copy in scene.faces(edit) {
             copy.dots().for_each(|dot| visit(&mut self.by_dot, dot.origin.0, dot.number, self.len));
             copy.name.numbered.inspect(|it| visit(&mut self.by_number, it.writer, it.number, self.len));
         }
-        let saw = scene.cx.saw(&scene.rows[edit.row]);
+        let saw = scene.cx.saw(scene.face(edit));
         saw.for_each(|dot| visit(&mut self.by_saw, dot.origin.0, dot.number, self.len));
     }
 
     /// The edit came after all that are before this range, and knows none that is beyond it.
     pub fn in_doubt(&self, scene: Scene, edit: &Standing) -> Range<usize> {
+        if edit.share.is_some() {
+            return 0..self.len;
+        }
         let row = &scene.rows[edit.row];
         let (mut from, mut until) = (self.first_to_know(scene, edit), 0);
         for origin in self.by_dot.keys() {
@@ -72,7 +77,7 @@ impl Order {
 
     /// None before this place knows the edit.
     pub fn first_to_know(&self, scene: Scene, edit: &Standing) -> usize {
-        let mut first = self.len;
+        let mut first = if edit.share.is_some() { 0 } else { self.len };
         for copy in scene.copies(edit) {
             first = first.min(self.by_saw.first_above(copy.dot.origin.0, copy.dot.number.saturating_sub(1)));
             if let Some(it) = copy.name.numbered {

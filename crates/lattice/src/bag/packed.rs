@@ -6,7 +6,8 @@
 
 use smallvec::SmallVec;
 
-use super::row::{Blind, Detail, Kind, Parts, Row, Span, Summed};
+use super::row::{Blind, Detail, Kind, Parts, Row, Share, Span, Summed};
+use super::shares::MAX_SHARES;
 use crate::wire::{Put, Reader};
 use crate::{Dot, EditName, Malformed, Numbered, Origin, Seen};
 
@@ -78,7 +79,7 @@ impl<'a> Coder<'a> {
         if has_saw {
             self.put_saw(out, saw, row.only_seen);
         }
-        self.put_detail(out, &row.detail);
+        self.put_detail(out, row);
     }
 
     fn put_saw(&mut self, out: &mut impl Put, saw: Seen, only_seen: bool) {
@@ -110,15 +111,14 @@ impl<'a> Coder<'a> {
     }
 
     #[inline]
-    fn put_detail(&self, out: &mut impl Put, detail: &Detail) {
-        match detail {
+    fn put_detail(&self, out: &mut impl Put, row: &Row) {
+        match &row.detail {
             Detail::None => {}
-            Detail::Fold(summed) => put_summed(out, summed),
+            Detail::Fold(summed) => put_summed(out, summed, &row.saw),
             Detail::Blind(blind) => {
                 out.put_number(0);
                 out.put_number(blind.turn);
                 out.put_signed(blind.shrunk);
-                out.put_signed(blind.summed);
                 out.put_number(blind.had.iter().len() as u64);
                 blind.had.iter().for_each(|dot| self.put_dot(out, dot));
             }
@@ -192,7 +192,7 @@ impl<'a> Coder<'a> {
         }
         let detail = match kind {
             Kind::Fold if is_void => return Err(Malformed),
-            Kind::Fold => Detail::Fold(read_summed(reader)?),
+            Kind::Fold => Detail::Fold(read_summed(reader, &saw)?),
             Kind::Change if amount < 0 => self.read_decrease(reader)?,
             Kind::Add | Kind::Set if amount < 1 => return Err(Malformed),
             _ => Detail::None,
@@ -202,9 +202,9 @@ impl<'a> Coder<'a> {
 
     fn read_decrease(&self, reader: &mut Reader) -> Result<Detail, Malformed> {
         let Some(count) = reader.number()?.checked_sub(1) else {
-            let (turn, shrunk, summed) = (reader.number()?, reader.signed()?, reader.signed()?);
+            let (turn, shrunk) = (reader.number()?, reader.signed()?);
             let had = reader.number().and_then(|count| self.read_dots(reader, count))?;
-            return Ok(Detail::Blind(Box::new(Blind { had, turn, shrunk, summed })));
+            return Ok(Detail::Blind(Box::new(Blind { had, turn, shrunk })));
         };
         let (overdraft, mut parts) = (reader.signed()?, Parts::new());
         for _ in 0..count {
@@ -212,9 +212,37 @@ impl<'a> Coder<'a> {
         }
         Ok(Detail::Named { parts, overdraft })
     }
+
+    fn put_share(&self, out: &mut impl Put, share: &Share) {
+        let Row { dot, name, amount, saw, .. } = &share.face;
+        let flags = u64::from(name.numbered.is_some()) << 1 | u64::from(share.makes_offer);
+        out.put_number((saw.iter().len() as u64) << 2 | flags);
+        std::iter::once(*dot).chain(saw.iter()).for_each(|dot| self.put_dot(out, dot));
+        if let Some(Numbered { writer, number }) = name.numbered {
+            out.put(&writer.to_le_bytes());
+            out.put_number(number);
+        }
+        out.put_signed(*amount);
+        out.put_signed(share.increases);
+        out.put_number(share.forgives as u64);
+        out.put_number((share.forgives >> 64) as u64);
+    }
+
+    fn read_share(&self, reader: &mut Reader) -> Result<Share, Malformed> {
+        let (head, dot) = (reader.number()?, self.read_dot(reader)?);
+        let saw = self.read_dots(reader, head >> 2)?;
+        let numbered = match head & 2 {
+            0 => None,
+            _ => Some(Numbered { writer: reader.fixed()?, number: reader.number()? }),
+        };
+        let (face, increases) = (Share::face(dot, numbered, reader.signed()?, saw), reader.signed()?);
+        let forgives = u128::from(reader.number()?) | u128::from(reader.number()?) << 64;
+        Ok(Share { face, increases, forgives, makes_offer: head & 1 == 1 })
+    }
 }
 
-pub(super) fn put_summed(out: &mut impl Put, summed: &Summed) {
+/// `dots` are those of the fold.
+pub(super) fn put_summed(out: &mut impl Put, summed: &Summed, dots: &Seen) {
     out.put_signed(summed.increases);
     out.put_number(summed.spans.len() as u64);
     for span in &summed.spans {
@@ -222,12 +250,17 @@ pub(super) fn put_summed(out: &mut impl Put, summed: &Summed) {
         out.put_number(span.first);
         out.put_number(span.last);
     }
+    out.put_number(summed.shares.len() as u64);
+    summed.shares.iter().for_each(|share| Coder::new(dots).put_share(out, share));
 }
 
-pub(super) fn read_summed(reader: &mut Reader) -> Result<Box<Summed>, Malformed> {
+pub(super) fn read_summed(reader: &mut Reader, dots: &Seen) -> Result<Box<Summed>, Malformed> {
     let (increases, count) = (reader.signed()?, reader.number()?);
     let span = |_| Ok(Span { writer: reader.fixed()?, first: reader.number()?, last: reader.number()? });
-    Ok(Box::new(Summed { increases, spans: (0..count).map(span).collect::<Result<_, _>>()? }))
+    let spans = (0..count).map(span).collect::<Result<_, _>>()?;
+    let count = Some(reader.number()?).filter(|count| *count <= MAX_SHARES as u64).ok_or(Malformed)?;
+    let shares = (0..count).map(|_| Coder::new(dots).read_share(reader)).collect::<Result<_, _>>()?;
+    Ok(Box::new(Summed { increases, spans, shares }))
 }
 
 /// Such a row saw all its origin's earlier ones, which goes without saying.

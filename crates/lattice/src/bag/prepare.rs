@@ -71,7 +71,7 @@ impl Bag {
             // A lower number that was held back may still come, with the increase that is missing here.
             let may_have_gap = found.has_lapsed && !name.by_number;
             let named = has_past.then(|| self.name_increases(pile, &row, knows_all, may_have_gap)).flatten();
-            let blind = || Blind { had, turn: submission.turn, shrunk: 0, summed: 0 };
+            let blind = || Blind { had, turn: submission.turn, shrunk: 0 };
             row.detail = named.unwrap_or_else(|| Detail::Blind(Box::new(blind())));
         }
         Coder::new(self.seen(Point::Merged)).put_content(change, &row);

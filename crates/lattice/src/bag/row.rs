@@ -61,6 +61,20 @@ pub(super) struct Summed {
     pub increases: i64,
     /// Those that a number alone names, for as long as their writers are remembered. In the order of the writers.
     pub spans: Vec<Span>,
+    /// If there are any, they count in its place, and its own amount is only what later decreases may name.
+    pub shares: Vec<Share>,
+}
+
+/// [Some of a fold's edits](super::shares), all increases or all decreases. It is removed only with its fold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Share {
+    /// Their sum, with the place of one of them among the edits outside the fold.
+    pub face: Row,
+    /// Its part of [`Summed::increases`].
+    pub increases: i64,
+    /// A bit for each share that it came after.
+    pub forgives: u128,
+    pub makes_offer: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,8 +98,6 @@ pub(super) struct Blind {
     pub turn: u64,
     /// By how much it has shrunk for increases that are now forgotten.
     pub shrunk: i64,
-    /// How much of it a fold has taken over, while it waited behind a gap in its writer's numbers.
-    pub summed: i64,
 }
 
 /// A checkout or a reset: it removed these dots of every item.
@@ -137,6 +149,11 @@ impl Row {
         if let Detail::Fold(summed) = &self.detail { Some(summed) } else { None }
     }
 
+    #[inline]
+    pub fn shares(&self) -> &[Share] {
+        self.summed().map_or(&[], |summed| &summed.shares)
+    }
+
     /// Makes it an echo, and says whether it is worth keeping as one.
     pub fn become_echo(&mut self) -> bool {
         self.is_void = true;
@@ -145,7 +162,7 @@ impl Row {
 
     /// How much a decrease takes at most.
     pub fn asked(&self) -> i64 {
-        self.amount.saturating_neg().saturating_sub(self.blind().map_or(0, |blind| blind.summed)).max(0)
+        self.amount.saturating_neg().max(0)
     }
 
     /// The increases that a decrease names.
@@ -217,6 +234,15 @@ impl<'c> Context<'c> {
     #[inline]
     pub fn knows(self, row: &Row, other: &Row) -> bool {
         row.name.follows(other.name).unwrap_or_else(|| row.kind != Kind::Fold && self.covers(&row.saw, other))
+    }
+
+    /// How much of the increases in `other` a row knows, if any. Of a fold, that may be some shares.
+    pub fn increases_known(self, row: &Row, other: &Row) -> Option<i64> {
+        if self.knows(row, other) {
+            return Some(other.increases());
+        }
+        let known = other.shares().iter().filter(|share| self.knows(row, &share.face));
+        known.map(|share| share.increases).reduce(i64::saturating_add)
     }
 
     /// Whether `other` was in the past of `row`, also if `only_seen` kept `row` from taking it.

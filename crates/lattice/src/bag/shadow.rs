@@ -24,7 +24,7 @@ pub fn shadow_of_change(
     // The increases that it names may be lost, or be shadows themselves.
     if let Detail::Named { .. } = row.detail {
         let had = if row.only_seen { author.clone() } else { Seen::default() };
-        row.detail = Detail::Blind(Box::new(Blind { had, turn, shrunk: 0, summed: 0 }));
+        row.detail = Detail::Blind(Box::new(Blind { had, turn, shrunk: 0 }));
     }
     Coder::new(new_author).put_content(&mut shadow, &row);
     shadow.put(rest.0);

@@ -13,7 +13,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 
 use super::order::Order;
-use super::row::{Context, Kind, Row};
+use super::row::{Context, Kind, Row, Share};
 use crate::Seen;
 
 /// One edit that no removal has seen.
@@ -24,9 +24,19 @@ pub(super) struct Standing {
     pub twins: Vec<usize>,
     /// What it now adds. A decrease's is negative, or 0 once all that it decreased is gone.
     pub worth: i64,
+    /// It is only this share of the row, which is a fold.
+    pub share: Option<u8>,
 }
 
 impl Standing {
+    pub fn new(row: usize, twins: Vec<usize>) -> Self {
+        Self { row, twins, worth: 0, share: None }
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        (self.row, self.share) == (other.row, other.share)
+    }
+
     pub fn copies(&self) -> impl Iterator<Item = usize> + '_ {
         std::iter::once(self.row).chain(self.twins.iter().copied())
     }
@@ -44,17 +54,37 @@ impl<'a> Scene<'a> {
         edit.copies().map(move |at| &self.rows[at])
     }
 
+    fn share(self, edit: &Standing) -> Option<&'a Share> {
+        edit.share.map(|at| &self.rows[edit.row].shares()[usize::from(at)])
+    }
+
+    /// The row that says what the edit saw.
+    pub fn face(self, edit: &Standing) -> &'a Row {
+        self.share(edit).map_or(&self.rows[edit.row], |share| &share.face)
+    }
+
+    /// To know any of these is to know the edit.
+    pub fn faces(self, edit: &'a Standing) -> impl Iterator<Item = &'a Row> {
+        self.share(edit).map(|share| &share.face).into_iter().chain(self.copies(edit))
+    }
+
     pub fn knows(self, row: &Row, edit: &Standing) -> bool {
-        self.copies(edit).any(|copy| self.cx.knows(row, copy))
+        self.faces(edit).any(|face| self.cx.knows(row, face))
+    }
+
+    /// A fold with shares leaves its increases to them.
+    pub fn increases_in(self, edit: &Standing) -> i64 {
+        let row = &self.rows[edit.row];
+        self.share(edit).map_or(if row.shares().is_empty() { row.increases() } else { 0 }, |it| it.increases)
     }
 
     /// The sum of the increases among `edits` that a row knows, up to `most`.
     pub fn increases_known<'b>(self, row: &Row, edits: impl Iterator<Item = &'b Standing>, most: i64) -> i64 {
         let mut sum: i64 = 0;
-        for edit in edits {
+        for edit in edits.filter(|edit| edit.share.is_none()) {
             // Of a sum it may know only the echo of one edit.
-            let known = edit.copies().map(|at| &self.rows[at]).find(|copy| self.cx.knows(row, copy));
-            sum = sum.saturating_add(known.map_or(0, |copy| copy.increases().max(0)));
+            let known = edit.copies().find_map(|at| self.cx.increases_known(row, &self.rows[at]));
+            sum = sum.saturating_add(known.unwrap_or(0).max(0));
             if sum >= most {
                 break;
             }
@@ -73,7 +103,10 @@ impl<'a> Scene<'a> {
 
     /// Through their copies, two edits may each have seen the other. Then neither came after.
     pub fn is_after(self, edit: &Standing, other: &Standing) -> bool {
-        self.knows(&self.rows[edit.row], other) && !self.knows(&self.rows[other.row], edit)
+        match self.share(edit).zip(other.share) {
+            Some((share, other)) => share.forgives >> other & 1 == 1,
+            None => self.knows(self.face(edit), other) && !self.knows(self.face(other), edit),
+        }
     }
 }
 
@@ -95,13 +128,17 @@ impl Knowledge {
 
     pub fn may_know(&self, row: &Row) -> bool {
         let is_below = |it: crate::Numbered| self.numbers.get(&it.writer).is_some_and(|top| *top > it.number);
-        self.saw.has(row.dot) || row.name.numbered.is_some_and(is_below)
+        self.saw.has(row.dot)
+            || row.name.numbered.is_some_and(is_below)
+            || row.shares().iter().any(|share| self.may_know(&share.face))
     }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sum {
     plain: i128,
+    /// Every offer is taken to forgive this much more.
+    handicap: i128,
     /// Each with the total of those up to it.
     decreases: Vec<(Standing, i128)>,
     /// Of the decreases.
@@ -113,7 +150,7 @@ pub(super) struct Sum {
 }
 
 #[derive(Clone, Debug)]
-struct Increase {
+pub(super) struct Increase {
     edit: Standing,
     /// It came after every decrease before `from`, and after none from `until` on. Both are tight.
     from: usize,
@@ -121,6 +158,17 @@ struct Increase {
     /// The largest `until`, and the total, of the increases up to it.
     reach: usize,
     total: i128,
+}
+
+impl Increase {
+    pub fn edit(&self) -> &Standing {
+        &self.edit
+    }
+
+    /// It counts for no offer of an increase whose `until` is higher.
+    pub fn until(&self) -> usize {
+        self.until
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -141,27 +189,39 @@ pub(super) struct Undo {
 impl Sum {
     /// It is fastest if the edits come roughly in the order in which they were made.
     pub fn of<'a>(scene: Scene, edits: impl Iterator<Item = &'a Standing> + Clone) -> Self {
+        Self::default().with(scene, edits)
+    }
+
+    /// Only to compare offers. It keeps those that gain nothing too, and has no value.
+    pub fn with_every_offer<'a>(scene: Scene, edits: impl Iterator<Item = &'a Standing> + Clone) -> Self {
+        Self { handicap: i128::MAX / 2, ..Self::default() }.with(scene, edits)
+    }
+
+    /// Each increase of such a sum in order, with the number and the bonus of its offer. Neighbours may make the same.
+    pub fn every_offer(&self, scene: Scene) -> impl Iterator<Item = (&Increase, Option<(usize, i128)>)> {
+        self.increases.iter().enumerate().map(move |(at, increase)| {
+            let last = self.offers.partition_point(|offer| offer.increase <= at).checked_sub(1);
+            let own = last.filter(|_| scene.share(&increase.edit).is_none_or(|share| share.makes_offer));
+            (increase, own.map(|number| (number, self.offers[number].bonus)))
+        })
+    }
+
+    fn with<'a>(mut self, scene: Scene, edits: impl Iterator<Item = &'a Standing> + Clone) -> Self {
         let is_set = |edit: &&Standing| scene.rows[edit.row].kind == Kind::Set;
         let largest_set =
             edits.clone().filter(is_set).max_by_key(|edit| (edit.worth, scene.rows[edit.row].dot));
         let counted =
             edits.filter(|edit| !is_set(edit) || largest_set.is_some_and(|set| set.row == edit.row));
-        let mut sum = Self::default();
         for edit in counted.clone().filter(|edit| edit.worth < 0).chain(counted.filter(|edit| edit.worth > 0))
         {
-            sum.push(scene, edit);
+            self.push(scene, edit);
         }
-        sum
+        self
     }
 
     /// Below zero if decreases outweigh what they decreased.
     pub fn value(&self) -> i128 {
         self.plain + self.offers.last().map_or(0, |offer| offer.best)
-    }
-
-    /// With nothing forgiven.
-    pub fn plain(&self) -> i128 {
-        self.plain
     }
 
     /// The increases that count in the plain sum.
@@ -212,29 +272,35 @@ impl Sum {
         self.decreases.push((edit.clone(), self.decreased_before(at) - i128::from(edit.worth)));
     }
 
-    fn push_increase(&mut self, scene: Scene, edit: &Standing) -> Undo {
+    /// What the edit would be as the next increase.
+    pub fn locate(&self, scene: Scene, edit: &Standing) -> Increase {
         let (from, until) = self.stretch(scene, edit);
         let (reach, total) = self.increases.last().map_or((0, 0), |last| (last.reach, last.total));
         let (reach, total) = (reach.max(until), total + i128::from(edit.worth));
-        let new = Increase { edit: edit.clone(), from, until, reach, total };
+        Increase { edit: edit.clone(), from, until, reach, total }
+    }
+
+    fn push_increase(&mut self, scene: Scene, edit: &Standing) -> Undo {
+        let new = self.locate(scene, edit);
         let undo = self.lower_offers(scene, &new);
-        if let Some(bonus) = self.bonus(scene, &new) {
+        if scene.share(edit).is_none_or(|share| share.makes_offer)
+            && let Some(bonus) = self.bonus(scene, &new)
+        {
             let best = self.offers.last().map_or(bonus, |last| last.best.max(bonus));
             self.offers.push(Offer { increase: self.increases.len(), bonus, best });
         }
-        self.known_to_increases.include(scene.cx, &scene.rows[edit.row]);
+        self.known_to_increases.include(scene.cx, scene.face(edit));
         self.increases.push(new);
         undo
     }
 
     fn decreased_before(&self, at: usize) -> i128 {
-        at.checked_sub(1).map_or(0, |last| self.decreases[last].1)
+        at.checked_sub(1).map_or(self.handicap, |last| self.decreases[last].1)
     }
 
     /// An increase's `from` and `until`.
     fn stretch(&self, scene: Scene, edit: &Standing) -> (usize, usize) {
-        let row = &scene.rows[edit.row];
-        if self.decreases.is_empty() || row.kind == Kind::Fold {
+        if self.decreases.is_empty() || scene.face(edit).kind == Kind::Fold {
             return (0, 0);
         }
         let Range { start: from, end: until } = self.order.in_doubt(scene, edit);
@@ -244,7 +310,7 @@ impl Sum {
     }
 
     /// Whether `other` came after every decrease that `increase` came after.
-    fn counts_for(&self, scene: Scene, increase: &Increase, other: &Increase) -> bool {
+    pub fn counts_for(&self, scene: Scene, increase: &Increase, other: &Increase) -> bool {
         let is_no_obstacle = |(decrease, _): &(Standing, i128)| {
             !scene.is_after(&increase.edit, decrease) || scene.is_after(&other.edit, decrease)
         };
@@ -357,8 +423,9 @@ mod tests {
     }
 
     fn random_edits(rows: &[Row], seed: u64, random: &mut SmallRng) -> Vec<Standing> {
-        let mut edits: Vec<_> =
-            (0..rows.len()).map(|row| Standing { row, twins: Vec::new(), worth: rows[row].amount }).collect();
+        let mut edits: Vec<_> = (0..rows.len())
+            .map(|row| Standing { worth: rows[row].amount, ..Standing::new(row, Vec::new()) })
+            .collect();
         for _ in 0..seed % 4 {
             let twin = edits.remove(random.random_range(0..edits.len())).row;
             edits.choose_mut(random).unwrap().twins.push(twin);

@@ -96,8 +96,8 @@ pub(super) struct Tally {
     fold: Option<usize>,
     /// The members that the fold has left out, though its dots cover theirs.
     unsummed: HashSet<Dot>,
-    /// For each of `standing`, how much the named decreases take from it.
-    taken: Vec<i64>,
+    /// For each increase in `standing`, how much the named decreases leave of it.
+    left: Vec<i64>,
     /// The counted increases, oldest first, but for some that nothing is left of.
     spare: Vec<usize>,
     /// What the blind decreases know. Such a row's removal changes their worth.
@@ -117,13 +117,11 @@ impl Tally {
                 [first, ..] if *first != row => {}
                 [] if scene.rows[row].kind == Kind::Fold => {
                     let twins = tally.echoes_of_sum(scene, &scene.rows[row]);
-                    tally.standing.push(Standing { row, twins, worth: 0 });
+                    let shares = (0..scene.rows[row].shares().len() as u8).map(Some);
+                    let part = |share| Standing { share, ..Standing::new(row, twins.clone()) };
+                    tally.standing.extend([None].into_iter().chain(shares).map(part));
                 }
-                twins => tally.standing.push(Standing {
-                    row,
-                    twins: twins.get(1..).unwrap_or(&[]).to_vec(),
-                    worth: 0,
-                }),
+                twins => tally.standing.push(Standing::new(row, twins.get(1..).unwrap_or(&[]).to_vec())),
             }
         }
         tally.refresh(scene);
@@ -196,7 +194,7 @@ impl Tally {
         for at in new {
             self.enrol(scene, at);
             has_new_twin |= self.twins(scene, at).len() > 1 || scene.rows[at].is_echo();
-            let (row, edit) = (&scene.rows[at], Standing { row: at, twins: Vec::new(), worth: 0 });
+            let (row, edit) = (&scene.rows[at], Standing::new(at, Vec::new()));
             has_removal |= row.is_removal();
             is_stale |= has_new_twin || has_removal;
             if row.counts() && self.is_spent(scene, &edit) {
@@ -269,7 +267,7 @@ impl Tally {
         let mut standing = std::mem::take(&mut self.standing);
         standing.retain(|edit| {
             let is_spent = self.is_spent(scene, edit);
-            if is_spent {
+            if is_spent && edit.share.is_none() {
                 self.note_spent(scene, edit);
             }
             !is_spent
@@ -282,7 +280,7 @@ impl Tally {
     fn count(&mut self, scene: Scene, news: Option<Earliest>) {
         (self.increases, self.fold, self.known_to_blind, self.blinds) = Default::default();
         let before = news.map(|news| (news, Vec::from_iter(self.standing.iter().map(|edit| edit.worth))));
-        self.taken.clear();
+        self.left.clear();
         self.unsummed.clear();
         (0..self.standing.len()).for_each(|at| self.place(scene, at));
         (0..self.standing.len()).for_each(|at| self.weigh(scene, at));
@@ -294,6 +292,7 @@ impl Tally {
         self.spare =
             self.sum.increases().filter_map(|edit| self.increase(scene, scene.rows[edit.row].dot)).collect();
         self.spare.sort_unstable_by_key(|at| scene.rows[self.standing[*at].row].place());
+        self.spare.dedup();
         self.trim_spare();
     }
 
@@ -312,7 +311,10 @@ impl Tally {
     }
 
     fn place(&mut self, scene: Scene, at: usize) {
-        self.taken.push(0);
+        self.left.push(scene.rows[self.standing[at].row].amount);
+        if self.standing[at].share.is_some() {
+            return;
+        }
         for copy in scene.copies(&self.standing[at]) {
             match copy.kind {
                 Kind::Fold => {
@@ -335,12 +337,13 @@ impl Tally {
     fn weigh(&mut self, scene: Scene, at: usize) {
         let row = &scene.rows[self.standing[at].row];
         self.standing[at].worth = match &row.detail {
-            Detail::None | Detail::Fold(_) => row.amount,
+            Detail::Fold(summed) if !summed.shares.is_empty() && self.standing[at].share.is_none() => 0,
+            Detail::None | Detail::Fold(_) => scene.face(&self.standing[at]).amount,
             Detail::Named { parts, overdraft } => {
                 let mut worth = overdraft.saturating_neg();
                 for (dot, part) in parts {
                     if let Some(increase) = self.increase(scene, *dot) {
-                        self.taken[increase] = self.taken[increase].saturating_add(*part);
+                        self.left[increase] = self.left[increase].saturating_sub(*part);
                         worth = worth.saturating_sub(*part);
                     }
                 }
@@ -381,7 +384,8 @@ impl Tally {
         // Every other replica had the removal of a first copy that is forgotten, or has shrunk the decrease for it.
         let saw = |at: usize| {
             let is_orphan = || rows[at].is_void && self.twins(scene, at).iter().all(|it| rows[*it].is_void);
-            cx.knows(decrease, &rows[at]) && (rows[at].dot.origin == decrease.dot.origin || !is_orphan())
+            cx.increases_known(decrease, &rows[at]).is_some()
+                && (rows[at].dot.origin == decrease.dot.origin || !is_orphan())
         };
         let (mut sum, mut earlier) = (0_i64, None);
         for &at in spent.filter(|at| saw(**at)) {
@@ -390,9 +394,9 @@ impl Tally {
             let twins = self.twins(scene, at);
             let is_first = twins.iter().find(|twin| saw(**twin)).is_none_or(|it| *it == at);
             let mut copies =
-                twins.iter().chain([&at]).map(|at| &rows[*at]).filter(|copy| cx.had(decrease, copy));
+                twins.iter().map(|at| &rows[*at]).filter(|copy| cx.had(decrease, copy)).chain([&rows[at]]);
             if is_first && !copies.any(|copy| earlier.know(copy) || cx.is_cleared(copy, blind.turn)) {
-                sum = sum.saturating_add(rows[at].increases());
+                sum = sum.saturating_add(cx.increases_known(decrease, &rows[at]).unwrap_or(0));
                 if sum >= decrease.asked() {
                     return decrease.asked();
                 }
@@ -401,12 +405,8 @@ impl Tally {
         sum
     }
 
-    fn left_of(&self, at: usize) -> i64 {
-        self.standing[at].worth.saturating_sub(self.taken[at])
-    }
-
     fn trim_spare(&mut self) {
-        while self.spare.last().is_some_and(|at| self.left_of(*at) <= 0) {
+        while self.spare.last().is_some_and(|at| self.left[*at] <= 0) {
             self.spare.pop();
         }
     }
@@ -418,20 +418,21 @@ impl Tally {
 
     /// What a new decrease of `amount` takes from, newest first, and how much of it there is nothing for.
     pub fn parts_for(&self, scene: Scene, amount: i64) -> Option<(Parts, i64)> {
-        let spare = self.spare.iter().rev().map(|at| (&self.standing[*at], self.left_of(*at)));
+        let spare = self.spare.iter().rev().map(|at| (&self.standing[*at], self.left[*at]));
         self.take_beside_blind(scene, spare, self.standing.iter(), self.value(), amount)
     }
 
     /// The same for a decrease that knows only some of the edits.
     pub fn parts_known_to(&self, scene: Scene, decrease: &Row) -> Option<(Parts, i64)> {
         let known: Vec<_> = self.standing.iter().filter(|edit| scene.knows(decrease, edit)).collect();
-        let mut left: Vec<_> = self.standing.iter().map(|edit| edit.worth).collect();
+        let mut left: Vec<_> = self.standing.iter().map(|edit| scene.rows[edit.row].amount).collect();
         for (dot, part) in known.iter().flat_map(|edit| scene.rows[edit.row].parts()) {
             self.increase(scene, *dot).inspect(|at| left[*at] = left[*at].saturating_sub(*part));
         }
         let sum = Sum::of(scene, known.iter().copied());
         let mut spare: Vec<_> = sum.increases().map(|edit| scene.rows[edit.row].place()).collect();
         spare.sort_unstable();
+        spare.dedup();
         let spare = spare.iter().rev().filter_map(|(_, dot)| self.increase(scene, *dot));
         let spare = spare.map(|at| (&self.standing[at], left[at]));
         self.take_beside_blind(scene, spare, known.into_iter(), sum.value(), decrease.asked())

@@ -20,10 +20,19 @@ fn check_laws(kind: char, script: &Script) {
         rebuilt.merge_delta(&delta);
         assert_eq!(rebuilt.bytes(), bytes, "agreed ⊔ (merged − agreed) = merged");
 
-        rebuilt.object.agree(&delta).unwrap();
+        // No log has an edit before the retirement that its token names, so those entries are taken first.
+        let mut replica_in_time = replica.clone();
+        let needed = world.edits.iter().filter(|it| replica.ever_seen().has(it.sent.dot));
+        let needed = needed.map(|it| it.manner.token.seen.retirements()).max().unwrap_or(0);
+        if let Some(later) = (needed > agreed.seen().retirements()).then(|| world.agreed_at(world.log.len()))
+        {
+            replica_in_time = replica.join(later);
+            rebuilt = rebuilt.join(later);
+        }
+        rebuilt.object.agree(&replica_in_time.delta()).unwrap();
         assert_eq!(
             rebuilt.view(Point::Agreed),
-            replica.view(Point::Merged),
+            replica_in_time.view(Point::Merged),
             "an agreed delta leaves no difference"
         );
         assert_eq!(rebuilt.object.unagreed_edits(), 0);

@@ -3,6 +3,7 @@
 mod blind;
 mod busy;
 mod cases;
+mod gaps;
 mod histories;
 mod hostile;
 mod large;

@@ -158,32 +158,36 @@ impl<'a> Item<'a> {
             edit.worth = -(-fact.amount - gone).clamp(0, most);
             waiting.extend((gone > 0 || fact.only_seen && edit.worth < 0).then_some((at, gone > 0)));
         }
-        let mut item = Self { standing, has_regained: false };
-        while !waiting.is_empty() {
-            item.settle(waiting.remove(0), &mut waiting);
+        // Each depends on those that it saw. If they make a cycle, it takes what it can whatever the others take.
+        let (mut least, mut most) = (standing.clone(), standing.clone());
+        for &(at, _) in &waiting {
+            (least[at].worth, most[at].worth) = (0, standing[at].copies[0].amount);
         }
-        item
+        let mut has_changed = true;
+        while std::mem::take(&mut has_changed) {
+            for &(at, has_shrunk) in &waiting {
+                let worths = [&most, &least].map(|all| Self::settled_worth(&standing[at], has_shrunk, all));
+                has_changed |= worths != [least[at].worth, most[at].worth];
+                [least[at].worth, most[at].worth] = worths;
+            }
+        }
+        let has_regained = least.iter().zip(&standing).any(|(now, before)| now.worth < before.worth);
+        Self { standing: least, has_regained }
     }
 
     /// A blind decrease with `only_seen` takes no more than the quantity that it saw, and one that has shrunk takes what
-    /// is left of that, once those before it have.
-    fn settle(&mut self, (at, has_shrunk): (usize, bool), waiting: &mut Vec<(usize, bool)>) {
-        while let Some(earlier) =
-            waiting.iter().position(|it| self.standing[at].is_after(&self.standing[it.0]))
-        {
-            self.settle(waiting.remove(earlier), waiting);
-        }
-        let (edit, all) = (&self.standing[at], &self.standing);
+    /// is left of that.
+    fn settled_worth(edit: &Counted, has_shrunk: bool, all: &[Counted]) -> i64 {
         let is_past =
             |it: &&Counted| if it.worth > 0 { it.is_known_to(edit.copies[0]) } else { edit.is_after(it) };
         let past: Vec<_> = all.iter().filter(is_past).collect();
         let later = all.iter().filter(|it| it.is_after(edit)).flat_map(Counted::parts);
         let named = later.filter(|(dot, _)| dot.is_some_and(|dot| past.iter().any(|up| up.has(dot))));
-        let worth = edit.copies[0].amount.max(named.map(|it| it.1).sum::<i64>() - value(&past));
-        if has_shrunk && worth < edit.worth {
-            (self.standing[at].worth, self.has_regained) = (worth, true);
-        } else if edit.copies[0].only_seen {
-            self.standing[at].worth = edit.worth.max(-value(&past).max(0));
+        let regained = edit.copies[0].amount.max(named.map(|it| it.1).sum::<i64>() - value(&past));
+        match edit.copies[0].only_seen {
+            _ if has_shrunk && regained < edit.worth => regained,
+            true => edit.worth.max(-value(&past).max(0)),
+            false => edit.worth,
         }
     }
 
