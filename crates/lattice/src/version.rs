@@ -62,6 +62,7 @@ impl Seen {
     }
 
     /// How many of its object's retirements it includes.
+    #[inline]
     pub fn retirements(&self) -> u64 {
         self.0.last().filter(|dot| !dot.is_edit()).map_or(0, |dot| dot.number)
     }

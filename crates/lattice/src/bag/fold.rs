@@ -111,9 +111,9 @@ impl Pass<'_> {
 
         let sum = Sum::of(scene, inside.iter().copied());
         let increases = inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(scene.increases_in(edit)));
-        let mut detail = Summed { increases, spans: spans_of(summed()), shares: Vec::new() };
+        let detail = Summed { increases, spans: spans_of(summed()), shares: Vec::new() };
         let newest = summed().filter(|row| !row.is_void).max_by_key(|row| row.place())?;
-        let mut fold = Row {
+        let fold = Row {
             dot: newest.dot,
             depth: newest.depth,
             kind: Kind::Fold,
@@ -131,41 +131,34 @@ impl Pass<'_> {
                 && (has_use_for_parts && !cx.knows(row, &fold) || scene.copies(edit).any(is_earlier))
         };
         let observers: Vec<_> = outside.iter().copied().filter(is_observer).collect();
-        let mut folded = rows.to_vec();
+        let put_in = |mut folded: Vec<Row>, shares| {
+            let mut is_inside = is_inside.iter();
+            folded.retain(|_| is_inside.next() == Some(&false));
+            folded.push(Row {
+                detail: Detail::Fold(Box::new(Summed { shares, ..detail.clone() })),
+                ..fold.clone()
+            });
+            folded.sort_unstable_by_key(Row::place);
+            counts_the_same(Scene { rows: &folded, cx }, tally, &outside).then_some(folded)
+        };
+        let in_shares = || {
+            let is_final = have_final_worths(scene, tally, &is_inside, &observers, pinned);
+            put_in(
+                rows.to_vec(),
+                is_final.then(|| Split { scene, observers: &observers }.shares(inside, &fold))??,
+            )
+        };
         if observers.iter().any(|edit| pinned[edit.row] || self.needs_shares(scene, edit, inside)) {
-            let is_final = have_final_worths(scene, tally, &is_inside, &observers);
-            detail.shares =
-                is_final.then(|| Split { scene, observers: &observers }.shares(inside, &fold))??;
-        } else {
-            // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared below.
-            let is_at_rest =
-                rows.iter().zip(pinned).all(|(row, is_pinned)| *is_pinned || self.is_settled(row));
-            if !is_at_rest && could_forgive_otherwise(scene, &fold, &sum, &outside) {
-                return None;
-            }
-            for edit in outside.iter().filter(|edit| saw_a_part(scene, &fold, inside, edit)) {
-                // It must still end with the sum. Having seen the sum's dots, it would seem to have seen any removal among them.
-                let decrease = &rows[edit.row];
-                if rest().any(|row| fold.saw.has(row.dot) && !decrease.saw.has(row.dot))
-                    || increases_known(scene, inside, edit) < decrease.asked()
-                {
-                    return None;
-                }
-                folded[edit.row].saw.join(&fold.saw);
-            }
+            return in_shares();
         }
-        fold.detail = Detail::Fold(Box::new(detail));
-        let mut is_inside = is_inside.iter();
-        folded.retain(|_| is_inside.next() == Some(&false));
-        folded.push(fold);
-        folded.sort_unstable_by_key(Row::place);
-
-        // Removals that each left some of the edits, by their writers' numbers, would take the sum.
-        let after = Tally::of(Scene { rows: &folded, cx }, 0..folded.len());
-        let (sums, kept): (Vec<_>, Vec<_>) =
-            after.standing().iter().partition(|edit| folded[edit.row].kind == Kind::Fold);
-        let keeps_worths = kept.iter().map(|edit| edit.worth).eq(outside.iter().map(|edit| edit.worth));
-        (!sums.is_empty() && keeps_worths && after.value() == tally.value()).then_some(folded)
+        // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared.
+        let is_at_rest = rows.iter().zip(pinned).all(|(row, is_pinned)| *is_pinned || self.is_settled(row));
+        let in_one = (is_at_rest || !could_forgive_otherwise(scene, &fold, &sum, &outside))
+            .then(|| with_whole_sum_seen(scene, &fold, inside, &outside, rest))
+            .flatten()
+            .and_then(|rows| put_in(rows, Vec::new()));
+        // Near zero, what such a decrease takes nearly always depends on which of the edits it saw.
+        in_one.or_else(|| observers.iter().any(|edit| is_bounded(&rows[edit.row])).then(in_shares)?)
     }
 
     /// Whether a lower number of the observer's writer may yet come, or the last fold kept shares for it.
@@ -176,17 +169,58 @@ impl Pass<'_> {
     }
 }
 
+/// Removals that each left some of the edits, by their writers' numbers, would take the sum.
+fn counts_the_same(folded: Scene, before: &Tally, outside: &[&Standing]) -> bool {
+    let after = Tally::of(folded, 0..folded.rows.len());
+    let (sums, kept): (Vec<_>, Vec<_>) =
+        after.standing().iter().partition(|edit| folded.rows[edit.row].kind == Kind::Fold);
+    let keeps_worths = kept.iter().map(|edit| edit.worth).eq(outside.iter().map(|edit| edit.worth));
+    !sums.is_empty() && keeps_worths && after.value() == before.value()
+}
+
+/// The rows, once each blind decrease that saw a part of the sum has seen all of it, so that it still ends with the sum.
+fn with_whole_sum_seen<'a, Rest: Iterator<Item = &'a Row>>(
+    scene: Scene,
+    fold: &Row,
+    inside: &[&Standing],
+    outside: &[&Standing],
+    rest: impl Fn() -> Rest,
+) -> Option<Vec<Row>> {
+    let mut rows = scene.rows.to_vec();
+    for edit in outside.iter().filter(|edit| saw_a_part(scene, fold, inside, edit)) {
+        // Having seen the sum's dots, it would seem to have seen any removal among them.
+        let decrease = &scene.rows[edit.row];
+        if rest().any(|row| fold.saw.has(row.dot) && !decrease.saw.has(row.dot))
+            || increases_known(scene, inside, edit) < decrease.asked()
+        {
+            return None;
+        }
+        rows[edit.row].saw.join(&fold.saw);
+    }
+    Some(rows)
+}
+
+fn is_bounded(row: &Row) -> bool {
+    row.only_seen && row.blind().is_some()
+}
+
 /// A missing edit can change what a blind observer takes, and so what is left for a summed decrease that saw it.
 /// And one that has shrunk yields to decreases that name what it saw, which shares do not tell.
-fn have_final_worths(scene: Scene, tally: &Tally, is_inside: &[bool], observers: &[&Standing]) -> bool {
+fn have_final_worths(
+    scene: Scene,
+    tally: &Tally,
+    is_inside: &[bool],
+    observers: &[&Standing],
+    pinned: &[bool],
+) -> bool {
     let rows = || observers.iter().map(|edit| (edit.row, &scene.rows[edit.row]));
     let has_shrunk = |row: &Row| {
         row.blind().is_some_and(|it| it.shrunk > 0) || tally.removed_since(scene, row, |_| true) > 0
     };
-    let is_bounded = |row: &Row| row.only_seen && row.blind().is_some();
+    let in_doubt = || rows().filter(|(at, row)| pinned[*at] && is_bounded(row));
     let is_same_if_they_take = |all: bool| {
         let mut changed = scene.rows.to_vec();
-        for (at, row) in rows().filter(|(_, row)| is_bounded(row)) {
+        for (at, row) in in_doubt() {
             changed[at].detail =
                 Detail::Named { parts: Parts::new(), overdraft: if all { row.asked() } else { 0 } };
         }
@@ -194,8 +228,7 @@ fn have_final_worths(scene: Scene, tally: &Tally, is_inside: &[bool], observers:
         then.standing().iter().zip(tally.standing()).all(|(a, b)| !is_inside[a.row] || a.worth == b.worth)
     };
     !rows().any(|(_, row)| has_shrunk(row))
-        && (!rows().any(|(_, row)| is_bounded(row))
-            || is_same_if_they_take(true) && is_same_if_they_take(false))
+        && (in_doubt().next().is_none() || is_same_if_they_take(true) && is_same_if_they_take(false))
 }
 
 /// Leaves out the edits that came after one which is not `inside`. Depths do not show them all, since a session can be

@@ -25,7 +25,7 @@ impl Order {
         edits: impl Iterator<Item = &'a Standing>,
         questions: usize,
     ) -> Option<Self> {
-        const FEW_QUESTIONS: usize = 8;
+        const FEW_QUESTIONS: usize = 2;
         (questions > FEW_QUESTIONS).then(|| Self::of(scene, edits))
     }
 

@@ -199,6 +199,9 @@ impl<'c> Context<'c> {
     /// The last dot of `origin` that `seen` covers.
     #[inline]
     pub fn reach(self, seen: &Seen, origin: Origin) -> u64 {
+        if seen.retirements() == 0 && !origin.is_shadow() {
+            return seen.get(origin);
+        }
         let by_original = if origin.is_shadow() { self.retired.reach(seen, origin.original()) } else { 0 };
         self.retired.reach(seen, origin).max(by_original).max(self.implied_by(seen).get(origin))
     }

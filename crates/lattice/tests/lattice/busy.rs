@@ -22,6 +22,8 @@ struct Load {
     only_seen: bool,
     /// One change in four is also sent to the next replica.
     repeats: bool,
+    /// It begins at 1 and mostly falls, so many decreases find less than they ask for.
+    is_near_zero: bool,
     /// A phone makes these as its second, third and so on, one in each of the first rounds. Its first comes at the end.
     behind_a_gap: &'static [Edit<'static>],
 }
@@ -34,7 +36,7 @@ fn by_phone(number: usize, token: Token) -> Manner {
 /// The most bytes that the list took after a collection, in the second half.
 fn run(load: Load) -> usize {
     let mut random = StdRng::seed_from_u64(1);
-    let (mut first, mut quantity) = (Replica::new(list::KIND, 1), 1000);
+    let (mut first, mut quantity) = (Replica::new(list::KIND, 1), if load.is_near_zero { 1 } else { 1000 });
     first.edit(&Edit::Add { item: "milk", quantity }.encode());
     let mut replicas: Vec<_> = (1..=REPLICAS as u64).map(|origin| first.copy(origin)).collect();
     let (mut tokens, mut most) = (vec![first.token(); REPLICAS], 0);
@@ -57,7 +59,7 @@ fn run(load: Load) -> usize {
             );
             let manner =
                 Manner { name, token: token.clone(), only_seen: load.only_seen, lacks_object: false };
-            let by = *[-1, 1].choose(&mut random).unwrap();
+            let by = *[if load.is_near_zero { -2 } else { -1 }, 1].choose(&mut random).unwrap();
             for copy in 0..1 + usize::from(load.repeats && random.random_bool(0.25)) {
                 let (replica, change) =
                     (&mut replicas[(at + copy) % REPLICAS], Edit::Change { item: "milk", by });
@@ -83,6 +85,9 @@ fn run(load: Load) -> usize {
             most = most.max(if round > ROUNDS / 2 { replicas[0].bytes().len() } else { 0 });
         }
     }
+    if load.is_near_zero {
+        return most;
+    }
     let mut all = replicas.iter().fold(replicas[0].clone(), |all, replica| all.join(replica));
     assert_eq!(all.items()["milk"], quantity);
     let first = Edit::Add { item: "milk", quantity: 3 }.encode();
@@ -103,6 +108,12 @@ fn an_item_does_not_grow_though_its_sessions_roam_or_their_edits_overtake_each_o
         let bytes = run(load);
         assert!(bytes < MOST_BYTES, "{bytes} bytes with {load:?}");
     }
+}
+
+#[test]
+fn nor_does_one_whose_blind_decreases_find_less_than_they_ask_for() {
+    let bytes = run(Load { roams: true, only_seen: true, is_near_zero: true, ..Load::default() });
+    assert!(bytes < 2 * REPLICAS * (ID_LIFE + COLLECT_EVERY) * 32, "{bytes} bytes");
 }
 
 /// A session that roams is ahead of its replicas, so both copies of its decreases are blind.
@@ -130,7 +141,7 @@ fn an_item_does_not_grow_behind_a_gap_in_one_writers_numbers() {
                 overtakes: is_unruly,
                 only_seen: is_unruly,
                 behind_a_gap,
-                repeats: false,
+                ..Load::default()
             };
             let bytes = run(load);
             assert!(bytes < MOST_BYTES, "{bytes} bytes with {load:?}");
