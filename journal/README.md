@@ -13,7 +13,7 @@ Start with the first two.
 | [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
 | [edit-names](edit-names.md) | Counting a repeated edit once and a decrease rightly, and what must be remembered for that |
-| [late-copies-and-gaps](late-copies-and-gaps.md) | Repeats at an old disk, gaps in a writer's numbers, what a blind decrease keeps, and a busy item's size |
+| [late-copies-and-gaps](late-copies-and-gaps.md) | Repeats at an old disk, gaps in a writer's numbers, what a blind decrease takes and keeps, exact sums around a gap, and a busy item's size |
 | [backlog](backlog.md) | Merging ten minutes of a region's edits, the lists in use first |
 | [catching-up](catching-up.md) | Pages that say what they cover, polls in place of timeouts, and messages of any size |
 | [ending-every-catch-up](ending-every-catch-up.md) | Long Raft entries, rounds that outlast their buffers, and where a refill's bytes went |

@@ -27,7 +27,7 @@ against the items' 16 MiB, since removing items would then make no room. A `remo
 
 One such row also kept every edit that had seen it from being summed. Now the fold goes around it, and takes the amount that
 leaves the total as it was. That is not quite exact. The missing edit comes after the summed ones, and before the row that they saw,
-and in such a cycle a sum may forgive other decreases than its parts would. So up to 128 edits wait instead, and only more are summed.
+and in such a cycle a sum may forgive other decreases than its parts would. So up to 128 edits waited instead, until [shares](#a-sum-around-a-gap) made it exact.
 With five sessions changing one item 200 times a second behind a gap, on real processes, a backup stayed near 200 KB from the 85th second on.
 
 ## A blind decrease
@@ -40,7 +40,7 @@ them: 6,000 changes of ±1 by a roaming session, beside a removal of the first a
 | Name its increases as its past arrives | Each name needs those of all earlier blind decreases, in their own pasts. That is the square of a busy item's edits, with or without a removal. |
 | Name it in the entry that agrees on it | The same edits would show differently before and after that entry. |
 | Let it never take more than is left | It would lose its overdraft, and `5 ‖ (-3, +7)` would give 12. |
-| **Shrink it, then let it regain what is left of all that it saw** | Chosen (`bag/regain.rs`). It needs only sums, which folding keeps, and costs nothing unless a removal was concurrent. |
+| **Shrink it, then let it regain what is left of all that it saw** | Chosen (`bag/blind.rs`). It needs only sums, which folding keeps, and costs nothing unless a removal was concurrent. |
 
 A later decrease may have named what it would regain. It yields to those, and while it holds anything that it regained, new
 decreases go blind as well.
@@ -112,13 +112,64 @@ On real processes, 36 sessions each changed an item of their own for five minute
 disks. In three runs of about 50,000 answered edits, every item ended as its edits in order would have it. At an old disk that reached its peers, a `remove`
 in the first moment left a sum. One after a read took all, and so did one half a second later.
 
+## What a token showed
+
+`ann +5 a; ann -4 a; bob +3 b; ann -3 c only_seen` gave 1, and 3 at a replica that had the past. A blind decrease was held to the increases
+that it saw, not to what was left of them, and the specification allowed that. It is now held to the sum of the edits that it saw, and the
+specification to the most that any causal order of them gives.
+
+| Option | |
+|---|---|
+| A new sum for each such decrease | The square of a busy item's edits, at each edit that arrives out of order. |
+| Their plain sum, from running totals | Wrong after a forgiven overdraft: `-3; +7; -7 only_seen` would leave 3. |
+| **One sum, wound back to where two pasts part** | Chosen (`bag/past.rs`). It is only made where the plain sum is not enough, and an arrival settles only the decreases that depend on it. |
+
+Five roaming sessions change one item, all with `only_seen`, and it is collected every 50 edits. One run each, on a machine with a load of 90 on 32 cores:
+
+| The item | An edit at one replica, before → now | The most bytes, before → now |
+|---|---|---|
+| Near 1,000 | 0.04 → 0.26 ms | 3,767 → 3,648 |
+| From 1, by ±1 | 0.07 → 0.12 ms | 12,026 → 4,176 |
+| From 1, by -2 or +1 | 2.4 → 0.8 ms | 33,558 → 4,457 |
+
+While nothing is collected, an arrival out of order costs in proportion to the item's rows, as it did: 1.8 ms among 4,000, and 3.6 ms among 1,500
+near zero. Two long concurrent runs of such decreases near zero still cost their square, since no two neighbours share a past.
+
+Writers' numbers can put blind decreases in a cycle. Breaking it at the shallowest was a wrong guess: 3 of 10,000 lists then changed their
+quantity when one of the cycle was summed. Bounds from above and below, each worked out from the other, depend on no order.
+
+## A sum around a gap
+
+A phone's number 2 is -1 of nothing, others add 1 two hundred times, and then its number 1 adds 5. That gave 205 once summed, and 204 before.
+
+| Option | |
+|---|---|
+| Do not sum while the missing edit could tell | It nearly always could. If it is a large decrease, the phone's later increase forgives it, and must pay for each decrease that it did not see. So a busy item would grow for 30 days. |
+| Leave a few rows out, and move the others' amounts into them | A removal at an old disk could take one of those without the rest. |
+| **Split the sum into shares that are removed only together** | Chosen (`bag/shares.rs`). It replaces the 128 waiting edits, and what a fold took over from a blind decrease. |
+
+Shares also sum an item near zero whose blind decreases could tell one sum from its parts. The edits still wait if there would be over 128
+shares or observers, or if a summed `only_seen` decrease would take more or less according to what one behind the gap takes. The third load above does that beside
+such a decrease: it is not summed, and an edit costs 13 ms among 2,000 rows.
+
+`tests/lattice/gaps.rs` knows nothing of shares. It holds a list against a double that is never collected, while any edits fill any gaps.
+
+## A gap that lapsed
+
+A session held back an add for longer than ids last, and sent later edits. Their numbers lapsed, and hid the gap. Its `only_seen` decrease then
+overtook the add, seemed to have its whole past, and named nothing. The simulator showed a read that lacked the decrease. Now a decrease
+that finds too little goes blind, if its writer has numbers that have lapsed.
+
+## A retirement that is yet to come
+
+An old disk cannot spell out a retirement in a token, so its `set` left the retired edits at a replica that had yet to take that retirement.
+Such a row now covers all that is agreed, wherever the retirement is lacking. The fear was that a token from turns that were given up would then take
+every later add. But the log has a retirement before any row that saw it. So a row that is agreed without it loses it, and takes only what it names.
+
 ## Still open
 
-- **A blind `only_seen` decrease takes more than its token showed.** `ann +5 a; ann -4 a; bob +3 b; ann -3 c only_seen` gives 1, and 3 at a
-  replica that has the past. It is capped by the increases that it saw, not by what was left of them, and the specification allows that.
-  The exact cap is a sum for each such decrease, so the square of a busy item's edits, and a fold would have to keep it.
-- **A sum around a gap keeps an overdraft forgiven.** A phone's number 2 is -1 of nothing, others add 1 two hundred times, and then its number 1
-  adds 5. That gives 205 once summed, and 204 before. Not summing is exact, but lets the item grow for 30 days.
-- **A token from after a retirement, at an old disk.** `bob -1 a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen` shows 0 at `a` until
-  that takes the retirement, and then 1. The disk cannot spell out what the retirement stands for. Letting such a row cover all that is agreed would mend it,
-  but a token from turns that were given up could then take every later add. `HISTORIES=500000` fails on this among those with an old disk.
+**The old disk's own view.** After `bob -1 a; save a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen`, the old disk shows 0 where 1 is due,
+until it catches up. It has Bob's edit, not agreed, and a token that names one retirement and not Bob's origin. It has just the same if Bob's edit
+never left `a` and another origin was retired, and then 0 is right. To tell these apart a token must say which origins were retired, for as long
+as an old disk may return, and retiring exists to stop that. So the disk leaves the edit, which is the safe side.
+`HISTORIES=500000` fails on this history among those with an old disk.

@@ -430,7 +430,7 @@ mod tests {
             let twin = edits.remove(random.random_range(0..edits.len())).row;
             edits.choose_mut(random).unwrap().twins.push(twin);
         }
-        if seed % 3 == 0 {
+        if seed.is_multiple_of(3) {
             edits.shuffle(random);
         }
         edits

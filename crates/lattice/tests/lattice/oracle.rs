@@ -231,8 +231,8 @@ struct Oracle {
     /// What the last collection had.
     old: Seen,
     log: Vec<Decided>,
-    /// By what was bought, the count of retirements, and the facts of one item, each with whether it is agreed.
-    quantities: HashMap<(Seen, usize, Vec<(Dot, bool)>), i64>,
+    /// By what was bought, the count of retirements, the facts of one item, and how many of them are agreed.
+    quantities: HashMap<(Seen, usize, Vec<Dot>, usize), i64>,
 }
 
 impl Oracle {
@@ -323,9 +323,9 @@ impl Oracle {
     fn items(&mut self, seen: &Seen, turn: usize) -> Items {
         let mut items = Items::new();
         for (item, facts) in &self.facts {
-            let dots = facts.iter().map(|fact| fact.dot).filter(|dot| seen.has(*dot));
-            let dots = dots.map(|dot| (dot, self.log[turn].seen.has(dot))).collect();
-            let key = (self.log[turn].bought.clone(), self.log[turn].retired.len(), dots);
+            let dots = facts.iter().map(|fact| fact.dot).filter(|dot| seen.has(*dot)).collect::<Vec<_>>();
+            let agreed = dots.iter().filter(|dot| self.log[turn].seen.has(**dot)).count();
+            let key = (self.log[turn].bought.clone(), self.log[turn].retired.len(), dots, agreed);
             let quantity = self.quantities.get(&key).copied().unwrap_or_else(|| {
                 let known = self.known(item, seen, turn);
                 value(&Vec::from_iter(&Item::of(&known, &self.log[..=turn]).standing))
