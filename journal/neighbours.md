@@ -58,6 +58,9 @@ collection, which stall as long. So a third bucket keeps those views to a quarte
 | Charging for growth, with refunds | Garbage is collected later, on behalf of nobody |
 | **Paying for writes until the whole list is paid for** | Chosen: 64 MiB a day through each node |
 
+**The peak's CPU** was 63.8 µs an operation before and 64.4 after, side by side at scale 0.01 with TLS. That is one run at a load of 200, in which
+both builds failed some requests.
+
 ## The measuring was wrong too
 
 One shopper who waits for each answer falls ever further behind once answers take 5 ms. That made 500 to 750 ms of a server's
@@ -66,5 +69,9 @@ flood, where ten shoppers see 20 to 30. And the metrics were fetched four times 
 ## What it leaves
 
 - A credential for all lists is not slowed, so its floods still miss the aim: 5 → 12 ms for opening every watch, and 7 → 20 ms for new lists.
+- In the last full run, `changed_long_reads` (7 → 14 ms) and `flood_of_calls` (edits 7 → 19 ms) missed too, though they had passed in the run before.
+  `every_connection` gave 160 and 400 ms in the two full runs, and 8 in a short one. We suspect the collecting of what earlier attacks left.
+- In that run, a server's unread answers failed 172 requests of the neighbour with `node_memory`. What that account holds beyond its seven
+  eighths no longer counts against households, but we have not shown that this was the cause.
 - Storing or collecting a full list, or an item with 30,000 recent edits, holds a worker up for 10 to 60 ms.
 - A list that waits for the leader to settle it stays in memory for as long as the jam lasts.

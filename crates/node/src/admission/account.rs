@@ -46,6 +46,8 @@ impl HouseholdId {
 /// What a node has for its clients.
 pub(super) struct Pools {
     pub bytes: Pool,
+    /// The part of that which the unlimited account holds.
+    unlimited_bytes: Level,
     pub connections: Pool,
     pub watches: Pool,
     /// The part of `bytes` that requests hold while they wait for other regions. Over a jammed link they wait for
@@ -62,6 +64,7 @@ impl Pools {
     pub fn new(bytes: usize, connections: usize) -> Arc<Self> {
         Arc::new(Self {
             bytes: Pool::new(bytes),
+            unlimited_bytes: Level::default(),
             connections: Pool::new(connections),
             watches: Pool::new(MAX_WATCHES),
             waiting: Pool::new(bytes / 2),
@@ -129,6 +132,10 @@ impl Household {
         Arc::strong_count(self) == 1 && self.allowance.as_ref().is_none_or(|it| it.owes_nothing(now))
     }
 
+    fn bytes(&self) -> &Level {
+        if self.id == HouseholdId::UNLIMITED { &self.pools.unlimited_bytes } else { &self.bytes }
+    }
+
     fn places(&self, kind: Kind) -> (&Pool, &Level) {
         match kind {
             Kind::Connection => (&self.pools.connections, &self.connections),
@@ -146,7 +153,22 @@ impl Household {
     }
 
     fn check_bytes(&self, share: Share) -> Result<(), Overload> {
-        self.check((&self.pools.bytes, &self.bytes), share, (Overload::HouseholdMemory, Overload::NodeMemory))
+        if self.allows_bytes(self.bytes().get(), share) {
+            return Ok(());
+        }
+        self.check(
+            (&self.pools.bytes, self.bytes()),
+            share,
+            (Overload::HouseholdMemory, Overload::NodeMemory),
+        )
+    }
+
+    /// Answers can take more than was set aside for them, so the unlimited account can pass its seven eighths. That must
+    /// not use up the eighth that is left for households.
+    fn allows_bytes(&self, held: usize, share: Share) -> bool {
+        let Pools { bytes, unlimited_bytes, .. } = &*self.pools;
+        let excess = || unlimited_bytes.get().saturating_sub(bytes.capacity() / 8 * 7);
+        bytes.allows_ignoring(if self.allowance.is_some() { excess() } else { 0 }, held, share)
     }
 
     fn check(
@@ -242,8 +264,7 @@ impl Account {
         if !self.is_stranger() {
             household.check_bytes(of(household.share))?;
         }
-        let is_fair =
-            self.is_stranger() || household.pools.bytes.allows(bytes.get(), of(Share::THREE_QUARTERS));
+        let is_fair = self.is_stranger() || household.allows_bytes(bytes.get(), of(Share::THREE_QUARTERS));
         if is_fair && bytes.get() < *max_bytes { Ok(()) } else { Err(Overload::ConnectionMemory) }
     }
 
@@ -253,7 +274,7 @@ impl Account {
         if has_long_head {
             household.check_bytes(household.share).is_ok()
         } else {
-            !self.is_stranger() || household.bytes.get() < household.pools.bytes.capacity() * 2 / 5
+            !self.is_stranger() || household.bytes().get() < household.pools.bytes.capacity() * 2 / 5
         }
     }
 
@@ -263,8 +284,8 @@ impl Account {
         let capacity = household.pools.bytes.capacity();
         match household.id {
             HouseholdId::STRANGERS => bytes.get() / 2 > *max_bytes,
-            HouseholdId::UNLIMITED => household.bytes.get() > capacity + capacity / 4,
-            _ => household.bytes.get() > capacity / 2,
+            HouseholdId::UNLIMITED => household.bytes().get() > capacity + capacity / 4,
+            _ => household.bytes().get() > capacity / 2,
         }
     }
 
@@ -272,7 +293,7 @@ impl Account {
     pub fn try_hold(&self, bytes: usize) -> Result<Hold, Overload> {
         self.check_room()?;
         let household = &self.0.household;
-        let holds_less = household.bytes.get() < household.pools.counted(bytes);
+        let holds_less = household.bytes().get() < household.pools.counted(bytes);
         let hold = self.hold(bytes);
         if holds_less { Ok(hold) } else { self.check_household_room().map(|()| hold) }
     }
@@ -376,7 +397,7 @@ impl Hold {
             None => level.lower(old - new),
         };
         change(own, self.bytes, bytes);
-        change(&household.bytes, shared(self.bytes), shared(bytes));
+        change(household.bytes(), shared(self.bytes), shared(bytes));
         change(&pool.used, shared(self.bytes), shared(bytes));
         self.bytes = bytes;
     }
@@ -495,6 +516,15 @@ mod tests {
         assert!(waiting.len() > 300 && accounts.iter().all(|it| it.check_room().is_ok()));
         drop(waiting);
         assert_eq!(pools.waiting.used.get(), 0);
+    }
+
+    #[test]
+    fn a_credential_for_all_lists_that_overshoots_its_share_leaves_households_theirs() {
+        let pools = pools();
+        let server = account(&pools, HouseholdId::UNLIMITED);
+        let _answers = [(); 5].map(|()| server.hold(22 * MIB));
+        assert_eq!(server.check_room(), Err(Overload::NodeMemory));
+        assert_eq!(fill(&account(&pools, HouseholdId::of_prefix("smiths"))).len(), 2);
     }
 
     #[test]

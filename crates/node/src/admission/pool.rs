@@ -57,7 +57,13 @@ impl Pool {
 
     /// Whether a holder that has `held` may take more.
     pub fn allows(&self, held: usize, share: Share) -> bool {
-        held.saturating_mul(16) < self.capacity.saturating_sub(self.used.get()).saturating_mul(share.0)
+        self.allows_ignoring(0, held, share)
+    }
+
+    /// The same, as if `ignored` of what is used were free.
+    pub fn allows_ignoring(&self, ignored: usize, held: usize, share: Share) -> bool {
+        let free = (self.capacity + ignored).saturating_sub(self.used.get());
+        held.saturating_mul(16) < free.saturating_mul(share.0)
     }
 
     /// Then it is not one holder's doing that its share is small.
