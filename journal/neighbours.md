@@ -72,6 +72,6 @@ flood, where ten shoppers see 20 to 30. And the metrics were fetched four times 
 - In the last full run, `changed_long_reads` (7 → 14 ms) and `flood_of_calls` (edits 7 → 19 ms) missed too, though they had passed in the run before.
   `every_connection` gave 160 and 400 ms in the two full runs, and 8 in a short one. We suspect the collecting of what earlier attacks left.
 - In that run, a server's unread answers failed 172 requests of the neighbour with `node_memory`. What that account holds beyond its seven
-  eighths no longer counts against households, but we have not shown that this was the cause.
+  eighths no longer counts against households, and test builds side by side then gave 63 failures before and none after.
 - Storing or collecting a full list, or an item with 30,000 recent edits, holds a worker up for 10 to 60 ms.
 - A list that waits for the leader to settle it stays in memory for as long as the jam lasts.
