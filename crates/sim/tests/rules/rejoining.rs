@@ -176,7 +176,7 @@ fn an_old_disk_is_not_trusted_for_reads_until_it_has_the_edits_as_well_as_the_lo
         mend north
         await north rejoined
         wait 2000
-        pass Listed
+        pass Fetched
         bob@north read  -> eggs 6, milk 1
     ",
     );
