@@ -129,20 +129,32 @@ impl NameSearch {
     /// What is left of one hole, and whether that is only rows which no peer ever had.
     fn rest_of(&self, id: u64, has_heard_all: bool) -> (Vec<Hole>, bool) {
         let parts = |holes: &[Hole]| holes.iter().filter(|hole| hole.id == id).cloned().collect::<Vec<_>>();
+        let own = parts(&self.holes);
         if !has_heard_all {
-            return (parts(&self.hidden), false);
+            return (narrowed(&own, &parts(&self.hidden)), false);
         }
-        let unnamed = |hole: Hole| {
+        let unnamed = |hole: &Hole| {
             let lost = Hole { fingerprints: Some(self.unnamed.clone()), ..hole.clone() };
             hole.fingerprints.as_ref().and_then(|_| hole.meet(&lost))
         };
         let mut rest = parts(&self.hidden_turns);
         let is_orphaned = rest.is_empty();
-        let is_new = |hole: &Hole| !parts(&self.hidden_turns).iter().any(|it| is_within(hole, it));
-        rest.extend(parts(&self.hidden).into_iter().filter_map(unnamed).filter(is_new));
-        let is_orphaned = is_orphaned && !rest.is_empty();
-        (rest, is_orphaned)
+        rest.extend(meet(&own.iter().filter_map(unnamed).collect::<Vec<_>>(), &parts(&self.hidden)));
+        (narrowed(&own, &rest), is_orphaned && !rest.is_empty())
     }
+}
+
+/// What to keep of a hole's parts, so that all of `hidden` stays hidden.
+///
+/// The next search asks only for names within the hole. A fingerprint whose row lies outside would never be named, and
+/// would pass for a list that no peer knows. So a hole with fingerprints keeps its range, and one without takes none.
+fn narrowed(own: &[Hole], hidden: &[Hole]) -> Vec<Hole> {
+    let lost: Vec<u16> = hidden.iter().flat_map(|part| part.fingerprints.iter().flatten().copied()).collect();
+    let rest_of = |part: &Hole| match part.fingerprints {
+        Some(_) => vec![Hole { fingerprints: Some(lost.clone()), ..part.clone() }],
+        None => hidden.iter().map(|it| Hole { fingerprints: None, ..it.clone() }).collect(),
+    };
+    meet(own, &own.iter().flat_map(rest_of).collect::<Vec<_>>())
 }
 
 fn is_within(part: &Hole, whole: &Hole) -> bool {
@@ -339,4 +351,29 @@ fn overlapping_holes_do_not_multiply() {
     let own = [hole(1, 0, 9), hole(2, 3, 7)];
     let theirs = meet(&[hole(3, 0, 9), hole(4, 2, 8)], &own);
     assert_eq!(meet(&own, &theirs), own);
+}
+
+/// Rows 2 and 7 are lost, and have fingerprints 2 and 7. The only peer in reach has lost those from 5 on.
+#[test]
+fn a_row_that_one_search_has_named_is_no_orphan_to_the_next() {
+    let hole = |start, end, lost: Option<&[u16]>| Hole {
+        id: 1,
+        table: Table::Objects,
+        keys: vec![start]..vec![end],
+        fingerprints: lost.map(<[u16]>::to_vec),
+    };
+    let search = |own: Vec<Hole>, theirs: Vec<Hole>, coverage, has_heard_all| {
+        let mut search = NameSearch::new(own.clone(), false);
+        search.unnamed.retain(|row| !own.iter().any(|hole| hole.keys.contains(&vec![*row as u8])));
+        let server = trellis_lattice::Origin(1);
+        let told = Names { from: Vec::new(), next: None, keys: Vec::new(), holes: theirs, coverage, server };
+        search.note_whole_answer(&told);
+        search.rest_of(1, has_heard_all)
+    };
+    let both = Some(&[2, 7][..]);
+    for (own, theirs) in [(hole(0, 9, both), hole(5, 9, None)), (hole(5, 9, None), hole(0, 9, both))] {
+        let (rest, _) = search(vec![own], vec![theirs], Coverage::Everything, false);
+        assert!(rest.iter().any(|hole| hole.keys.contains(&vec![7])));
+        assert_eq!(search(rest, Vec::new(), Coverage::Entries, true), (Vec::new(), false));
+    }
 }
