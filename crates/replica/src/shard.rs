@@ -169,8 +169,10 @@ impl<O: Object> Shard<O> {
         match result {
             JobResult::Loaded(rows) => {
                 for (key, loaded) in rows {
-                    if matches!(loaded, Loaded::Lost(_)) && !self.replica.tenancy.is_gone() {
-                        self.replica.note_lost_object(&key);
+                    if let Loaded::Lost(older_row) = &loaded
+                        && !self.replica.tenancy.is_gone()
+                    {
+                        self.replica.note_lost_row(&key, older_row.as_deref());
                     }
                     for task in self.cache.loaded(cx, &key, loaded.into_row().as_deref()) {
                         self.run(cx, &key, task);

@@ -33,6 +33,7 @@
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch\|accept-loss NODE` | the map's other changes; the operator's word for a disk, or for a loss |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
+//! | `rot NODE` | spoils what a crashed node has written to its store since `copy`, which leaves the older rows beneath a hole |
 //! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text, or all for `*` |
 //! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
@@ -402,6 +403,7 @@ impl Teller {
             }
             "founding" => world.machine_mut(node).forget_that_it_has_founded(),
             "lose-spare" => drop(trellis_storage::Disk::remove(world.machine_mut(node).disk(), "last")),
+            "rot" => world.rot_since_copy(node),
             "ruin" => world.ruin_store(node),
             "refusing" => world.demand_refusal(node, &world.clients.keys[0].clone())?,
             "flip" => world.forget(node, Forgetting::FlipBit),

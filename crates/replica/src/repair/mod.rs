@@ -203,8 +203,8 @@ fn next_seat(seats: Seats, last: Option<Seat>) -> Option<Seat> {
 /// What a checkpoint keeps of the damage. The holes themselves are the store's to keep.
 #[derive(Default, Serialize, Deserialize)]
 pub struct StoredDamage {
-    /// Each provisional object, with the changes that it has yet to merge.
-    objects: Vec<(Key, Vec<Bytes>)>,
+    /// Each provisional object, with the edits of its older row and the changes that it has yet to merge.
+    objects: Vec<(Key, Seen, Vec<Bytes>)>,
     orphaned_holes: Vec<u64>,
 }
 
@@ -292,16 +292,19 @@ impl Damage {
     pub fn to_stored(&self) -> StoredDamage {
         let lost = self.objects.iter().filter(|(_, it)| !it.is_intact());
         StoredDamage {
-            objects: lost.map(|(key, it)| (key.clone(), it.changes().to_vec())).collect(),
+            objects: lost
+                .map(|(key, it)| (key.clone(), it.older_row().clone(), it.changes().to_vec()))
+                .collect(),
             orphaned_holes: self.orphaned_holes.clone(),
         }
     }
 
     pub fn restore(&mut self, stored: StoredDamage) -> Result<(), Malformed> {
-        let mut changes = stored.objects.iter().flat_map(|(_, changes)| changes);
+        let mut changes = stored.objects.iter().flat_map(|(.., changes)| changes);
         changes.try_for_each(|encoded| crate::wire::decode::<Change>(encoded).map(drop))?;
-        self.objects
-            .extend(stored.objects.into_iter().map(|(key, changes)| (key, Provisional::with(changes))));
+        self.objects.extend(
+            stored.objects.into_iter().map(|(key, row, changes)| (key, Provisional::with(row, changes))),
+        );
         self.orphaned_holes = stored.orphaned_holes;
         Ok(())
     }

@@ -20,7 +20,7 @@ use crate::disk::job::object_key;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::object::history::History;
-use crate::object::slot::Head;
+use crate::object::slot::{Head, decode_row};
 use crate::object::task::{Replay, Task};
 use crate::object::visit::Visit;
 use crate::order::entry::Entry;
@@ -47,6 +47,8 @@ pub struct Testimony {
     short: Option<Vec<Dot>>,
     /// Its own copy has every turn that it has applied, however few those are.
     is_usable: bool,
+    /// See [`Provisional::older_row`].
+    older_row: Seen,
 }
 
 impl Testimony {
@@ -76,6 +78,8 @@ pub struct Provisional {
     is_intact: bool,
     testimonies: [Option<Box<Testimony>>; Seat::MOST],
     retry: Retry,
+    /// The edits in the row that it started from, as opposed to those that it has taken since.
+    older_row: Seen,
     /// From the log. They build on what was lost.
     changes: Vec<Bytes>,
     /// Those that Raft has committed meanwhile, with their indexes.
@@ -84,8 +88,12 @@ pub struct Provisional {
 }
 
 impl Provisional {
-    pub(super) fn with(changes: Vec<Bytes>) -> Self {
-        Self { changes, ..Self::default() }
+    pub(super) fn with(older_row: Seen, changes: Vec<Bytes>) -> Self {
+        Self { older_row, changes, ..Self::default() }
+    }
+
+    pub(super) fn older_row(&self) -> &Seen {
+        &self.older_row
     }
 
     pub(super) fn changes(&self) -> &[Bytes] {
@@ -111,6 +119,13 @@ impl Provisional {
 
 impl Replica {
     /// The object's row has just been found lost.
+    pub fn note_lost_row(&mut self, key: &Key, older_row: Option<&[u8]>) {
+        let seen = older_row.and_then(|row| Some(decode_row(row).ok()?.0.1)).unwrap_or_default();
+        // If it is provisional already, this row may have edits that it has taken since.
+        self.damage.objects.entry(key.clone()).or_insert_with(|| Provisional::with(seen, Vec::new()));
+        self.note_lost_object(key);
+    }
+
     pub fn note_lost_object(&mut self, key: &Key) {
         let own = self.damage.objects.entry(key.clone()).or_default();
         (own.is_usable, own.is_intact) = (false, false);
@@ -269,7 +284,9 @@ impl<O: Object> Visit<'_, O> {
         let digest = Digest::of(&self.slot.head, &self.slot.object);
         let short = (!self.replica.damage.is_provisional(&self.slot.key)).then_some(short);
         let (index, is_usable) = (self.slot.head.index, !self.replica.is_unusable(&self.slot.key));
-        let testimony = Testimony { digest, index, coverage, short, is_usable };
+        let older_row = self.replica.damage.objects.get(&self.slot.key).map(|it| it.older_row.clone());
+        let testimony =
+            Testimony { digest, index, coverage, short, is_usable, older_row: older_row.unwrap_or_default() };
         let lane = if case.is_some() { Lane::Order } else { Lane::Bulk };
         self.replica.send_repair(
             self.cx,
@@ -476,9 +493,23 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// A retired edit that is merged again brings back what was removed. Only the shard's `have` knew which edits those
+    /// are, and it may be lost everywhere. So an edit passes for retired if a peer found it in a row from before a
+    /// retirement, and the object no longer names its origin. Edits that the peer has taken since are merged as usual.
+    fn remember_retired_in_older_rows(&mut self) {
+        let seen = self.slot.seen();
+        let testimonies = self.replica.damage.objects[&self.slot.key].testimonies.iter().flatten();
+        let rows = testimonies.map(|it| &it.older_row).filter(|row| row.retirements() < seen.retirements());
+        let retired: Seen = rows.flat_map(Seen::iter).filter(|dot| seen.get(dot.origin) == 0).collect();
+        self.slot.remember(self.replica, &retired, &[]);
+    }
+
     fn finish_repair(&mut self) {
         self.note_losses();
         self.note_if_orphan();
+        if self.replica.damage.is_accepted {
+            self.remember_retired_in_older_rows();
+        }
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;
         self.slot.busy().has_waiters_for_repair = false;

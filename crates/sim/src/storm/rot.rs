@@ -93,6 +93,16 @@ impl World {
         self.note_damage(node);
     }
 
+    /// Spoils all that has been written to its shards' files since its disk was copied.
+    pub fn rot_since_copy(&mut self, node: NodeId) {
+        let copied = self.machine_mut(node).copied_files();
+        for (name, length) in self.files_of(node, |name| name.starts_with("shard-")) {
+            let kept = copied.iter().find(|(it, _)| *it == name).map_or(0, |(_, length)| *length);
+            self.rot_in_any_of(WAYS_TO_SPOIL - 1, node, &name, kept..length);
+        }
+        self.note_damage(node);
+    }
+
     fn note_damage(&mut self, node: NodeId) {
         self.machine_mut(node).has_lost_rows = true;
         let (since_us, at_us) = (self.spread_until.as_micros() as u64, self.now().as_micros() as u64);

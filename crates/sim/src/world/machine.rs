@@ -92,6 +92,12 @@ pub enum Forgetting {
 }
 
 impl Machine {
+    /// The store's files with their lengths, as they were when the disk was last copied.
+    pub fn copied_files(&mut self) -> Vec<(String, u64)> {
+        let copy = self.copy.as_mut().expect("the disk has been copied");
+        trellis_storage::Disk::list(&mut copy.store).expect("a simulated disk can be listed")
+    }
+
     pub fn new(seed: u64, intent: Intent, folder: Folder, map: Rc<ClusterMap>) -> Self {
         Self {
             intent,

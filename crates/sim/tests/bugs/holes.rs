@@ -286,3 +286,49 @@ fn a_list_that_never_left_its_node_does_not_read_as_empty_though_rot_took_its_na
         ));
     }
 }
+
+/// West's row is from after the eggs were removed and their origin retired, and the other rows from before.
+#[test]
+fn a_removed_item_does_not_come_back_from_an_older_row_when_a_loss_is_accepted() {
+    for meanwhile in ["", "crash central north south east", "crash east\nwipe east", "crash west"] {
+        tell(&format!(
+            "
+            with tiny limits                         # so that even one ended incarnation is retired
+            with checkpoints every 150
+            ann@north add eggs 6  -> ok
+            wait 1000
+            copy central north south east
+            bob@west remove eggs  -> ok
+            bob@west claim tea    -> absent
+            wait 70000
+            bob@west claim tea    -> absent          # the eggs and their removal are collected
+            wait 5000
+            crash north
+            heal
+            settle
+            bob@west claim tea session  -> absent
+            wait 5000
+            rest
+            copy west
+            crash east                               # so that every store is written once more
+            heal
+            settle
+            wait 2000
+            crash west central north south east
+            rot west central north south east
+            heal
+            wait 3000
+            cat@south read        -> behind
+            cat@south add milk 1  -> ok              # on top of the older row, and it must stay
+            wait 2000
+            {meanwhile}
+            heal
+            wait 3000
+            accept-loss west central north south east
+            wait 6000
+            dan@west read         -> milk 1
+            eve@south read        -> milk 1
+        "
+        ));
+    }
+}
