@@ -54,6 +54,18 @@ Dropping every such edit would lose those that really had not spread. So an edit
 accepted loss and a retirement, and the list no longer names its origin. A retirement needs an answer from all five, so the edit can then
 be new only if it was on a disk that was set aside. The three seeds are clean with that rule; it has no story of its own.
 
+The same edits could come back from another replica's *older row* (seeds 50977 and 40258 on 041d36c). In one, an item's quantity changed. In the other,
+some replicas still knew the edits for retired and some merged them, so they stayed apart. Dropping the whole outdated copy would lose the edits that it has
+acknowledged since the damage. So a provisional object remembers which edits were in the row that it started from, and tells its peers. When the loss is accepted, those
+of origins that a later copy no longer names pass for retired. What that gives up: an edit that a replica took between its answer and the retirement, that never spread,
+and that is only in a row beneath a hole.
+
+## Lists that never were
+
+A hole's fingerprints were sometimes reported as lists that nobody knows, and the shard then waited for the operator (seed 99875 on 041d36c). A search had narrowed
+the hole's range and kept all its fingerprints. The next search asked only for names within the range, so the rows outside it had none.
+Dropping the fingerprints of named rows would uncover any other row with the same 16 bits. So such a hole now keeps its range, and only loses fingerprints.
+
 ## When what was given up turns up
 
 A lineage is begun only for a list that is known to be damaged. With every log or every store gone, or most disks empty, no list is, and terms and turns
@@ -66,8 +78,8 @@ since the map has no majority until it has taken effect. The price is the edits 
 
 ## Still open
 
-- A hole's fingerprints may be reported as lists that nobody knows, although no acknowledged edit is missing (one seed in 1,500 with `holes`).
-  The cause is not known.
+- If every replica that has a list's retirement has lost its progress, a retired edit may still be merged again: when those replicas' own rows are whole, so that none repairs the list,
+  or when the edit is replayed from a log onto the older row. Both follow from the code. No seed has shown either.
 
 ## "Nobody has it" is not for ever
 
