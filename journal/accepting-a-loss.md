@@ -42,6 +42,7 @@ unless a third was still applying old entries in between. Comparing would then f
   of its own on top, it still cannot, and its catch-up shows as stalled.
 - Replicas with no store had rejoined under a bar, began new lives at the operator's word, and then waited for another word.
 - A replica that had lost its base and mended its holes still had no progress, so an empty disk matched it and passed for filled.
+- A peer's last progress said "filled", and its next incarnation answered a fetch from an empty disk, so a list read as empty. The answer now says itself whether its disk is being refilled.
 
 A sweep with holes in only a minority found a worse one. A new leader that had lost a list skipped the claims that were held on it, as soon as every peer
 had answered "behind". But just after an election every peer is one entry behind. It now skips them only if no peer has a usable copy at all.

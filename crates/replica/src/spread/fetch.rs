@@ -63,6 +63,8 @@ pub struct Fetched {
     pub horizon: u64,
     /// The sender has lost the object, so it may have had more than this.
     pub is_partial: bool,
+    /// The progress that the asker last heard may be from before the sender lost its disk.
+    pub is_refilling: bool,
     pub body: Body,
 }
 
@@ -97,6 +99,8 @@ impl Fetched {
 pub struct Fetching {
     asked: [Option<Duration>; Seat::MOST],
     answered: [Option<Duration>; Seat::MOST],
+    /// Those whose last answers came from disks that are being refilled.
+    pub refilling: Seats,
     /// The life that gave the last answer, if it spoke for its whole disk.
     pub whole_lives: [Option<Origin>; Seat::MOST],
     wanted: Seats,
@@ -230,6 +234,7 @@ impl<O: Object> Visit<'_, O> {
             index: slot.head.index,
             horizon: slot.head.horizon(self.cx.expiry.horizon()),
             is_partial: self.replica.is_unusable(&slot.key),
+            is_refilling: self.replica.is_refilling(),
             body,
         };
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
@@ -310,6 +315,8 @@ impl<O: Object> Visit<'_, O> {
         {
             let fetching = &mut self.slot.busy().fetching;
             if fetching.answered[seat.index()] < Some(echo.sent) {
+                let others = fetching.refilling.without(seat);
+                fetching.refilling = if fetched.is_refilling { others.with(seat) } else { others };
                 fetching.answered[seat.index()] = Some(echo.sent);
                 fetching.whole_lives[seat.index()] = salvaging.is_none().then_some(server);
             }

@@ -261,6 +261,7 @@ fn a_history_from_two_peers_is_known_to_lack_what_either_had_dropped() {
             index: 9,
             horizon,
             is_partial,
+            is_refilling: false,
             body,
         })
     };

@@ -106,11 +106,15 @@ impl<O: Object> Visit<'_, O> {
     /// Fetches the object for a replica that is refilling. When that is over, says whether it has the object now.
     /// Another that is refilling may lack it too, so its answer counts only as one of all.
     fn refill(&mut self, caller: &Caller) -> Option<bool> {
+        let emptied = self.slot.busy().fetching.refilling;
         let (in_reach, others) = (self.replica.peers_in_reach(self.cx), self.replica.tenancy.others());
         let source = |seat: &Seat| self.replica.sources.get(self.replica.tenancy.node(*seat));
         let known: Seats = in_reach.iter().filter(|seat| source(seat).is_some()).collect();
-        let filled: Seats =
-            known.iter().filter(|seat| source(seat).is_some_and(|it| !it.progress.refilling)).collect();
+        let filled: Seats = known
+            .minus(emptied)
+            .iter()
+            .filter(|seat| source(seat).is_some_and(|it| !it.progress.refilling))
+            .collect();
         let distance = |seat: &Seat| self.replica.round_trip(self.cx, Seats::NONE.with(*seat));
         let is_prompt = |seat: &Seat| {
             self.slot.verified.is_some() && self.cx.since(caller.arrived) < distance(seat) + FRESH_FOR

@@ -332,3 +332,26 @@ fn a_removed_item_does_not_come_back_from_an_older_row_when_a_loss_is_accepted()
         ));
     }
 }
+
+#[test]
+fn an_empty_disk_does_not_pass_for_filled_because_its_node_was() {
+    tell(
+        "
+        ann@west add milk 1   -> ok
+        wait 2000
+        drop Fetched Listed from west central north to south east
+        drop Fetched Listed from east to south
+        crash south
+        wipe south
+        mend south
+        wait 3000                                # south hears that east is filled
+        drop Progress Rejoined from east to south
+        crash east
+        wipe east
+        mend east
+        wait 3000
+        pass Fetched from east to south
+        bob@south read        -> behind
+    ",
+    );
+}
