@@ -18,8 +18,7 @@ with two to four times more work than cores, and each failure was traced. Most w
 
 The libraries' run under faults lost an acknowledged `add` in 2 of about 70 runs. A gateway held up the first copy of a `set`, which has no
 `only_seen`. The repeat was answered behind a cut, and others added. A second later the first copy reached a node that lacked the repeat, and took
-what they had added. That node cannot tell it from a `set` that has just been made, so only a library can prevent it: by sending
-`only_seen` from the first copy on. A `remove` would then leave whatever its session has not been shown. This is open, and the check is as it was.
+what they had added. The check was right, and [the libraries were changed](truthful-clients.md#a-first-copy-that-comes-last).
 
 ## What excuses a bare majority
 

@@ -62,6 +62,37 @@ Ids take the median of the nodes' times, and the device breaks a tie. An HTTP cl
 wrong one. Asking the others in advance would cost requests in the usual case. Instead, a refusal that may be about the time sends
 the call to the next node, whose answer is the second opinion, and an id that was never in doubt is then made again.
 
+## A first copy that comes last
+
+A `remove` or `set` is held up on its way. Its repeat is answered across a cut, the call returns, and somebody adds. Then the first
+copy arrives, and takes that addition. About 3 in 100 runs of `faults.py` met this.
+
+**A wrong guess:** that the addition comes back when the two copies meet. Each copy takes what it saw. In 12 histories at the socket,
+on either side of the cut and with or without a claim or checkout in between, it never came back, and meanwhile a claim got `absent`
+and a receipt lacked it. `trellis check` accepts those histories, and rightly: there the first copy has no answer, so it may act at any
+time. Above a library the call has ended, and the same events are a lost edit.
+
+The node cannot help it. To the node, the late copy is the same as a slow one whose caller still waits, and that must take the addition.
+
+| Option | |
+|---|---|
+| Let the check excuse it | An acknowledged addition is gone, though nobody who had seen it asked for that. |
+| Let the copy that saw least count | The addition would return, but too late for a claim or a receipt. |
+| Refuse a first copy whose id is old | It depends on clocks, and the call would have to outwait its first copy. |
+| `only_seen` from the first copy on, with the last list shown | Free. But with no fault at all, a `remove` leaves what its replica has and its session was not shown, and may get `token_too_old`. |
+| **Read, then send `only_seen` with that token** | Chosen. The edit takes what it did before, as of a moment within the call. |
+
+The price is a round trip to the nearest node, and the list's bytes. Medians of 150 calls on loopback, in a debug build on a very busy machine:
+
+| Items on the list | Rust: `add`, `remove` | Python: `add`, `remove` |
+|---|---|---|
+| 12 | 11 ms, 15 ms | 8 ms, 13 ms |
+| 5,000 | 1.4 ms, 5 ms | 8 ms, 29 ms |
+
+At a node that had just restarted behind a cut, the first `remove` took 878 ms and the next four at most 13 ms.
+A read that answers at once, with the token alone, would save that wait and the bytes.
+The benchmark's main traffic uses the bare pipeline, so it does not pay for this read.
+
 ## What the histories found
 
 `clients/conformance/faults.py` records what callers are told. Its first run under the present rules for edits had 9 violations in

@@ -24,6 +24,7 @@ from secured import SecuredNode
 HOUR = 3600
 # For a call that can only end at its deadline.
 SHORT_DEADLINE = 4
+LATE_AFTER_US = 1_000_000
 # Each call of the table, on a list with milk 5: the order, and the list if it takes effect once.
 CALLS = {
     "add": (["add", "milk", 2], {"items": {"milk": 7}}),
@@ -304,20 +305,26 @@ class Conformance:
             shown = ann.token()
             # Now the session's token is no longer that of the list which it was shown.
             ann.change("milk", 0)
+            own = ann.token()
 
-            gateway.script(*case.meets)
+            gateway.script(*["pass"] * case.reads_first(), *case.meets)
             options = {"id": id} if case.id in ("given", "old") and op != "outcome" else {}
             result = ann.start(call(op, *args, **options)).result(2 * PATIENCE)
             requests = [request for request in gateway.log() if request["verb"] != "join"]
+            if case.reads_first():
+                read = requests.pop(0)
+                self.assertEqual((read["verb"], read.get("token", "")), ("read", ""))
 
             told = next(word for word in ("answer", "refused", "unknown") if word in result)
             code = result.get("refused") or result.get("last") or ""
             # An attempt that the deadline cuts short has no code of its own.
             is_cut_short = case.lasts_until_deadline() and code in ("unknown", "no_replica")
             self.assertEqual(f"{told} {code}".split()[: 1 if is_cut_short else 2], case.told.split()[: 1 if is_cut_short else 2])
-            self.assertTrue(case.allows(requests), requests)
+            may_be_late = result["answered_us"] - result["sent_us"] >= LATE_AFTER_US
+            self.assertTrue(case.allows(requests, shown, may_be_late), requests)
             self.assertLessEqual(len({(it.get("id"), it.get("writer"), it.get("number")) for it in requests}), 1)
-            self.assertLessEqual({it["token"] for it in requests if it.get("only_seen")}, {shown})
+            limits = {it["token"] for it in requests if it.get("only_seen")} - {shown}
+            self.assertLessEqual({limit.rpartition(",")[0] for limit in limits}, {own})
             if told == "unknown":
                 self.assertEqual(result["unknown"], id if case.id != "new" else requests[0]["id"])
             elif op in ("read", "next") and told == "answer":
@@ -425,6 +432,36 @@ class Conformance:
                 ann.remove("milk", id=doubt.id)
                 self.shows(ann, {"milk": 3})
 
+    def test_a_first_copy_that_comes_after_its_repeat_takes_nothing_that_was_added_in_between(self):
+        gateway = self.gateway(["west", "east"])
+        self.disturb().cut("west")
+        for (verb, *args), left in (["remove", "milk"], 5), (["set", "milk", 70], 75):
+            self.name = f"list-{uuid.uuid4()}"
+            ann = self.open_at(gateway.nodes, is_patient=True)
+            ann.read()
+            gateway.script("pass", "dropped", "no_replica")
+            ann.order(call(verb, *args))
+            first, *_, repeat = [request for request in gateway.log() if request["verb"] == verb]
+            # The first copy was only held up. It arrives now, at the node that lacks the repeat.
+            region = next(it["region"] for it in gateway.nodes if it["name"] != repeat["node"])
+            self.post(region, "add", item="milk", quantity=5)
+            terms = {name: first[name] for name in ("id", "token", "writer", "number", "only_seen") if first.get(name)}
+            self.post(region, verb, **terms, **dict(zip(["item", "quantity"], args)))
+            self.shows(self.open(region), {"milk": left})
+
+    def test_a_remove_takes_what_its_replica_has_though_the_session_was_not_shown_it(self):
+        ann = self.open("west")
+        ann.read()
+
+        def removes_in_time():
+            self.post("west", "add", item="milk")
+            report = ann.start(call("remove", "milk")).result(PATIENCE)
+            return report["answered_us"] - report["sent_us"] < LATE_AFTER_US
+
+        # The second must not make do with the read of the first.
+        eventually("two removes in a row are not late", lambda: removes_in_time() and removes_in_time())
+        self.shows(ann, {})
+
     def test_a_repeated_remove_takes_what_was_shown_though_an_older_list_came_last(self):
         for readers in 1, 40:
             gateway = self.gateway(["west"])
@@ -439,7 +476,7 @@ class Conformance:
             self.assertIn("milk", ann.read()["list"]["items"])
             for read in slow:
                 read.result(PATIENCE)
-            gateway.script("dropped")
+            gateway.script("pass", "dropped")
             ann.remove("milk")
             self.assertLess(gateway.log()[-1]["token"].count(","), 32)
             self.shows(ann, {})
@@ -450,7 +487,7 @@ class Conformance:
         ann.read()
         self.disturb().cut("east")
         ann.add("milk", 5), ann.add("eggs", 6)
-        gateway.script("dropped", "no_replica")
+        gateway.script("pass", "dropped", "no_replica")
         ann.remove("milk")
         self.assertEqual(gateway.log()[-1]["node"], demo.node("west")["name"])
         with self.refused("behind"):

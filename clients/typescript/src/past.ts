@@ -14,8 +14,6 @@ export const NOTHING_SENT = 0;
 const MAX_TOKENS_SENT = 32;
 /** These stay well under the limit of a request. */
 const MAX_TOKENS_JOINED = 1024;
-/** A list that was read only for `only_seen` serves the edits that follow this closely. */
-const GLANCE_LASTS_MS = 1000;
 const MAX_WATCH_TURN_MS = 1000;
 
 /** The text for a request, and the mark up to which it covers. */
@@ -46,7 +44,8 @@ export class Past {
   readonly #writer = randomHex(8);
   #edits = 0;
   #joining?: Promise<Carried>;
-  #glance?: { token: Promise<string>; at: number };
+  #glancing?: Promise<void>;
+  #glanced = { token: "", at: -Infinity };
   #watchTurn?: { ended: Promise<void>; end: () => void };
 
   constructor(resumed: string) {
@@ -83,13 +82,18 @@ export class Past {
     }
   }
 
-  /** The token of the list as some replica had it a moment ago. `read` must not throw. */
-  glance(read: () => Promise<string>): Promise<string> {
-    if (!this.#glance || performance.now() - this.#glance.at > GLANCE_LASTS_MS) {
-      const glance = { token: read().finally(() => (glance.at = performance.now())) as Promise<string>, at: Infinity };
-      this.#glance = glance;
+  /** The token of the list as some replica had it at most `maxAgeMs` ago. `read` must not throw. */
+  async glance(read: () => Promise<string>, maxAgeMs: number): Promise<string> {
+    const since = performance.now() - maxAgeMs;
+    while (this.#glanced.at < since) {
+      const began = performance.now();
+      await (this.#glancing ??= read().then((token) => {
+        // A read that fails does so for all who have waited for it.
+        this.#glanced = { token, at: token ? began : performance.now() };
+        this.#glancing = undefined;
+      }));
     }
-    return this.#glance.token;
+    return this.#glanced.token;
   }
 
   /** Takes the token of an answer that is about to be handed to the caller. */

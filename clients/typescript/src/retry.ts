@@ -44,8 +44,11 @@ export class Call {
   readonly made = new Moment();
   /** Of an edit. */
   first?: FirstCopy;
+  /** Of a new `remove` or `set`: a token for all that the session and a replica had when it was made. */
+  found?: string;
   /** Some attempt may have taken effect, so only an answer can settle the call. */
   inDoubt = false;
+  /** Its copies now carry `first.seen` in place of the session's token. */
   onlySeen = false;
 
   constructor(
@@ -85,7 +88,8 @@ export class Call {
       throw new Failed("id_expired", "this edit is too old to be sent again, since it might count twice");
     }
     this.onlySeen ||= needsOnlySeen(first, this.mayBeRepeat);
-    const limit = this.onlySeen && { only_seen: true, token: first.seen ?? "" };
+    const token = this.onlySeen ? (first.seen ?? "") : this.found;
+    const limit = token !== undefined && { only_seen: true, token };
     return { ...body, id, writer: first.writer, number: first.number, ...limit };
   }
 }

@@ -3,7 +3,7 @@
 import { Failed, Refused } from "./errors.js";
 import type { Answer, Body } from "./node.js";
 import { NOTHING_SENT, Past, type Carried, type Place } from "./past.js";
-import type { FirstCopy, Takes } from "./repeats.js";
+import { GLANCE_LASTS_MS, type FirstCopy, type Takes } from "./repeats.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { Watch } from "./watch.js";
 
@@ -125,6 +125,7 @@ export abstract class Subject {
 
   async #firstCopy(call: Call, takes: Takes, place: Place, own: string): Promise<FirstCopy> {
     const { firstCopies, clock } = this.#cluster;
+    if (takes === "all" && !call.isGiven) call.found = await this.#glance(call, own, 0);
     const seen = await this.#seenBefore(call, takes, place, own);
     const first = { writer: place.writer, number: place.number, made: call.made, takes, seen };
     if (call.isGiven) {
@@ -136,11 +137,11 @@ export abstract class Subject {
     return first;
   }
 
-  /** The token for the edit's copies that need `only_seen`. `own` is the session's. */
+  /** The token for the edit's copies that leave again, or late. `own` is the session's. */
   async #seenBefore(call: Call, takes: Takes, place: Place, own: string): Promise<string | undefined> {
     if (takes === "nothing") return undefined;
     if (place.shown || place.hasManyShown) return place.shown ?? own;
-    if (!call.isGiven) return [own, await this.#glance(call)].filter(Boolean).join(",") || undefined;
+    if (!call.isGiven) return takes === "all" ? call.found : this.#glance(call, own, GLANCE_LASTS_MS);
     // Reading now could show what was added after the first copy, so the caller's word is all that there is.
     if (takes === "all" && !own) throw new Failed("invalid", NOTHING_SEEN);
     return place.resumed;
@@ -171,10 +172,14 @@ export abstract class Subject {
     return this.#past.toSend(({ token, sent }) => this.#carrying(sent, this.#askAside(until, "/join", { token }, "token")));
   }
 
-  /** The read carries no token, so that it waits for nothing. The edit keeps half of its time, and goes anyway. */
-  #glance(call: Call): Promise<string> {
+  /**
+   * The session's token, and that of the list at some replica.
+   * The read carries no token, so that it waits for nothing. The edit keeps half of its time, and goes anyway.
+   */
+  async #glance(call: Call, own: string, maxAgeMs: number): Promise<string | undefined> {
     const until = (performance.now() + call.until) / 2;
-    return this.#past.glance(() => this.#askAside(until, "", undefined, "list").catch(() => ""));
+    const read = () => this.#askAside(until, "", undefined, "list").catch(() => "");
+    return [own, await this.#past.glance(read, maxAgeMs)].filter(Boolean).join(",") || undefined;
   }
 
   /** The token from a request of which the caller is told nothing. */

@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
@@ -14,7 +14,7 @@ use trellis_api::{
 use crate::call::{self, Takes};
 use crate::clock::parse_id;
 use crate::past::{self, Place};
-use crate::terms::{FirstCopy, Terms};
+use crate::terms::{FirstCopy, GLANCE_LASTS, Terms};
 use crate::{CallExt, Error, Session};
 
 /// Dropping its future stops its retries, but an attempt that has left may still take effect.
@@ -56,8 +56,11 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     let (token, sent) = session.token_to_send(terms.deadline).await.map_err(not_sent)?;
     let mut first = known;
     if let Some(Place { writer, number, shown }) = place {
-        let seen =
-            seen_before(&session, call::takes(&call), shown, &token, &terms).await.map_err(not_sent)?;
+        let takes = call::takes(&call);
+        if takes == Takes::All && !terms.is_given {
+            terms.found = session.glance(&token, Duration::ZERO, &terms).await;
+        }
+        let seen = seen_before(&session, takes, shown, &token, &terms).await.map_err(not_sent)?;
         let copy = first.insert(FirstCopy { writer, number, made: terms.made, seen });
         if let Some(id) = given {
             client.first_copies().remember(&session.list, id, copy.clone(), &client.clock);
@@ -87,7 +90,7 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     result
 }
 
-/// The token for the edit's copies that need `only_seen`. `own` is the session's.
+/// The token for the edit's copies that leave again, or late. `own` is the session's.
 async fn seen_before(
     session: &Session,
     takes: Takes,
@@ -99,12 +102,8 @@ async fn seen_before(
         _ if takes == Takes::Nothing => None,
         past::Shown::Lists(token) => Some(token),
         past::Shown::Many => Some(own.into()),
-        _ if !terms.is_given => {
-            // The edit keeps half of its time, and goes even if the read fails.
-            let glance = session.glance(terms.deadline - session.client.deadline / 2).await;
-            let both = format!("{own},{glance}");
-            Some(both.trim_matches(',')).filter(|seen| !seen.is_empty()).map(Into::into)
-        }
+        _ if !terms.is_given && takes == Takes::All => terms.found.clone(),
+        _ if !terms.is_given => session.glance(own, GLANCE_LASTS, terms).await,
         // Reading now could show what was added after the first copy, so the caller's word is all that there is.
         past::Shown::Resumed(token) => Some(token),
         past::Shown::Nothing if takes == Takes::Part => None,

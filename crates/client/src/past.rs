@@ -13,8 +13,6 @@ use crate::{Error, Sent, Tokens};
 const MAX_TOKENS_SENT: usize = 32;
 /// Well under the limit of a request.
 const MAX_JOINED_BYTES: usize = 256 << 10;
-/// A list that was read only for `only_seen` serves the edits that follow this closely.
-const GLANCE_LASTS: Duration = Duration::from_secs(1);
 const MAX_WATCH_TURN: Duration = Duration::from_secs(1);
 
 /// Shared by the clones of a session, and by its watches.
@@ -127,13 +125,17 @@ impl Past {
         Ok(joined.clone())
     }
 
-    /// The token of the list as some replica had it a moment ago. It is empty if `read` fails.
-    pub async fn glance(&self, read: impl Future<Output = Option<String>>) -> String {
+    /// The token of the list as some replica had it at most `max_age` ago. It is empty if `read` fails.
+    pub async fn glance(&self, read: impl Future<Output = Option<String>>, max_age: Duration) -> String {
+        let asked = Instant::now();
         let mut glanced = self.glanced.lock().await;
-        match &*glanced {
-            Some((token, at)) if at.elapsed() < GLANCE_LASTS => token.clone(),
-            _ => glanced.insert((read.await.unwrap_or_default(), Instant::now())).0.clone(),
+        if let Some((token, _)) = glanced.as_ref().filter(|(_, at)| *at + max_age >= asked) {
+            return token.clone();
         }
+        let began = Instant::now();
+        // A read that fails does so for all who have waited for it.
+        let latest = read.await.map_or_else(|| (String::new(), Instant::now()), |token| (token, began));
+        glanced.insert(latest).0.clone()
     }
 
     /// Takes the token of an answer that is about to be handed to the caller.
@@ -224,6 +226,20 @@ mod tests {
         let (first, second) = tokio::join!(past.to_send(join), past.to_send(join));
         assert_eq!((first.unwrap().0, second.unwrap().0, joins.get()), ("all100".into(), "all100".into(), 1));
         assert_eq!(past.token(), "all100,meanwhile");
+    }
+
+    #[tokio::test]
+    async fn one_read_serves_all_who_asked_before_it_began() {
+        let (past, reads) = (Past::default(), Cell::new(0));
+        let read = async || {
+            reads.set(reads.get() + 1);
+            std::thread::sleep(Duration::from_millis(1));
+            tokio::task::yield_now().await;
+            Some(reads.get().to_string())
+        };
+        let glance = || past.glance(read(), Duration::ZERO);
+        assert_eq!(tokio::join!(glance(), glance(), glance()), ("1".into(), "2".into(), "2".into()));
+        assert_eq!(past.glance(read(), Duration::from_secs(3600)).await, "2");
     }
 
     #[tokio::test]

@@ -1,7 +1,7 @@
 //! One shopper's view of one list. It never goes back in time, whichever node answers.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
@@ -146,10 +146,13 @@ impl Session {
         self.past.to_send(join).await
     }
 
-    /// The token of the list at some replica. The read carries none, so that it waits for nothing.
-    pub(crate) async fn glance(&self, deadline: Instant) -> String {
+    /// The session's `own` token, and that of the list at some replica. The read carries none, so that it waits for
+    /// nothing. The edit keeps half of its time, and goes even if the read fails.
+    pub(crate) async fn glance(&self, own: &str, max_age: Duration, edit: &Terms) -> Option<Arc<str>> {
+        let deadline = edit.deadline - self.client.deadline / 2;
         let read = Call::Read(ReadRequest { list: self.list(), ..Default::default() });
-        self.past.glance(async { self.token_from(read, deadline).await.ok() }).await
+        let glance = self.past.glance(async { self.token_from(read, deadline).await.ok() }, max_age).await;
+        Some(format!("{own},{glance}").trim_matches(',')).filter(|both| !both.is_empty()).map(Into::into)
     }
 
     /// Makes a call of which the caller is told nothing.

@@ -3,6 +3,10 @@
 //! A `remove` that is repeated as it was would also take what others have added since. And nodes know an edit's id
 //! for only so long, after which a repeat would count twice. Both go by when the caller *first* made the call, so
 //! that is remembered for a caller who makes it again under its id.
+//!
+//! The first copy is as dangerous: it may be held up on its way, and arrive after a repeat has been answered. So a
+//! session sends it with `only_seen` too. To take what its replica has all the same, it carries the token of a read
+//! that is made for it.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -18,6 +22,8 @@ use crate::clock::{Clock, Moment, parse_id};
 pub(crate) const REPEAT_EDITS_FOR: Duration = Duration::from_secs(50);
 /// An edit that leaves later than this may meet what its caller could not have meant.
 pub(crate) const LATE_AFTER: Duration = Duration::from_secs(1);
+/// A list that was read only for `only_seen` serves the decreases that follow this closely.
+pub(crate) const GLANCE_LASTS: Duration = Duration::from_secs(1);
 /// Further than any node lets an id be ahead of its clock.
 const MAX_REMEMBERED: Duration = Duration::from_secs(3600);
 
@@ -31,13 +37,22 @@ pub(crate) struct Terms {
     pub is_verbatim: bool,
     /// For `only_seen`: the token of the last list that was shown before the call was made.
     pub seen: Option<Arc<str>>,
+    /// Of a new `remove` or `set`: a token for all that the session and a replica had when it was made.
+    pub found: Option<Arc<str>>,
 }
 
 impl Terms {
     pub fn new(call: &Call, clock: &Clock, now: Instant, patience: Duration) -> Self {
         let given = call.id().filter(|id| !id.is_empty()).and_then(parse_id);
         let made = given.map_or_else(|| Moment::at(now), |id| clock.moment_of(id));
-        Self { deadline: now + patience, made, is_given: given.is_some(), is_verbatim: false, seen: None }
+        Self {
+            deadline: now + patience,
+            made,
+            is_given: given.is_some(),
+            is_verbatim: false,
+            seen: None,
+            found: None,
+        }
     }
 
     pub fn verbatim(now: Instant, patience: Duration) -> Self {
@@ -47,6 +62,7 @@ impl Terms {
             is_given: false,
             is_verbatim: true,
             seen: None,
+            found: None,
         }
     }
 }

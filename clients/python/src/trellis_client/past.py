@@ -23,8 +23,6 @@ NOTHING_SENT = 0
 MAX_TOKENS_SENT = 32
 # These stay well under the limit of a request.
 MAX_TOKENS_JOINED = 1024
-# A list that was read only for `only_seen` serves the edits that follow this closely.
-GLANCE_LASTS_SECONDS = 1.0
 MAX_WATCH_TURN_SECONDS = 1.0
 
 
@@ -99,11 +97,14 @@ class Past:
                 self._replace(*self._joined)
             return self._joined
 
-    def glance(self, read: Callable[[], str], until: float) -> str:
-        """The token of the list as some replica had it a moment ago, if one says so in time."""
+    def glance(self, read: Callable[[], str], max_age: float, until: float) -> str:
+        """The token of the list as some replica had it at most `max_age` seconds ago, if one says so in time."""
+        since = time.monotonic() - max_age
         with _held(self._glancing, until) as is_held:
-            if is_held and time.monotonic() - self._glanced[1] > GLANCE_LASTS_SECONDS:
-                self._glanced = read(), time.monotonic()
+            if is_held and self._glanced[1] < since:
+                began, token = time.monotonic(), read()
+                # A read that fails does so for all who have waited for it.
+                self._glanced = token, began if token else time.monotonic()
             return self._glanced[0] if is_held else ""
 
     def answered(self, sent: int, token: str, shows_list: bool) -> None:

@@ -3,6 +3,9 @@
 A `remove` that is repeated as it was would also take what others have added since. And nodes know an edit's id for only
 so long, after which a repeat would count twice. Both go by when the caller *first* made the call, so that is remembered
 for a caller who makes it again under its id.
+
+The first copy is as dangerous: it may be held up on its way, and arrive after a repeat has been answered. So it too goes
+with `only_seen`. To take what its replica has all the same, it carries the token of a read that is made for it.
 """
 
 import threading
@@ -19,6 +22,8 @@ Takes = Literal["nothing", "part", "all"]
 REPEAT_EDITS_FOR_SECONDS = 50.0
 # An edit that leaves later than this may meet what its caller could not have meant.
 LATE_AFTER_SECONDS = 1.0
+# A list that was read only for `only_seen` serves the decreases that follow this closely.
+GLANCE_LASTS_SECONDS = 1.0
 # Further than any node lets an id be ahead of its clock.
 MAX_REMEMBERED_SECONDS = 3600.0
 

@@ -46,9 +46,12 @@ class Call:
     made: Moment = field(default_factory=Moment.now)
     first: FirstCopy | None = None
     """Of an edit."""
+    found: str | None = None
+    """Of a new `remove` or `set`: a token for all that the session and a replica had when it was made."""
     in_doubt: bool = False
     """Some attempt may have taken effect, so only an answer can settle the call."""
     only_seen: bool = False
+    """Its copies now carry `first.seen` in place of the session's token."""
 
     def may_be_repeat(self) -> bool:
         return self.in_doubt or self.is_given
@@ -93,6 +96,8 @@ def _copy_of(call: Call, body: Json) -> Json:
         call.only_seen |= first.needs_only_seen(call.may_be_repeat())
         if call.only_seen:
             body.update(only_seen=True, token=first.seen or "")
+        elif call.found:
+            body.update(only_seen=True, token=call.found)
     return body
 
 

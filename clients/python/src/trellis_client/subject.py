@@ -11,7 +11,7 @@ from .errors import Failed
 from .forks import PerProcess
 from .node import Json
 from .past import NOTHING_SENT, Past, Place
-from .repeats import FirstCopy, Takes
+from .repeats import GLANCE_LASTS_SECONDS, FirstCopy, Takes
 from .retry import Call, Cluster, Kind
 from .watch import Watch
 
@@ -101,6 +101,8 @@ class Subject:
             raise call.error(failure) from failure.__cause__
 
     def _first_copy(self, call: Call, takes: Takes, place: Place, own: str) -> FirstCopy:
+        if takes == "all" and not call.is_given:
+            call.found = self._glance(call, own, max_age=0)
         cluster, seen = self._cluster, self._seen_before(call, takes, place, own)
         if not call.is_given:
             return FirstCopy(place.writer, place.number, call.made, takes, seen)
@@ -112,13 +114,13 @@ class Subject:
         return first
 
     def _seen_before(self, call: Call, takes: Takes, place: Place, own: str) -> str | None:
-        """The token for the edit's copies that need `only_seen`. `own` is the session's."""
+        """The token for the edit's copies that leave again, or late. `own` is the session's."""
         if takes == "nothing":
             return None
         if place.shown or place.has_many_shown:
             return place.shown or own
         if not call.is_given:
-            return ",".join(filter(None, [own, self._glance(call)])) or None
+            return call.found if takes == "all" else self._glance(call, own, GLANCE_LASTS_SECONDS)
         # Reading now could show what was added after the first copy, so the caller's word is all that there is.
         if takes == "all" and not own:
             raise Failed("invalid", NOTHING_SEEN)
@@ -151,8 +153,11 @@ class Subject:
 
         return self._past.get().to_send(join, call.until)
 
-    def _glance(self, call: Call) -> str:
-        """The read carries no token, so that it waits for nothing. The edit keeps half of its time, and goes anyway."""
+    def _glance(self, call: Call, own: str, max_age: float) -> str | None:
+        """The session's token, and that of the list at some replica.
+
+        The read carries no token, so that it waits for nothing. The edit keeps half of its time, and goes anyway.
+        """
         until = (time.monotonic() + call.until) / 2
 
         def read() -> str:
@@ -160,7 +165,7 @@ class Subject:
                 return self._ask_aside(until, "", None, "list")
             return ""
 
-        return self._past.get().glance(read, until)
+        return ",".join(filter(None, [own, self._past.get().glance(read, max_age, until)])) or None
 
     def _ask_aside(self, until: float, rest: str, body: Json | None, expected: str) -> str:
         """The token from a request of which the caller is told nothing."""

@@ -31,7 +31,7 @@ pub(super) struct Pending<T> {
     in_doubt: bool,
     met_no_replica: bool,
     last_error: Option<Box<trellis_api::Error>>,
-    /// The token that the call came with, once that of `terms.seen` has taken its place.
+    /// The token that the call came with, once `terms.found` or `terms.seen` has taken its place.
     displaced_token: Option<Box<str>>,
 }
 
@@ -66,18 +66,27 @@ impl<T> Pending<T> {
         self.may_be_repeat() && self.submission.call.is_edit() && self.terms.made.age(now) > REPEAT_EDITS_FOR
     }
 
-    /// Keeps an edit that leaves again, or late, from taking what was added after its caller decided.
+    /// Keeps an edit that leaves again, or leaves or arrives late, from taking what was added after its caller decided.
     fn limit_to_seen(&mut self, now: Instant) {
-        let is_needed = match call::takes(&self.submission.call) {
+        let is_again_or_late = match call::takes(&self.submission.call) {
             Takes::Nothing => false,
             Takes::All if self.may_be_repeat() => true,
             Takes::All | Takes::Part => self.terms.seen.is_some() && self.terms.made.age(now) > LATE_AFTER,
         };
+        let limit = if is_again_or_late {
+            self.terms.found = None;
+            self.terms.seen.take()
+        } else {
+            self.terms.found.clone()
+        };
         let call = &mut self.submission.call;
-        if is_needed && let Some(only_seen) = call::only_seen_mut(call) {
+        if (is_again_or_late || limit.is_some())
+            && let Some(only_seen) = call::only_seen_mut(call)
+        {
             *only_seen = true;
-            if let Some(seen) = self.terms.seen.take() {
-                self.displaced_token = Some(std::mem::replace(call.token_mut(), seen.to_string()).into());
+            if let Some(limit) = limit {
+                let displaced = std::mem::replace(call.token_mut(), limit.to_string());
+                self.displaced_token.get_or_insert(displaced.into());
             }
         }
     }
@@ -194,9 +203,11 @@ impl<T> Pipeline<T> {
                 self.retry(key, link, error, now);
             }
             mut answer => {
-                let Pending { context, submission, in_doubt, displaced_token, .. } = self.pending.remove(key);
-                // The owner will take this token to cover the one that it submitted.
-                if let Some(displaced) = displaced_token.filter(|token| !token.is_empty())
+                let Pending { context, submission, terms, in_doubt, displaced_token, .. } =
+                    self.pending.remove(key);
+                // The owner will take this token to cover the one that it submitted, as `found` does and `seen` need not.
+                if let Some(displaced) =
+                    displaced_token.filter(|token| !token.is_empty() && terms.found.is_none())
                     && let Some(token) = call::token_mut(&mut answer)
                 {
                     *token = format!("{displaced},{token}");

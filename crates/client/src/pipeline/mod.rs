@@ -121,6 +121,9 @@ impl<T> Pipeline<T> {
     }
 
     /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
+    ///
+    /// The first copy of a `remove` or `set` goes as it is. Without `only_seen` it may be held up, and take what is added
+    /// after a repeat has finished the call. A [`Session`](crate::Session) reads first, to prevent that.
     pub fn submit(&mut self, submission: Submission, context: T) {
         let now = Instant::now();
         let terms = Terms::new(&submission.call, &self.clock, now, self.options.deadline);
