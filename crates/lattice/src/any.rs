@@ -108,6 +108,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.join_difference(bytes, is_behind, retired), Self::Unknown(_) => Err(Malformed))
     }
 
+    fn delta_within<'a>(&self, difference: &'a [u8]) -> Result<&'a [u8], Malformed> {
+        dispatch!(self, object => object.delta_within(difference), Self::Unknown(_) => Err(Malformed))
+    }
+
     fn has_room_for(&self, operation: &[u8]) -> bool {
         dispatch!(self, object => object.has_room_for(operation), Self::Unknown(_) => true)
     }

@@ -97,6 +97,12 @@ impl Object for Counter {
         Ok(())
     }
 
+    fn delta_within<'a>(&self, difference: &'a [u8]) -> Result<&'a [u8], Malformed> {
+        let mut reader = Reader(difference);
+        reader.signed()?;
+        Bag::delta_within(reader)
+    }
+
     fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         let value = self.value(Point::Agreed);
         let taken = match Operation::decode(operation)? {

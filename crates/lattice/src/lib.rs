@@ -18,7 +18,7 @@ mod version;
 mod wire;
 
 pub use any::AnyObject;
-pub use bag::shadow_of_change;
+pub use bag::{changes_of_delta, shadow_of_change};
 pub use key::Key;
 pub use name::{EditName, Numbered};
 pub use object::{Cut, Garbage, Malformed, Object, Point, Rejected, Submission};

@@ -69,6 +69,11 @@ pub trait Object: Sized + Send + 'static {
         Err(Malformed)
     }
 
+    /// The part of a difference that is a delta.
+    fn delta_within<'a>(&self, _difference: &'a [u8]) -> Result<&'a [u8], Malformed> {
+        Err(Malformed)
+    }
+
     /// Whether the object has room for what the operation would store. A step itself never refuses.
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Origin, Seen};
 use trellis_mesh::Lane;
@@ -18,7 +17,7 @@ use crate::order::group::RaftMessage;
 use crate::order::offer::{Attempt, Offer, Report, Verdict};
 use crate::repair::RepairMessage;
 use crate::spread::baseline::BaselineId;
-use crate::spread::fetch::{Fetch, Fetched};
+use crate::spread::fetch::{Caveats, Fetch, Fetched};
 use crate::spread::listing::{Query, Reply};
 use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
@@ -37,9 +36,7 @@ pub enum Message<'a> {
     Fetch(Fetch),
     Fetched {
         fetched: Box<Fetched>,
-        /// The sender has edits of this object from behind damage in its log, which are not in it yet.
-        /// These are the ones that the asker lacks.
-        salvaging: Option<Vec<Bytes>>,
+        caveats: Caveats,
     },
     /// Each with the asker's number for its catch-up.
     List(u64, Query),

@@ -99,10 +99,10 @@ impl<O: Object> Shard<O> {
             (Message::Fetch(fetch), _) if cx.can_load() || self.cache.get(&fetch.key).is_some() => {
                 self.run(cx, &fetch.key.clone(), Task::Serve(from, Box::new(fetch)));
             }
-            (Message::Fetched { fetched, salvaging }, _)
+            (Message::Fetched { fetched, caveats }, _)
                 if fetched.echo.asker == replica.origin && !cx.is_backlogged() =>
             {
-                self.run(cx, &fetched.key.clone(), Task::Fetched { from, fetched, salvaging });
+                self.run(cx, &fetched.key.clone(), Task::Fetched { from, fetched, caveats });
             }
             (Message::List(pull, query), _) => self.on_query(cx, from, pull, query),
             (Message::Listed(pull, reply), _) => self.on_listed(cx, from, pull, reply),

@@ -5,12 +5,14 @@ use std::fmt::Debug;
 
 use serde::{Deserialize, Serialize};
 use strum::VariantNames;
-use trellis_lattice::Malformed;
+use trellis_lattice::{Key, Malformed, Seen};
 
 use crate::ShardId;
 use crate::disk::record::Record;
 use crate::message::Message;
 use crate::order::group::RaftMessage;
+use crate::spread::fetch::Body;
+use crate::spread::stream::Change;
 
 const HEADER: usize = 6;
 
@@ -150,6 +152,35 @@ pub fn facts_of_batch(batch: &[u8]) -> Vec<(ShardId, Fact)> {
         }
     }
     facts
+}
+
+/// The edits of one object that a record holds: those that `through` has and `after` has not.
+pub struct LoggedEdits {
+    pub shard: ShardId,
+    pub key: Key,
+    pub after: Seen,
+    pub through: Seen,
+    /// If not, the record is one change.
+    pub is_fetched: bool,
+}
+
+pub fn edits_of_batch(batch: &[u8]) -> Vec<LoggedEdits> {
+    let edits = |(shard, piece)| match decode::<(u64, Record)>(body(piece)).ok()?.1 {
+        Record::Change(Change { key, dot, .. }) => {
+            let (after, through) = (Seen::NONE, Seen::from_iter([dot]));
+            Some(LoggedEdits { shard, key, after, through, is_fetched: false })
+        }
+        Record::Fetched(fetched) => {
+            let after = match fetched.body {
+                Body::Nothing | Body::Outcomes(_) => return None,
+                Body::Delta(_, had) => had,
+                Body::Whole { beyond, .. } => beyond.unwrap_or_default().seen,
+            };
+            Some(LoggedEdits { shard, key: fetched.key, after, through: fetched.seen, is_fetched: true })
+        }
+        _ => None,
+    };
+    split(batch).flatten().filter_map(edits).collect()
 }
 
 fn describe<'a, T: Deserialize<'a> + Debug>(bytes: &'a [u8]) -> String {

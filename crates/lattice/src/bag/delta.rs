@@ -66,6 +66,11 @@ impl Bag {
         Ok(())
     }
 
+    /// For a difference whose front has been read.
+    pub fn delta_within(mut reader: Reader<'_>) -> Result<&[u8], Malformed> {
+        read_clears(&mut reader).map(|_| reader.0)
+    }
+
     fn put_beyond(&self, since: &Seen, out: &mut Vec<u8>) {
         let (origins, mut body) = (&self.seen.merged, Body::new());
         self.shelf.visit(origins, Some(since), |item, pile| {
@@ -145,7 +150,7 @@ impl Bag {
     }
 }
 
-fn for_each_item<'a>(
+pub(super) fn for_each_item<'a>(
     mut items: Reader<'a>,
     span: &'a Points,
     mut visit: impl FnMut(&'a [u8], Packed<'a>) -> Result<(), Malformed>,

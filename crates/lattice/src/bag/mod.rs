@@ -42,7 +42,7 @@ pub(crate) use packed::name_of_change;
 use retired::Retired;
 pub(crate) use row::Kind;
 use row::{Clear, Context, Row};
-pub use shadow::shadow_of_change;
+pub use shadow::{changes_of_delta, shadow_of_change};
 use shelf::Shelf;
 
 use crate::points::Points;

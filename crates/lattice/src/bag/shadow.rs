@@ -5,8 +5,10 @@
 //! and replicas would differ for good if a copy turned up after all. Under a fresh dot it would escape the removals whose
 //! sessions had seen it. So it is merged under its [shadow](Dot::shadow), which whoever saw the dot has seen too.
 
+use super::delta::for_each_item;
 use super::packed::Coder;
-use super::row::{Blind, Detail};
+use super::row::{Blind, Detail, Kind};
+use crate::points::Points;
 use crate::wire::{Put, Reader};
 use crate::{Dot, Malformed, Seen};
 
@@ -29,4 +31,27 @@ pub fn shadow_of_change(
     Coder::new(new_author).put_content(&mut shadow, &row);
     shadow.put(rest.0);
     Ok(shadow)
+}
+
+/// Takes apart a delta that builds on a lost edit, into changes by this `author`. They are only fit to become shadows.
+///
+/// A row does not say in which turn it was made. So a decrease counts as made before every checkout: it may then
+/// take too little, but never from an addition that it did not see.
+pub fn changes_of_delta(delta: &[u8], author: &Seen) -> Result<Vec<(Dot, Vec<u8>)>, Malformed> {
+    let (mut items, mut changes) = (Reader(delta), Vec::new());
+    let span = Points::read(&mut items)?;
+    for_each_item(items, &span, |item, packed| {
+        packed.rows().check(&span.agreed, |_| ())?;
+        for mut row in packed.rows().filter(|row| row.kind != Kind::Fold) {
+            if let Detail::Named { .. } = row.detail {
+                row.detail = Detail::Blind(Box::new(Blind { had: Seen::NONE, turn: 0, shrunk: 0 }));
+            }
+            let mut change = Vec::new();
+            Coder::new(author).put_content(&mut change, &row);
+            change.put(item);
+            changes.push((row.dot, change));
+        }
+        Ok(())
+    })?;
+    Ok(changes)
 }

@@ -190,6 +190,12 @@ impl Object for List {
         Ok(())
     }
 
+    fn delta_within<'a>(&self, difference: &'a [u8]) -> Result<&'a [u8], Malformed> {
+        let mut reader = Reader(difference);
+        read_ordered(&mut reader)?;
+        Bag::delta_within(reader)
+    }
+
     fn has_room_for(&self, operation: &[u8]) -> bool {
         let is_new_claim = || matches!(Operation::decode(operation), Ok(Operation::Claim { item, .. }) if self.claims.get(item.as_bytes()).is_none());
         self.claims.bytes() < MAX_CLAIM_BYTES || !is_new_claim()

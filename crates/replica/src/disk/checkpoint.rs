@@ -285,6 +285,8 @@ impl<O: Object> Shard<O> {
         checkpoints.latest_tag = cx.run().number ^ checkpoints.generation;
         checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
 
+        // After holes in other logs, this one may have the last copy of an entry whose object has rotted here.
+        let keeps_entries = replica.sources.known.iter().any(|it| it.progress.lacks_entries_it_had());
         let state = State {
             tag: replica.checkpoints.latest_tag,
             have: replica.streams.have(),
@@ -294,7 +296,7 @@ impl<O: Object> Shard<O> {
             lives: replica.lives.all().to_vec(),
             disk: replica.standing.disk,
             present: cx.expiry.present(),
-            raft: replica.group.log().after(replica.group.applied()),
+            raft: replica.group.log().after(if keeps_entries { 0 } else { replica.group.applied() }),
             holds: replica.holds.to_vec(),
             damage: replica.damage.to_stored(),
             losses: replica.losses.record().clone(),

@@ -6,7 +6,8 @@
 //!
 //! Once the replica has caught up, each change that no peer has is merged after all. If it builds on one that is lacking,
 //! the peers are asked, and each also tells what waits there. If they all lack it, the change is merged as a
-//! [shadow](trellis_lattice::Dot::shadow). So a hole costs only the edits that were in it and nowhere else.
+//! [shadow](trellis_lattice::Dot::shadow). So are the edits in a fetched difference that does not fit. So a hole costs
+//! only the edits that were in it and nowhere else.
 //!
 //! Until then those edits are acknowledged but in no object. So an object that is asked for goes first, and this replica
 //! does not pass for heard on it meanwhile.
@@ -18,7 +19,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::Storage;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, EditName, Key, Malformed, Object, Point, Seen, shadow_of_change};
+use trellis_lattice::{
+    Dot, EditName, Key, Malformed, Object, Point, Seen, changes_of_delta, shadow_of_change,
+};
 
 use super::record::Record;
 use crate::host::context::Context;
@@ -31,7 +34,7 @@ use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::fetch::{Body, Fetched};
 use crate::spread::stream::Change;
-use crate::{BatchId, wire};
+use crate::{BatchId, Frontier, wire};
 
 const OBJECTS_AT_ONCE: usize = 1024;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -64,6 +67,15 @@ impl Remains {
             later.map(|(dot, _)| *dot).next()
         };
         std::iter::successors(self.changes.keys().next().copied(), next_origin).collect()
+    }
+
+    /// Replicas must make the same shadow of an edit, so of two wordings all keep the same. One that was taken from a
+    /// difference goes last. Its author is the difference's sender, who had the edit itself, so it never fits.
+    fn add(&mut self, change: &Change) {
+        let rank = |it: &Change| (it.author.seen.has(it.dot), it.to_bytes());
+        if self.changes.get(&change.dot).is_none_or(|known| rank(change) < rank(&Change::from_bytes(known))) {
+            self.changes.insert(change.dot, change.to_bytes());
+        }
     }
 
     fn changes(&self) -> impl Iterator<Item = Change<'_>> {
@@ -167,6 +179,13 @@ impl Replica {
         self.standing.disk.forgot.map_or(0, |end| end.index)
     }
 
+    /// Whether holes in logs may have set its objects back: in its own, or in those of the peers that it was filled from.
+    pub fn may_be_set_back(&self) -> bool {
+        let disk = self.standing.disk;
+        disk.forgot.is_some()
+            || self.sources.has_heard_of_damage && !(disk.founded && self.has_applied_its_bar())
+    }
+
     /// Whether several damaged logs had entries that no replica in reach has now. Every copy of an object may then be
     /// old, so that no peer can check another's. With one such log, the entries are in some other.
     pub fn have_all_forgotten(&self, cx: &Context) -> bool {
@@ -250,7 +269,7 @@ impl Replica {
     }
 
     pub fn salvage(&mut self, change: &Change) {
-        self.remains_of(&change.key).changes.insert(change.dot, change.to_bytes());
+        self.remains_of(&change.key).add(change);
     }
 
     /// Takes what a checkpoint has kept.
@@ -333,14 +352,48 @@ impl<O: Object> Visit<'_, O> {
         if let Some(remains) = self.replica.checkpoints.salvage.objects.get_mut(&self.slot.key) {
             let changes = changes.iter().filter_map(|it| wire::decode::<Change>(it).ok());
             let changes = changes.filter(|it| it.key == self.slot.key && it.dot.is_edit());
-            remains.changes.extend(changes.map(|it| (it.dot, it.to_bytes())));
+            changes.for_each(|it| remains.add(&it));
         }
     }
 
     pub fn begin_salvage(&mut self) {
         if self.replica.checkpoints.salvage.objects.contains_key(&self.slot.key) {
-            self.slot.busy().salvaging_since.get_or_insert(self.cx.now());
+            if self.slot.busy().salvaging_since.is_none() {
+                self.slot.busy().salvaging_since = Some(self.cx.now());
+                self.take_fetched_apart();
+            }
             self.advance_salvage();
+        }
+    }
+
+    /// A difference fits as a whole or not at all, so its edits must also wait one by one.
+    fn take_fetched_apart(&mut self) {
+        let key = &self.slot.key;
+        let Some(mut remains) = self.replica.checkpoints.salvage.objects.remove(key) else { return };
+        for fetched in remains.fetched.clone().iter().filter(|it| !self.has_all(&it.seen)) {
+            let author = Frontier { turn: fetched.turn, seen: fetched.seen.clone() };
+            let changes =
+                self.delta_of(&fetched.body).and_then(|delta| changes_of_delta(&delta, &author.seen));
+            for (dot, payload) in changes.iter().flatten().filter(|(dot, _)| author.seen.has(*dot)) {
+                remains.add(&Change { key: key.clone(), dot: *dot, author: author.clone(), payload });
+            }
+        }
+        self.replica.checkpoints.salvage.objects.insert(key.clone(), remains);
+    }
+
+    fn delta_of(&self, body: &Body) -> Result<Vec<u8>, Malformed> {
+        match body {
+            Body::Delta(delta, _) => Ok(delta.to_vec()),
+            Body::Whole { object, beyond: Some(_), .. } => {
+                self.slot.object.delta_within(object).map(Vec::from)
+            }
+            // What is agreed in it comes with Raft's entries.
+            Body::Whole { object, beyond: None, .. } => {
+                let mut delta = Vec::new();
+                O::decode(&self.slot.key, object)?.unagreed(&mut delta);
+                Ok(delta)
+            }
+            Body::Nothing | Body::Outcomes(_) => Err(Malformed),
         }
     }
 

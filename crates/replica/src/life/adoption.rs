@@ -17,8 +17,6 @@ pub struct Answer<'a> {
     pub seat: Seat,
     /// It knows what its seat has promised. If not, that it lacks an offer proves nothing.
     pub founded: bool,
-    /// Its log has a hole. What it holds counts, and what it lacks does not unless it is `founded`.
-    pub has_hole: bool,
     pub holds: &'a [Offer],
 }
 
@@ -35,17 +33,14 @@ impl Adopter<'_> {
     pub fn offers_to_adopt(&self, answers: &[Answer]) -> Option<Vec<Offer>> {
         // Too few would let two rivals pass. A replica gets here with too few only once all have answered.
         let too_few = answers.iter().filter(|answer| answer.founded).count() < self.answers_needed;
-        let counted = answers.iter().filter(|answer| answer.founded || too_few && !answer.has_hole);
+        let counted = answers.iter().filter(|answer| answer.founded);
         let held: Vec<_> = counted.map(|answer| (answer.seat, answer.holds)).collect();
         let is_refuted_twice = |own: &Offer| {
             let lacks = |offers: &[Offer]| offers.iter().all(|offer| offer.attempt() != own.attempt());
             held.iter().filter(|(seat, offers)| own.witnesses.has(*seat) && lacks(offers)).count() >= 2
         };
         let mut adopted = Vec::new();
-        let offers = match too_few && answers.iter().any(|answer| answer.has_hole) {
-            true => self.unrefuted(answers, &held),
-            false => possibly_decided(&held),
-        };
+        let offers = if too_few { self.unrefuted(answers, &held) } else { possibly_decided(&held) };
         for offer in offers.into_iter().filter(|offer| offer.witnesses.has(self.seat)) {
             match self.holds.at(&offer.key, offer.term, offer.turn()).map(|own| &own.offer) {
                 Some(own) if own.attempt() == offer.attempt() => {}
@@ -63,7 +58,7 @@ impl Adopter<'_> {
         Some(adopted)
     }
 
-    /// With holes in several logs, a decided offer may be left on a single disk. So any offer will do that no witness
+    /// With several disks damaged or empty, a decided offer may be left on a single disk. So any offer will do that no witness
     /// among the `sound` lacks. Of rivals that pass, the decided one was on more disks than the other can ever have been.
     fn unrefuted(&self, answers: &[Answer], sound: &[(Seat, &[Offer])]) -> Vec<Offer> {
         let own = self.holds.to_vec();
@@ -96,12 +91,8 @@ mod tests {
         own.iter().for_each(|offer| _ = holds.insert((*offer).clone(), true, Duration::ZERO));
         let held: Vec<Vec<Offer>> =
             answers.iter().map(|(_, it)| it.iter().copied().cloned().collect()).collect();
-        let answer = |at: usize| Answer {
-            seat: Seat(at as u8 + 1),
-            founded: answers[at].0,
-            has_hole: false,
-            holds: &held[at],
-        };
+        let answer =
+            |at: usize| Answer { seat: Seat(at as u8 + 1), founded: answers[at].0, holds: &held[at] };
         let adopter = Adopter { seat: Seat(0), holds: &holds, peers: 4, answers_needed: 3 };
         let offers = adopter.offers_to_adopt(&Vec::from_iter((0..answers.len()).map(answer)))?;
         Some(offers.iter().map(|offer| offer.attempt().0).collect())
@@ -120,21 +111,16 @@ mod tests {
     }
 
     #[test]
-    fn an_empty_disk_refutes_nothing_unless_too_few_others_have_answered() {
+    fn an_empty_disk_refutes_nothing_however_few_others_have_answered() {
         let a = &offer(1);
         assert_eq!(adopted(&[], &[(true, &[a]), (true, &[a]), (true, &[a]), (false, &[])]), Some(vec![1]));
-        assert_eq!(adopted(&[], &[(true, &[a]), (true, &[a]), (false, &[]), (false, &[])]), Some(vec![]));
+        assert_eq!(adopted(&[], &[(true, &[a]), (true, &[a]), (false, &[]), (false, &[])]), Some(vec![1]));
     }
 
     #[test]
     fn a_log_with_a_hole_refutes_nothing_and_of_two_rivals_the_one_on_more_disks_stays() {
         let adopted = |held: [&[Offer]; 4], sound: u8| {
-            let answer = |(seat, holds)| Answer {
-                seat: Seat(seat),
-                founded: seat == sound,
-                has_hole: seat != sound,
-                holds,
-            };
+            let answer = |(seat, holds)| Answer { seat: Seat(seat), founded: seat == sound, holds };
             let adopter = Adopter { seat: Seat(0), holds: &Holds::default(), peers: 4, answers_needed: 3 };
             let offers = adopter.offers_to_adopt(&Vec::from_iter((1..).zip(held).map(answer))).unwrap();
             Vec::from_iter(offers.iter().map(|offer| offer.attempt().0))

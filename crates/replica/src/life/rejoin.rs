@@ -47,9 +47,7 @@ pub struct Rejoined {
     promised: LogEnd,
     /// The last of the entries that it has from behind holes.
     fragments_end: LogEnd,
-    /// Its log has a hole, so it may have held an offer that it lacks.
-    has_hole: bool,
-    /// It has yet to make up for that.
+    /// Its log has a hole, and it has yet to make up for that.
     has_forgotten: bool,
     is_open_ended: bool,
     /// Its disk has never been a full member, or has a hole.
@@ -136,6 +134,8 @@ pub struct Standing {
     answers: Vec<(Seat, Rejoined)>,
     /// Until its own log has come this far, it may have acknowledged entries that it lacks.
     bar: Option<LogEnd>,
+    /// The bar that its log has reached, if its disk was blank then.
+    met_bar: LogEnd,
     /// What each peer had, and this replica is yet to.
     targets: Vec<(Seat, Progress)>,
 }
@@ -166,6 +166,7 @@ impl Replica {
         self.is_rejoined()
             && self.standing.bar.is_none()
             && self.standing.verified
+            && self.standing.disk.forgot.is_none()
             && !self.is_refilling()
             && !self.checkpoints.is_salvaging()
     }
@@ -173,6 +174,11 @@ impl Replica {
     /// Whether its Raft log has all that it may have had before this start.
     pub fn has_its_log_back(&self) -> bool {
         self.is_rejoined() && self.standing.bar.is_none() && self.fragments.is_empty()
+    }
+
+    /// A log that was pieced together is whole well before its entries are committed again, and reach the objects.
+    pub fn has_applied_its_bar(&self) -> bool {
+        self.group.applied_end() >= self.standing.met_bar
     }
 
     pub fn is_refilling(&self) -> bool {
@@ -318,9 +324,6 @@ impl Replica {
             is_inheriting,
             promised: self.promised_log().max(forgotten),
             fragments_end: self.fragments.end(),
-            // Nor does a store without its log refute a hold, once that loss is accepted.
-            has_hole: has_hole
-                || !self.standing.disk.founded && (self.own_log().index > 0 || cx.log_had_a_hole),
             has_forgotten: has_hole,
             is_open_ended: self.standing.disk.is_open_ended,
             is_blank: self.standing.disk.is_blank(),
@@ -533,7 +536,6 @@ impl Replica {
         let answers = answers.map(|(seat, it)| Answer {
             seat: *seat,
             founded: it.knows_its_promises(),
-            has_hole: it.has_hole || it.is_in_doubt,
             holds: &it.holds,
         });
         adopter.offers_to_adopt(&answers.collect::<Vec<_>>())
@@ -609,7 +611,9 @@ impl Replica {
 
     fn settle(&mut self, cx: &mut Context) {
         let (end, have, copied) = (self.group.log().end(), self.streams.have(), self.copied());
-        self.standing.bar.take_if(|bar| end >= *bar);
+        let met_bar = self.standing.bar.take_if(|bar| end >= *bar).filter(|_| self.standing.disk.is_blank());
+        self.standing.met_bar = met_bar.unwrap_or(self.standing.met_bar);
+        let has_applied = self.has_applied_its_bar();
         let in_reach = self.peers_in_reach(cx);
         let Standing { targets, verified, .. } = &mut self.standing;
         let met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
@@ -627,7 +631,7 @@ impl Replica {
                 founded: founded || has_log,
                 is_open_ended: is_open_ended && !has_log,
                 filled: filled || has_objects,
-                forgot: forgot.filter(|_| !has_log || !self.standing.verified),
+                forgot: forgot.filter(|_| !has_log || !has_applied || !self.standing.verified),
                 founded_in: self
                     .tenancy
                     .seat

@@ -12,7 +12,7 @@ use crate::order::entry::Entry;
 use crate::order::offer::{Offer, Report, Verdict};
 use crate::repair::object::Testimony;
 use crate::repair::{Case, Coverage};
-use crate::spread::fetch::{Fetch, Fetched};
+use crate::spread::fetch::{Caveats, Fetch, Fetched};
 use crate::spread::history::Run;
 use crate::spread::survey::Question;
 use crate::{Action, Frontier, Outcome, RequestId, Seat, Ticket};
@@ -31,7 +31,7 @@ pub enum Task {
     Fetched {
         from: NodeId,
         fetched: Box<Fetched>,
-        salvaging: Option<Vec<Bytes>>,
+        caveats: Caveats,
     },
     /// A page of fetched outcomes, up to this position, is in the store.
     Staged(NodeId, u64),

@@ -37,7 +37,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Survey(from, question) => self.on_survey(from, question),
             Task::Serve(to, fetch) => self.serve(to, fetch, None),
             Task::HistoryRead(to, run) => self.on_history_read(to, run),
-            Task::Fetched { from, fetched, salvaging } => self.on_fetched(from, fetched, salvaging),
+            Task::Fetched { from, fetched, caveats } => self.on_fetched(from, fetched, caveats),
             Task::Staged(from, through) => self.on_staged(from, through),
             Task::Pull(id) => self.pull(id),
             Task::Seek(frontier) if self.covers(&frontier) => {}

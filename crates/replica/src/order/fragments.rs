@@ -8,6 +8,10 @@
 //! an index name one entry, and each link names the entry before it. So any chain of links is the beginning of some
 //! leader's log, and a replica that swaps its own log for a chain that is *more up to date* is where that leader's
 //! appends could have brought it. Raft's election does the rest.
+//!
+//! The leader's checkpoint may be newer than a follower's hole, so that it offers only a snapshot. But nobody can copy
+//! from a store that has rotted, and that store waits for the follower's whole rows to come as far. So a follower that
+//! may wait for a snapshot in vain pieces its log together too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +33,12 @@ use crate::{MAX_COUNT, Seat, Seats, wire};
 const ASK_EVERY: Duration = Duration::from_millis(750);
 /// One would do for this replica. The others give its peers time, since any of them may be the one that can piece its log together.
 const ROUNDS_TO_POOL: u32 = 3;
+const MAX_DOUBLINGS: u32 = 5;
+/// From the end of the pooling, for a leader to commit the entries or to offer a snapshot.
+const TIME_TO_COMMIT: Duration = Duration::from_secs(3);
+/// The same once this log has the entries. Their commit may wait for a majority to copy the shard, and that may never
+/// end before a loss is accepted.
+const TIME_TO_REFILL: Duration = Duration::from_secs(20);
 
 /// One entry, apart from its log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +96,9 @@ pub struct Fragments {
     /// Who has answered the last question, and how many all have answered since this log last grew.
     answered: Seats,
     rounds: u32,
+    asks_beside_leader: u32,
+    /// When it was last on its way to pooling, or had rounds of it left.
+    last_hopeful: Option<Duration>,
 }
 
 impl Fragments {
@@ -175,23 +188,33 @@ impl Fragments {
 }
 
 impl Replica {
-    /// While the shard has no leader, asks the peers for links.
+    /// While no leader can bring this log further, asks the peers for links.
     pub fn tick_fragments(&mut self, cx: &mut Context) {
         if !self.fragments.is_empty() {
             self.fragments.prune(self.group.log());
         }
         if self.can_order(cx) {
-            self.fragments.rounds = 0;
+            if !self.may_await_snapshot_in_vain(cx) {
+                (self.fragments.rounds, self.fragments.asks_beside_leader) = (0, 0);
+            }
             if self.fragments.is_accepted() && self.fragments.is_empty() {
                 self.fragments.acceptance = Acceptance::CarriedOut;
             }
+        }
+        let will_pool = !self.is_rejoined() && self.knows_of_fragments() && !self.awaits_acceptance(cx);
+        if will_pool || self.may_piece_together(cx) && self.fragments.rounds < ROUNDS_TO_POOL {
+            self.fragments.last_hopeful = Some(cx.now());
         }
         if !self.may_piece_together(cx) {
             return self.fragments.next_ask = None;
         }
         if cx.now() >= *self.fragments.next_ask.get_or_insert(cx.now() + ASK_EVERY) {
             let others = self.tenancy.others();
-            self.fragments.next_ask = Some(cx.now() + ASK_EVERY + self.round_trip(cx, others));
+            // A catch-up may take minutes, and each answer may be a whole log.
+            self.fragments.asks_beside_leader += u32::from(self.can_order(cx));
+            let doublings = self.fragments.asks_beside_leader.saturating_sub(ROUNDS_TO_POOL + 1);
+            let pause = ASK_EVERY * (1 << if self.can_order(cx) { doublings.min(MAX_DOUBLINGS) } else { 0 });
+            self.fragments.next_ask = Some(cx.now() + pause + self.round_trip(cx, others));
             let answered = std::mem::take(&mut self.fragments.answered);
             self.fragments.rounds += u32::from(answered.and(self.standing.rejoined).covers(others));
             self.tell(cx, others, &Message::AskLinks(self.group.log().hard.commit));
@@ -210,11 +233,31 @@ impl Replica {
     /// A sound replica takes part too, since it may be the only one that has trimmed its log past a hole.
     /// One that has not rejoined does not: an empty disk would come to pass for one that knows the shard's history.
     fn may_piece_together(&self, cx: &Context) -> bool {
-        (self.knows_of_fragments() || self.fragments.is_accepted())
+        let awaits_leader =
+            (self.knows_of_fragments() || self.fragments.is_accepted()) && !self.can_order(cx);
+        (awaits_leader || self.may_await_snapshot_in_vain(cx))
             && self.is_rejoined()
             && self.group.leading_term().is_none()
-            && !self.can_order(cx)
             && cx.can_write()
+    }
+
+    /// Whether only damaged peers have come as far as the snapshot that the leader offers. A peer does not tell of lost
+    /// outcomes, which stall a catch-up too, so a replica whose own log has a hole always tries.
+    fn may_await_snapshot_in_vain(&self, cx: &Context) -> bool {
+        self.group.awaited_snapshot().is_some_and(|index| {
+            let sources =
+                self.sources.known.iter().filter(|it| cx.reaches(it.node) && it.progress.copied >= index);
+            !self.fragments.is_empty()
+                || sources.map(|it| it.progress.damaged).reduce(|all, one| all && one) == Some(true)
+        })
+    }
+
+    /// Whether entries from behind holes may be about to reach its objects. A damaged peer must not take this replica's
+    /// word until then, or it would report as lost, or even give up, what is still whole.
+    pub fn may_yet_regain_entries(&self, cx: &Context) -> bool {
+        let awaits_commit = self.can_order(cx) && !self.has_applied_its_bar();
+        let limit = if awaits_commit { TIME_TO_REFILL } else { TIME_TO_COMMIT };
+        self.fragments.last_hopeful.is_some_and(|at| cx.since(at) < limit)
     }
 
     pub fn on_ask_links(&mut self, cx: &mut Context, from: NodeId, after: u64) {

@@ -390,7 +390,10 @@ impl Replica {
             MessageType::MsgHeartbeat if commit > self.group.raft().raft_log.last_index() => {
                 message.commit = 0
             }
-            MessageType::MsgSnapshot if at.index > self.copied() => {
+            // One whose entry this log has by now only tells that the entry is committed.
+            MessageType::MsgSnapshot
+                if at.index > self.copied() && self.group.log().term(at.index) != Ok(at.term) =>
+            {
                 return self.group.awaited_snapshot = Some(at.index);
             }
             MessageType::MsgSnapshot => {
@@ -533,11 +536,17 @@ impl Replica {
 
     /// Drops the entries that every seat has. One that lags far, or is away, will catch up instead.
     pub fn trim_raft_log(&mut self, cx: &Context) {
+        // Until it has heard from its peers, it cannot tell whether it has the last copy of an entry.
+        if self.tenancy.seat.is_some() && !self.is_rejoined() {
+            return;
+        }
         let (applied, most) = (self.group.applied(), cx.settings.limits.raft_entries as u64);
         let needed_by = |seat: Seat| {
             let node = self.tenancy.node(seat);
             let source = self.sources.get(node);
             let kept = match source {
+                // A snapshot may be of no use to it, if this store has rotted.
+                Some(source) if source.progress.lacks_entries_it_had() => KEPT_FOR_CATCH_UP * most,
                 _ if cx.reaches(node) => most,
                 // It will fetch these objects for their edits anyway, and the entries would clog the claims' lane.
                 Some(source) if cx.since(source.heard) > resend::KEEP_FOR => 0,

@@ -508,6 +508,10 @@ impl<O: Object> Shard<O> {
             RepairMessage::Losses(record) => self.on_losses(cx, record),
             // Until the log is replayed, objects lack some of what the replica's progress says that they have.
             _ if self.replica.checkpoints.replaying > 0 || !cx.can_load() => {}
+            RepairMessage::Inspect(_, _, mark) | RepairMessage::NamesWanted(_, NamesWanted { mark, .. })
+                if self.replica.coverage(&mark) == Coverage::Behind
+                    && self.replica.may_yet_regain_entries(cx) => {}
+            RepairMessage::OutcomesWanted(..) if self.replica.may_yet_regain_entries(cx) => {}
             RepairMessage::Inspect(case, key, mark) => {
                 let own = self.replica.mark();
                 let lacked = mark.have.iter().filter(|dot| !own.have.has(*dot));

@@ -26,7 +26,7 @@ use crate::store::{Hole, Store, Table, fingerprint};
 pub struct NamesWanted {
     within: Vec<Hole>,
     from: Vec<u8>,
-    mark: Mark,
+    pub(super) mark: Mark,
 }
 
 /// Every name that the sender has within the holes, from one key up to the next.

@@ -25,7 +25,7 @@ use crate::object::task::{Replay, Task};
 use crate::object::visit::Visit;
 use crate::order::entry::Entry;
 use crate::replica::{Replica, node_of};
-use crate::spread::fetch::Fetched;
+use crate::spread::fetch::{Caveats, Fetched};
 use crate::spread::stream::Change;
 use crate::store::{Hole, Table};
 use crate::{Action, Digest, Frontier, Refusal, Seat, Seats};
@@ -185,8 +185,8 @@ impl<O: Object> Visit<'_, O> {
                 }
                 self.replica.checkpoints.replaying -= 1;
             }
-            Task::Fetched { from, fetched, salvaging } => {
-                self.on_fetched_while_provisional(from, fetched, salvaging)
+            Task::Fetched { from, fetched, caveats } => {
+                self.on_fetched_while_provisional(from, fetched, caveats)
             }
             _ if self.provisional().is_usable => return Some(task),
             // Raft must not wait for it, or one lost object would stop its shard. So it counts as applied.
@@ -314,15 +314,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Takes a peer's answer. One that brings nothing must not be asked for again at once, or answers would multiply.
-    fn on_fetched_while_provisional(
-        &mut self,
-        from: NodeId,
-        fetched: Box<Fetched>,
-        salvaging: Option<Vec<Bytes>>,
-    ) {
+    fn on_fetched_while_provisional(&mut self, from: NodeId, fetched: Box<Fetched>, caveats: Caveats) {
         let now = self.cx.now();
         let before = (self.slot.frontier(Point::Merged), self.is_storing_history());
-        self.on_fetched(from, fetched, salvaging);
+        self.on_fetched(from, fetched, caveats);
         if before != (self.slot.frontier(Point::Merged), self.is_storing_history()) {
             // A long history takes many answers, and one that is missed must not cost the longest wait.
             self.provisional().retry.note_progress(now);

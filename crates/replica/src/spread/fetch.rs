@@ -68,6 +68,15 @@ pub struct Fetched {
     pub body: Body,
 }
 
+/// What holes in logs may have kept out of an answer.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Caveats {
+    /// It has edits of this object from behind the damage, which are not in it yet. These are the ones that the asker lacks.
+    pub salvaging: Option<Vec<Bytes>>,
+    /// Its copy may lack turns that were shown before the damage.
+    pub is_set_back: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Nothing,
@@ -103,6 +112,8 @@ pub struct Fetching {
     pub refilling: Seats,
     /// The life that gave the last answer, if it spoke for its whole disk.
     pub whole_lives: [Option<Origin>; Seat::MOST],
+    /// Those whose last answers said that they may be [set back](Caveats::is_set_back).
+    pub set_back: Seats,
     wanted: Seats,
     /// An ordered operation or a session waits for one of those.
     is_urgent: bool,
@@ -112,6 +123,11 @@ pub struct Fetching {
 impl Fetching {
     pub fn is_about_to_ask(&self) -> bool {
         !self.wanted.is_empty()
+    }
+
+    /// Whether an answer to a question that was sent at `since` or later spoke of edits that wait behind a hole.
+    pub fn has_heard_of_salvage(&self, since: Duration) -> bool {
+        self.whole_lives.iter().zip(self.answered).any(|(life, sent)| life.is_none() && sent >= Some(since))
     }
 
     /// The lives that have answered, for their whole disks, a question that was sent at `since` or later.
@@ -238,12 +254,8 @@ impl<O: Object> Visit<'_, O> {
             body,
         };
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
-        self.replica.send(
-            self.cx,
-            to,
-            fetch.lane,
-            &Message::Fetched { fetched: Box::new(fetched), salvaging },
-        );
+        let caveats = Caveats { salvaging, is_set_back: self.replica.may_be_set_back() };
+        self.replica.send(self.cx, to, fetch.lane, &Message::Fetched { fetched: Box::new(fetched), caveats });
     }
 
     /// The object for a peer that is turns behind, without what the peer has if that can be done.
@@ -275,7 +287,8 @@ impl<O: Object> Visit<'_, O> {
             && !self.cx.outbox.uploads.has_room_for(to)
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>, salvaging: Option<Vec<Bytes>>) {
+    pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>, caveats: Caveats) {
+        let Caveats { salvaging, is_set_back } = caveats;
         self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
         if let (true, Body::Whole { object, .. }) = (std::mem::take(&mut fetched.is_abridged), &fetched.body)
         {
@@ -319,6 +332,8 @@ impl<O: Object> Visit<'_, O> {
                 fetching.refilling = if fetched.is_refilling { others.with(seat) } else { others };
                 fetching.answered[seat.index()] = Some(echo.sent);
                 fetching.whole_lives[seat.index()] = salvaging.is_none().then_some(server);
+                let set_back = fetching.set_back.without(seat);
+                fetching.set_back = if is_set_back { set_back.with(seat) } else { set_back };
             }
             self.note_for_retiring(seat, echo.sent, fetched.turn, &fetched.seen);
         }

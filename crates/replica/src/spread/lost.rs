@@ -50,7 +50,10 @@ impl<O: Object> Visit<'_, O> {
         if !self.when_all_are_heard(caller, in_reach, heard)?.covers(self.replica.tenancy.others()) {
             return Some(out_of_reach);
         }
-        if self.replica.have_all_forgotten(self.cx) {
+        // The edit's last copy may wait behind a hole in any seat's log, not only in that of the node which took it.
+        let may_be_salvaged =
+            self.awaits_salvage() || self.slot.busy().fetching.has_heard_of_salvage(caller.arrived);
+        if may_be_salvaged || self.replica.have_all_forgotten(self.cx) {
             return Some(out_of_reach);
         }
         for Dot { origin, .. } in missing {
@@ -73,8 +76,7 @@ impl<O: Object> Visit<'_, O> {
     /// An older answer may be from a life before `origin`, which says nothing of what became of that.
     fn has_lost_its_disk(&mut self, origin: Origin, arrived: Duration) -> bool {
         let (node, replica) = (node_of(origin), &*self.replica);
-        let own_life = (!self.awaits_salvage()).then_some(replica.origin);
-        let mut lives = self.slot.busy().fetching.whole_lives_since(arrived).chain(own_life);
+        let mut lives = self.slot.busy().fetching.whole_lives_since(arrived).chain([replica.origin]);
         self.cx.destroyed.contains(&node) || lives.any(|life| node_of(life) == node && life != origin)
     }
 }

@@ -49,6 +49,12 @@ pub struct Progress {
     pub wants_reply: bool,
 }
 
+impl Progress {
+    pub fn lacks_entries_it_had(&self) -> bool {
+        self.has_fragments || self.forgot_through > self.copied
+    }
+}
+
 /// A node that holds the shard too.
 pub struct Source {
     pub node: NodeId,

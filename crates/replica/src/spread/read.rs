@@ -77,7 +77,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let unverified = !self.bring_up_to_date(caller)?;
         // A disk that may be old is shown, and marked. One that is known to lack records would pass a list off as new.
-        if unverified && (self.replica.is_refilling() || self.replica.standing.disk.forgot.is_some()) {
+        if unverified && (self.replica.is_refilling() || self.replica.may_be_set_back()) {
             return Some(Answer::Refused(Refusal::Behind));
         }
         // The object would lack an edit that was acknowledged here.
@@ -99,6 +99,7 @@ impl<O: Object> Visit<'_, O> {
     fn is_verified(&self, caller: &Caller) -> bool {
         match self.replica.is_refilling() {
             true => self.slot.verified.is_some_and(|at| caller.arrived < at.uptime() + FRESH_FOR),
+            false if self.replica.may_be_set_back() => self.slot.verified.is_some(),
             false => self.replica.standing.verified || self.slot.verified.is_some(),
         }
     }
@@ -108,10 +109,11 @@ impl<O: Object> Visit<'_, O> {
     fn refill(&mut self, caller: &Caller) -> Option<bool> {
         let emptied = self.slot.busy().fetching.refilling;
         let (in_reach, others) = (self.replica.peers_in_reach(self.cx), self.replica.tenancy.others());
+        let set_back = self.slot.busy().fetching.set_back;
         let source = |seat: &Seat| self.replica.sources.get(self.replica.tenancy.node(*seat));
         let known: Seats = in_reach.iter().filter(|seat| source(seat).is_some()).collect();
         let filled: Seats = known
-            .minus(emptied)
+            .minus(emptied.or(set_back))
             .iter()
             .filter(|seat| source(seat).is_some_and(|it| !it.progress.refilling))
             .collect();
@@ -126,7 +128,7 @@ impl<O: Object> Visit<'_, O> {
             .map_or(in_reach, |seat| Seats::NONE.with(seat));
         let heard = self.hear_from(awaited, caller.arrived);
         let has_it = !heard.and(filled).is_empty()
-            || heard.covers(others) && self.replica.can_do_without_a_filled_peer(self.cx);
+            || heard.minus(set_back).covers(others) && self.replica.can_do_without_a_filled_peer(self.cx);
         let is_told = has_it || known == in_reach;
         let may_yet_come = self.may_yet_meet_peers() && self.cx.since(caller.arrived) < GREETING_PATIENCE;
         (heard.covers(awaited) && is_told && !may_yet_come || self.has_waited_for_peers(caller))
@@ -144,7 +146,10 @@ impl<O: Object> Visit<'_, O> {
         let peers = in_reach.minus(stuck.collect());
         let heard = self.hear_nearest_first(peers, caller.arrived);
         let is_over = heard.covers(peers) && !self.may_yet_meet_peers() || self.has_waited_for_peers(caller);
-        is_over.then_some(!heard.is_empty())
+        // Logs with holes may all have lost the same claim for now, so two of them cannot check each other.
+        let no_check =
+            if self.replica.may_be_set_back() { self.slot.busy().fetching.set_back } else { Seats::NONE };
+        is_over.then_some(!heard.minus(no_check).is_empty())
     }
 
     /// Each peer that is ahead sends the whole object. After the nearest has, the others have little to add.
