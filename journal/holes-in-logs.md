@@ -60,6 +60,34 @@ Two replicas that make shadows of one origin must make the same ones. So each fi
 The price: while a region is away such a list answers `behind` at the damaged node. And an edit with no id or number counts twice if its original turns up after its shadow was made.
 The same path saves edits that built on a row which the store has lost.
 
+A fetched difference is merged whole or not at all, so one that built on a lost edit used to be dropped. It is now taken apart into changes, which wait and are pooled like any.
+A row does not say in which turn it was made, so such a decrease counts as older than every checkout. It may take too little. With the sender's turn it could take too much.
+
+## Holes in logs and in stores at once
+
+The simulator never drew both, since either may take the copy that the other spares. Now it computes which copies are left, and ends each seed of `log-holes` with a scene:
+rotten checkpoints that are newer than the whole ones, and holes in between. That failed 15 of the first 200 seeds. On five real processes with 300 lists, 9 of the 16 runs with such
+holes showed lists without a won claim. None of those stranded a shard; a story does, and the next claim after `accept-loss` had a second winner.
+
+- **A rotten checkpoint that leads.** Links were pooled only while there was no leader. A leader whose checkpoint was past a follower's hole offered a snapshot, which nobody
+  can copy from a damaged store. That store waited for the follower's whole rows to come as far. A follower now also pools when only damaged peers have its snapshot, or its own log has a hole.
+- **A loss that was reported, or accepted, too early.** A replica that was about to regain its entries told a damaged peer that it was behind. It now keeps silent until the pooling is over.
+- **The last copy of an entry was trimmed,** since a snapshot would do for a peer that is away. Nothing is trimmed before the rejoin, and entries are kept, in checkpoints too, for a peer that has lost its own.
+- **Two damaged logs checked each other's reads.** And a replica passed for whole as soon as its log was, a second before the entries were applied. An answer to a fetch now says whether its sender is in that doubt.
+  The price: while every replica in reach is, reads get `behind`.
+- **A refill clung to a damaged source** for ever, over an object that the source could not send, though a whole peer had come up. It is now left as an ailing one is.
+- **A session was told that it was lost** once its own node had answered, though a third had said that edits waited behind its hole.
+- **A disk that had lost its base refuted a hold,** as an empty one did when too few others knew their promises. That dropped a checkout which two disks held (1 of 2,800 seeds with both features).
+  Now only a replica that knows its promises refutes anything.
+
+Holding back reads until every peer has salvaged its edits was weighed too. One absent region would then close the whole shard, so a read without a token may lack such an edit for a moment, as it may one behind a cut.
+
+## Two seeds that lost an edit rightly
+
+Seed 17710 on `bec4989` and seed 97910 on `fec6b60` each lost an edit that had been read in a second region. That region had it in a fetched difference, and one hole took that record while another took the
+original: at 3.98 s and 4.11 s in the first seed, and at 8.86 s and 8.32 s in the second. The simulator counted only changes as copies, so it saw the first loss and not the second. It now counts the edits in
+fetched records and in stores too, and excuses an edit only when the last of them goes.
+
 ## Wrong guesses
 
 - *A hole that is older than a shard's checkpoint can be ignored, and that is all.* The next run's records then build on what followed the hole, and a second hole there made them be
@@ -80,4 +108,13 @@ The same path saves edits that built on a row which the store has lost.
 ## Still open
 
 Damage to the last frame that comes with a loss of power still passes for a torn write. A claim that was decided in one round trip, and that no Raft log had yet when all nodes crashed, is lost
-without a word if its hold is in a hole on every witness. A fetched difference that builds on a lost edit is dropped, where a change would become a shadow.
+without a word if its hold is in a hole on every witness.
+
+A replica keeps silent for at most 20 s while pieced entries await their commit. If a majority has lost its bases and takes longer to refill, a loss is reported meanwhile
+although there is none. It must not be accepted while the shard is catching up.
+
+An entry that is in no log stops the piecing for every list, also if its own list has a whole row that includes it. Applying the later entries list by list would
+mend that, but nothing would then tell which list had missed one.
+
+A node that has lost every base starts with no horizon for outcomes. If it also lacks outcomes that its peers have dropped as expired, it reports them as lost until its
+own horizon has caught up, which takes as long as an outcome lives. The scene above is left out of `ageing` seeds for that reason.

@@ -2,6 +2,7 @@
 
 mod backups;
 mod losses;
+mod scattered;
 mod scenes;
 mod stores;
 

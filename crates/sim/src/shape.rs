@@ -212,8 +212,8 @@ impl Shape {
                 self.shards = self.shards.max(dice.one_of(&[1, 3, 5]));
                 self.make_rotten(Kind::RottenBursts, dice);
             }
-            // A store's hole, or a node that is given up, may have the one copy that the logs' holes leave.
-            Feature::LogHoles if [Feature::Holes, Feature::Operator].iter().any(|it| self.has(*it)) => {
+            // A node that is given up may have the one copy that the logs' holes leave.
+            Feature::LogHoles if self.has(Feature::Operator) => {
                 self.features.pop();
             }
             Feature::LogHoles => {

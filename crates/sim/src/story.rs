@@ -37,6 +37,7 @@
 //! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text, or all for `*` |
 //! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
+//! | `checkpoint NODE…`, `rot-rows TEXT NODE…` | they write their stores; crashed nodes lose the blocks of their stores that have that text |
 //! | `backup` | takes one, which must have all that was acknowledged |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
@@ -286,6 +287,13 @@ impl Teller {
                 }
                 return Ok(());
             }
+            ["rot-rows", text, nodes @ ..] => {
+                for name in nodes {
+                    let is_rotten = self.world.rot_text(self.node(name)?, text);
+                    demand!(is_rotten, "the story went otherwise", "{name} has not stored {text}");
+                }
+                return Ok(());
+            }
             ["rest"] => return self.world.demand_rest(),
             ["heal"] => return self.world.heal().and_then(|()| self.pass_everything()),
             ["reconnect"] => {
@@ -395,6 +403,7 @@ impl Teller {
                     }
                 }
             }
+            "checkpoint" => drop(world.checkpoint(node, ShardId(0))?),
             "copy" => world.copy_disk(node),
             "copy-files" => world.copy_files(node),
             "wipe" => {

@@ -183,7 +183,11 @@ impl World {
 
     /// The same for a request that stays out of the history.
     pub fn ask(&mut self, node: NodeId, key: &Key, action: Action) -> Ticket {
-        self.send(node, (key.clone(), Frontier::default(), action), Asker::Examiner, None, 0)
+        self.ask_with(node, key, Frontier::default(), action)
+    }
+
+    pub fn ask_with(&mut self, node: NodeId, key: &Key, token: Frontier, action: Action) -> Ticket {
+        self.send(node, (key.clone(), token, action), Asker::Examiner, None, 0)
     }
 
     pub fn await_answer(&mut self, ticket: Ticket) -> Checked<Answer> {

@@ -51,7 +51,7 @@ impl World {
         !heirs.is_empty() && !rotten.is_empty() && heirs.len() + rotten.len() >= self.shape.majority()
     }
 
-    fn keys_of(&self, shard: ShardId) -> Vec<Key> {
+    pub(super) fn keys_of(&self, shard: ShardId) -> Vec<Key> {
         self.clients.keys.iter().filter(|key| self.shard_of(key) == shard).cloned().collect()
     }
 
@@ -191,7 +191,7 @@ impl World {
     }
 
     /// A node that ran throughout may not have met its damage yet, so it is told.
-    fn are_stores_whole(&mut self, shard: ShardId, replicas: &[NodeId]) -> bool {
+    pub(super) fn are_stores_whole(&mut self, shard: ShardId, replicas: &[NodeId]) -> bool {
         let mut are_whole = true;
         for &node in replicas {
             let scrubbed = self.machine(node).process().and_then(|it| it.store.scrub(shard.0).ok());

@@ -65,7 +65,7 @@ impl World {
     }
 
     /// Has the node write the shard to its store, as a backup does. Says whether it did so in time.
-    pub(super) fn checkpoint(&mut self, node: NodeId, shard: ShardId) -> Checked<bool> {
+    pub fn checkpoint(&mut self, node: NodeId, shard: ShardId) -> Checked<bool> {
         let next_generation =
             |world: &mut Self| world.with_host(node, shard, |host| host.next_generation(shard)).flatten();
         let (Some(generation), deadline) = (next_generation(self), self.now() + TIME_TO_RECOVER) else {

@@ -1,30 +1,36 @@
 //! Holes in the logs of many disks at once.
 //!
-//! The checker is told of no loss but that of the edits which were in a hole and in no other log. A hole is never made
-//! where it would leave a majority without one entry or one hold, so no outcome may ever be lost.
+//! The checker is told of no loss but that of the edits which were in a hole and in no other log or store. A hole is never
+//! made where it would leave a majority without one entry or one hold, so no outcome may ever be lost. If stores rot too,
+//! only a copy on a disk whose store is spared counts, since any other may be checkpointed and then rot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_check::history::{Attempt, Call, Fault};
-use trellis_lattice::Dot;
+use trellis_lattice::{Dot, Key};
 use trellis_mesh::NodeId;
-use trellis_replica::{Fact, ShardId, facts_of_batch, node_of};
-use trellis_storage::{Disk, Log, Reading, SimulatedDisk};
+use trellis_replica::{Fact, Frontier, LoggedEdits, ShardId, edits_of_batch, facts_of_batch, node_of};
+use trellis_storage::{Disk, Log, Reading, SharedSimulatedDisk, SimulatedDisk};
 
 use super::rot::{SECTOR, spoil};
+use crate::dice::Dice;
 use crate::failure::Checked;
 use crate::feature::Feature;
-use crate::world::{Ailment, Trouble, World};
+use crate::world::{Ailment, Trouble, World, open_store};
 
-type Facts = BTreeSet<(ShardId, Fact)>;
+pub type Facts = BTreeSet<(ShardId, Fact)>;
 
 #[derive(Default)]
 pub struct LogHoles {
     /// When each edit was first logged. It goes by its shadow, which is its own shadow too.
     made: BTreeMap<(ShardId, Dot), Duration>,
-    /// Which nodes have logged it.
+    /// The edits of each object, shadows apart from their originals.
+    edits: BTreeMap<Key, BTreeSet<Dot>>,
+    /// Which nodes have logged it, as a change or in what they fetched.
     holders: BTreeSet<(ShardId, Dot, NodeId)>,
+    /// Which nodes have logged each entry.
+    entries: BTreeMap<(ShardId, Fact), BTreeSet<NodeId>>,
     /// On how many disks each has been lost.
     lost: BTreeMap<(ShardId, Fact), usize>,
     /// Some entry is in no log any more.
@@ -33,6 +39,13 @@ pub struct LogHoles {
     open_ended: BTreeSet<usize>,
     /// Every replica has had an entry. Before that, a log with a hole looks like one that has lost everything.
     may_begin: bool,
+}
+
+/// A log as it would be with one more hole.
+struct LogHole {
+    disk: SimulatedDisk,
+    lost: Facts,
+    description: String,
 }
 
 /// What a start would find in a log.
@@ -51,20 +64,43 @@ impl World {
     pub fn may_logs_need_acceptance(&self, shard: ShardId) -> bool {
         let LogHoles { has_lost_an_entry, open_ended, .. } = &self.log_holes;
         // An heir may have got nothing from its predecessor.
+        let may_lack_base = |node| self.may_rot(node, shard) && self.machine(node).has_lost_rows;
         let cannot_tell = self.map.tenants(shard).iter().filter(|tenant| {
-            open_ended.contains(&self.shape.region_of(tenant.node)) || tenant.succession.is_some()
+            open_ended.contains(&self.shape.region_of(tenant.node))
+                || tenant.succession.is_some()
+                || may_lack_base(tenant.node)
         });
-        *has_lost_an_entry || !open_ended.is_empty() && cannot_tell.count() >= self.shape.majority()
+        // An entry that was not committed may have been in nothing but a base that has rotted.
+        let mut entries = self.log_holes.entries.iter().filter(|((of, _), _)| *of == shard);
+        let has_rotted = entries.any(|(_, nodes)| nodes.iter().copied().all(may_lack_base));
+        *has_lost_an_entry
+            || has_rotted
+            || !open_ended.is_empty() && cannot_tell.count() >= self.shape.majority()
     }
 
     pub fn note_logged(&mut self, node: NodeId, batch: &[u8]) {
         let now = self.now();
-        for fact in self.shape.has(Feature::LogHoles).then(|| facts_of_batch(batch)).into_iter().flatten() {
-            if let (shard, Fact::Edit(dot)) = fact {
-                self.log_holes.made.entry((shard, dot.shadow())).or_insert(now);
-                self.log_holes.holders.insert((shard, dot.shadow(), node));
+        if !self.shape.has(Feature::LogHoles) {
+            return;
+        }
+        for entry in facts_of_batch(batch).into_iter().filter(|(_, fact)| matches!(fact, Fact::Entry { .. }))
+        {
+            self.log_holes.entries.entry(entry).or_default().insert(node);
+        }
+        for logged in edits_of_batch(batch) {
+            let dots =
+                if logged.is_fetched { self.dots_among(&logged) } else { logged.through.iter().collect() };
+            for dot in dots {
+                self.log_holes.edits.entry(logged.key.clone()).or_default().insert(dot);
+                self.log_holes.made.entry((logged.shard, dot.shadow())).or_insert(now);
+                self.log_holes.holders.insert((logged.shard, dot.shadow(), node));
             }
         }
+    }
+
+    fn dots_among(&self, fetched: &LoggedEdits) -> Vec<Dot> {
+        let dots = self.log_holes.edits.get(&fetched.key).into_iter().flatten().copied();
+        dots.filter(|dot| fetched.through.has(*dot) && !fetched.after.has(*dot)).collect()
     }
 
     /// Spoils a stretch of the victim's log and perhaps of every other. Most of those nodes crash first.
@@ -91,23 +127,77 @@ impl World {
     }
 
     fn make_log_hole(&mut self, node: NodeId) {
+        let Some(hole) = self.draw_log_hole(node) else { return };
+        let copies_to_spare = self.shape.regions - self.shape.majority();
+        let needed: Facts =
+            hole.lost.iter().filter(|(_, fact)| !matches!(fact, Fact::Edit(_))).copied().collect();
+        let is_spare = |fact| self.log_holes.lost.get(fact).unwrap_or(&0) < &copies_to_spare;
+        if needed.iter().all(is_spare)
+            && (!self.shape.has(Feature::Holes) || self.without_safe_copy(node, needed).is_empty())
+        {
+            self.install_log_hole(node, hole);
+        }
+    }
+
+    fn draw_log_hole(&mut self, node: NodeId) -> Option<LogHole> {
         let mut disk = self.machine_mut(node).disk().clone();
         let mut segments = segments_of(&mut disk);
         let newest = segments.split_off(segments.len().saturating_sub(self.dice.one_of(&[1, 3, usize::MAX])));
-        let Some((name, length)) = self.dice.any(newest) else { return };
+        let (name, length) = self.dice.any(newest)?;
         let start = self.dice.number() % length / SECTOR * SECTOR;
         let bytes = start..length.min(start + (SECTOR << self.dice.within(0..=5)));
         let how = spoil(&mut disk, &name, bytes.clone(), &mut self.dice);
-        let Some(lost) = self.lost_by(node, &disk) else { return };
-        let copies_to_spare = self.shape.regions - self.shape.majority();
-        let may_go = |fact: &(ShardId, Fact)| {
-            matches!(fact.1, Fact::Edit(_)) || self.log_holes.lost.get(fact).unwrap_or(&0) < &copies_to_spare
-        };
-        if lost.iter().all(may_go) {
-            self.trace
-                .event(self.now(), || format!("n{}'s {name}: {how} in {bytes:?}, with {lost:?}", node.0));
-            self.install_damaged_log(node, disk, lost);
+        let lost = self.lost_by(node, &disk)?;
+        Some(LogHole { disk, lost, description: format!("{name}: {how} in {bytes:?}") })
+    }
+
+    fn install_log_hole(&mut self, node: NodeId, LogHole { disk, lost, description }: LogHole) {
+        self.trace.event(self.now(), || format!("n{}'s {description}, with {lost:?}", node.0));
+        self.install_damaged_log(node, disk, lost);
+    }
+
+    /// Makes a hole in the log of a node that is down, if it takes something, all of that `may_go`, and the log can
+    /// still tell how far it had come. Says whether it did.
+    pub fn try_log_hole(&mut self, node: NodeId, may_go: impl Fn(&(ShardId, Fact)) -> bool) -> bool {
+        let hole = self.draw_log_hole(node).filter(|hole| {
+            let is_first_entry = |(_, fact): &(ShardId, Fact)| matches!(fact, Fact::Entry { index: 1, .. });
+            !hole.lost.is_empty()
+                && hole.lost.iter().all(|fact| may_go(fact) && !is_first_entry(fact))
+                && !self.contents_of(node, hole.disk.clone()).is_open_ended
+        });
+        hole.map(|hole| self.install_log_hole(node, hole)).is_some()
+    }
+
+    /// What the node's log would have after a loss of power.
+    pub fn logged_facts(&mut self, node: NodeId) -> Facts {
+        let mut disk = self.machine_mut(node).disk().clone();
+        if self.machine(node).process().is_some() {
+            disk.lose_power();
         }
+        self.contents_of(node, disk).facts
+    }
+
+    /// Those of these that no other node's log has, leaving aside the nodes whose stores of that shard may rot.
+    fn without_safe_copy(&mut self, node: NodeId, mut facts: Facts) -> Facts {
+        for other in self.shape.nodes().filter(|other| *other != node) {
+            if !facts.is_empty() && !self.is_gone(other) {
+                let theirs = self.logged_facts(other);
+                facts.retain(|fact| !theirs.contains(fact) || self.may_rot(other, fact.0));
+            }
+        }
+        facts
+    }
+
+    /// Whether a store that does not rot has a row with the edit.
+    fn is_stored(&self, shard: ShardId, dot: Dot) -> bool {
+        let mut keys = self.log_holes.edits.iter();
+        let Some((key, _)) = keys.find(|(_, dots)| dots.contains(&dot)) else { return false };
+        self.shape.nodes().filter(|node| !self.is_gone(*node) && !self.may_rot(*node, shard)).any(|node| {
+            let mut disk = self.machine(node).store_disk.lock().clone();
+            disk.lose_power();
+            let store = open_store(&SharedSimulatedDisk::new(disk), &self.shape, &mut Dice::new(0));
+            store.and_then(|store| Frontier::stored(&store, shard, key)).is_ok_and(|row| row.seen.has(dot))
+        })
     }
 
     /// Wipes out the frames that have this text, or all for `*`, in the log of a node that is down.
@@ -158,6 +248,11 @@ impl World {
                 reached.clear();
             } else if reading != Reading::Last {
                 contents.facts.extend(facts);
+                for fetched in edits_of_batch(batch).iter().filter(|it| it.is_fetched) {
+                    contents
+                        .facts
+                        .extend(self.dots_among(fetched).iter().map(|dot| (fetched.shard, Fact::Edit(*dot))));
+                }
                 (contents.last_batch, contents.batches) = (batch.to_vec(), contents.batches + 1);
             }
         };
@@ -179,7 +274,7 @@ impl World {
         }
     }
 
-    fn install_damaged_log(&mut self, node: NodeId, disk: SimulatedDisk, mut lost: Facts) {
+    fn install_damaged_log(&mut self, node: NodeId, disk: SimulatedDisk, lost: Facts) {
         self.trace.counts.add("world: holes in logs", 1);
         let is_open_ended = self.contents_of(node, disk.clone()).is_open_ended;
         *self.machine_mut(node).disk() = disk;
@@ -190,16 +285,7 @@ impl World {
         }
         lost.iter().for_each(|fact| *self.log_holes.lost.entry(*fact).or_default() += 1);
         self.note_damaged_disk(node, self.now());
-        for other in self.shape.nodes().filter(|other| *other != node) {
-            if !lost.is_empty() && !self.is_gone(other) {
-                let mut disk = self.machine_mut(other).disk().clone();
-                if self.machine(other).process().is_some() {
-                    disk.lose_power();
-                }
-                lost = &lost - &self.contents_of(other, disk).facts;
-            }
-        }
-        for (shard, fact) in lost {
+        for (shard, fact) in self.without_safe_copy(node, lost) {
             match fact {
                 Fact::Edit(dot) => self.excuse_edit(shard, dot),
                 Fact::Entry { .. } => self.log_holes.has_lost_an_entry = true,
@@ -212,7 +298,7 @@ impl World {
     /// A repeat of one is acknowledged on the strength of the first copy, and so is excused too.
     fn excuse_edit(&mut self, shard: ShardId, dot: Dot) {
         let made = self.log_holes.made[&(shard, dot.shadow())];
-        if made >= self.spread_until {
+        if made >= self.spread_until && !self.is_stored(shard, dot) {
             self.trace.counts.add("world: sole copies of edits in holes", 1);
             self.note_damaged_disk(node_of(dot.origin), made);
             let (name, attempts) = (self.shape.name_of(node_of(dot.origin)), &self.history.attempts);

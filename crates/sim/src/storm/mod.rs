@@ -9,7 +9,7 @@ mod rot;
 use std::collections::BTreeSet;
 
 pub use kinds::Kind;
-pub use log_holes::LogHoles;
+pub use log_holes::{Facts, LogHoles};
 use trellis_mesh::NodeId;
 
 use crate::dice::ms;

@@ -12,11 +12,14 @@ use trellis_storage::{Disk, SimulatedDisk};
 
 use super::Storm;
 use crate::dice::Dice;
+use crate::feature::Feature;
 use crate::world::World;
 
 /// The unit in which a simulated disk fails to read, and the smallest page that a store has.
 pub(super) const SECTOR: u64 = 64;
 const WAYS_TO_SPOIL: usize = 4;
+/// Of a store in a story without tiny limits.
+const STORY_PAGE_BYTES: u64 = 4096;
 
 impl Storm {
     /// A copy of a file that has a bad page must not get a second, which would be more than parity mends.
@@ -42,12 +45,9 @@ impl World {
     /// Spoils up to a whole file. Each shard has its own minority of regions for this.
     pub(super) fn rot_bursts(&mut self, victim: NodeId) {
         for node in self.victims_of_rot(victim) {
-            let (region, regions) = (self.shape.region_of(node), self.shape.regions);
             let is_prone = |name: &str| {
-                let shard = name
-                    .strip_prefix("shard-")
-                    .and_then(|rest| rest.split('.').next()?.parse::<usize>().ok());
-                shard.is_some_and(|shard| (shard + region + self.shape.lists) % regions < regions / 2)
+                let shard = name.strip_prefix("shard-").and_then(|rest| rest.split('.').next()?.parse().ok());
+                shard.is_some_and(|shard| self.may_rot(node, ShardId(shard)))
             };
             let Some((name, length)) = self.dice.any(self.files_of(node, is_prone)) else { continue };
             let burst = self.draw_burst(length);
@@ -55,6 +55,13 @@ impl World {
             self.trace.counts.add("world: bursts of damage", 1);
             self.note_damage(node);
         }
+    }
+
+    /// Whether the storm may spoil this node's file of the shard beyond what parity mends.
+    pub(super) fn may_rot(&self, node: NodeId, shard: ShardId) -> bool {
+        let (region, regions) = (self.shape.region_of(node), self.shape.regions);
+        self.shape.has(Feature::Holes)
+            && (shard.0 as usize + region + self.shape.lists) % regions < regions / 2
     }
 
     /// Spoils one shard's file on each of these disks. Replicas write much alike, so at one distance from the end it
@@ -101,6 +108,24 @@ impl World {
             self.rot_in_any_of(WAYS_TO_SPOIL - 1, node, &name, kept..length);
         }
         self.note_damage(node);
+    }
+
+    /// Spoils each block that has this text, by more than parity mends. Says whether there was any.
+    pub fn rot_text(&mut self, node: NodeId, text: &str) -> bool {
+        let (disk, mut is_hit) = (self.machine(node).store_disk.clone(), false);
+        for (name, length) in self.files_of(node, |name| name.starts_with("shard-")) {
+            let (mut disk, mut bytes) = (disk.lock(), vec![0; length as usize]);
+            disk.read(&name, 0, &mut bytes).expect("a story's disk has no bad sectors");
+            for at in (0..length).filter(|at| bytes[*at as usize..].starts_with(text.as_bytes())) {
+                // The same column of the next page, which is data or the parity itself.
+                let below = at + STORY_PAGE_BYTES;
+                disk.garble(&name, at..at + 1, |_, byte| byte ^ 1);
+                disk.garble(&name, below..below + 1, |_, byte| byte ^ 2);
+                is_hit = true;
+            }
+        }
+        self.note_damage(node);
+        is_hit
     }
 
     fn note_damage(&mut self, node: NodeId) {

@@ -25,7 +25,7 @@ use map::Controller;
 use network::Packet;
 pub use process::Input;
 use process::Process;
-pub use store::store_failed;
+pub use store::{open as open_store, store_failed};
 use tenancies::Tenancies;
 use trellis_check::history::{History, Setup};
 use trellis_lattice::AnyObject;

@@ -10,6 +10,13 @@ fn replicas_are_alike_again_after_any_loss_that_is_accepted() {
 }
 
 #[test]
+fn holes_in_logs_and_stores_together_cost_nothing_that_has_a_whole_copy() {
+    let sweep = sweep(0..24, &[Feature::Holes, Feature::LogHoles], 2);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.counts.get("demand: survival of scattered damage") > 0);
+}
+
+#[test]
 fn an_edit_that_passed_for_lost_and_then_arrives_at_one_replica_reaches_all() {
     tell(
         "

@@ -494,3 +494,131 @@ fn logs_that_are_all_hole_still_know_how_far_they_came_after_a_second_start() {
     ",
     );
 }
+
+/// The three newer checkpoints have rotted, and the two whole ones are older than the holes in their logs.
+fn with_rotten_checkpoints(ending: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        annie@west add milk 1    -> ok
+        bobby@west:1 add eggs 1  -> ok
+        wait 1000
+        checkpoint west central north south east
+        annie@west claim milk    -> won 1
+        wait 600
+        bobby@west:1 claim eggs  -> won 1
+        wait 1500
+        checkpoint west central north
+        wait 600
+        crash west central north south east
+        erase annie south
+        erase bobby east
+        rot-rows milk west central north
+        {ending}
+        eve@west claim milk      -> lost to annie
+        fay@west:1 claim eggs    -> lost to bobby
+    "
+    ));
+}
+
+#[test]
+fn whole_checkpoints_are_brought_up_to_date_from_the_logs_though_a_rotten_one_leads() {
+    with_rotten_checkpoints("heal\nwait 15000");
+}
+
+#[test]
+fn an_operator_who_is_early_gives_up_no_claim_that_can_be_pieced_together() {
+    with_rotten_checkpoints(
+        "
+        drop Links
+        mend west central north south east
+        wait 1000
+        gus@west read  -> behind
+        accept-loss west central north south east
+        wait 5000
+        heal
+        wait 15000
+    ",
+    );
+}
+
+#[test]
+fn logs_that_have_lost_one_claim_do_not_check_each_other() {
+    tell(
+        "
+        with log holes
+        annie@west add milk 1  -> ok
+        wait 1000
+        drop Raft.Append       # so no log says that it is committed
+        annie@west claim milk  -> won 1
+        wait 1500
+        crash west central north south east
+        erase annie west central
+        mend west central
+        wait 3000
+        eve@west read          -> behind
+        heal
+        settle
+        rest
+        eve@west read          -> milk 1, annie has milk
+    ",
+    );
+}
+
+#[test]
+fn a_fetched_edit_that_builds_on_a_lost_one_is_saved_as_a_change_would_be() {
+    tell(
+        "
+        with log holes
+        cut west central
+        wait 3000
+        ann@west add apples 1    -> ok
+        wait 500
+        drop Change Resend List
+        bob@west add eggs 6      -> ok
+        bob@west change eggs -2  -> ok
+        bob@central read         -> apples 1, eggs 4
+        dan@west add tea 1       -> ok
+        wait 500
+        crash west central
+        erase eggs west
+        erase apples west central
+        heal
+        settle
+        rest
+        cat@east read            -> eggs 4, tea 1
+        ann@east read            -> session_lost
+    ",
+    );
+}
+
+#[test]
+fn a_session_is_not_lost_while_its_edit_waits_behind_a_hole_in_a_third_log() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        cut west central
+        wait 3000
+        bob@west add apples 1  -> ok
+        wait 300
+        ann@west add eggs 6    -> ok
+        wait 300
+        dan@west:1 add tea 1   -> ok
+        wait 600
+        crash west central
+        erase apples central
+        erase eggs west
+        drop Fetched Listed Change to central  # so it cannot get the apples, on which the eggs build
+        reconnect
+        mend west central
+        wait 3000
+        ann@west read          -> behind
+        heal
+        settle
+        rest
+        ann@west read          -> apples 1, eggs 6
+    ",
+    );
+}
