@@ -201,9 +201,17 @@ impl Replica {
                 self.fragments.acceptance = Acceptance::CarriedOut;
             }
         }
+        // One round shows that no peer has a link to give.
+        let is_pooled =
+            self.fragments.rounds >= if self.fragments.links.is_empty() { 1 } else { ROUNDS_TO_POOL };
         let will_pool = !self.is_rejoined() && self.knows_of_fragments() && !self.awaits_acceptance(cx);
-        if will_pool || self.may_piece_together(cx) && self.fragments.rounds < ROUNDS_TO_POOL {
+        // An empty disk can gain only what some peer has, and that one will keep silent for it.
+        let has_a_stake = !self.fragments.is_empty() || self.group.log().end().index > 0;
+        if has_a_stake && !is_pooled && (will_pool || self.may_piece_together(cx)) {
             self.fragments.last_hopeful = Some(cx.now());
+        } else if is_pooled && self.group.log().end().index <= self.copied() {
+            // The pooling has left nothing to commit.
+            self.fragments.last_hopeful = None;
         }
         if !self.may_piece_together(cx) {
             return self.fragments.next_ask = None;

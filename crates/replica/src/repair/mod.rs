@@ -188,6 +188,13 @@ impl Retry {
         (self.next, self.times) = (self.next.min(now + ASK_AGAIN), 0);
     }
 
+    /// A peer keeps silent while it pools entries. An operator who has accepted a loss must not wait long after that.
+    fn hurry_if(&mut self, is_accepted: bool) {
+        if is_accepted {
+            self.times = self.times.min(1);
+        }
+    }
+
     fn note_asked(&mut self, cx: &Context, round_trip: Duration) {
         // A round trip that was measured during a fault may be seconds long, and must not be doubled again and again.
         self.next = cx.now() + ASK_AGAIN * (1 << self.times) + round_trip * (1 << self.times.min(1));

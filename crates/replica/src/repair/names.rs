@@ -297,6 +297,7 @@ impl<O: Object> Shard<O> {
         }
         let Some(asking) = &mut search.asking else { return self.end_name_search(cx, case) };
         if asking.retry.is_due(cx) {
+            asking.retry.hurry_if(damage.is_accepted);
             asking.retry.note_asked(cx, round_trip);
             let wanted =
                 NamesWanted { within: search.holes.clone(), from: asking.from.clone(), mark: mark.clone() };

@@ -455,6 +455,7 @@ impl<O: Object> Visit<'_, O> {
         let Some((case, mark)) = self.replica.damage.case.clone() else { return };
         let own = self.replica.damage.objects.get_mut(&key).expect("it is being repaired");
         if own.retry.is_due(self.cx) {
+            own.retry.hurry_if(self.replica.damage.is_accepted);
             own.retry.note_asked(self.cx, round_trip);
             for seat in in_reach.iter() {
                 let inspect = RepairMessage::Inspect(case, key.clone(), mark.clone());
