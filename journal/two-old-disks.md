@@ -43,6 +43,16 @@ third of four, and nobody could be elected when that peer died. And that a major
 machines that had started without their volumes would then need it, with nothing lost.
 And that a disk need note its files only once it is a full member: a founder's word counts before that, and copies from a cluster's first moment forked 4 of 100,000 seeds.
 
+## Proof
+
+The same outsider rebooted all five machines in turn without their volumes, let each refill, and then mounted the volumes. The cluster went back in time without a
+word. Doubt could not stop that, since it gives way once all have answered. So each replica also stores the last life of every seat that it knows to have
+*rejoined*. A disk that lacks such a life is *outrun*: nobody can vouch for it, and a majority of them waits for `accept-loss`. Empty disks that never counted leave no such proof.
+
+After an accepted loss, terms go on from the clock's count of seconds, since the last one may be known to nobody.
+
+Not built: letting a sign in one shard put the whole node in doubt. The other shards may have rejoined a moment earlier, so it would promise nothing.
+
 ## What no rule can tell
 
 South and east are cut off. West and central are snapshotted while running. They and north decide a claim. West and central are put back,

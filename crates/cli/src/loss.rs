@@ -43,7 +43,7 @@ pub fn run(args: LossArgs) -> Result<()> {
             is_damaged = true;
             let NodeStatus { damaged, lost, forgetful, damaged_names, .. } = &status;
             println!(
-                "{}: {damaged} shards damaged, {lost} of them with no copy left, and {forgetful} with a damaged or missing log. \
+                "{}: {damaged} shards damaged, {lost} of them with no copy left, and {forgetful} with a damaged, missing or outdated log. \
                  Lists known so far: {damaged_names:?}",
                 member.name
             );

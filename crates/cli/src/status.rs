@@ -135,8 +135,8 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
 fn advice_on_losses(asked: &[Asked]) -> Option<String> {
     let nodes = asked.iter().map(|it| (&it.member, it.status.as_ref().ok()));
     crate::loss::most_are_stuck(nodes, |it| it.forgetful).then(|| {
-        "Nodes in most regions have lost logs or stores, or parts of them. If their folders were moved to other machines, stop \
-         these. Otherwise, if claims do not resume, restore a backup, or see `trellis accept-loss --help`."
+        "Nodes in most regions have lost logs or stores, or parts of them, or have served on other folders since. If you have \
+         those later folders, put them back; if they run on other machines, stop these. Otherwise, if claims do not resume, restore a backup, or see `trellis accept-loss --help`."
             .into()
     })
 }
@@ -144,10 +144,11 @@ fn advice_on_losses(asked: &[Asked]) -> Option<String> {
 /// Only an operator can end this, if the regions that are missing stay away.
 fn cannot_rejoin(Asked { member, status, .. }: &Asked) -> Option<String> {
     let status = status.as_ref().ok()?;
-    (status.rejoining > 0 && status.peers.iter().any(|peer| peer.health == "down")).then(|| {
+    let is_stuck = status.rejoining > 0 && status.peers.iter().any(|peer| peer.health == "down");
+    (is_stuck && status.forgetful == 0).then(|| {
         format!(
             "{} has restarted, and counts once it hears from enough other regions. If those cannot be brought back, \
-             and its disk is surely no old copy, POST /v1/admin/vouch to {}.",
+             and it has surely run on no other folder since this one was last written, POST /v1/admin/vouch to {}.",
             member.name, member.http
         )
     })
@@ -167,7 +168,7 @@ fn notes(status: &NodeStatus) -> Vec<String> {
         peers("needs a relay to", |peer| !peer.via.is_empty()),
         shards(status.lost, "have lost data that no replica has: see `trellis accept-loss --help`"),
         shards(status.damaged.saturating_sub(status.lost), "damaged, under repair"),
-        shards(status.forgetful, "lost part of their log"),
+        shards(status.forgetful, "have a damaged or outdated log"),
         shards(status.in_doubt, "are on a copied or an old disk"),
         shards(status.rejoining, "rejoining"),
         shards(status.unsettled.saturating_sub(status.rejoining), "unsettled"),

@@ -354,7 +354,9 @@ impl<O: Object> Shard<O> {
             objects_to_copy: replica.catch_up.objects_left(),
             catch_up_stalled_for: replica.catch_up_stalled_for(cx),
             damage: replica.damage_status(),
-            has_forgotten: replica.standing.disk.forgot.is_some() || replica.awaits_acceptance(cx),
+            has_forgotten: replica.standing.disk.forgot.is_some()
+                || replica.is_outrun()
+                || replica.awaits_acceptance(cx),
             is_in_doubt: replica.is_in_doubt(cx),
             tidying: replica.tidying(),
             untidy: replica.untidy.keys().len(),

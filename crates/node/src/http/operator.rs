@@ -87,7 +87,10 @@ async fn list_status(State(node): Shared, Path(list): Path<String>) -> Result<Js
 async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
     let NodeStatus { forgetful, refilling, damaged, .. } = summary(&node).await?.status;
     let losses = [
-        (forgetful, "its log was damaged, or its store is older than its log"),
+        (
+            forgetful,
+            "its log was damaged, or its store is older than its log, or the node has served on another disk since",
+        ),
         (refilling, "it began empty or lost its store, and is not yet filled"),
         (damaged, "it has lost rows that are not yet repaired"),
     ];

@@ -35,7 +35,7 @@ pub struct NodeStatus {
     /// They have not yet made up for whatever the disk may have forgotten.
     pub unsettled: usize,
     pub catching_up: usize,
-    /// Their log was damaged, or their store is older than their log. Nobody can vouch for this disk.
+    /// Their log was damaged or is known to be an old one, or their store is older than their log. Nobody can vouch for this disk.
     pub forgetful: usize,
     /// Their folder is a copy, or the node has run on another since. Two such nodes rejoin only if all regions answer.
     pub in_doubt: usize,

@@ -210,7 +210,7 @@ pub struct ShardStatus {
     /// The seats that hold that back, and about how much its objects remember for them.
     pub collection_waits_for: Seats,
     pub damage: DamageStatus,
-    /// Its log was damaged, or its store is older than its log, and it has not yet made up for that.
+    /// Its log was damaged or is known to be an old one, or its store is older than its log, and it has not yet made up for that.
     pub has_forgotten: bool,
     /// Its disk shows a sign of being an old one, so its word helps no other replica to rejoin.
     pub is_in_doubt: bool,

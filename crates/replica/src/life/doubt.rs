@@ -9,10 +9,15 @@
 //! - A peer has an edit of its node that it lacks, though no edit is sent before it is on disk.
 //!
 //! None is proof, since a copy may be the latest. So doubt only makes a shard wait, and an operator may vouch.
+//!
+//! It is proof if a peer knows that the seat has *rejoined* without this disk. Nobody can vouch for such an *outrun* disk,
+//! and a majority of them has lost outcomes, as a majority of empty ones has.
 
 use serde::{Deserialize, Serialize};
 use trellis_lattice::Origin;
 
+use super::lives::Life;
+use crate::Seat;
 use crate::replica::node_of;
 use crate::spread::progress::Progress;
 
@@ -29,6 +34,25 @@ pub enum Provenance {
     Files(FilesId),
     /// A peer has shown that the node ran on without it.
     Superseded,
+    /// The node has even rejoined without it, and so may have promised anything.
+    Outrun,
+}
+
+/// For each seat, the `since` and the count of the last life that is known to have rejoined.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastRejoined([(u64, u64); Seat::MOST]);
+
+impl LastRejoined {
+    pub fn with(mut self, seat: Seat, life: Life) -> Self {
+        self.0[seat.index()] = (life.since, life.count);
+        self
+    }
+
+    /// Whether this knows of a later one in the same tenancy than the seat's `own` disk does.
+    pub fn outruns(&self, own: &Self, seat: Seat) -> bool {
+        let ((since, count), (own_since, own_count)) = (self.0[seat.index()], own.0[seat.index()]);
+        since == own_since && count > own_count
+    }
 }
 
 impl Provenance {

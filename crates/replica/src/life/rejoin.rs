@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use trellis_mesh::{Lane, NodeId};
 
 use super::adoption::{Adopter, Answer};
-use super::doubt::{Provenance, lacks_own_edits};
+use super::doubt::{LastRejoined, Provenance, lacks_own_edits};
 use super::lives::{Branch, Life};
 use crate::disk::record::Record;
 use crate::host::context::Context;
@@ -39,6 +39,8 @@ pub struct Rejoined {
     founder: bool,
     /// Its disk shows a sign of being an old one, and has yet to get its log back.
     is_in_doubt: bool,
+    is_outrun: bool,
+    last_rejoined: LastRejoined,
     term: u64,
     /// The log that it has, or may be about to inherit.
     log: LogEnd,
@@ -95,6 +97,7 @@ pub struct DiskState {
     /// it ended, for then the disk still has all that the seat promised.
     pub founded_in: Option<u64>,
     pub provenance: Provenance,
+    pub last_rejoined: LastRejoined,
     /// That of its last life, unless that one rejoined.
     pub branch: Option<Branch>,
 }
@@ -319,6 +322,8 @@ impl Replica {
             lives: self.lives.all().to_vec(),
             founded: (self.standing.disk.founded || self.is_founder(cx)) && !has_hole || self.is_rejoined(),
             is_in_doubt: self.is_in_doubt(cx),
+            is_outrun: self.is_outrun(),
+            last_rejoined: self.standing.disk.last_rejoined,
             term: self.group.term(),
             log: if is_inheriting { self.promised_log() } else { self.own_log() }.max(forgotten),
             is_inheriting,
@@ -354,7 +359,7 @@ impl Replica {
             return;
         }
         if answer.progress.rejoined {
-            self.standing.rejoined = self.standing.rejoined.with(seat);
+            self.note_rejoined(cx, seat);
         }
         self.note_source(cx, from, answer.progress.clone());
         cx.expiry.corroborate(answer.present, answer.vouches_for_present);
@@ -374,9 +379,22 @@ impl Replica {
         self.standing.disk.provenance.is_in_doubt(cx.settings.files)
     }
 
+    pub fn is_outrun(&self) -> bool {
+        self.standing.disk.provenance == Provenance::Outrun
+    }
+
+    /// The seat's present life counts.
+    pub fn note_rejoined(&mut self, cx: &mut Context, seat: Seat) {
+        if !self.standing.rejoined.has(seat) {
+            self.standing.rejoined = self.standing.rejoined.with(seat);
+            let last_rejoined = self.standing.disk.last_rejoined.with(seat, self.lives.of(seat));
+            self.set_disk_state(cx, DiskState { last_rejoined, ..self.standing.disk });
+        }
+    }
+
     /// A life that has rejoined has made up for whatever its disk lacked.
     pub(super) fn note_superseded(&mut self, cx: &mut Context) {
-        if (self.standing.disk.founded || self.is_founder(cx)) && !self.is_rejoined() {
+        if (self.standing.disk.founded || self.is_founder(cx)) && !self.is_rejoined() && !self.is_outrun() {
             self.set_disk_state(cx, DiskState { provenance: Provenance::Superseded, ..self.standing.disk });
         }
     }
@@ -392,7 +410,25 @@ impl Replica {
         if is_old(self.origin, &self.progress()) {
             self.note_superseded(cx);
         }
-        self.standing.answers.iter_mut().for_each(|(seat, it)| it.is_in_doubt |= old.has(*seat));
+        let outrun = self.outrun_seats();
+        if self.tenancy.seat.is_some_and(|me| outrun.has(me)) {
+            self.set_disk_state(cx, DiskState { provenance: Provenance::Outrun, ..self.standing.disk });
+        }
+        for (seat, answer) in &mut self.standing.answers {
+            answer.is_outrun |= outrun.has(*seat);
+            answer.is_in_doubt |= old.or(outrun).has(*seat);
+        }
+    }
+
+    /// A disk that is empty or has a hole is left out: it knows that it has forgotten, and what of it is left.
+    fn outrun_seats(&self) -> Seats {
+        let Standing { answers, disk, .. } = &self.standing;
+        let known = || answers.iter().map(|(_, it)| &it.last_rejoined).chain([&disk.last_rejoined]);
+        let peers = answers.iter().filter(|(_, it)| !it.is_blank && !it.progress.rejoined);
+        let me = self.tenancy.seat.filter(|_| !disk.is_blank() && !self.is_rejoined());
+        let disks =
+            peers.map(|(seat, it)| (*seat, &it.last_rejoined)).chain(me.map(|me| (me, &disk.last_rejoined)));
+        disks.filter(|(seat, own)| known().any(|it| it.outruns(own, *seat))).map(|(seat, _)| seat).collect()
     }
 
     pub(super) fn weigh_answers(&mut self, cx: &mut Context) {
@@ -489,7 +525,7 @@ impl Replica {
             || self.standing.is_loss_accepted
     }
 
-    /// A majority may have decided things that the rest never heard of. If all of its disks are now empty, or
+    /// A majority may have decided things that the rest never heard of. If all of its disks are now empty, outrun, or
     /// cannot tell how far they had come, going on
     /// from the rest could give items a second winner, so only an operator may say so.
     pub fn awaits_acceptance(&self, cx: &Context) -> bool {
@@ -506,10 +542,13 @@ impl Replica {
             has_source && (is_empty || self.is_as_restored()) && answers.iter().all(|(_, it)| fits(it));
         let is_unsure = |it: &&(Seat, Rejoined)| !it.1.founded && it.1.is_open_ended && it.1.has_entries();
         let unsure = answers.iter().filter(is_unsure).count() + usize::from(disk.is_open_ended && !is_empty);
+        let outrun =
+            answers.iter().filter(|(_, it)| it.is_outrun && !it.is_blank && !it.progress.rejoined).count()
+                + usize::from(self.is_outrun() && !disk.is_blank());
         let is_accepted = *is_loss_accepted || self.damage.is_accepted();
         !self.is_rejoined()
             && answers.len() == self.tenancy.others().len()
-            && empty + unsure >= self.majority()
+            && empty + unsure + outrun >= self.majority()
             && !is_restore
             && !is_accepted
     }
@@ -543,21 +582,23 @@ impl Replica {
 
     fn rejoin(&mut self, cx: &mut Context, least_term: u64) {
         let me = self.tenancy.seat.expect("only a seat rejoins");
+        // The latest terms may be among what was lost. Elections are rarer than seconds, so none has had this number.
+        let unused_term = if self.standing.is_loss_accepted { cx.clock.wall_micros / 1_000_000 } else { 0 };
         let term = self
             .standing
             .answers
             .iter()
             .map(|(_, answer)| answer.term)
-            // If all logs are lost, terms begin again. No leader of an earlier term would recover these, or end them.
+            // No leader of an earlier term would recover these, or end them.
             .chain(self.holds.to_vec().iter().map(|offer| offer.term))
-            .fold(self.group.term().max(least_term), u64::max);
+            .fold(self.group.term().max(least_term).max(unused_term), u64::max);
         let raft = self.group.raft_mut();
         raft.become_follower(term, raft::INVALID_ID);
         if term > 0 && raft.vote == raft::INVALID_ID {
             raft.vote = raft.id;
         }
         self.standing.answers.iter_mut().for_each(|(_, answer)| answer.holds = Vec::new());
-        self.standing.rejoined = self.standing.rejoined.with(me);
+        self.note_rejoined(cx, me);
         self.write(cx, &Record::Present(cx.expiry.present()));
         self.settle(cx);
         self.tick_progress(cx, self.tenancy.others());
@@ -567,6 +608,9 @@ impl Replica {
     /// nothing of a seat in which this disk has never been a full member, such as one that it has just been given.
     /// An heir takes it as a word for the last tenant's disk too, if that was a full member.
     pub fn vouch(&mut self, cx: &mut Context) {
+        if self.is_outrun() {
+            return;
+        }
         if self.standing.announced && self.standing.disk.founded && self.standing.disk.forgot.is_none() {
             self.standing.bar = None;
             if !self.is_rejoined() {
@@ -619,8 +663,12 @@ impl Replica {
         let met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
         let alone = in_reach.is_empty() && !self.tenancy.others().is_empty();
         *verified |= !alone && targets.iter().all(|(seat, target)| met(target) || !in_reach.has(*seat));
-        let (DiskState { founded, filled, forgot, founded_in, is_open_ended, provenance, .. }, has_log) =
-            (self.standing.disk, self.standing.bar.is_none());
+        let (
+            DiskState {
+                founded, filled, forgot, founded_in, is_open_ended, provenance, last_rejoined, ..
+            },
+            has_log,
+        ) = (self.standing.disk, self.standing.bar.is_none());
         let has_objects = self.standing.verified
             && self.follows_streams()
             && self.follows_log(cx)
@@ -639,6 +687,7 @@ impl Replica {
                     .map(|me| self.tenancy.since(me))
                     .or(founded_in),
                 provenance: if has_log { Provenance::Files(cx.settings.files) } else { provenance },
+                last_rejoined,
                 branch: None,
             },
         );

@@ -347,7 +347,7 @@ impl Replica {
         else {
             return cx.counters.messages_rejected += 1;
         };
-        self.standing.rejoined = self.standing.rejoined.with(seat);
+        self.note_rejoined(cx, seat);
         let RaftMessage { term, at, commit, reject, era, entries, copy, .. } = message;
         copy.inspect(|copy| self.group.copies[seat.index()] = *copy);
         let mut message = eraftpb::Message {

@@ -208,7 +208,7 @@ impl Replica {
             && let Some(seat) = self.current_seat(cx, from, progress.lives)
             && progress.rejoined
         {
-            self.standing.rejoined = self.standing.rejoined.with(seat);
+            self.note_rejoined(cx, seat);
         }
         if self.spell_out(cx, from, baseline, &mut progress.have) {
             self.note_source(cx, from, progress);

@@ -307,3 +307,53 @@ fn a_new_disk_is_not_called_settled_while_a_crash_would_empty_it_again() {
     ",
     );
 }
+
+/// `go-on-from-outrun-disks`: they go on unasked, as they would if south and east had missed a claim.
+#[test]
+fn a_majority_of_disks_that_their_nodes_have_rejoined_without_waits_for_the_operator() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 1500
+        copy west central north
+        crash west central north
+        heal
+        settle
+        wait 3000
+        ann@east claim milk session  -> won 1
+        wait 1500
+        crash west central north
+        rollback west central north
+        heal
+        wait 5000
+        vouch west central north
+        wait 3000
+        bob@south claim milk session  -> no_majority
+        accept-loss west central north south east
+        settle
+        wait 3000
+        bob@south claim milk session  -> lost to ann
+    ",
+    );
+}
+
+#[test]
+fn three_disks_come_back_unasked_if_the_empty_ones_in_their_place_never_counted() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        ann@east claim milk session  -> won 1
+        wait 1500
+        crash west central north
+        copy west central north
+        wipe west central north
+        heal
+        wait 5000
+        crash west central north
+        rollback west central north
+        heal
+        wait 8000
+        bob@south claim milk session  -> lost to ann
+    ",
+    );
+}
