@@ -56,7 +56,7 @@ fn one_credential_harms_only_itself() {
     let cluster = launch(1);
     let siege = Siege { cluster: &cluster, node: WEST };
     siege.fill_list(ITEMS).unwrap();
-    let attacks = ATTACKS.iter().filter(|it| it.by != Attacker::Stranger && it.name != OVERLOAD);
+    let attacks = ATTACKS.iter().filter(|it| it.by != Attacker::Stranger);
     attacks.for_each(|attack| withstand(&siege, attack));
 }
 
