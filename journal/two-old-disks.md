@@ -36,7 +36,8 @@ The third is also judged by the asker, since a peer may answer before it has fou
 ## What it costs
 
 A sign is no proof. Folders that were moved to new machines are copies, and a clone that ran for a second has had a life. So doubt never discards anything:
-it only makes two such nodes wait for all regions, or for an operator's word. With one in doubt, or with every region there, nobody waits.
+it only makes two such nodes wait for all regions, or for an operator's word. A seat that is being filled or moved counts as the second. Otherwise, with one in doubt or with every region there, nobody waits.
+This is a departure from "three answers will do", for disks that show a sign.
 
 **Wrong guesses.** That an answer in doubt should never count for the bar: a sound replica then took the highest of three logs where it used to take the
 third of four, and nobody could be elected when that peer died. And that a majority in doubt should wait for `accept-loss`, as an empty one does: three

@@ -78,12 +78,20 @@ impl World {
     /// there is destroyed only the operator's word for the other two can end the wait. So too of five, if disks are in doubt.
     fn vouch_where_a_region_is_gone(&mut self) {
         let is_stuck = |shard| {
-            let is_in_doubt = |node| self.shard_status(node, shard).is_some_and(|it| it.is_in_doubt);
+            // Or else the operator would rescue a store that doubts sound disks.
+            let has_cause = |node| {
+                let machine = self.machine(node);
+                machine.has_forgotten || machine.has_lost_rows || machine.was_cloned
+            };
+            let is_in_doubt =
+                |node| has_cause(node) && self.shard_status(node, shard).is_some_and(|it| it.is_in_doubt);
             let tenants = || self.map.tenants(shard).iter().map(|tenant| tenant.node);
             let gone = tenants().filter(|node| self.is_gone(*node)).count();
             let in_doubt = tenants().filter(|node| is_in_doubt(*node)).count();
             let heirs = self.map.tenants(shard).iter().filter(|tenant| tenant.succession.is_some()).count();
-            gone > 0 && (self.shape.regions == 3 || in_doubt > 0 && in_doubt + heirs > 1)
+            let mut predecessors = self.map.tenants(shard).iter().flat_map(|tenant| &tenant.predecessors);
+            let is_one_missing = gone > 0 || predecessors.any(|node| self.is_gone(*node));
+            gone > 0 && self.shape.regions == 3 || is_one_missing && in_doubt > 0 && in_doubt + heirs > 1
         };
         if self.map.shard_ids().any(is_stuck) {
             let is_sound =

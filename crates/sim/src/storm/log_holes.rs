@@ -264,11 +264,11 @@ impl World {
         Contents { is_open_ended: is_open_ended && contents.holes > 0, ..contents }
     }
 
-    /// A loss of power, or a later hole, may have taken the notes that followed a hole when it was made.
-    pub fn note_open_end(&mut self, node: NodeId) {
-        if self.log_holes.may_begin {
-            let disk = self.machine_mut(node).disk().clone();
-            if self.contents_of(node, disk).is_open_ended {
+    /// It may take the notes that followed a hole when that was made.
+    pub fn note_power_loss(&mut self, node: NodeId, after: &SimulatedDisk) {
+        if self.log_holes.may_begin && self.contents_of(node, after.clone()).is_open_ended {
+            let before = self.machine_mut(node).disk().clone();
+            if !self.contents_of(node, before).is_open_ended {
                 self.log_holes.open_ended.insert(self.shape.region_of(node));
             }
         }

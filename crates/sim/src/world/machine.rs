@@ -32,6 +32,8 @@ pub struct Machine {
     /// The node under whose number it runs, on a copy of that one's folder.
     pub twin_of: Option<NodeId>,
     pub has_been_a_twin: bool,
+    /// A twin has run on a copy of its folder.
+    pub was_cloned: bool,
     pub store_disk: SharedSimulatedDisk,
     pub files: FilesId,
     /// The latest that it has learnt, which it keeps on its disk.
@@ -105,6 +107,7 @@ impl Machine {
             is_vacant: false,
             twin_of: None,
             has_been_a_twin: false,
+            was_cloned: false,
             state: State::Stopped(SimulatedDisk::new(seed)),
             store_disk: SharedSimulatedDisk::new(SimulatedDisk::new(!seed)),
             files: FilesId(0),
@@ -191,7 +194,6 @@ impl World {
         if !self.admit(node)? {
             return Ok(());
         }
-        self.note_open_end(node);
         let clocks = (self.now(), self.clock_of(node));
         let machine = &mut self.machines[usize::from(node.0)];
         let identity = (machine.twin_of.unwrap_or(node), machine.is_founding(), machine.files);
@@ -212,13 +214,15 @@ impl World {
     pub(super) fn crash(&mut self, node: NodeId) {
         self.interrupt_a_write(node);
         self.count_paths_of(node);
+        self.note_handed_over(node);
         let (loses_power, muffled) = (self.dice.chance(0.8), self.dice.chance(0.5));
-        let machine = self.machine_mut(node);
-        let mut disk = machine.disk().clone();
+        let mut disk = self.machine_mut(node).disk().clone();
         if loses_power {
             disk.lose_power();
-            machine.store_disk.lock().lose_power();
+            self.machine(node).store_disk.lock().lose_power();
+            self.note_power_loss(node, &disk);
         }
+        let machine = self.machine_mut(node);
         machine.state = State::Stopped(disk);
         machine.muffled_life = muffled.then_some(machine.life);
         self.abandon_requests_at(node);

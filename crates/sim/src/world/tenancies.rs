@@ -21,6 +21,8 @@ pub struct Tenancies {
     heirs: Vec<(NodeId, ShardId)>,
     /// Returning tenants that have been seen settled, with the epoch of their return.
     settled_again: BTreeSet<(NodeId, ShardId, u64)>,
+    /// Predecessors that had handed over when they stopped, though the map still named them.
+    handed_over: BTreeSet<(NodeId, ShardId)>,
     /// A node's name, and one under which it has answered.
     other_names: BTreeSet<(Text, Text)>,
 }
@@ -31,7 +33,14 @@ impl World {
             self.trace.counts.add("world: seats moved", 1);
             self.tenancies.deposed.push((before.node, shard, after.since));
             self.tenancies.heirs.push((after.node, shard));
+            self.tenancies.handed_over.remove(&(before.node, shard));
         }
+    }
+
+    pub(super) fn note_handed_over(&mut self, node: NodeId) {
+        let shards = self.statuses(node).flat_map(|it| it.shards).filter(|it| it.handed_over);
+        let shards: Vec<_> = shards.map(|it| (node, it.shard)).collect();
+        self.tenancies.handed_over.extend(shards);
     }
 
     pub(super) fn review_heirs(&mut self) {
@@ -64,7 +73,9 @@ impl World {
     /// Whether a claim must hear from this node, or else name its region. Nobody can know of the edits that a node
     /// takes under an old map, which it got back with an old disk.
     pub fn answers_for(&self, node: NodeId, shard: ShardId) -> bool {
-        let is_named = |tenant: &Tenant| tenant.node == node || tenant.predecessors.contains(&node);
+        let is_awaited = !self.tenancies.handed_over.contains(&(node, shard));
+        let is_named =
+            |tenant: &Tenant| tenant.node == node || is_awaited && tenant.predecessors.contains(&node);
         !self.machine(node).has_forgotten || self.map.tenants(shard).iter().any(is_named)
     }
 
