@@ -53,6 +53,9 @@ ahead, and gets an id from now. The nodes see the same, and the first must get `
 
 Not refusing during a cluster's first hour would end the one case too, but the contract has old ids refused from the start.
 
+An expiry is final, so a backup carries it. The simulator allowed for ids that had expired ahead of their time in the first cluster, but not in one restored
+from it (seeds 34824, 36833 and 68593 of `c7dca65`). It now makes the same allowance there.
+
 ### What remains
 
 Clients take the time from the nodes. So after an hour of believed wrong clocks their ids bear those out, and the outcomes are dropped, as they must be

@@ -156,6 +156,7 @@ impl World {
             (id, &restored),
             &backup.rows,
         )?;
+        heir.misled = self.misled.after_restore();
         heir.run_for(self.now())?;
         heir.boot()?;
         heir.demand_settling()?;

@@ -28,6 +28,11 @@ impl Misled {
         Some(id.unix_millis()) <= self.newest_id
     }
 
+    /// For a cluster that is restored from this one's backup. Its clocks are right, but an expired id stays expired.
+    pub fn after_restore(&self) -> Self {
+        Self { until: Duration::ZERO, newest_id: self.newest_id }
+    }
+
     /// A device whose clock was ahead may have had an id expired whose time has yet to come.
     pub fn seconds_ahead_of(&self, unix_micros: u64) -> i64 {
         self.newest_id
