@@ -80,6 +80,10 @@ peer had been asked meanwhile, which on a narrow link could be every answer. It 
 A sweep of that found an older fault. A repair skipped the rows that it could still read, but the store's cache can lead to a row that the disk no
 longer leads to. The hole was then closed without them. Every supplied row is now written.
 
+Seed 76208 of `c7dca65` showed its sibling. A list's row and its outcome were both lost. The scan for missing outcomes did not see the row, so it asked for
+none. A read then found the row through a cached directory, so the list passed for sound and was not fetched either. A scan that finds a directory
+lost now drops it from the cache.
+
 ## Still open
 
 The log, and edits that build on lost ones, have [since been dealt with](holes-in-logs.md).

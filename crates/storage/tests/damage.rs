@@ -234,6 +234,24 @@ fn a_repaired_row_does_not_build_on_a_piece_that_is_left_only_in_the_cache() {
 }
 
 #[test]
+fn a_row_that_a_scan_has_found_lost_is_not_read_through_the_cache() {
+    for offset in (0..4096).step_by(32) {
+        let mut it = Fixture::new(0, Sizes::TINY);
+        it.write(0, 0..10);
+        assert!(it.lost_keys().is_empty());
+        let (name, length) = it.files().into_iter().find(|(name, _)| name.starts_with("shard")).unwrap();
+        it.overwrite(&name, offset % length, &[0; 192]);
+        let mut unseen = it.model.clone();
+        let scanned = it.store.scan_remains(Table::Objects, &[][..]..&[1][..], &mut |key, _| {
+            unseen.remove(key);
+            ControlFlow::Continue(())
+        });
+        scanned.unwrap();
+        assert_eq!(it.lost_keys(), unseen.into_keys().collect::<Vec<_>>(), "rot at {offset}");
+    }
+}
+
+#[test]
 fn a_row_that_is_written_after_unnoticed_rot_is_not_lost_with_its_older_version() {
     for offset in (0..4096).step_by(128) {
         let mut it = Fixture::new(0, Sizes::TINY);

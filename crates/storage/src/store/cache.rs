@@ -81,6 +81,12 @@ impl Cache {
         Ok(bytes.inspect(|bytes| self.0.insert(key, Page::Directory(bytes.clone()))))
     }
 
+    /// Drops a directory that the disk has lost. Reads would otherwise still find rows that scans do not show, and a
+    /// repair, which goes by a scan, would not ask for the lost outcomes of those objects.
+    pub(super) fn forget_directory(&self, file: FileId, at: Extent) {
+        self.0.remove(&(file, at.offset));
+    }
+
     /// Drops the pages of a run that a merge has replaced, which would otherwise crowd out live ones.
     pub(super) fn forget(&self, file: FileId, run: &Run) {
         if let Some((_, Page::Index(index))) = self.0.remove(&(file, run.index.offset)) {

@@ -207,6 +207,7 @@ impl<'a> Cursor<'a> {
         let directory = self.sound(section.directory, offset)?.map(|bytes| self.buffer[bytes].to_vec());
         let directory = directory.as_ref().and_then(|bytes| Directory::decode(bytes, section)?.blocks());
         let Some(blocks) = directory else {
+            self.runs.cache.forget_directory(file.id, section.directory);
             gaps.push(self.gap(number, section.directory, None));
             return Ok(());
         };
