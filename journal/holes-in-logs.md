@@ -79,6 +79,9 @@ holes showed lists without a won claim. None of those stranded a shard; a story 
 - **A session was told that it was lost** once its own node had answered, though a third had said that edits waited behind its hole.
 - **A disk that had lost its base refuted a hold,** as an empty one did when too few others knew their promises. That dropped a checkout which two disks held (1 of 2,800 seeds with both features).
   Now only a replica that knows its promises refutes anything.
+- **A list whose only edit waited behind holes** was unknown to its replicas when a rotten store asked. That store reported it as lost (seeds 11200 and 94997 on `c7dca65`), or passed on a `have`
+  that counted the edit, which was then dropped as merged (89221). Such lists are now named, and salvaged before a replica testifies.
+- **A disk that was filled from a log with a hole** showed a list without its last claim, since that log had lost the commit too and so told of no damage (63464). Its fragments now tell.
 
 Holding back reads until every peer has salvaged its edits was weighed too. One absent region would then close the whole shard, so a read without a token may lack such an edit for a moment, as it may one behind a cut.
 

@@ -99,6 +99,10 @@ impl Salvage {
         self.objects.is_empty()
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.objects.keys()
+    }
+
     pub fn to_vec(&self) -> Vec<(Key, Remains)> {
         self.objects.iter().map(|(key, remains)| (key.clone(), remains.clone())).collect()
     }

@@ -720,6 +720,16 @@ mod tests {
         assert!(rig.replica().may_lead());
     }
 
+    /// That peer's objects may lack a claim which was answered, though its log shows no commit that it has lost.
+    #[test]
+    fn a_disk_that_is_filled_from_a_peer_with_fragments_may_be_set_back() {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.replica().standing.disk = DiskState { filled: true, ..DiskState::default() };
+        assert!(!rig.replica().may_be_set_back());
+        rig.hear(NodeId(1), |it| it.has_fragments = true);
+        assert!(rig.replica().may_be_set_back());
+    }
+
     /// That leader has the entries. Without its bar, this replica could elect one that lacks them.
     #[test]
     fn no_entry_is_given_up_while_there_is_a_leader() {

@@ -26,7 +26,10 @@ impl<O: Object> Visit<'_, O> {
             let Some(screened) = self.screen(task) else { return };
             task = screened;
         }
-        if matches!(task, Task::Request(..) | Task::Offer(_) | Task::Serve(..)) {
+        if matches!(
+            task,
+            Task::Request(..) | Task::Offer(_) | Task::Serve(..) | Task::Testify(_, Some(_), ..)
+        ) {
             self.begin_salvage();
         }
         match task {

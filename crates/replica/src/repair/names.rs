@@ -209,8 +209,10 @@ impl<O: Object> Shard<O> {
         // An object that is provisional here may have no row yet, and the asker must not take it for absent.
         let provisional = replica.damage.objects.keys().filter(|_| to != cx.settings.node);
         let unspread = replica.unspread.keys().filter(|_| to == cx.settings.node);
-        let in_memory =
-            cached.map(|slot| &slot.key).chain(provisional).chain(unspread).filter(|_| from.is_empty());
+        // Nor has one whose edits all wait behind a hole in the log. Unless it is named, no loss is noted for it, so
+        // the asker's `have` goes on counting those edits, and they are dropped here as merged.
+        let rowless = provisional.chain(unspread).chain(replica.checkpoints.salvage.keys());
+        let in_memory = cached.map(|slot| &slot.key).chain(rowless).filter(|_| from.is_empty());
         let keys = in_memory.filter(is_within).cloned().collect();
         let (coverage, server) = (replica.coverage(&mark), replica.origin);
         let names = Names { from, next: None, keys, holes: Vec::new(), coverage, server };

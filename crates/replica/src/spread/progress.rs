@@ -217,7 +217,8 @@ impl Replica {
 
     pub fn note_source(&mut self, cx: &Context, node: NodeId, progress: Progress) {
         self.stability.note_passed_edits(progress.passed_edits);
-        self.sources.has_heard_of_damage |= progress.forgot_through > 0;
+        // A hole may have taken the record of a commit too, and then only the fragments tell.
+        self.sources.has_heard_of_damage |= progress.forgot_through > 0 || progress.has_fragments;
         let made = progress.resends_from.map_or(0, |oldest| progress.have.get(oldest.origin));
         let (heard, owed_reply) = (cx.now(), progress.wants_reply);
         let ahead = (!self.streams.has_received(&progress.have)).then(|| (progress.have.clone(), heard));

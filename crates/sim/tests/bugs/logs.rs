@@ -622,3 +622,46 @@ fn a_session_is_not_lost_while_its_edit_waits_behind_a_hole_in_a_third_log() {
     ",
     );
 }
+
+/// The only row of the third list has rotted, and in the other logs its only edit waits behind a hole.
+fn with_a_list_that_is_only_behind_holes(author: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 3 regions
+        with 3 lists
+        annie@west add milk 1    -> ok
+        bobby@west:1 add eggs 1  -> ok
+        wait 1000
+        checkpoint west central north
+        annie@west claim milk    -> won 1
+        wait 600
+        bobby@west:1 claim eggs  -> won 1
+        wait 600
+        carol@{author}:2 add honey 1  -> ok
+        wait 100
+        checkpoint west
+        wait 600
+        crash west central north
+        erase annie central
+        erase bobby north
+        rot-rows honey west
+        heal
+        wait 15000
+        settle
+        rest
+        carol@west:2 read        -> honey 1
+        carol@north:2 read       -> honey 1
+    "
+    ));
+}
+
+#[test]
+fn a_list_whose_only_edit_waits_behind_holes_is_named_to_a_rotten_store() {
+    with_a_list_that_is_only_behind_holes("central");
+}
+
+#[test]
+fn a_list_whose_only_edit_waits_behind_holes_is_no_orphan() {
+    with_a_list_that_is_only_behind_holes("west");
+}
