@@ -42,6 +42,8 @@ pub struct Election {
     granted: Seats,
     /// The terms that it has stood in since there was last a leader.
     candidacies: u32,
+    /// The last term in which a candidate with a worse log asked for its vote.
+    outdid_in: Option<u64>,
     /// For each follower, how far it had come, and when it last moved or was prodded.
     followers: [((u64, u64), Duration); Seat::MOST],
     last_proposal: Duration,
@@ -79,6 +81,9 @@ impl Replica {
         term: u64,
         log: LogEnd,
     ) -> bool {
+        if kind == MessageType::MsgRequestVote && log < self.group.log().end() {
+            self.election.outdid_in = self.election.outdid_in.max(Some(term));
+        }
         if !self.standing.allows(log) {
             cx.counters.votes_barred += 1;
             return false;
@@ -171,10 +176,16 @@ impl Replica {
             let ailing = leader.is_some_and(|leader| cx.reaches(self.tenancy.node(leader)));
             // In a term that has not had a leader, some candidate is counting its votes.
             let voting = leader.is_none() && term > self.group.log().end().term;
+            // In a bare majority only the best log can win. Worse ones that come first in the order could keep
+            // starting terms, on pre-votes from outside it. So once terms keep failing, a better log goes next.
+            let goes_next = self.election.outdid_in == Some(term)
+                && term > self.group.log().end().term + 1
+                && self.is_fit(cx, me);
+            let (rank, candidacies) = if goes_next { (0, 0) } else { (rank, self.election.candidacies) };
             let wait = step * (rank + u32::from(voting)) + if ailing { AILING_GRACE } else { Duration::ZERO };
             // Each new term makes the others wait anew, so one that keeps losing must leave them more time.
             // It is left to chance how much, or two that split the votes would stay in step.
-            let spread = step / 2 + step * 2 * self.election.candidacies;
+            let spread = step / 2 + step * 2 * candidacies;
             let spread = spread.min(self.longest_wait(cx).saturating_sub(wait));
             self.election.candidacies += u32::from(voting && self.group.raft().vote == raft_id(me));
             let jitter = if voting { spread.mul_f32(cx.rng.random()) } else { Duration::ZERO };
