@@ -45,6 +45,8 @@ pub struct Tenancy {
     /// The epoch since which this node has had its seat.
     since: u64,
     seated_at: Duration,
+    /// This run was there before the seat passed to it, so the node has shown nothing in it that a disk could have lost.
+    pub is_first_run: bool,
     /// When the map last said something new of this shard.
     pub changed_at: Duration,
     /// What this node had promised when it last lost the seat.
@@ -164,6 +166,10 @@ impl Replica {
             self.begin_life(cx, seat);
             (self.tenancy.since, self.tenancy.seated_at) = (since, cx.now());
         }
+        // The map drops the succession once the heir has settled.
+        let succession = seat.and_then(|seat| self.tenancy.tenant(seat).succession);
+        self.tenancy.is_first_run =
+            self.tenancy.is_first_run && !is_new || succession.is_some_and(|it| it.heir == cx.run());
         // What the disk did in an earlier tenancy says nothing of this one, also if that ended while the node was down.
         match seat {
             None => {
