@@ -13,6 +13,10 @@ nodes once, and `order/election.rs` acts on what it says: stand when the leader'
 follower that lags. With `check_quorum` off, the library would grant a pre-vote against a sound leader, so we filter
 those ourselves. A leader without a majority keeps its title and can do nothing with it.
 
+In a bare majority only the best log can win. A flapping node outside it granted pre-votes to worse logs, whose terms kept
+resetting the best one's wait: ten terms in 13 s had no leader. So from the second such term, a replica whose log is better
+than the candidate's stands next, whatever its rank. Standing at the pre-vote already would split the votes with that candidate.
+
 Commits are not broadcast unless someone waits for one. A claim decided in one round trip is known everywhere already,
 so its commit rides on the next append.
 

@@ -75,6 +75,8 @@ holes showed lists without a won claim. None of those stranded a shard; a story 
 - **The last copy of an entry was trimmed,** since a snapshot would do for a peer that is away. Nothing is trimmed before the rejoin, and entries are kept, in checkpoints too, for a peer that has lost its own.
 - **Two damaged logs checked each other's reads.** And a replica passed for whole as soon as its log was, a second before the entries were applied. An answer to a fetch now says whether its sender is in that doubt.
   The price: while every replica in reach is, reads get `behind`.
+  That also closed a sound heir which had merely heard of one damaged peer, for as long as it was cut off. An heir that has run since before its move has shown nothing that it could have lost,
+  so it answers `unverified`. One that has restarted before it applied its seat's log cannot tell itself from a wiped one, and still refuses.
 - **A refill clung to a damaged source** for ever, over an object that the source could not send, though a whole peer had come up. It is now left as an ailing one is.
 - **A session was told that it was lost** once its own node had answered, though a third had said that edits waited behind its hole.
 - **A disk that had lost its base refuted a hold,** as an empty one did when too few others knew their promises. That dropped a checkout which two disks held (1 of 2,800 seeds with both features).

@@ -394,3 +394,26 @@ fn an_operator_can_vouch_for_an_heir_that_has_restarted_but_not_for_its_empty_di
         ));
     }
 }
+
+#[test]
+fn an_heir_that_has_only_heard_of_damage_still_shows_its_copy_when_cut_off() {
+    tell(
+        "
+        with two nodes a region
+        ann@west add milk 1   -> ok
+        ann@west claim eggs   -> absent
+        wait 2000
+        drop Raft
+        ann@west claim eggs   -> absent          # the heir gets this entry, and cannot apply it
+        move west
+        wait 3000
+        crash east-1
+        unstore east-1
+        mend east-1
+        wait 1000
+        cut west-2
+        wait 4000
+        bob@west-2 read       -> milk 1, unverified | milk 1
+    ",
+    );
+}

@@ -211,3 +211,20 @@ fn a_bar_comes_down_once_an_heir_has_found_that_the_log_behind_it_is_gone() {
     ",
     );
 }
+
+#[test]
+fn worse_logs_do_not_keep_the_only_one_that_can_win_from_standing() {
+    tell(
+        "
+        ann@west add milk 1   -> ok
+        wait 1000
+        drop Raft from west to north south east
+        ann@west claim milk   -> won 1
+        wait 300                                 # central has the best log
+        drop Raft.RequestVoteResponse Raft.RequestPreVote from south
+        crash west                               # south's pre-votes let the others start terms that they cannot win
+        wait 8000
+        expect central leads
+    ",
+    );
+}
