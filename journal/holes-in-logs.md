@@ -78,6 +78,7 @@ holes showed lists without a won claim. None of those stranded a shard; a story 
   That also closed a sound heir which had merely heard of one damaged peer, for as long as it was cut off. An heir that has run since before its move has shown nothing that it could have lost,
   so it answers `unverified`. One that has restarted before it applied its seat's log cannot tell itself from a wiped one, and still refuses.
 - **A refill clung to a damaged source** for ever, over an object that the source could not send, though a whole peer had come up. It is now left as an ailing one is.
+  So is a source with fragments, which may have lost outcomes and does not say so (seed 850 with `log-holes` on `c7dca65`).
 - **A session was told that it was lost** once its own node had answered, though a third had said that edits waited behind its hole.
 - **A disk that had lost its base refuted a hold,** as an empty one did when too few others knew their promises. That dropped a checkout which two disks held (1 of 2,800 seeds with both features).
   Now only a replica that knows its promises refutes anything.
