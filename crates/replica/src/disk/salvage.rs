@@ -86,6 +86,8 @@ impl Remains {
 #[derive(Default)]
 pub struct Salvage {
     hole: Hole,
+    /// No record is left from before the hole that has yet to be weighed, nor from the rest of that run.
+    is_log_gone: bool,
     /// Until their fate is settled.
     objects: BTreeMap<Key, Remains>,
     /// The objects whose turn has not come.
@@ -158,11 +160,13 @@ impl Replica {
         if checkpoints.salvage.hole != Hole::Passed {
             return;
         }
+        let is_log_gone = std::mem::take(&mut checkpoints.salvage.is_log_gone);
         if generation.is_some_and(|it| it < checkpoints.stored) {
             checkpoints.salvage.hole = Hole::None;
         } else {
             (checkpoints.salvage.hole, checkpoints.has_gap) = (Hole::Matters, true);
             self.standing.disk.is_open_ended = true;
+            self.standing.disk.founded &= !is_log_gone;
             self.note_forgotten();
         }
     }
@@ -174,9 +178,13 @@ impl Replica {
         self.checkpoints.note_write(BatchId(0));
     }
 
-    /// With not one record left to say how far it had come, it counts for no more than an empty disk.
+    /// With not one record left to say how far it had come, it counts for no more than an empty disk. But a later run may
+    /// have made a checkpoint since, and that knows better.
     pub fn note_log_gone(&mut self) {
-        self.standing.disk.founded = false;
+        match self.checkpoints.salvage.hole {
+            Hole::Passed => self.checkpoints.salvage.is_log_gone = true,
+            _ => self.standing.disk.founded = false,
+        }
     }
 
     pub fn forgot_through(&self) -> u64 {
