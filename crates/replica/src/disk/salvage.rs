@@ -291,9 +291,13 @@ impl Replica {
         Ok(())
     }
 
+    fn has_caught_up_for_salvage(&self) -> bool {
+        self.standing.verified || self.tenancy.seat.is_none()
+    }
+
     pub fn tick_salvage(&mut self, cx: &Context) {
-        let caught_up = self.standing.verified || self.tenancy.seat.is_none();
-        if self.checkpoints.salvage.unbegun.is_empty() || !caught_up || !cx.can_write() {
+        if self.checkpoints.salvage.unbegun.is_empty() || !self.has_caught_up_for_salvage() || !cx.can_write()
+        {
             return;
         }
         let (have, Salvage { objects, unbegun, .. }) = (self.streams.have(), &mut self.checkpoints.salvage);
@@ -413,6 +417,9 @@ impl<O: Object> Visit<'_, O> {
         // A provisional object cannot tell which edits it has had.
         let may_go_on = self.cx.can_write() && !self.replica.damage.is_provisional(&self.slot.key);
         let Some(since) = self.slot.busy().salvaging_since.filter(|_| may_go_on) else { return };
+        if self.may_mistake_retired_edits() {
+            return;
+        }
         let (key, before) = (self.slot.key.clone(), self.slot.frontier(Point::Merged));
         let mut remains = self.replica.checkpoints.salvage.objects.remove(&key).unwrap_or_default();
         while self.merge_what_fits(&mut remains) {}
@@ -431,6 +438,19 @@ impl<O: Object> Visit<'_, O> {
         } else {
             self.replica.checkpoints.salvage.objects.insert(key, remains);
         }
+    }
+
+    /// A retired edit that is merged again brings back what was removed, and only the shard's `have` knows which those
+    /// are. If the base has rotted and the row has not, `have` is older than the row until the replica has caught up.
+    fn may_mistake_retired_edits(&self) -> bool {
+        let Some(remains) = self.replica.checkpoints.salvage.objects.get(&self.slot.key) else {
+            return false;
+        };
+        let is_older = |seen: &Seen| seen.retirements() < self.slot.seen().retirements();
+        let is_unknown = |dot: Dot| self.slot.seen().get(dot.origin) == 0 && !self.has(dot);
+        !self.replica.has_caught_up_for_salvage()
+            && (remains.changes().any(|it| is_older(&it.author.seen) && is_unknown(it.dot))
+                || remains.fetched.iter().any(|it| is_older(&it.seen) && it.seen.iter().any(is_unknown)))
     }
 
     /// Says whether there was anything.
