@@ -19,6 +19,7 @@ use crate::life::lives::Digest;
 use crate::message::Message;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
+use crate::repair::lineage::lineage_of;
 use crate::replica::Replica;
 use crate::{Seat, Seats};
 
@@ -201,6 +202,10 @@ impl<O: Object> Visit<'_, O> {
         }
         let stranded = self.replica.office.stranded.remove(&self.slot.key).unwrap_or_default();
         for (entry, parent) in in_order(stranded, &offers, self.replica.tenancy.seats()) {
+            // Replicas fetch a new lineage whole. One that has yet to would take this entry for a sign of a lost turn.
+            if lineage_of(entry.turn) < lineage_of(self.slot.head.turn) {
+                continue;
+            }
             // A turn that this replica has taken may have come to it by word of mouth, not by Raft.
             let (taken, (tail, tip)) = (entry.turn <= self.slot.head.turn, self.tail());
             if taken || entry.turn == tail + 1 && parent.is_none_or(|parent| tip == Some(parent)) {
