@@ -107,6 +107,11 @@ fetched records and in stores too, and excuses an edit only when the last of the
 - *Only seats have fragments.* A node that was replaced kept the last copy of an entry to itself. Its promises now carry them.
 - *What a start learns from the copy of the last notes, the next will learn too.* The copy counts only for a log that ends there. A second start took an
   all-hole log for one that had left no trace, and a shard waited for the operator with nothing lost (seed 13145 on `d67861f`). Each start now logs what it knows.
+- *A stretch that is all hole means that the log is gone.* A later run may have made a checkpoint before the log let go of that stretch. The next start then
+  counted as an empty disk, and a shard waited for the operator with nothing lost (seeds 23273, 37996 and 16463 on `c7dca65`). It is now weighed like any hole.
+- *An object that is asked for can be salvaged at once.* If the base has rotted and the row has not, the shard's `have` no longer covers what the row has retired,
+  so a retired edit was merged again (seed 74115 on `c7dca65`). Changes from before a retirement now wait until the replica has caught up.
+- *A stranded entry that the leader's object is past can always be proposed again.* Not from a lineage that was given up: a replica that had yet to fetch the new one counted it as out of turn.
 - *What could not be read stays so.* A last frame that came back lay beyond the point where the log had gone on, and was replayed on less than it builds on. The node could not start.
 - *A founder knows that it has promised nothing.* Not with a hole in its log. In the cluster's first second, that refuted a claim which had been answered.
 - *A sound replica should refuse reads while the damaged ones know of more.* It shows nothing older than it did before.

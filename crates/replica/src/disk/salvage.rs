@@ -556,3 +556,45 @@ impl<O: Object> Visit<'_, O> {
         self.cx.counters.shadowed_edits += 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_mesh::NodeId;
+
+    use super::*;
+    use crate::Tenant;
+    use crate::rig::{ME, Rig, edits, key};
+
+    #[test]
+    fn a_log_that_was_all_hole_is_not_gone_once_a_later_run_has_made_a_checkpoint() {
+        for (next_record, is_founded) in [(Some(4), true), (Some(5), false), (None, false)] {
+            let mut rig = Rig::new(Tenant::founder(ME));
+            let replica = rig.replica();
+            (replica.standing.disk.founded, replica.checkpoints.stored) = (true, 5);
+            replica.note_hole();
+            replica.note_log_gone();
+            replica.weigh_hole(next_record);
+            assert_eq!(replica.standing.disk.founded, is_founded, "{next_record:?}");
+        }
+    }
+
+    #[test]
+    fn an_edit_that_a_row_has_retired_is_not_salvaged_while_the_base_is_older() {
+        let (mut rig, retired) = (Rig::new(Tenant::founder(ME)), edits(NodeId(1), 1));
+        let dot = retired.iter().next().unwrap();
+        let (object, mut delta) = (&mut rig.slot.object, Vec::new());
+        object.apply(dot, &Seen::NONE, &[]).unwrap();
+        object.unagreed(&mut delta);
+        object.agree(&delta).unwrap();
+        object.retire(&retired);
+
+        rig.replica().salvage(&Change { key: key(), dot, author: Frontier::default(), payload: &[] });
+        rig.visit().begin_salvage();
+        assert!(rig.visit().awaits_salvage() && !rig.slot.seen().has(dot));
+
+        rig.replica().resume_streams(&retired);
+        rig.replica().standing.verified = true;
+        rig.visit().begin_salvage();
+        assert!(rig.replica().checkpoints.salvage.is_done() && !rig.slot.seen().has(dot));
+    }
+}
