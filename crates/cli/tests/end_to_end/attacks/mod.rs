@@ -13,7 +13,7 @@ use std::time::Instant;
 use trellis_demo::ClusterConfig;
 
 use self::plans::{ATTACKS, Attack, Attacker};
-use self::siege::{MEMORY_MIB, Neighbour, SMITHS, Siege};
+use self::siege::{MEMORY_MIB, Neighbour, Outcome, SMITHS, Siege};
 use crate::harness::*;
 
 /// 5 MB, so that each attack on it would take the budget several times over.
@@ -22,20 +22,27 @@ const NEIGHBOUR_REQUESTS: usize = 300;
 const OVERLOAD: &str = "new_lists_of_a_server";
 const MAX_LOG_BYTES: u64 = 8 << 10;
 
-fn launch(nodes_per_region: usize) -> Cluster {
+fn config(nodes_per_region: usize) -> ClusterConfig {
     let regions = Cluster::config().regions[..3].to_vec();
-    let config = siege::config(ClusterConfig { regions, nodes_per_region, ..Cluster::config() });
+    siege::config(ClusterConfig { regions, nodes_per_region, ..Cluster::config() })
+}
+
+fn launch(nodes_per_region: usize) -> Cluster {
     // On a slow machine an attacker could not ask for more than the default allows.
-    Cluster::launch(config.with("household_percent", 10))
+    Cluster::launch(config(nodes_per_region).with("household_percent", 10))
 }
 
 fn withstand(siege: &Siege, attack: &Attack) {
     let deadline = Instant::now() + 2 * PATIENCE;
     let is_over =
         |requests, signs| requests >= NEIGHBOUR_REQUESTS && signs > 0.0 || Instant::now() > deadline;
-    let (name, outcome) = (attack.name, siege.suffer(Some(attack), is_over).unwrap());
+    let outcome = siege.suffer(Some(attack), is_over).unwrap();
+    assert_harmless(siege, attack.name, &outcome);
+    assert!(outcome.turned_away > 0.0, "{} never showed in {}", attack.name, attack.sign);
+}
+
+fn assert_harmless(siege: &Siege, name: &str, outcome: &Outcome) {
     assert_eq!(outcome.failures, [""; 0], "{name}");
-    assert!(outcome.turned_away > 0.0, "{name} never showed in {}", attack.sign);
     assert!(outcome.log_bytes < MAX_LOG_BYTES, "{name} wrote {} bytes to the log", outcome.log_bytes);
     // A charge that is never given back would shut the household out for good.
     eventually("all is given back", || {
@@ -58,6 +65,19 @@ fn one_credential_harms_only_itself() {
     siege.fill_list(ITEMS).unwrap();
     let attacks = ATTACKS.iter().filter(|it| it.by != Attacker::Stranger);
     attacks.for_each(|attack| withstand(&siege, attack));
+}
+
+/// The default allowance lets more of each attack in. A slow machine may never exceed it, so no refusal is awaited.
+#[test]
+fn a_household_harms_nobody_at_the_default_allowance() {
+    let cluster = Cluster::launch(config(1));
+    let siege = Siege { cluster: &cluster, node: WEST };
+    siege.fill_list(ITEMS).unwrap();
+    for attack in ATTACKS.iter().filter(|it| it.by == Attacker::Household) {
+        let deadline = Instant::now() + 2 * PATIENCE;
+        let is_over = |requests, _| requests >= NEIGHBOUR_REQUESTS || Instant::now() > deadline;
+        assert_harmless(&siege, attack.name, &siege.suffer(Some(attack), is_over).unwrap());
+    }
 }
 
 #[test]
@@ -92,9 +112,7 @@ fn a_long_list_is_written_out_for_a_household_only_now_and_then() {
 /// It may work fast, so that the test is short.
 #[test]
 fn a_household_cannot_fill_the_disk() {
-    let regions = Cluster::config().regions[..3].to_vec();
-    let config = siege::config(ClusterConfig { regions, ..Cluster::config() });
-    let cluster = Cluster::launch(config.with("household_disk_mib", 1).with("household_percent", 400));
+    let cluster = Cluster::launch(config(1).with("household_disk_mib", 1).with("household_percent", 400));
     let attack = ATTACKS.iter().find(|it| it.name == "new_lists").unwrap();
     let attack = Attack { sign: "trellis_overloaded_total{reason=\"household_disk\"}", ..*attack };
     withstand(&Siege { cluster: &cluster, node: WEST }, &attack);
