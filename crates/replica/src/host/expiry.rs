@@ -285,7 +285,11 @@ mod tests {
     fn one_region_that_stays_behind_holds_the_horizon_back_for_only_a_day_and_an_hour() {
         let mut node = Node::start(MONTH);
         node.now -= HOUR;
-        node.run(25 * HOUR + 1, HOUR, 0);
+        node.run(24 * HOUR + 1, HOUR, 0);
+        node.now += HOUR;
+        assert_eq!(node.lags()[0], 0, "old ids are refused on time after a day");
+        node.now -= HOUR;
+        node.run(HOUR, HOUR, 0);
         node.now += HOUR;
         assert_eq!(node.lags(), [0, 0]);
     }
