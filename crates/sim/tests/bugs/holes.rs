@@ -297,7 +297,7 @@ fn a_list_that_never_left_its_node_does_not_read_as_empty_though_rot_took_its_na
 /// West's row is from after the eggs were removed and their origin retired, and the other rows from before.
 #[test]
 fn a_removed_item_does_not_come_back_from_an_older_row_when_a_loss_is_accepted() {
-    for meanwhile in ["", "crash central north south east", "crash east\nwipe east"] {
+    for meanwhile in ["", "crash central north south east", "crash east\nwipe east", "crash west"] {
         tell(&format!(
             "
             with tiny limits                         # so that even one ended incarnation is retired
