@@ -127,5 +127,5 @@ although there is none. It must not be accepted while the shard is catching up.
 An entry that is in no log stops the piecing for every list, also if its own list has a whole row that includes it. Applying the later entries list by list would
 mend that, but nothing would then tell which list had missed one.
 
-A node that has lost every base starts with no horizon for outcomes. If it also lacks outcomes that its peers have dropped as expired, it reports them as lost until its
-own horizon has caught up, which takes as long as an outcome lives. The scene above is left out of `ageing` seeds for that reason.
+A node that has lost every base starts with no horizon for outcomes. The false report of a loss that can follow is
+[a known fault](../docs/guarantees.md#ordered-operations-claim-release-checkout).
