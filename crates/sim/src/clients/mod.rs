@@ -80,7 +80,7 @@ struct OpenRequest {
     attempt: Option<usize>,
     /// Of an addition to a counter.
     amount: i64,
-    /// When it was sent, its node was not refilling an empty disk.
+    /// When it was sent, its node was not refilling an empty disk, and the list was not lost.
     had_list: bool,
     /// Its node was a replica of the list then.
     was_seated: bool,
@@ -299,7 +299,7 @@ impl World {
         let delay = if is_late { self.dice.span(ms(10), ms(3000)) } else { Duration::from_micros(20) };
         self.plan(node, delay, Step::Input(Input::Request(request.clone())));
         let was_seated = self.is_replica(node, request.shard);
-        let had_list = self.has_every_list(node, request.shard);
+        let had_list = self.must_have_list(node, &request.key);
         let open = OpenRequest {
             node,
             request,
@@ -318,8 +318,10 @@ impl World {
         ticket
     }
 
-    fn has_every_list(&self, node: NodeId, shard: ShardId) -> bool {
-        self.shard_status(node, shard).is_some_and(|status| !status.refilling && !status.damage.is_lost)
+    /// A replica must not excuse itself: its report of a loss counts only for a list that really has no whole copy.
+    fn must_have_list(&self, node: NodeId, key: &Key) -> bool {
+        self.shard_status(node, self.shard_of(key))
+            .is_some_and(|status| !(status.refilling || status.damage.is_lost && self.has_no_whole_copy(key)))
     }
 
     pub fn abandon_requests_at(&mut self, node: NodeId) {
@@ -377,7 +379,7 @@ impl World {
             _ => given.clone(),
         };
         let (replica, mut translated) = (self.name_replica(open.node, open.request.shard), None);
-        let has_list = open.had_list && self.has_every_list(open.node, open.request.shard);
+        let has_list = open.had_list && self.must_have_list(open.node, key);
         let is_replica = open.was_seated && self.is_replica(open.node, open.request.shard);
         if let Some(attempt) = open.attempt.map(|index| &mut self.history.attempts[index]) {
             let unreadable = |_| Failure::new("a list's bytes are malformed", format!("{answer:?}"));
@@ -438,7 +440,6 @@ fn hurry(call: &mut Call, share: f64) {
     }
 }
 
-/// An answer's name, and its token if it has one.
 /// Of a request that can get `id_expired`.
 fn id_of(action: &Action) -> Option<RequestId> {
     match action {
@@ -447,6 +448,7 @@ fn id_of(action: &Action) -> Option<RequestId> {
     }
 }
 
+/// An answer's name, and its token if it has one.
 fn classify(answer: &Answer) -> (&'static str, Option<&Frontier>) {
     match answer {
         Answer::Edited { token } => ("edited", Some(token)),

@@ -28,7 +28,7 @@ impl World {
     }
 
     /// Whether rot has hit the object, and no node has all of its acknowledged edits any more.
-    fn has_no_whole_copy(&self, key: &Key) -> bool {
+    pub(crate) fn has_no_whole_copy(&self, key: &Key) -> bool {
         let row_key = [&self.shard_of(key).0.to_be_bytes(), key.as_bytes()].concat();
         let processes = self.shape.nodes().filter_map(|node| self.machine(node).process());
         let mut holes = processes.flat_map(|process| process.store.holes());
