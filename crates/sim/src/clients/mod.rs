@@ -373,9 +373,16 @@ impl World {
     fn close(&mut self, open: &OpenRequest, given: Answer) -> Checked {
         let (now, Request { ticket, key, action, .. }) = (self.now(), &open.request);
         // The checker knows the right time, which these nodes never did. It is told only that the attempt had no effect.
-        let is_misled = id_of(action).is_some_and(|id| self.misled.covers(id));
-        let answer = match given {
-            Answer::Refused(Refusal::IdExpired) if is_misled => Answer::Refused(Refusal::Overloaded),
+        let answer = match (&given, id_of(action)) {
+            (Answer::Refused(Refusal::IdExpired), Some(id)) if self.is_early_expiry_excused(id) => {
+                self.trace.counts.add("answer: id_expired, excused", 1);
+                self.misled.note_expired(key, id);
+                Answer::Refused(Refusal::Overloaded)
+            }
+            (Answer::Decided { outcome, .. } | Answer::Recorded { outcome, .. }, _) => {
+                self.misled.demand_unexpired(key, outcome.id)?;
+                given.clone()
+            }
             _ => given.clone(),
         };
         let (replica, mut translated) = (self.name_replica(open.node, open.request.shard), None);

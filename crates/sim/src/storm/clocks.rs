@@ -1,12 +1,14 @@
 //! Clocks that go wrong: any number of wall clocks at once, and the monotonic clock of any node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 use trellis_replica::RequestId;
 
 use crate::dice::ms;
-use crate::failure::Checked;
+use crate::failure::{Checked, demand};
 use crate::world::{self, Ailment, Trouble, World};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -20,6 +22,8 @@ pub struct Misled {
     until: Duration,
     /// The latest id that was sent by then, as a Unix millisecond.
     newest_id: Option<u64>,
+    /// The ids whose early `id_expired` is kept from the checker, which therefore cannot see that it is final.
+    expired: BTreeSet<(Key, RequestId)>,
 }
 
 impl Misled {
@@ -30,7 +34,17 @@ impl Misled {
 
     /// For a cluster that is restored from this one's backup. Its clocks are right, but an expired id stays expired.
     pub fn after_restore(&self) -> Self {
-        Self { until: Duration::ZERO, newest_id: self.newest_id }
+        Self { newest_id: self.newest_id, ..Self::default() }
+    }
+
+    pub fn note_expired(&mut self, key: &Key, id: RequestId) {
+        self.expired.insert((key.clone(), id));
+    }
+
+    pub fn demand_unexpired(&self, key: &Key, id: RequestId) -> Checked {
+        let name = (key.clone(), id);
+        demand!(!self.expired.contains(&name), "an id that got `id_expired` was decided", "{name:?}");
+        Ok(())
     }
 
     /// A device whose clock was ahead may have had an id expired whose time has yet to come.
@@ -64,6 +78,12 @@ impl World {
         } else if !self.is_founded {
             self.misled.until = Duration::MAX;
         }
+    }
+
+    /// An id that is old by the right time needs no excuse, and may have been decided. The checker judges that one.
+    pub fn is_early_expiry_excused(&self, id: RequestId) -> bool {
+        let expires_millis = id.unix_millis() + self.shape.outcome_life.as_millis() as u64;
+        self.misled.covers(id) && self.unix_micros() / 1000 < expires_millis
     }
 
     pub fn note_id_sent(&mut self, id: RequestId) {
