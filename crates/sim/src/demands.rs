@@ -89,9 +89,13 @@ impl World {
             let gone = tenants().filter(|node| self.is_gone(*node)).count();
             let in_doubt = tenants().filter(|node| is_in_doubt(*node)).count();
             let heirs = self.map.tenants(shard).iter().filter(|tenant| tenant.succession.is_some()).count();
-            let mut predecessors = self.map.tenants(shard).iter().flat_map(|tenant| &tenant.predecessors);
-            let is_one_missing = gone > 0 || predecessors.any(|node| self.is_gone(*node));
-            gone > 0 && self.shape.regions == 3 || is_one_missing && in_doubt > 0 && in_doubt + heirs > 1
+            let is_undeclared =
+                |node: &NodeId| self.machine(*node).is_vacant && !self.map.destroyed.contains(node);
+            let mut moving = self.map.tenants(shard).iter().filter(|tenant| tenant.succession.is_some());
+            let awaits_promises = moving.any(|tenant| tenant.predecessors.last().is_some_and(is_undeclared));
+            let minority = self.shape.regions - self.shape.majority();
+            gone > 0 && (self.shape.regions == 3 || in_doubt > 0 && in_doubt + heirs > 1)
+                || awaits_promises && in_doubt > 0 && in_doubt + heirs > minority
         };
         if self.map.shard_ids().any(is_stuck) {
             let is_sound =
