@@ -66,6 +66,28 @@ both builds failed some requests.
 One shopper who waits for each answer falls ever further behind once answers take 5 ms. That made 500 to 750 ms of a server's
 flood, where ten shoppers see 20 to 30. And the metrics were fetched four times a second under attack, but not in peace.
 
+## On quiet machines
+
+`cargo run --release -p trellis --example attacks -- target/release/trellis` on `10cb848`, once on each of two machines of 8 cores that ran nothing else, over
+loopback and without link-time optimisation. No request of the neighbour failed in any of the 22 attacks, and the node took at most 213 of its 256 MiB.
+No stranger's attack doubled a p99. **But 9 and 10 of the 16 with a credential did**, from about 1.5 ms for reads and 3 ms for edits in peace:
+
+| Attack | Read p99 in ms, on each machine | Edit p99 |
+|---|---|---|
+| `busy_family` | 3.3, 4.4 | 5.4, 7.4 |
+| `unread_watches` | 1.5, 18 | 2.8, 3.5 |
+| `unread_pipelines` | 1.5, 1.8 | 2.8, 8.0 |
+| `claims_at_once` | 3.3, 6.8 | 6.5, 3.7 |
+| `every_watch` | 3.2, 4.2 | 3.0, 5.3 |
+| `long_reads` | 7.1, 10 | 9.2, 7.6 |
+| `changed_long_reads` | 8.8, 11 | 2.2, 29 |
+| `flood_of_calls` | 6.3, 12 | 5.7, 12 |
+| `every_connection` | 1.5, 230 | 25, 293 |
+| `every_event_stream_of_a_server` | 7.6, 12 | 7.1, 17 |
+| `new_lists_of_a_server` | 63, 41 | 96, 80 |
+
+On the second machine, reads took 505 ms in the peace before `every_connection`, which follows `flood_of_calls`. So that stall comes from what an earlier attack leaves. It has not been profiled.
+
 ## What it leaves
 
 - A credential for all lists is not slowed, so its floods still miss the aim: 5 → 12 ms for opening every watch, and 7 → 20 ms for new lists.

@@ -59,6 +59,7 @@ Not built: letting a sign in one shard put the whole node in doubt. The other sh
 South and east are cut off. West and central are snapshotted while running. They and north decide a claim. West and central are put back,
 north dies, and the cut heals. Now take the same story without the claim, in which west and central merely restart. The four that are connected have the same
 bytes in both. The contract has them order in the second, so they do in the first. The first option above would refuse both.
-The same goes for two real folders that return after their nodes ran on copies behind the cut, by an operator's word.
+The same goes for two real folders that return after their nodes ran on copies behind the cut, by an operator's word. That one is open, and
+an outsider got second winners from it in 3 runs of 3. Refusing to vouch for a copy would end it, but would strand a cluster whose folders were moved while a region was dead.
 
 The simulator's `old-disks` gives a shard two forgetful disks at once, by its own account of which must show a sign.
