@@ -109,9 +109,9 @@ pub trait Store {
     /// Like [`write`](Self::write), but the row is then all that its shard holds.
     fn reset(&self, row: Row) -> Result<(), Self::Error>;
 
-    /// Rows of [`Table::Outcomes`] whose value starts with a big-endian `u64` below this may be dropped,
-    /// whenever that is convenient.
-    fn expire_outcomes(&self, before_unix_millis: u64);
+    /// This shard's rows of [`Table::Outcomes`] whose value starts with a big-endian `u64` below this may be dropped,
+    /// whenever that is convenient. No other shard's may.
+    fn expire_outcomes(&self, shard: u32, before_unix_millis: u64);
 
     /// The holes that made a read fail. Any other error comes back, and must stop the node.
     fn holes_behind(error: Self::Error) -> Result<Vec<Hole>, Self::Error>;

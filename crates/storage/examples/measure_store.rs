@@ -95,8 +95,8 @@ impl Load {
         let meter = Meter::start();
         let (mut write_backs, mut most_disk, mut slowest) = (0, 0, Duration::ZERO);
         for round in 0..rounds {
-            self.store.expire_outcomes(round);
             for shard in 0..self.shards {
+                self.store.expire_outcomes(shard, round);
                 let mut numbers = std::collections::BTreeSet::new();
                 while numbers.len() < WRITE_BACKS {
                     // Zipf 0.6, by inverting its cumulative distribution.

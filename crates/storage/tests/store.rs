@@ -368,7 +368,7 @@ fn expired_outcomes_go_even_from_a_shard_that_is_never_written_again() {
         it.fill(table, 0, 0..10, Some(&99u64.to_be_bytes()));
         it.fill(table, 0, 10..20, Some(&100u64.to_be_bytes()));
     }
-    it.store.expire_outcomes(100);
+    it.store.expire_outcomes(0, 100);
     it.store.tidy().unwrap();
     it.model.retain(|(table, _), value| *table != Table::Outcomes || value[7] == 100);
     assert_eq!(contents(&it.store).unwrap(), it.model);
@@ -376,6 +376,17 @@ fn expired_outcomes_go_even_from_a_shard_that_is_never_written_again() {
     let rewritten = it.store.stats().rewritten_bytes;
     it.store.tidy().unwrap();
     assert_eq!(it.store.stats().rewritten_bytes, rewritten);
+}
+
+#[test]
+fn one_shards_horizon_drops_no_outcome_of_another() {
+    let mut it = Fixture::new(0);
+    (0..2).for_each(|shard| it.fill(Table::Outcomes, shard, 0..10, Some(&99u64.to_be_bytes())));
+    it.store.expire_outcomes(0, 0);
+    it.store.expire_outcomes(1, 100);
+    while it.store.tidy().unwrap().is_some() {}
+    it.model.retain(|(_, key), _| key.starts_with(&0u32.to_be_bytes()));
+    assert_eq!(contents(&it.store).unwrap(), it.model);
 }
 
 #[test]

@@ -255,7 +255,7 @@ impl Job {
             }
             Work::Checkpoint { rows, expired } => {
                 store.write(rows)?;
-                store.expire_outcomes(expired);
+                store.expire_outcomes(shard.0, expired);
                 JobResult::Checkpointed
             }
             Work::Erase(tombstone) => {

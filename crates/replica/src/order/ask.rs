@@ -11,7 +11,7 @@ use trellis_lattice::{Object, Point};
 use trellis_mesh::{Health, Lane};
 
 use super::entry::Operation;
-use super::lookup::{Barrier, Judgement};
+use super::lookup::{Barrier, Judgement, Repeat};
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
@@ -165,7 +165,7 @@ impl<O: Object> Visit<'_, O> {
         if underway {
             return Some(Next::Wait);
         }
-        if ask.step.is_some() {
+        if let Some(step) = &ask.step {
             match self.judge_id(ask.id) {
                 Judgement::Recorded(Recorded::Yes(outcome)) => {
                     return Some(Next::Answer(self.repeat(ask, outcome)));
@@ -182,7 +182,8 @@ impl<O: Object> Visit<'_, O> {
                 // It is judged again when it can be offered. The clocks may be wrong only until then.
                 Judgement::TooOld if !self.replica.can_order(self.cx) => {}
                 Judgement::TooOld => {
-                    let barrier = Barrier { id: ask.id, expires: true };
+                    let repeat = Some(Repeat { fingerprint: fingerprint(step), brief: ask.brief });
+                    let barrier = Barrier { id: ask.id, expires: true, repeat };
                     *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
                 }
             }

@@ -4,21 +4,33 @@
 //! So the question takes a turn of its own, as a *barrier*: an operation without a step. Whatever was decided
 //! before it is then in the object. A barrier may also *expire* the id, after which every replica skips any step
 //! under that id or an older one. That makes `IdExpired` final, whatever any clock says later.
+//!
+//! A winner that is told `IdExpired` never learns that it has won. So the record is asked before any clock, and again
+//! once the barrier has passed.
 
 use std::time::Duration;
 
 use trellis_lattice::{Object, Point};
 
-use crate::object::history::Recorded;
+use crate::object::history::{EXPIRY_SLACK_MILLIS, Recorded};
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::spread::read::Wants;
-use crate::{Answer, Frontier, Refusal, RequestId};
+use crate::{Answer, Frontier, Outcome, Refusal, RequestId};
 
 #[derive(Clone, Copy)]
 pub struct Barrier {
     pub id: RequestId,
     pub expires: bool,
+    /// None if the caller only looks the id up.
+    pub repeat: Option<Repeat>,
+}
+
+/// What it takes to answer an ordered request from the record.
+#[derive(Clone, Copy)]
+pub struct Repeat {
+    pub fingerprint: u32,
+    pub brief: bool,
 }
 
 impl Barrier {
@@ -30,30 +42,38 @@ impl Barrier {
 /// What this replica alone can tell of an id.
 pub enum Judgement {
     Recorded(Recorded),
+    /// It has no outcome here, and must not run.
     TooOld,
 }
 
-/// The turn that a lookup's barrier took, and when that was heard.
+/// A barrier, the turn that it took, and when that was heard.
 #[derive(Clone, Copy)]
 pub struct Passed {
+    barrier: Barrier,
     turn: u64,
     at: Duration,
 }
 
 impl<O: Object> Visit<'_, O> {
     pub fn judge_id(&mut self, id: RequestId) -> Judgement {
-        if id.unix_millis() < self.cx.expiry.expired_before() {
-            return Judgement::TooOld;
-        }
+        let is_old = id.unix_millis() < self.cx.expiry.expired_before() || self.slot.head.is_too_old(id);
         match self.recorded(id) {
-            Recorded::No if self.slot.head.is_too_old(id) => Judgement::TooOld,
+            Recorded::No if is_old => Judgement::TooOld,
+            Recorded::Yes(outcome) if self.has_lapsed(&outcome) => Judgement::TooOld,
             recorded => Judgement::Recorded(recorded),
         }
     }
 
+    /// Stores drop old outcomes when it suits them. If each replica showed one until then, a caller would get
+    /// `IdExpired` from some and the outcome from others, for hours.
+    fn has_lapsed(&self, outcome: &Outcome) -> bool {
+        let latest = outcome.id.unix_millis().max(outcome.stamp / 1000);
+        latest + EXPIRY_SLACK_MILLIS < self.cx.expiry.horizon()
+    }
+
     /// Takes a lookup one step on. Returns false while it has to wait here.
-    pub fn look_up(&mut self, caller: &Caller, id: RequestId, barrier: Option<Passed>) -> bool {
-        if let Some(Passed { at, .. }) = barrier.filter(|passed| self.slot.head.turn < passed.turn) {
+    pub fn look_up(&mut self, caller: &Caller, id: RequestId, passed: Option<Passed>) -> bool {
+        if let Some(Passed { at, .. }) = passed.filter(|passed| self.slot.head.turn < passed.turn) {
             // The leader answered, since this replica lags. Peers may too, so they are asked again and again.
             let in_reach = self.replica.peers_in_reach(self.cx);
             if self.hear_from(in_reach, at).covers(in_reach) {
@@ -61,26 +81,38 @@ impl<O: Object> Visit<'_, O> {
             }
             return false;
         }
+        let barrier = passed.map(|passed| passed.barrier);
         match self.judge_id(id) {
             Judgement::Recorded(Recorded::NotKnownYet) => return false,
             Judgement::Recorded(Recorded::Yes(outcome)) => {
-                let token = caller.token(self.slot.frontier(Point::Agreed));
-                self.answer(caller, Answer::Recorded { token, outcome });
+                self.answer_from_record(caller, outcome, barrier.and_then(|it| it.repeat));
             }
+            _ if barrier.is_some_and(|it| it.expires) => self.refuse(caller, Refusal::IdExpired),
             Judgement::Recorded(Recorded::No) if barrier.is_some() => self.refuse(caller, Refusal::NotFound),
-            Judgement::Recorded(Recorded::No) => {
-                self.ask_barrier(caller.clone(), Barrier { id, expires: false })
+            judgement => {
+                let expires = matches!(judgement, Judgement::TooOld);
+                self.ask_barrier(caller.clone(), Barrier { id, expires, repeat: None });
             }
-            Judgement::TooOld => self.ask_barrier(caller.clone(), Barrier { id, expires: true }),
         }
         true
     }
 
+    fn answer_from_record(&mut self, caller: &Caller, outcome: Outcome, repeat: Option<Repeat>) {
+        let token = caller.token(self.slot.frontier(Point::Agreed));
+        let answer = match repeat {
+            None => Answer::Recorded { token, outcome },
+            Some(repeat) if repeat.fingerprint != outcome.fingerprint => Answer::Refused(Refusal::IdReused),
+            Some(repeat) => {
+                self.cx.counters.ordered_repeated += 1;
+                Answer::Decided { token, outcome, view: (!repeat.brief).then(|| self.view(Point::Agreed)) }
+            }
+        };
+        self.answer(caller, answer);
+    }
+
     pub fn on_barrier_passed(&mut self, caller: Caller, barrier: Barrier, agreed: &Frontier) {
-        if barrier.expires {
-            return self.answer(&caller, Answer::Refused(Refusal::IdExpired));
-        }
-        self.read(caller, Wants::Outcome(barrier.id, Some(Passed { turn: agreed.turn, at: self.cx.now() })));
+        let passed = Passed { barrier, turn: agreed.turn, at: self.cx.now() };
+        self.read(caller, Wants::Outcome(barrier.id, Some(passed)));
     }
 }
 

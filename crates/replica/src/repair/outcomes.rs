@@ -480,7 +480,7 @@ mod tests {
             Err(())
         }
 
-        fn expire_outcomes(&self, _: u64) {}
+        fn expire_outcomes(&self, _: u32, _: u64) {}
 
         fn holes_behind((): ()) -> Result<Vec<Hole>, ()> {
             Err(())

@@ -105,6 +105,52 @@ fn a_minority_calls_no_id_expired() {
     );
 }
 
+#[test]
+fn a_winner_whose_id_has_just_grown_old_is_told_that_it_has_won() {
+    tell(
+        "
+        ann@west add milk 1            -> ok
+        ann@west claim milk aged 3598  -> won 1
+        wait 4000
+        ann@north again                -> won 1
+        bob@south outcome ann          -> ok
+    ",
+    );
+}
+
+#[test]
+fn a_replica_that_missed_a_claim_finds_its_outcome_behind_the_barrier_that_expires_its_id() {
+    tell(
+        "
+        ann@west add milk 1    -> ok
+        wait 500
+        drop Offer Confirmed Listed Fetched to east
+        hold Raft.Append to east
+        ann@west claim milk session aged 3599 -> won 1
+        wait 1500
+        ann@east again
+        bob@east outcome ann
+        await Offer from east to west
+        pass Any
+        ann -> won 1
+        bob -> ok
+    ",
+    );
+}
+
+#[test]
+fn an_outcome_that_stores_may_drop_is_shown_by_none() {
+    tell(
+        "
+        with outcomes for 20000
+        ann@west add milk 1    -> ok
+        ann@west claim milk    -> won 1
+        wait 120000
+        ann@north again        -> id_expired
+    ",
+    );
+}
+
 const EVERYONE: &str = "west central north south east";
 
 #[test]

@@ -151,7 +151,9 @@ pub struct ObjectStore {
     /// Of all of them. Many writes ask, and a sum would visit every shard.
     disk_bytes: AtomicU64,
     turns_to_write: Mutex<HashMap<u32, Arc<Mutex<()>>>>,
-    expired_before: AtomicU64,
+    /// For each shard, since their owners go by different horizons. An owner that is not told of a dropped outcome
+    /// takes its id for new, and runs the operation again.
+    expired_before: Mutex<HashMap<u32, u64>>,
     waits_for_room: AtomicBool,
     defers_rewrites: AtomicBool,
     appended_bytes: AtomicU64,
@@ -195,7 +197,7 @@ impl ObjectStore {
             disk_bytes: AtomicU64::new(shards.values().map(|shard| shard.bytes()).sum()),
             shards: RwLock::new(shards),
             turns_to_write: Mutex::default(),
-            expired_before: AtomicU64::new(0),
+            expired_before: Mutex::default(),
             waits_for_room: AtomicBool::new(true),
             defers_rewrites: AtomicBool::new(false),
             appended_bytes: AtomicU64::new(0),
@@ -221,7 +223,7 @@ impl ObjectStore {
         // though not so much that a write would have to rewrite it.
         let min_garbage = (self.sizes.min_growth_bytes as f64 * (leeway - 1.0)) as u64;
         let due = |shard: &Shard| {
-            shard.has_expired_run(self.expired_before.load(Relaxed))
+            shard.has_expired_run(self.expired_before(shard.file.id.shard))
                 || shard.looseness() > 1.0 && (shard.garbage() > min_garbage || shard.file.is_flawed())
         };
         // On a disk that is nearly full, small shards make the room for large ones.
@@ -265,6 +267,10 @@ impl ObjectStore {
 
     fn shard(&self, number: u32) -> Option<Arc<Shard>> {
         self.shards().get(&number).cloned()
+    }
+
+    fn expired_before(&self, number: u32) -> u64 {
+        self.expired_before.lock().unwrap_or_else(PoisonError::into_inner).get(&number).copied().unwrap_or(0)
     }
 
     fn in_turn<T>(&self, number: u32, write: impl FnOnce() -> T) -> T {
@@ -320,7 +326,7 @@ impl ObjectStore {
                 return Ok(false);
             }
         }
-        let expired_before = self.expired_before.load(Relaxed);
+        let expired_before = self.expired_before(number);
         match self.replace(old, |old, next| old.rewritten(next, &self.cache, &loan, expired_before)) {
             Ok(bytes) => {
                 self.rewritten_bytes.fetch_add(bytes, Relaxed);
@@ -481,8 +487,8 @@ impl Store for ObjectStore {
         })
     }
 
-    fn expire_outcomes(&self, before_unix_millis: u64) {
-        self.expired_before.store(before_unix_millis, Relaxed);
+    fn expire_outcomes(&self, number: u32, before_unix_millis: u64) {
+        self.expired_before.lock().unwrap_or_else(PoisonError::into_inner).insert(number, before_unix_millis);
     }
 
     fn holes_behind(error: StoreError) -> Result<Vec<Hole>, StoreError> {

@@ -1,0 +1,27 @@
+# A winner's repeat was told `id_expired`
+
+## How it showed
+
+A claim won, and its repeat a few seconds later got `id_expired`, though every replica had the outcome. That took an id that
+was nearly an hour old, or clocks that were all ahead. Once the clocks were right, the same repeat got its outcome again.
+
+## Cause
+
+`judge_id` asked the clock before the record. And once the barrier that expires an id had passed, the answer was `id_expired`
+without another look, though the barrier may bring the very outcome to a replica that had missed it.
+
+## Fix
+
+The record comes first, and is searched again behind the barrier (`order/lookup.rs`). An outcome is withheld only when both its id
+and its stamp are behind the horizon, by as much as lets a store drop it. Without that, replicas would disagree for hours on which
+old ids have an outcome, since each store drops them when it suits it.
+
+## Test
+
+In `crates/sim/tests/bugs/ids.rs`: `a_winner_whose_id_has_just_grown_old_is_told_that_it_has_won` and
+`a_replica_that_missed_a_claim_finds_its_outcome_behind_the_barrier_that_expires_its_id`. On real processes, `clocks-02-winner-told-expired`.
+
+## Cost
+
+An old id now costs up to two reads of the store, and a replica that lags must catch up on the list before it says `id_expired`.
+While a store has a hole where the outcome would be, the answer waits for the repair. Not measured. No format changed.
