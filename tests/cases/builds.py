@@ -1,0 +1,25 @@
+"""What the cases need built. `run` builds each once and passes its path on in a variable, so that no case rebuilds what another is using."""
+import os, subprocess, sys
+
+ROOT = os.path.dirname(os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
+RELEASE = os.path.join(ROOT, os.environ.get("CARGO_TARGET_DIR", "target"), "release")
+
+
+def built(variable, path, command, folder=ROOT):
+    if os.environ.get(variable): return os.path.abspath(os.environ[variable])
+    if subprocess.run(command, shell=True, cwd=folder, stdout=sys.stderr).returncode:
+        print(f"FAIL: (setup) `{command}` fails")
+        sys.exit(1)
+    return path
+
+
+def trellis(): return built("TRELLIS", f"{RELEASE}/trellis", "cargo build --release --locked -p trellis")
+
+
+def rust_driver():
+    return built("RUST_DRIVER", f"{RELEASE}/examples/conformance_driver", "cargo build --release --locked -p trellis-client --example conformance_driver")
+
+
+def typescript():
+    folder = f"{ROOT}/clients/typescript"
+    return built("TYPESCRIPT_CLIENT", f"{folder}/dist/index.js", "(test -d node_modules || npm ci --no-audit --no-fund --loglevel=error) && npx tsc", folder)
