@@ -1,0 +1,170 @@
+"""What the faults were at each moment, and what they excuse."""
+
+import bisect, dataclasses, functools
+from record import NEVER
+
+COPIED_WITHIN_S = 3  # Two running nodes that have had a link for this long are taken to have copied each other's new edits.
+CHANGES = {
+    "member",
+    "gone",
+    "start",
+    "serving",
+    "kill",
+    "stop",
+    "exit",
+    "pause",
+    "resume",
+    "cut",
+    "heal",
+    "reset",
+    "disk",
+    "page",
+    "clock",
+    "time",
+    "add",
+    "remove",
+}
+
+
+def region(node):
+    return node.split("-")[0]
+
+
+@dataclasses.dataclass(frozen=True)
+class State:
+    """How things stood between two changes."""
+
+    start: float = 0
+    end: float = NEVER
+    members: frozenset = frozenset()
+    running: frozenset = frozenset()
+    serving: frozenset = frozenset()
+    paused: frozenset = frozenset()
+    blocked: frozenset = frozenset()
+    wrong_clocks: frozenset = frozenset()
+
+    def after(self, event):
+        what, nodes = event["what"], frozenset(event["nodes"])
+        if what == "member":
+            return {"members": self.members | nodes}
+        if what == "gone":
+            return {"members": self.members - nodes}
+        if what == "start":
+            return {"running": self.running | nodes}
+        if what == "serving":
+            return {"serving": self.serving | nodes}
+        if what in ("kill", "stop", "exit"):
+            return {"running": self.running - nodes, "serving": self.serving - nodes, "paused": self.paused - nodes}
+        if what in ("pause", "resume"):
+            return {"paused": self.paused | nodes if what == "pause" else self.paused - nodes}
+        if what in ("cut", "heal"):
+            return {"blocked": frozenset(map(tuple, event["links"]))}
+        if what == "clock":
+            return {"wrong_clocks": self.wrong_clocks | nodes if event["wrong_s"] else self.wrong_clocks - nodes}
+        return {}
+
+    @functools.cached_property
+    def is_healthy(self):
+        return self.members <= self.serving and not self.paused and not self.blocked
+
+    @functools.cached_property
+    def is_cut_by_regions(self):
+        pairs = {(region(a), region(b)) for a, b in self.blocked}
+        return all((a, b) in self.blocked for a in self.members for b in self.members if (region(a), region(b)) in pairs)
+
+    def closure(self, node, leads_to):
+        found, awake = {node}, self.running - self.paused
+        while more := {other for other in awake - found if any(leads_to(known, other) for known in found)}:
+            found |= more
+        return found
+
+    @functools.cache
+    def reached_from(self, node):
+        return self.closure(node, lambda a, b: (a, b) not in self.blocked)
+
+    @functools.cache
+    def may_talk_to(self, node):
+        return {other for other in self.reached_from(node) if node in self.reached_from(other)}
+
+    def are_linked(self, a, b):
+        return {a, b} <= self.serving - self.paused and (a, b) not in self.blocked and (b, a) not in self.blocked
+
+    @functools.cache
+    def surely_talks_to(self, node):
+        return self.closure(node, self.are_linked)
+
+
+class Timeline:
+    def __init__(self, events):
+        self.events, self.states = events, [State()]
+        for event in events:
+            if event["what"] in CHANGES:
+                last = self.states[-1] = dataclasses.replace(self.states[-1], end=event["at"])
+                self.states.append(dataclasses.replace(last, start=event["done"], end=NEVER, **last.after(event)))
+        self.starts, self.is_moving = [state.start for state in self.states], bool(self.of("moving"))
+        self.rests, self.harms = self.of("rest"), self.of("disk")
+        self.rotted = {node for harm in self.harms if harm["kind"].startswith("rot") for node in harm["nodes"]}
+        self.rested = [rest["done"] for rest in self.rests]
+        self.copied_until = [{node: self.last_copied(node, harm) for node in harm["nodes"]} for harm in self.harms]
+
+    @functools.cache
+    def of(self, *whats):
+        return [event for event in self.events if event["what"] in whats]
+
+    def state_at(self, time):
+        return self.states[bisect.bisect(self.starts, time) - 1]
+
+    def states_in(self, start, end):
+        return self.states[max(0, bisect.bisect(self.starts, start) - 1) : bisect.bisect(self.starts, end) + 1]
+
+    def steady_in(self, start, end):
+        return state if end < (state := self.state_at(start)).end else None
+
+    def between(self, start, end, *whats):
+        return [event for event in self.of(*whats) if event["done"] >= start and event["at"] <= end]
+
+    def last_rest(self, time):
+        return self.rests[max(0, bisect.bisect(self.rested, time) - 1)]
+
+    def since_rest(self, time, *whats):
+        return self.between(self.last_rest(time)["done"], time, *whats)
+
+    def touched_since_rest(self, time, *whats):
+        return {node for event in self.since_rest(time, *whats) for node in event["nodes"]}
+
+    def is_calm(self, attempt):
+        state = self.steady_in(attempt.sent, attempt.ended)
+        return state and any(state.start < rest["calm_from"] < attempt.sent for rest in self.rests)
+
+    def is_refilling(self, attempt):
+        """At such a node a remove or set may count as `only_seen`."""
+        return any(harm["since"].get(attempt.node) == 0 and not harm["kind"].startswith("rot") for harm in self.since_rest(attempt.ended, "disk"))
+
+    def everywhere_before(self, time):
+        """What was acknowledged before the moment that this gives had, by `time`, had seconds of calm to reach every node."""
+        return self.last_rest(time)["calm_from"]
+
+    def are_apart(self, source, target, start, end):
+        """Nothing that came to `source` after `start` can have reached `target` by `end`."""
+        return (state := self.steady_in(start, end)) is not None and source in state.running and target not in state.reached_from(source)
+
+    def last_copied(self, node, harm):
+        """What this node acknowledged before the moment that this gives is also on a disk that the harm spared."""
+        latest = self.everywhere_before(harm["at"])
+        for peer in set() if self.is_moving else self.states[-1].members - self.touched_since_rest(harm["done"], "disk"):
+            since = None
+            for state in self.states_in(latest, harm["at"]):
+                if not state.are_linked(node, peer) or state.start > harm["at"]:
+                    since = None
+                elif state.end - (since := since or state.start) > 2 * COPIED_WITHIN_S:
+                    latest = max(latest, state.end - COPIED_WITHIN_S)
+        return latest if not self.is_moving or not (state := self.state_at(latest)).is_healthy else max(latest, state.end - COPIED_WITHIN_S)
+
+    def risks(self, attempt):
+        """The harms that may have taken the only copy of this attempt's edit. Where shards move, any node may have passed it on to the harmed one."""
+        return [
+            harm
+            for harm, copied in zip(self.harms, self.copied_until)
+            if attempt.sent < harm["done"]
+            and any(attempt.ended > max(copied[node], since) for node, since in harm["since"].items() if self.is_moving or node == attempt.node)
+        ]
