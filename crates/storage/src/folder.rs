@@ -100,6 +100,8 @@ impl DataFolder {
             TryLockError::WouldBlock => FolderError::InUse(path.to_owned()),
             TryLockError::Error(cause) => failed(cause),
         })?;
+        // The last process may have ended between renaming a small file and syncing its name.
+        lock.sync_all().map_err(failed)?;
         let mut folder = Self {
             path: path.to_owned(),
             salt: 0,

@@ -335,3 +335,39 @@ fn a_slot_that_outlived_the_one_before_it_hides_no_later_write() {
     it.reopen();
     assert_eq!(it.store.get(Table::Objects, &key(1, 0)).unwrap().unwrap(), it.model[&key(1, 0)]);
 }
+
+#[test]
+fn a_write_whose_sync_failed_is_durable_once_a_start_has_shown_it() {
+    for (operations, loses_catalog) in (0..8).flat_map(|it| [(it, false), (it, true)]) {
+        let disk = SharedSimulatedDisk::new(SimulatedDisk::new(operations));
+        let store = open(&disk, Sizes::TINY);
+        store.write(vec![base(0)]).unwrap();
+        disk.lock().fail_after(operations);
+        let _ = store.write(vec![Row { table: Table::Objects, key: key(0, 1), value: Some(vec![1]) }]);
+        disk.lock().abandon_unsynced();
+        disk.lock().mend();
+        if loses_catalog {
+            disk.lock().remove("catalog").unwrap();
+        }
+
+        let read = || open(&disk, Sizes::TINY).get(Table::Objects, &key(0, 1)).ok();
+        let shown = read();
+        disk.lock().lose_power();
+        assert_eq!(read(), shown, "after {operations} operations");
+    }
+}
+
+#[test]
+fn no_commit_succeeds_after_a_sync_of_the_catalog_has_failed() {
+    let failing_after = |operations| {
+        let fixture = Fixture::new(1, Sizes::TINY);
+        fixture.disk.lock().fail_after(operations);
+        fixture.store.write(vec![base(0)]).is_err().then_some(fixture)
+    };
+    // That sync is the last step of a write.
+    let mut fixture = (0..).map_while(failing_after).last().unwrap();
+    fixture.disk.lock().mend();
+    assert!(matches!(fixture.store.write(vec![base(1)]), Err(StoreError::Disk(_))));
+    fixture.reopen();
+    fixture.store.write(vec![base(1)]).unwrap();
+}

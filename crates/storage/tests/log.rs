@@ -150,8 +150,18 @@ impl Disk for Borrowed<'_> {
     }
 }
 
+/// A run ends with a loss of power, a crash of the process, or a failed sync.
+fn end_run(disk: &mut SimulatedDisk, random: &mut SmallRng) {
+    match random.random_range(0..5) {
+        0..2 => disk.lose_power(),
+        2..4 => {}
+        _ => disk.abandon_unsynced(),
+    }
+    disk.mend();
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(1000))]
+    #![proptest_config(ProptestConfig::with_cases(1250))]
 
     #[test]
     fn crashes_lose_nothing_that_was_synced_and_never_look_like_damage(seed: u64, has_parity: bool) {
@@ -162,7 +172,7 @@ proptest! {
             while random.random_ratio(1, 3) {
                 disk.fail_after(random.random_range(0..12));
                 let _ = try_recover(Borrowed(&mut disk), options(1, has_parity));
-                if random.random() { disk.lose_power() } else { disk.mend() }
+                end_run(&mut disk, &mut random);
             }
             let hosts = random.random_range(1..4);
             let (mut log, readings) = try_recover(disk, options(hosts, has_parity)).unwrap();
@@ -176,7 +186,7 @@ proptest! {
             log.disk_mut().fail_after(random.random_range(0..80));
             life.live(&mut log, hosts, &mut random);
             disk = log.into_disk();
-            if random.random() { disk.lose_power() } else { disk.mend() }
+            end_run(&mut disk, &mut random);
         }
     }
 
@@ -598,4 +608,20 @@ fn a_damaged_last_frame_is_reported_though_the_newest_copy_of_the_head_is_lost_t
         disk.garble(&name, 0..length, |_, byte| if byte == 9 { 8 } else { byte });
     }
     assert_eq!(recover(disk, 1).1, [replayed(1..=8), vec![DAMAGE]].concat());
+}
+
+#[test]
+fn a_frame_whose_sync_failed_is_durable_once_a_start_has_replayed_it() {
+    for (last, has_parity) in [(1, false), (2, true), (20, true), (41, false), (41, true)] {
+        let (mut log, _) = try_recover(SimulatedDisk::new(last), options(1, has_parity)).unwrap();
+        commit(&mut log, 0, 1..last);
+        log.append(0, last, &batch(last));
+        assert!(log.write().unwrap());
+        log.disk_mut().abandon_unsynced();
+
+        let (mut log, readings) = try_recover(log.into_disk(), options(1, has_parity)).unwrap();
+        assert_eq!(readings, replayed(1..=last));
+        log.disk_mut().lose_power();
+        assert_eq!(try_recover(log.into_disk(), options(1, has_parity)).unwrap().1, readings);
+    }
 }

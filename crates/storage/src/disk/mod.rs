@@ -7,9 +7,12 @@ mod file;
 mod simulated;
 
 use std::io;
+use std::ops::Range;
 
 pub use file::FileDisk;
 pub use simulated::{SharedSimulatedDisk, SimulatedDisk};
+
+const COPIED_AT_ONCE: u64 = 1 << 20;
 
 /// Room on the file system, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +23,9 @@ pub struct Space {
 
 /// After a loss of power, each sector written since its file's last [`sync`](Disk::sync) may be old, new or
 /// garbled where it changed, and each change of names since [`sync_names`](Disk::sync_names) may be undone.
+///
+/// What a failed sync was to write can still be read, also by the next process, but no later sync takes it to the disk.
+/// So a start must write again whatever it relies on and does not know to have been synced.
 pub trait Disk {
     /// The least that can become unreadable, and that a write makes readable again.
     const SECTOR: u64 = 512;
@@ -31,7 +37,7 @@ pub trait Disk {
     fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Asks that the next read of these bytes come from the disk, and not from a copy in memory.
-    fn uncache(&mut self, _name: &str, _bytes: std::ops::Range<u64>) {}
+    fn uncache(&mut self, _name: &str, _bytes: Range<u64>) {}
 
     /// Creates or extends the file as needed.
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -79,7 +85,7 @@ pub trait OpenFile: Send + Sync {
     fn truncate(&self, length: u64) -> io::Result<()>;
 
     /// Asks that the next read of these bytes come from the disk, and not from a copy in memory.
-    fn uncache(&self, _bytes: std::ops::Range<u64>) {}
+    fn uncache(&self, _bytes: Range<u64>) {}
 
     fn sync(&self) -> io::Result<()>;
 }
@@ -94,6 +100,31 @@ pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::UnexpectedEof
         || Errno::from_io_error(error)
             .is_some_and(|errno| [Errno::IO, Errno::BADMSG, Errno::ILSEQ].contains(&errno))
+}
+
+/// Reads these bytes of a file and writes them back unchanged, so that the next sync covers them even if an earlier one
+/// failed. Sectors that cannot be read are left as they are.
+pub(crate) fn write_again<D: Disk>(disk: &mut D, name: &str, bytes: Range<u64>) -> io::Result<()> {
+    let buffer = &mut vec![0; bytes.end.saturating_sub(bytes.start).min(COPIED_AT_ONCE) as usize];
+    let mut copy = |range: Range<u64>| {
+        let buffer = &mut buffer[..(range.end - range.start) as usize];
+        match disk.read(name, range.start, buffer) {
+            Err(error) if is_unreadable(&error) => Ok(false),
+            read => read.and_then(|()| disk.write(name, range.start, buffer)).map(|()| true),
+        }
+    };
+    for piece in pieces(bytes, COPIED_AT_ONCE) {
+        if !copy(piece.clone())? {
+            pieces(piece, D::SECTOR).try_for_each(|sector| copy(sector).map(drop))?;
+        }
+    }
+    Ok(())
+}
+
+/// Cuts a range at the multiples of `size`.
+pub(crate) fn pieces(bytes: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    let cut = move |number: u64| bytes.start.max(number * size)..bytes.end.min((number + 1) * size);
+    (bytes.start / size..bytes.end.div_ceil(size)).map(cut).filter(|piece| !piece.is_empty())
 }
 
 /// Like [`Disk::read`], but a sector that cannot be read comes as zeros, which no checksum will pass.

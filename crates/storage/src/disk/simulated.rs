@@ -67,6 +67,11 @@ impl SimulatedDisk {
         self.operations_left = None;
     }
 
+    /// What Linux does when a sync fails: the writes can still be read, but no later sync takes them to the disk.
+    pub fn abandon_unsynced(&mut self) {
+        self.contents.values_mut().for_each(|contents| contents.unsynced.clear());
+    }
+
     /// Keeps what was synced, and a random part of the rest.
     pub fn lose_power(&mut self) {
         self.mend();
@@ -181,7 +186,9 @@ impl Contents {
                     overwrite(&mut self.durable, offset, sector);
                 } else if random.random_bool(0.2) {
                     let garbled: Vec<u8> = sector.iter().map(|_| random.random()).collect();
-                    overwrite(&mut self.durable, offset, &garbled);
+                    if self.durable.get(offset..offset + sector.len()) != Some(sector) {
+                        overwrite(&mut self.durable, offset, &garbled);
+                    }
                 }
                 offset += sector.len();
             }

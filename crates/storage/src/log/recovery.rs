@@ -18,7 +18,7 @@ use super::last_batches::LastBatches;
 use super::segments::{Segment, Segments};
 use super::stripe::{Finding, OpenStripe, Stripes, TAIL, Trailer};
 use super::{LAST_POSITION, Log, LogError, LogOptions, unless_out_of_room};
-use crate::disk::{Disk, read_or_zeros};
+use crate::disk::{Disk, read_or_zeros, write_again};
 
 /// How a recovered batch may be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +56,13 @@ impl<D: Disk> Log<D> {
         head.reached = head.reached.max(tail.as_ref().map_or(0, Trailer::end));
         let last_batches = LastBatches::load(&mut disk, options.salt)?;
         head.reached = head.reached.max(last_batches.as_ref().map_or(0, |(saved_at, _)| *saved_at));
+        if let Some(last) = segments.written.back() {
+            // The last run may have ended on a failed sync, and what is replayed now may be acknowledged to a repeat.
+            // This comes before the reading, since memory may drop such bytes at any moment.
+            let unsynced = options.stripes.offset_of(head.reached.saturating_sub(last.start));
+            unless_out_of_room(write_again(&mut disk, &last.name, unsynced..last.length))?;
+            disk.sync(&last.name)?;
+        }
         let mut files = Files { disk: &mut disk, options, tail, mended_pages: 0 };
         if head.salvage.is_some() {
             // New damage widens the stretch, so it must be found before any batch is shown.
@@ -80,7 +87,7 @@ impl<D: Disk> Log<D> {
         };
         recovery.mended_pages = files.mended_pages;
 
-        // After a mere crash of the process, what was just read may not be on the disk yet.
+        // The trailers that `reopen` has wiped must be gone before anything is written in their stripes.
         let last = segments.written.back();
         if let Some(last) = last {
             disk.sync(&last.name)?;

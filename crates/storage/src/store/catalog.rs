@@ -31,6 +31,9 @@ pub(super) type Slot = Option<Pointer>;
 pub(super) struct Catalog {
     disk: Arc<dyn SharedDisk>,
     state: Mutex<State>,
+    /// Slots share pages, and the system reports a failed write of a page to one sync only. So syncs take turns, and
+    /// none succeeds after one has failed.
+    has_sync_failed: Mutex<bool>,
 }
 
 struct State {
@@ -51,24 +54,30 @@ impl Catalog {
             let mut slot = [0; SLOT_BYTES];
             match file.read((number * SLOT_BYTES) as u64, &mut slot) {
                 Err(error) if is_unreadable(&error) => Ok(None),
-                read => decode(read.map(|()| &slot)?, number, count),
+                read => {
+                    read?;
+                    // The last process may have left a commit unsynced, or its sync may have failed. It is about to be
+                    // relied on, and only a new write brings it under the next sync.
+                    file.write((number * SLOT_BYTES) as u64, &slot).map_err(StoreError::Disk)?;
+                    decode(&slot, number, count)
+                }
             }
         };
         let slots = (0..count).map(read_slot).collect();
-        // A process that was killed may have left a commit unsynced, and it is about to be relied on.
         file.sync().and_then(|()| disk.sync_names()).map_err(StoreError::Disk)?;
         slots
     }
 
     /// Takes over a catalog that has just these slots.
     pub(super) fn open(disk: Arc<dyn SharedDisk>, slots: Vec<Slot>) -> Result<Self, StoreError> {
-        Ok(Self { state: Mutex::new(State { file: disk.open(NAME)?.into(), slots }), disk })
+        let state = Mutex::new(State { file: disk.open(NAME)?.into(), slots });
+        Ok(Self { state, disk, has_sync_failed: Mutex::default() })
     }
 
     pub(super) fn create(disk: Arc<dyn SharedDisk>, pointers: Vec<Pointer>) -> Result<Self, StoreError> {
         let mut slots: Vec<Slot> = pointers.into_iter().map(Some).collect();
         slots.resize(slots.len().next_power_of_two().max(FIRST_SLOTS), None);
-        Ok(Self { state: Mutex::new(State::write(&*disk, slots)?), disk })
+        Ok(Self { state: Mutex::new(State::write(&*disk, slots)?), disk, has_sync_failed: Mutex::default() })
     }
 
     /// Writes the catalog anew if the disk no longer has what was committed. Returns whether it did.
@@ -100,7 +109,11 @@ impl Catalog {
         state.slots[number] = Some(pointer);
         let file = state.file.clone();
         drop(state);
-        file.sync().map_err(StoreError::Disk)
+        let mut has_failed = self.has_sync_failed.lock().unwrap_or_else(PoisonError::into_inner);
+        if *has_failed {
+            return Err(StoreError::Disk(io::Error::other("an earlier sync of the catalog failed")));
+        }
+        file.sync().inspect_err(|_| *has_failed = true).map_err(StoreError::Disk)
     }
 }
 
@@ -111,8 +124,9 @@ impl State {
         draft.write(0, &encode_all(&slots))?;
         draft.sync()?;
         disk.rename(&draft_name, NAME)?;
-        disk.sync_names()?;
-        Ok(Self { file: disk.open(NAME)?.into(), slots })
+        // Never "full" from here on: the caller would go on committing to the old file, which has lost its name.
+        let file = disk.sync_names().and_then(|()| disk.open(NAME)).map_err(StoreError::Disk)?;
+        Ok(Self { file: file.into(), slots })
     }
 }
 

@@ -117,6 +117,7 @@ fn from_files(disk: &dyn SharedDisk, sizes: Sizes, files: &[FileId]) -> Result<(
     }
     // A later file without a single whole write is a rewrite that never finished.
     let shard = candidates.into_iter().max_by_key(|shard| shard.written.is_some()).expect("it has a file");
+    shard.written.map_or(Ok(()), |written| shard.file.write_again(written))?;
     let pointer = |written| Pointer { file: shard.file.id, written };
     match shard.written {
         Some(written) if shard.bytes() >= shard.file.length()? => {

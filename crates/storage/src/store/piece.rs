@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::parity::{BLANK, Group, Parity, Stripe, xor_into};
 use super::room::Loan;
 use super::{Sizes, StoreError};
-use crate::disk::{OpenFile, is_unreadable};
+use crate::disk::{OpenFile, is_unreadable, pieces};
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
 const TRAILER_BYTES: u64 = 32;
@@ -176,6 +176,19 @@ impl ShardFile {
             }
         }
         Ok(None)
+    }
+
+    /// Makes the file's last write durable, even if its own sync failed. Pages that cannot be read are left as they are.
+    pub(super) fn write_again(&self, written: Written) -> Result<(), StoreError> {
+        let mut bytes = Vec::new();
+        for page in pieces(written.start..self.length()?, self.sizes.page_bytes) {
+            if self
+                .read_unchecked(Extent { offset: page.start, length: page.end - page.start }, &mut bytes)?
+            {
+                self.file.write(page.start, &bytes)?;
+            }
+        }
+        self.file.sync().map_err(StoreError::Disk)
     }
 
     /// Gives back the room that an unfinished write took, if it can. Nothing points there either way.
