@@ -50,6 +50,13 @@ const AWAITING_ADDRESSES: &str = "the cluster is moving to new addresses, and th
 const AWAITING_NAME: &str = "this folder has moved, and its old machine runs under its name on an empty one; it is taking \
                              the name back. If this lasts, stop the old machine, and do not run `trellis accept-loss`";
 
+fn awaiting_twin(name: &str) -> String {
+    format!(
+        "another process runs as {name}; ask that one. Once it has rejoined, this one hands over its edits. If it \
+         cannot rejoin and this folder is the one to keep, stop that one and start this one again"
+    )
+}
+
 fn awaiting_old_founder(restored: &str, old: &str) -> String {
     format!(
         "{restored} was restored, but {old} is still part of a cluster. To restore, stop {old} and move its folder \
@@ -200,8 +207,9 @@ impl Arrival<'_> {
             return Ok((place, None));
         }
         let (me, node) = (self.reception.introduction(), place.node);
-        let outranks = twin.is_some_and(|it| it.from.is_outranked_by(it.since_entry, &me, &place.map));
-        let place = self.retire(place, outranks).await;
+        let outranks =
+            twin.as_ref().is_some_and(|it| it.from.is_outranked_by(it.since_entry, &me, &place.map));
+        let place = self.retire(place, twin, outranks).await;
         refuse_if_given_up(&place.map)?;
         let outranked = (outranks && place.node != node).then_some(node);
         Ok((place, outranked))
@@ -218,7 +226,12 @@ impl Arrival<'_> {
 
     /// This folder may have edits that the other copy lacks. Under a number of its own it hands them over, as any
     /// removed node does.
-    async fn retire(&self, Place { mut map, node, is_founding }: Place, outranks_twin: bool) -> Place {
+    ///
+    /// It may also have claims that the other lacks, and with its number it gives up its votes for good. If most
+    /// replicas of a shard did that for empty twins, the shard could never order again. So it keeps the number until
+    /// the twin has settled in every seat.
+    async fn retire(&self, place: Place, mut twin: Option<Answer>, outranks_twin: bool) -> Place {
+        let Place { mut map, node, is_founding } = place;
         let (cluster, me) = (map.charter.id, &self.intent.me);
         let name = me.name_with(&format!("copy-{:06x}", self.reception.process >> 40));
         self.reception.set_role(Role::Aside { cluster });
@@ -226,16 +239,22 @@ impl Arrival<'_> {
             self.wait_because(AWAITING_NAME.into());
         } else {
             tracing::warn!(name, "another process runs as this node; this one will only hand over its edits");
-            self.wait_because(format!("another process runs as {}; ask that one", me.name));
+            self.wait_because(awaiting_twin(&me.name));
         }
         let change = Change::Retire(Member { name: name.clone(), ..me.clone() });
+        let mut is_needed = false;
         loop {
-            self.plead(&change, &mut map, node).await;
+            is_needed = twin.map_or(is_needed, |it| !it.has_settled);
+            if is_needed {
+                tokio::time::sleep(BETWEEN_ROUNDS.1 / 2).await;
+            } else {
+                self.plead(&change, &mut map, node).await;
+            }
             if let Some(node) = map.node_once_named(&name) {
                 return Place { node, is_founding: false, map };
             }
-            // If most old machines have booted empty, the map has no majority until the real folders are back.
-            if outranks_twin && find_twin(self.reception, &map, node).await.is_none() {
+            twin = find_twin(self.reception, &map, node).await;
+            if outranks_twin && twin.is_none() {
                 return Place { node, is_founding, map };
             }
         }

@@ -135,6 +135,7 @@ pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
             scout::ask_for_a_second_look(&node),
             node.membership.reception.look_for_twins(arrival::ASK_PATIENCE),
             end_founding(&node),
+            report::announce_when_settled(&node),
             publish_losses(&node),
             steward::run(&node),
             steward::hold_inquests(&node)

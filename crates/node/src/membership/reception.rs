@@ -94,6 +94,8 @@ pub struct Answer {
     pub since_entry: Option<Duration>,
     /// As in [`trellis_map::Place`].
     pub is_founding: bool,
+    /// Since its start it has rejoined and been filled in all its seats, so no other folder of that node is needed there.
+    pub has_settled: bool,
 }
 
 impl Answer {
@@ -134,6 +136,7 @@ struct State {
     asked_to_found: Option<Option<BackupId>>,
     surveyed_for: Option<ClusterId>,
     is_founding: bool,
+    has_settled: bool,
     /// Those that have made a [`Plea::LookForTwin`].
     suspects: BTreeMap<NodeId, Introduction>,
     /// For each number, a process that has run under it while another answered at its address.
@@ -165,6 +168,7 @@ impl Reception {
                 asked_to_found: None,
                 surveyed_for: None,
                 is_founding: false,
+                has_settled: false,
                 suspects,
                 copies,
                 since_entry: None,
@@ -199,6 +203,10 @@ impl Reception {
 
     pub fn set_founding(&self, is_founding: bool) {
         lock(&self.state).is_founding = is_founding;
+    }
+
+    pub fn note_settled(&self) {
+        lock(&self.state).has_settled = true;
     }
 
     /// Whether that cluster was founded on an answer of this very process.
@@ -298,9 +306,9 @@ impl Reception {
         let found = if is_ours { state.found.clone().into_iter().collect() } else { Vec::new() };
         let since_entry = state.since_entry.map(|(time, noted)| time + noted.elapsed());
         let map = lacks_map.then(|| state.encoded_map.clone());
-        let is_founding = state.is_founding;
+        let (is_founding, has_settled) = (state.is_founding, state.has_settled);
         drop(state);
-        let answer = Answer { from, map, found, has_seen_twin, since_entry, is_founding };
+        let answer = Answer { from, map, found, has_seen_twin, since_entry, is_founding, has_settled };
         Some((self.sign_reply(tag, &Reply::Answer(answer)), asker, change))
     }
 

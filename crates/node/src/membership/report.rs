@@ -50,6 +50,18 @@ pub async fn run(node: &Node) {
     }
 }
 
+/// Lets another folder of this node give up the number. See `Answer::has_settled`.
+pub async fn announce_when_settled(node: &Node) {
+    loop {
+        let (map, held) = (super::current(node), held_shards(node).await.unwrap_or_default());
+        let settled: BTreeSet<_> = held.iter().filter(|it| it.settled).map(|it| it.shard).collect();
+        if map.shard_ids().all(|shard| !map.is_seated(node.id, shard) || settled.contains(&shard)) {
+            return node.membership.reception.note_settled();
+        }
+        tokio::time::sleep(EVERY).await;
+    }
+}
+
 async fn held_shards(node: &Node) -> Option<Vec<ShardStatus>> {
     Some(observe::reports(node).await?.into_iter().flat_map(|report| report.host.shards).collect())
 }
