@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 use trellis_map::{Change, Introduction, Role, Strangers, Unfit};
 use trellis_mesh::{Health, NodeId};
@@ -45,7 +46,9 @@ pub async fn run(node: &Node) {
         // Nodes that have the next map already take no new link from this one.
         let awaits_loss = disk::last_loss(&node.membership.folder) > map.last_loss;
         let mut is_urgent = readdress.is_some();
-        if lost > 0 || awaits_loss || readdress.is_some() || node.membership.is_astray.load(Relaxed) {
+        let has_cause =
+            lost > 0 || awaits_loss || readdress.is_some() || node.membership.is_astray.load(Relaxed);
+        if has_cause || !spot_check(node, &map, &mut strangers).await {
             is_urgent |= look_around(node, &map, 2 * lost > neighbours.len(), &mut strangers).await;
         }
         let age = if is_urgent { Duration::ZERO } else { uptime() / 10 };
@@ -102,6 +105,23 @@ fn step_aside() -> ! {
 
 fn is_lost(node: &Node, other: NodeId) -> bool {
     node.transport.peers().link(other).health == Health::Down
+}
+
+/// In a large cluster, nodes that a restore has forgotten may lose no neighbour, and go on ordering among themselves.
+/// So each round asks at one configured address and at one landmark. Says whether both are of this cluster.
+async fn spot_check(node: &Node, map: &ClusterMap, strangers: &mut Strangers) -> bool {
+    let (reception, own) = (&node.membership.reception, map.charter.id);
+    let configured = configured_contacts(reception.config()).into_iter().choose(&mut rand::rng());
+    let landmarks = map.landmarks().filter(|it| it.peer != reception.config().me().peer);
+    let landmark = landmarks.choose(&mut rand::rng()).map(|it| Contact::Peer(it.peer.clone()));
+    let contacts = Vec::from_iter(configured.into_iter().chain(landmark));
+    let answers: Vec<_> = reception.ask_all(&contacts, ASK_PATIENCE).collect().await;
+    let who = || answers.iter().map(|(_, answer)| who_answered(answer));
+    if who().flatten().any(|it| Strangers::is_suspicious(own, it)) {
+        // It notes what it finds in `strangers`, which `look_around` goes by.
+        find_successor(reception, map, node.id, strangers).await;
+    }
+    who().all(|it| it.and_then(Introduction::cluster) == Some(own))
 }
 
 /// Says whether a restore seems to be under way, which this node must not outlast for long.
