@@ -68,7 +68,8 @@ pub fn serve(args: ServeArgs) -> Result<()> {
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let served = runtime.block_on(face_clients(node, http, grpc, waited));
-    runtime.shutdown_background();
+    // Connections that have moved to door threads still use this runtime's timers, which would panic if it were shut down.
+    std::mem::forget(runtime);
     served
 }
 
