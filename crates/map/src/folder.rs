@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
 
-use crate::{BackupId, Change, ClusterId, ClusterMap, DiskId, MalformedMap, Member, Refusal, Role, Shape};
+use crate::{
+    BackupId, Change, ClusterId, ClusterMap, DiskId, Introduction, MalformedMap, Member, Refusal, Role, Shape,
+};
 
 /// What an operator has told a node, as far as it bears on which cluster the node belongs to.
 #[derive(Clone, Debug)]
@@ -249,6 +251,31 @@ fn check_region(map: &ClusterMap, node: NodeId, intent: &Intent) -> Result<(), U
 impl ClusterMap {
     pub fn role_of(&self, node: NodeId) -> Role {
         Role::Member { cluster: self.charter.id, node, epoch: self.epoch }
+    }
+
+    /// A founder that is, or may be, waiting to restore a backup, so that an empty one must not enter this cluster yet.
+    /// `others` has the rest of the configured founders, each with its answer if it gave one.
+    ///
+    /// The members that answer may have been forgotten in a restore, and all that the empty folder then acknowledged
+    /// would be thrown away with their cluster. So it takes most of the other founders as members, or an answer from all.
+    pub fn founder_to_wait_for<'a>(
+        &self,
+        others: &[(&'a Member, Option<&Introduction>)],
+    ) -> Option<&'a Member> {
+        let is_restored = |it: &Introduction| matches!(it.role, Role::Founder { backup: Some(_), .. });
+        let restored = others.iter().find(|(_, answer)| answer.is_some_and(is_restored));
+        let expected = || others.iter().filter(|(founder, _)| !self.has_let_go_of(founder));
+        let members =
+            expected().filter(|(_, it)| it.and_then(Introduction::cluster) == Some(self.charter.id));
+        let is_alive = 2 * members.count() > expected().count();
+        let silent = expected().find(|(_, answer)| answer.is_none() && !is_alive);
+        restored.or(silent).map(|(founder, _)| *founder)
+    }
+
+    /// Whether this name was a member, and has since been removed or has moved away from this address.
+    fn has_let_go_of(&self, member: &Member) -> bool {
+        let is_in = self.node_named(&member.name).is_some_and(|node| !self.standing(node).is_out());
+        self.has_left(member) || !is_in && self.has_ever_had_name(&member.name)
     }
 
     /// Whether an empty folder may enter this cluster on the word of a node that its config does not name.

@@ -5,7 +5,7 @@
 //! The decisions are `trellis_map`'s. This asks the questions, and saves the result.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -61,6 +61,13 @@ fn awaiting_old_founder(restored: &str, old: &str) -> String {
     format!(
         "{restored} was restored, but {old} is still part of a cluster. To restore, stop {old} and move its folder \
          aside; to go on with its cluster, stop {restored}"
+    )
+}
+
+fn awaiting_founder(Member { name, .. }: &Member) -> String {
+    format!(
+        "few founders answer as part of a cluster, and {name} may have been restored from a backup. Start {name}; or, to \
+         enter that cluster without it, give this node `region`, and `join` with the address of a running member"
     )
 }
 
@@ -329,6 +336,15 @@ impl Arrival<'_> {
             if let Some((restored, old)) = restored.zip(old).filter(|_| !is_outnumbered) {
                 return Ok(Step::Wait(awaiting_old_founder(&restored, &old.from.member.name)));
             }
+            // The answers so far are only the quickest of a sample.
+            let is_alive = 2 * met.len() > members.len();
+            if backup.is_none()
+                && *way == Way::Founder
+                && !is_alive
+                && let Some(founder) = self.founder_to_wait_for(&map).await
+            {
+                return Ok(Step::Wait(awaiting_founder(founder)));
+            }
             if backup.is_none() && self.may_be_left_behind(&map, &answers).await {
                 return Ok(Step::Wait(AWAITING_ADDRESSES.into()));
             }
@@ -338,6 +354,14 @@ impl Arrival<'_> {
             place.is_founding &= !self.may_be_an_old_image(cluster, &answers);
         }
         Ok(step)
+    }
+
+    /// Asks every other founder. See [`ClusterMap::founder_to_wait_for`].
+    async fn founder_to_wait_for(&self, map: &ClusterMap) -> Option<&Member> {
+        let others = Vec::from_iter(self.intent.members.iter().filter(|it| it.name != self.intent.me.name));
+        let contacts = Vec::from_iter(others.iter().map(|it| Contact::Peer(it.peer.clone())));
+        let answers: BTreeMap<_, _> = self.reception.ask_all(&contacts, SURVEY_PATIENCE).collect().await;
+        map.founder_to_wait_for(&Vec::from_iter(others.into_iter().zip(answers.values().map(who_answered))))
     }
 
     /// Asks the configured contacts, and a member that has called here.
