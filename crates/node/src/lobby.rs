@@ -35,6 +35,8 @@ use crate::{grpc, guard};
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(10);
 /// Another `init` may be about to succeed.
 const RIVAL_PATIENCE: Duration = Duration::from_millis(500);
+/// Clients that have connected get no answer until the doors open, and no request may wait for five seconds.
+const MAX_SILENCE: Duration = Duration::from_secs(3);
 /// For the answer to `init` to leave.
 const LINGER: Duration = Duration::from_millis(250);
 
@@ -61,7 +63,7 @@ pub async fn wait(
 ) -> Result<Place> {
     let (tls, signer) = security.map(|(tls, signer)| (tls, Arc::new(signer))).unzip();
     let intent = reception.config().intent();
-    let (way, has_arrived) = (intent.way, watch::Sender::new(false));
+    let has_arrived = watch::Sender::new(false);
     let arrival =
         Arrival { reception, data, intent, obstacle: watch::Sender::new(None), pleaded_at: None.into() };
     let (obstacle, answerer) = (arrival.obstacle.subscribe(), reception.clone());
@@ -72,8 +74,8 @@ pub async fn wait(
     let (mut servers, admission) =
         (JoinSet::new(), Admission::new(budget_for_clients(reception.config(), 0)));
     let open_doors = async {
-        // A node that finds its place at once has turned nobody away. One that joins is live only once it has joined.
-        let _ = lobby.obstacle.clone().wait_for(|it| it.is_some() && way != Way::Joiner).await;
+        // A node that finds its place at once has turned nobody away.
+        let _ = timeout(MAX_SILENCE, lobby.obstacle.clone().wait_for(Option::is_some)).await;
         for (port, router) in [(&ports.http, http_routes(&lobby)), (&ports.grpc, grpc_routes(&lobby))] {
             let (admission, tls) = (admission.clone(), tls.map(|tls| tls.for_clients.clone()));
             let listener = Listener {
@@ -107,12 +109,19 @@ fn http_routes(lobby: &Lobby) -> Router {
     let unready = get(async |State(lobby): State<Lobby>| {
         (StatusCode::SERVICE_UNAVAILABLE, lobby.refusal().message + "\n")
     });
+    // A founder is live once it waits, since `init` comes after that. One that joins is live only once it has joined.
+    let live = get(async |State(lobby): State<Lobby>| {
+        match lobby.obstacle.borrow().is_some() && lobby.reception.config().intent().way != Way::Joiner {
+            true => (StatusCode::OK, "ok\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "this node has yet to find its cluster\n"),
+        }
+    });
     let init = async |State(lobby): State<Lobby>, mut request: Request| {
         let founded = lobby.admit(&mut request).map(|()| lobby.init())?.await?;
         Ok::<_, Failure>(axum::Json(serde_json::json!({"id": founded.id})))
     };
     let router = Router::new()
-        .route("/livez", get(async || "ok\n"))
+        .route("/livez", live)
         .route("/readyz", unready.clone())
         .route("/readyz/ordered", unready)
         .route("/v1/admin/init", post(init))
@@ -161,6 +170,9 @@ impl Lobby {
     }
 
     async fn init(&self) -> Result<Founded, Error> {
+        if self.reception.config().intent().way == Way::Joiner {
+            return Err(invalid("this node has `join`, so it founds no cluster; ask a founder"));
+        }
         let (began, disk) = (membership::init(self.reception.clone()), self.reception.introduction().disk);
         let mut has_arrived = self.has_arrived.clone();
         let verdict = tokio::select! {
