@@ -47,6 +47,16 @@ impl Strangers {
 }
 
 impl ClusterMap {
+    /// Whether this process answers at an address that the cluster once used and has given up. A config may still name
+    /// that address, but the machine is free for any use, such as trying a restore.
+    pub fn has_given_up_address_of(&self, other: &Introduction) -> bool {
+        let Member { peer, http, .. } = &other.member;
+        let is_there = |it: &Member| it.peer == *peer || it.http == *http;
+        let mut listed = self.members.iter().chain(self.former.iter().map(|(node, it)| (node, it)));
+        let is_in_use = listed.clone().any(|(node, it)| is_there(it) && !self.standing(*node).is_out());
+        !is_in_use && (listed.any(|(_, it)| is_there(it)) || self.vacated.iter().any(|(_, it)| it == peer))
+    }
+
     /// The oldest members of each region, which a restore is likeliest to use. A removed node's machine is free for any use.
     pub fn landmarks(&self) -> impl Iterator<Item = &Member> {
         self.regions.iter().flat_map(move |region| {

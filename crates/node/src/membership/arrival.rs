@@ -186,7 +186,7 @@ impl Arrival<'_> {
             }
         };
         let (mut twin, ()) = tokio::join!(find_twin(self.reception, &place.map, place.node), poll);
-        if let Some(theirs) = rival_cluster(&self.intent, own, &votes) {
+        if let Some(theirs) = rival_cluster(&self.intent, &place.map, &votes) {
             return Err(self.unfit(Unfit::OtherCluster { found: own, theirs }));
         }
         if is_suspicious
@@ -569,8 +569,10 @@ pub fn with_neighbours(configured: &[Contact], map: &ClusterMap, node: NodeId) -
     configured.iter().cloned().chain(others.choose_multiple(&mut rand::rng(), MAX_CONTACTS / 2)).collect()
 }
 
-/// The cluster that the config leads to, if that is not the folder's `own`.
-pub fn rival_cluster(intent: &Intent, own: ClusterId, votes: &[Introduction]) -> Option<ClusterId> {
+/// The cluster that the config leads to, if that is not the one of the folder's `map`.
+pub fn rival_cluster(intent: &Intent, map: &ClusterMap, votes: &[Introduction]) -> Option<ClusterId> {
+    let own = map.charter.id;
+    let votes = votes.iter().filter(|it| it.cluster() == Some(own) || !map.has_given_up_address_of(it));
     prevailing_cluster(Some(own).filter(|_| intent.way != Way::Joiner), votes).filter(|theirs| *theirs != own)
 }
 

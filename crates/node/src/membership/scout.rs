@@ -162,7 +162,7 @@ async fn look_around(
             }
         }
     }
-    let rival = rival_cluster(&reception.config().intent(), own, &votes).filter(|_| is_mostly_alone);
+    let rival = rival_cluster(&reception.config().intent(), map, &votes).filter(|_| is_mostly_alone);
     let successor =
         if is_suspicious { find_successor(reception, map, node.id, strangers).await } else { None };
     let rival = rival.or(successor);
