@@ -92,9 +92,9 @@ impl Node {
     /// Recovers what the data folder holds, and starts every thread but those that face clients.
     pub fn start(config: &Config, admitted: Admitted, peer_listener: TcpListener) -> Result<Arc<Self>> {
         let Admitted { folder, secret, tls, reception, place } = admitted;
-        let (membership, mailbox) = Membership::new(reception, folder.clone());
         let memory = memory(config);
         let files = FilesId(folder.files_id()?);
+        let (membership, mailbox) = Membership::new(reception, folder.clone(), files, &place);
         let mut hosts: Vec<_> =
             (0..config.threads).map(|index| new_host(config, &place, files, index)).collect();
         let Place { node: id, map, .. } = place;

@@ -731,12 +731,56 @@ fn status_tells_how_to_admit_a_new_machine_when_the_others_cannot_rejoin_without
     assert_eq!(list.claim(CENTRAL, "milk", "bob")["outcome"]["holder"], "ann");
 }
 
+/// Makes a second folder that shows no sign of being a copy, like an image of the whole disk. It is really the original.
+fn clone_disk(cluster: &Cluster, node: &str, to: &Path) {
+    let (own, copy) = (&cluster.node(node).unwrap().data, cluster.dir().join("copy"));
+    cluster.copy_disk(node, &copy).unwrap();
+    fs::rename(own, to).unwrap();
+    fs::rename(copy, own).unwrap();
+}
+
+#[test]
+fn a_copied_folder_at_a_new_address_takes_edits_only_once_it_reaches_most_regions() {
+    let cluster = Cluster::of(three_regions());
+    cluster.kill(WEST).unwrap();
+    let copy = cluster.elsewhere(WEST).unwrap();
+    cluster.copy_disk(WEST, &copy.data).unwrap();
+    cluster.cut(&[WEST]);
+    let stray = cluster.start_stray(copy, cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/v1/status", true);
+    add_at(&stray.node, "picnic").expect_error("no_replica");
+    cluster.network().heal();
+    await_probe(&stray, "/readyz/ordered", true);
+}
+
+/// To the cluster this looks just like a folder that was moved, and to the original like any cut.
+#[test]
+#[should_panic(expected = "`sync: all` missed an acknowledged edit")]
+fn known_issue_sync_all_misses_an_original_that_is_cut_off_while_its_copy_serves() {
+    let cluster = Cluster::of(three_regions());
+    cluster.kill(WEST).unwrap();
+    let copy = cluster.elsewhere(WEST).unwrap();
+    cluster.copy_disk(WEST, &copy.data).unwrap();
+    let stray = cluster.start_stray(copy, cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/readyz/ordered", true);
+    let (url, moved_to) = (cluster.url(EAST, "/v1/cluster"), stray.node.peer.to_string());
+    eventually("the map has followed", || when(get(&url), |view| view["members"][0]["peer"] == moved_to));
+
+    let (west, nowhere) = (cluster.node(WEST).unwrap().clone(), ["--peer-proxy", "127.0.0.1:1"]);
+    let original = cluster.start_stray(west, cluster.founders(), &nowhere).unwrap();
+    await_probe(&original, "/readyz", true);
+    let list = cluster.list();
+    add_at(&original.node, &list.name).expect_ok();
+    let claim = list.decide(EAST, "claim", json!({"item": "milk", "shopper": "ann", "sync": "all"}));
+    assert!(claim["outcome"]["verdict"] != "absent", "`sync: all` missed an acknowledged edit");
+}
+
 #[test]
 fn of_two_copies_of_a_folder_one_steps_aside_and_hands_over() {
     let cluster = Cluster::of(three_regions());
     cluster.kill(WEST).unwrap();
     let clone = cluster.elsewhere(WEST).unwrap();
-    cluster.copy_disk(WEST, &clone.data).unwrap();
+    clone_disk(&cluster, WEST, &clone.data);
     // The copy runs alone first, and has edits that no other disk has.
     cluster.cut(&[WEST]);
     let stray = cluster.start_stray(clone, cluster.founders(), &[]).unwrap();

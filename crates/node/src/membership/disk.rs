@@ -5,10 +5,12 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use trellis_map::{DiskId, Folder, History};
+use trellis_replica::FilesId;
 use trellis_storage::{DataFolder, FolderError};
 
 const FILE: &str = "membership";
 const ADDRESS_FILE: &str = "address";
+const FILES_FILE: &str = "files";
 const ENTRY_FILE: &str = "entered";
 const LOSS_FILE: &str = "accepted";
 
@@ -44,6 +46,19 @@ pub fn note_address(data: &DataFolder, address: &str) {
         && let Err(error) = data.replace_file(ADDRESS_FILE, address.as_bytes())
     {
         tracing::warn!(%error, "cannot save this node's address");
+    }
+}
+
+/// Whether these are the very files on which the node last took edits, and no copy of them.
+pub fn has_served_on(data: &DataFolder, files: FilesId) -> bool {
+    data.read_file(FILES_FILE).is_ok_and(|noted| noted.as_deref() == Some(&files.0.to_le_bytes()))
+}
+
+pub fn note_serving_on(data: &DataFolder, files: FilesId) {
+    if !has_served_on(data, files)
+        && let Err(error) = data.replace_file(FILES_FILE, &files.0.to_le_bytes())
+    {
+        tracing::warn!(%error, "cannot save which files this node serves on");
     }
 }
 

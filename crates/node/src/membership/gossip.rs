@@ -2,6 +2,7 @@
 //! behind fetches it, so each node is sent each map about once.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -109,7 +110,8 @@ pub async fn await_news(node: &Node, waited: Duration) {
     let contacts = contacts(&map, node.id);
     let is_current =
         || lock(&node.membership.latest_heard_of).is_some_and(|epoch| epoch <= current(node).epoch);
-    while !contacts.is_empty() && !is_current() && Instant::now() < deadline {
+    let is_open = || !node.membership.is_unconfirmed.load(Relaxed);
+    while !(contacts.is_empty() || is_current() && is_open()) && Instant::now() < deadline {
         Message::Epoch { epoch: map.epoch, wants_reply: true }.send(node, contacts.iter().copied());
         tokio::time::sleep(ASK_FOR_NEWS_EVERY).await;
     }

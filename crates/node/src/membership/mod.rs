@@ -27,8 +27,9 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
 use trellis_lattice::Malformed;
-use trellis_map::{Change, Folder, Role};
+use trellis_map::{Change, Folder, Place, Role};
 use trellis_mesh::NodeId;
+use trellis_replica::FilesId;
 use trellis_storage::DataFolder;
 
 pub use self::arrival::{Arrival, init, running_members};
@@ -50,6 +51,8 @@ const SUPERSEDED: &str =
     "another machine now runs as this node, and this one only hands over its edits; ask another";
 const ASTRAY: &str = "the nodes around this one are of another cluster than its data folder, as after a restore, so it \
                           takes no requests; ask another, and have an operator give it its own folder or an empty one";
+const UNCONFIRMED: &str = "this node runs on a copy of its folder, at a new address, and the original may be running too; \
+                           it takes requests once it reaches most regions. Ask another";
 
 pub type Mailbox = mpsc::Receiver<(NodeId, Message)>;
 
@@ -59,6 +62,9 @@ pub struct Membership {
     folder: Arc<DataFolder>,
     /// See [`ASTRAY`].
     is_astray: AtomicBool,
+    /// See [`scout::confirm_copy`].
+    is_unconfirmed: AtomicBool,
+    files: FilesId,
     /// It is out of the cluster, and another machine has its name.
     is_superseded: AtomicBool,
     mailbox: mpsc::Sender<(NodeId, Message)>,
@@ -72,7 +78,14 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub fn new(reception: Arc<Reception>, folder: Arc<DataFolder>) -> (Self, Mailbox) {
+    pub fn new(
+        reception: Arc<Reception>,
+        folder: Arc<DataFolder>,
+        files: FilesId,
+        Place { node, map, .. }: &Place,
+    ) -> (Self, Mailbox) {
+        let has_moved = map.member(*node).is_some_and(|it| it.peer != reception.config().me().peer);
+        let is_unconfirmed = AtomicBool::new(has_moved && !disk::has_served_on(&folder, files));
         let (sender, mailbox) = mpsc::channel(QUEUED_MESSAGES);
         let replace_after = Duration::from_secs(reception.config().replace_after_s);
         let membership = Self {
@@ -80,6 +93,8 @@ impl Membership {
             replace_after: Some(replace_after).filter(|after| !after.is_zero()),
             folder,
             is_astray: AtomicBool::new(false),
+            is_unconfirmed,
+            files,
             is_superseded: AtomicBool::new(false),
             mailbox: sender,
             heard_at: Mutex::default(),
@@ -99,7 +114,8 @@ impl Membership {
     /// as one that was made for a rehearsal, may not mean the cluster that the copy has found.
     pub fn why_closed(&self) -> Option<&'static str> {
         let (is_astray, is_superseded) = (self.is_astray.load(Relaxed), self.is_superseded.load(Relaxed));
-        is_astray.then_some(ASTRAY).or(is_superseded.then_some(SUPERSEDED))
+        let unconfirmed = self.is_unconfirmed.load(Relaxed).then_some(UNCONFIRMED);
+        is_astray.then_some(ASTRAY).or(is_superseded.then_some(SUPERSEDED)).or(unconfirmed)
     }
 
     pub fn note_map(&self, node: NodeId, map: &ClusterMap) {
@@ -132,6 +148,7 @@ pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
             gossip::run(&node, mailbox),
             report::run(&node),
             scout::run(&node),
+            scout::confirm_copy(&node),
             scout::ask_for_a_second_look(&node),
             node.membership.reception.look_for_twins(arrival::ASK_PATIENCE),
             end_founding(&node),

@@ -2,6 +2,7 @@
 //! been started among another cluster's nodes, and whether a copy of it is running. At its start nobody may have been
 //! there to say.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use super::arrival::{
 };
 use super::message::Message;
 use super::reception::{Contact, Plea, who_answered};
-use super::{current, disk, gossip};
+use super::{Membership, current, disk, gossip};
 use crate::map::ClusterMap;
 use crate::node::Node;
 use crate::worker::uptime;
@@ -25,6 +26,7 @@ use crate::worker::uptime;
 const BETWEEN_ROUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
 
 const MOST_WITNESSES: usize = 4;
+const CONFIRM_EVERY: Duration = Duration::from_millis(50);
 
 pub async fn run(node: &Node) {
     let reception = &node.membership.reception;
@@ -54,6 +56,25 @@ pub async fn run(node: &Node) {
         let age = if is_urgent { Duration::ZERO } else { uptime() / 10 };
         sleep(age.clamp(BETWEEN_ROUNDS.0, BETWEEN_ROUNDS.1)).await;
     }
+}
+
+/// If the original of a copied folder still runs, the cluster takes its word for the node, and `sync: all` and backups
+/// would miss the copy's edits. So a copy that starts at a new address takes no requests until the map has that address,
+/// or until it reaches most regions, which then hear from it.
+pub async fn confirm_copy(node: &Node) {
+    let Membership { is_unconfirmed, reception, folder, files, .. } = &node.membership;
+    while is_unconfirmed.load(Relaxed) {
+        let map = current(node);
+        let in_reach = map.neighbours(node.id).into_iter().filter(|&other| !is_lost(node, other));
+        let regions: BTreeSet<_> = in_reach.chain([node.id]).filter_map(|it| map.seat_of(it)).collect();
+        let is_listed = map.member(node.id).is_some_and(|it| it.peer == reception.config().me().peer);
+        if is_listed || 2 * regions.len() > map.regions.len() {
+            is_unconfirmed.store(false, Relaxed);
+        } else {
+            sleep(CONFIRM_EVERY).await;
+        }
+    }
+    disk::note_serving_on(folder, *files);
 }
 
 /// A machine's own name often resolves to itself, whatever the DNS tells the others. One that has been replaced under
