@@ -22,6 +22,9 @@ word, which is the way out if a founder never returns.
 `tests/cases/members-01-restore-beside-an-old-founder`, and
 `an_empty_founder_enters_beside_few_members_only_once_every_founder_has_answered` in `crates/map`.
 
+`folders_that_have_moved_wait_until_a_majority_of_empty_old_machines_is_stopped` now boots its two old machines together,
+since the first no longer enters while the second is silent.
+
 ## Cost
 
 A founder on a new disk takes no edits while half of the other founders are down or out of reach. It used to need only

@@ -606,7 +606,8 @@ fn folders_that_have_moved_wait_until_a_majority_of_empty_old_machines_is_stoppe
         fs::rename(&cluster.node(name).unwrap().data, &new.data).unwrap();
         new
     });
-    [WEST, CENTRAL].into_iter().for_each(|old| cluster.restart(old));
+    start_waiting(&cluster, &[WEST, CENTRAL]);
+    [WEST, CENTRAL].into_iter().for_each(|old| cluster.wait_until_takes_edits(old).unwrap());
     let strays = moved.map(|new| cluster.start_stray(new, cluster.founders(), &[]).unwrap());
     for stray in &strays {
         let says_why = || fs::read_to_string(&stray.node.log).unwrap().contains("stop the old machine");
