@@ -4,6 +4,7 @@ import bisect, dataclasses, functools
 from record import NEVER
 
 COPIED_WITHIN_S = 3  # Two running nodes that have had a link for this long are taken to have copied each other's new edits.
+REJOINED_WITHIN_S = 6  # A restarted node that has had enough others in reach for this long has to count again.
 CHANGES = {
     "member",
     "gone",
@@ -105,6 +106,7 @@ class Timeline:
         self.rests, self.harms = self.of("rest"), self.of("disk")
         self.rotted = {node for harm in self.harms if harm["kind"].startswith("rot") for node in harm["nodes"]}
         self.rested = [rest["done"] for rest in self.rests]
+        self.rejoining = dict(zip(self.starts, self.follow_restarts()))
         self.copied_until = [{node: self.last_copied(node, harm) for node in harm["nodes"]} for harm in self.harms]
 
     @functools.cache
@@ -131,6 +133,35 @@ class Timeline:
 
     def touched_since_rest(self, time, *whats):
         return {node for event in self.since_rest(time, *whats) for node in event["nodes"]}
+
+    def follow_restarts(self):
+        """For each state, the nodes that have restarted and may not count yet as it begins.
+
+        The rule: such a node counts again once it has heard from three other regions that count, or from all four, or has been vouched for.
+        A harmed disk has more to make up, so here it counts only after the next rest, and nobody relies on it before.
+        """
+        rejoining, words, last = {}, self.of("start", "vouch", "rejoined", "rest"), 0  # Each node, with since when it has had enough in reach.
+        for state in self.states:
+            for event in (event for event in words if last < event["done"] <= state.start):
+                if event["what"] == "start":
+                    rejoining |= dict.fromkeys(event["nodes"])
+                elif event["what"] == "rest":
+                    rejoining = {}
+                elif not event.get("answer"):
+                    rejoining = {node: since for node, since in rejoining.items() if node not in event["nodes"]}
+            yield set(rejoining)
+            last, harmed = state.start, self.touched_since_rest(state.start, "disk")
+            for node, since in rejoining.items():
+                side = state.surely_talks_to(node) - harmed
+                heard, counting = set(map(region, side - {node})), set(map(region, side - set(rejoining)))
+                has_enough = node in side and (state.is_healthy and not harmed if self.is_moving else len(heard) == 4 or len(counting) >= 3)
+                rejoining[node] = (since or state.start) if has_enough else None
+            rejoining = {node: since for node, since in rejoining.items() if not since or state.end - since < REJOINED_WITHIN_S}
+
+    def may_be_rejoining(self, state, time):
+        """The nodes that need not count yet at this time of this state."""
+        words = [word for word in self.between(state.start, time, "vouch") if word["done"] + REJOINED_WITHIN_S < time and not word["answer"]]
+        return self.rejoining[state.start] - {node for word in words for node in word["nodes"]}
 
     def is_calm(self, attempt):
         state = self.steady_in(attempt.sent, attempt.ended)
