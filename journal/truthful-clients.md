@@ -91,7 +91,7 @@ The price is a round trip to the nearest node, and the list's bytes. Medians of 
 
 At a node that had just restarted behind a cut, the first `remove` took 878 ms and the next four at most 13 ms.
 A read that answers at once, with the token alone, would save that wait and the bytes.
-The benchmark's main traffic uses the bare pipeline, so it does not pay for this read.
+The benchmark's main traffic leaves this read out, so it does not pay for it.
 
 ## What the histories found
 

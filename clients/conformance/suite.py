@@ -495,6 +495,52 @@ class Conformance:
         demo.mend()
         self.shows(ann, {"eggs": 6})
 
+    def test_a_set_made_again_at_another_client_replaces_its_sessions_add(self):
+        gateway = self.gateway(["west"])
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.read(), ann.add("milk", 5)
+        gateway.script("pass", "dropped", "forbidden")
+        doubt = self.unknown("forbidden", lambda: ann.set("milk", 3))
+        self.assertRegex(doubt.token, rf"^[\w,-]+,edit\.{doubt.id}\.[0-9a-f]{{16}}\.2\.[\w-]+$")
+        self.post("west", "add", item="milk", quantity=100)
+        later = self.open_at(gateway.nodes, token=doubt.token, is_patient=True)
+        later.set("milk", 3, id=doubt.id)
+        self.shows(later, {"milk": 103})
+
+    def test_a_repeated_remove_takes_an_add_that_its_session_settled_for_another(self):
+        gateway = self.gateway(["west"])
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.read()
+        gateway.script("dropped", "forbidden")
+        doubt = self.unknown("forbidden", lambda: ann.add("milk", 5))
+        later = ann.driver.open(self.name)
+        later.read(), later.add("milk", 5, id=doubt.id)
+        gateway.script("pass", "dropped")
+        later.remove("milk")
+        self.shows(later, {})
+
+    def test_a_remove_whose_read_fails_takes_what_was_there_or_is_not_sent(self):
+        gateway = self.gateway(["west"])
+        self.post("west", "add", item="milk", quantity=5)
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        gateway.script("behind", "disk_full")
+        with self.refused("disk_full"):
+            ann.remove("milk")
+        self.assertEqual([request["verb"] for request in gateway.log()], ["read", "change"])
+        gateway.script("behind", "pass", "dropped")
+        ann.remove("milk")
+        self.assertEqual([it.get("only_seen") for it in gateway.log() if it["verb"] == "remove"], [True, True])
+        self.shows(ann, {})
+
+    def test_no_edit_leaves_under_an_id_from_the_future(self):
+        gateway = self.gateway(["west"])
+        gateway.device_lag(-600)
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.add("milk", 1)
+        self.assertAlmostEqual(seconds_of(gateway.log()[-1]["id"]), time.time(), delta=PATIENCE)
+        self.unknown("invalid", lambda: ann.add("milk", 1, id=made_earlier(ann.new_id(), -600)))
+        self.shows(ann, {"milk": 1})
+
     def test_a_session_is_told_once_that_its_past_is_lost_and_then_goes_on(self):
         node = SecuredNode()
         self.addCleanup(node.stop)

@@ -79,6 +79,11 @@ export class Clock {
     return new Moment(Math.max(0, this.#ageOf(id)));
   }
 
+  /** Whether the id is from the future, so that it says nothing of when its call was first made. */
+  isAhead(id: string): boolean {
+    return this.#ageOf(id) < -TOLERANCE_MS;
+  }
+
   /** Whether an id that we made then would now be given quite another time. */
   hasMovedSince(id: string, made: Moment): boolean {
     return Math.abs(this.#ageOf(id) - made.ageMs) > TOLERANCE_MS;

@@ -40,7 +40,7 @@ export class Refused extends TrellisError {
  * Some attempt may have taken effect, or may yet. To settle it, make the same call with this `id`.
  *
  * A call under an id that the caller gave may not be the first, so it fails in this way too. `last` is the code of the
- * last attempt. To repeat an edit that takes something away at another `Client`, open the session with `token`.
+ * last attempt. To repeat an edit at another `Client`, open the session with `token`.
  */
 export class Unknown extends TrellisError {
   override readonly name = "Unknown";

@@ -64,6 +64,13 @@ export class Past {
     this.#resumed = undefined;
   }
 
+  /** Notes an answered edit that another session numbered. No later `remove` may go by the lists shown before it. */
+  takeForeignEdit(writer: string): void {
+    if (writer === this.#writer) return;
+    this.#shown.clear();
+    this.#resumed = this.token || undefined;
+  }
+
   placeEdit(): Place {
     this.#edits += 1;
     const hasManyShown = this.#shown.size > MAX_TOKENS_SENT;

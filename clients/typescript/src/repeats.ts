@@ -6,6 +6,8 @@
 //
 // The first copy is as dangerous: it may be held up on its way, and arrive after a repeat has been answered. So it too
 // goes with `only_seen`. To take what its replica has all the same, it carries the token of a read that is made for it.
+//
+// A repeat in another process needs the same terms. They travel as a `Handover`, in the token of the call's `Unknown`.
 
 import type { Clock, Moment } from "./clock.js";
 
@@ -38,6 +40,28 @@ export function needsOnlySeen({ takes, made, seen }: FirstCopy, mayBeRepeat: boo
 
 export function isTooOldToRepeat({ made }: FirstCopy): boolean {
   return made.ageMs > REPEAT_EDITS_FOR_MS;
+}
+
+/**
+ * The terms of an edit in doubt, as one more part of a session's token. Every client writes and reads it alike.
+ *
+ * Its text is `edit.ID.WRITER.NUMBER`, and then each token of `seen` after a dot. No node's token has a dot.
+ */
+export type Handover = Pick<FirstCopy, "writer" | "number" | "seen">;
+
+export function handoverText(id: string, { writer, number, seen = "" }: Handover): string {
+  return ["edit", id, writer, number, ...seen.split(",").filter(Boolean)].join(".");
+}
+
+/** The parts of a token that are for the nodes, and the handovers by their ids. */
+export function splitHandovers(token: string): { plain: string; handovers: Map<string, Handover> } {
+  const [plain, handovers] = [new Array<string>(), new Map<string, Handover>()];
+  for (const part of token.split(",")) {
+    const [, id, writer, number, seen] = /^edit\.([^.]+)\.([^.]+)\.([0-9]{1,15})(?:\.(.+))?$/.exec(part) ?? [];
+    if (id && writer) handovers.set(id, { writer, number: Number(number), seen: seen?.replace(/\./g, ",") });
+    else plain.push(part);
+  }
+  return { plain: plain.join(","), handovers };
 }
 
 /** The edits that a caller may make again: those that ended in doubt, and those whose ids it gave. */

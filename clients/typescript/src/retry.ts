@@ -5,7 +5,7 @@
 import { Moment, plainId, type Clock } from "./clock.js";
 import { Failed, Refused, Unknown, type Code } from "./errors.js";
 import type { Answer, Body, Node } from "./node.js";
-import { FirstCopies, isTooOldToRepeat, needsOnlySeen, type FirstCopy } from "./repeats.js";
+import { FirstCopies, handoverText, isTooOldToRepeat, needsOnlySeen, type FirstCopy } from "./repeats.js";
 
 export type Kind = "read" | "watch" | "edit" | "ordered";
 
@@ -50,6 +50,10 @@ export class Call {
   inDoubt = false;
   /** Its copies now carry `first.seen` in place of the session's token. */
   onlySeen = false;
+  /** Of an edit: the session's token when it was made. */
+  own = "";
+  /** An edit cannot leave before this is answered, so it waits for a replica as an edit does. */
+  precedesEdit = false;
 
   constructor(
     readonly name: string,
@@ -75,7 +79,8 @@ export class Call {
     if (!(last instanceof Failed)) return last;
     // After `id_reused` the id is another request's, so this one can never have run under it.
     if (this.inDoubt || (this.isGiven && last.code !== "id_reused")) {
-      return new Unknown(this.id, last.code, last.message, this.first?.seen);
+      const token = [this.own, this.first && handoverText(this.id, this.first)].filter(Boolean).join(",");
+      return new Unknown(this.id, last.code, last.message, token);
     }
     return new Refused(leavesDoubt(last.code) ? "no_replica" : last.code, last.message);
   }
@@ -176,9 +181,10 @@ export class Attempts {
   }
 
   #isWorthWaiting(code: Code): boolean {
-    const { kind, inDoubt } = this.call;
+    const { kind, inDoubt, precedesEdit } = this.call;
     // Any one replica can take an edit, so it waits for one to come back.
-    const awaitsReplica = kind === "edit" && (code === "no_replica" || code === "disk_full") && this.#missesReplica;
+    const isForEdit = kind === "edit" || precedesEdit;
+    const awaitsReplica = isForEdit && (code === "no_replica" || code === "disk_full") && this.#missesReplica;
     const isShed = code === "overloaded" && this.#count < ATTEMPTS_WHEN_OVERLOADED;
     return code === "unknown" || inDoubt || kind === "watch" || awaitsReplica || isShed;
   }

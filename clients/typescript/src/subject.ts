@@ -3,7 +3,7 @@
 import { Failed, Refused } from "./errors.js";
 import type { Answer, Body } from "./node.js";
 import { NOTHING_SENT, Past, type Carried, type Place } from "./past.js";
-import { GLANCE_LASTS_MS, type FirstCopy, type Takes } from "./repeats.js";
+import { GLANCE_LASTS_MS, splitHandovers, type FirstCopy, type Handover, type Takes } from "./repeats.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { Watch } from "./watch.js";
 
@@ -34,12 +34,20 @@ const NUMBERS = ["quantity", "by", "amount", "round"];
 const NOTHING_SEEN =
   "under a given id this takes only what the session has seen, which is nothing; " +
   "start from the token that it had before the first call, or read the list if this is the first";
+const ID_AHEAD =
+  "the time in this id is still to come, so nobody could tell when a repeat might count twice, and it was not sent; " +
+  "if this is the first call, make it under a new id";
+
+/** What precedes an edit leaves it half of its time. */
+const halfway = (call: Call) => (performance.now() + call.until) / 2;
+const joined = (...tokens: string[]) => tokens.filter(Boolean).join(",") || undefined;
 
 export abstract class Subject {
   readonly #cluster: Cluster;
   readonly #kind: "list" | "counter";
   readonly #path: string;
   readonly #past: Past;
+  readonly #handovers: ReadonlyMap<string, Handover>;
 
   constructor(
     cluster: Cluster,
@@ -51,7 +59,9 @@ export abstract class Subject {
     this.#cluster = cluster;
     this.#kind = kind;
     this.#path = `/v1/${kind}s/${encodeURIComponent(name)}`;
-    this.#past = new Past(token);
+    const { plain, handovers } = splitHandovers(token);
+    this.#past = new Past(plain);
+    this.#handovers = handovers;
   }
 
   /** All that the session has seen. Another process can carry on from it. */
@@ -68,13 +78,16 @@ export abstract class Subject {
     return this.#call("edit", id, fields, async (call) => {
       call.first = this.#cluster.firstCopies.get(this.#path, call.id);
       // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
-      const place = call.first ? undefined : this.#past.placeEdit();
+      const terms = call.first ?? this.#handovers.get(call.id) ?? this.#past.placeEdit();
       const { token, sent } = await this.#tokenToSend(call);
-      if (place) call.first = await this.#firstCopy(call, takes, place, token);
+      call.own = token;
+      call.first ??= await this.#firstCopy(call, takes, terms, fields);
       try {
-        return { id: (await this.#send<Edited>(call, sent, `/${verb}`, { ...fields, token }, "id")).id };
+        const answer = await this.#send<Edited>(call, sent, `/${verb}`, { ...fields, token }, "id");
+        this.#past.takeForeignEdit(call.first.writer);
+        return { id: answer.id };
       } catch (failure) {
-        if (call.first && call.inDoubt) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
+        if (call.inDoubt) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
         throw failure;
       }
     });
@@ -123,25 +136,31 @@ export abstract class Subject {
     }
   }
 
-  async #firstCopy(call: Call, takes: Takes, place: Place, own: string): Promise<FirstCopy> {
+  async #firstCopy(call: Call, takes: Takes, place: Place | Handover, fields: Body): Promise<FirstCopy> {
     const { firstCopies, clock } = this.#cluster;
-    if (takes === "all" && !call.isGiven) call.found = await this.#glance(call, own, 0);
-    const seen = await this.#seenBefore(call, takes, place, own);
+    if (takes === "all" && !call.isGiven) call.found = await this.#find(call, fields.item);
+    const seen = "hasManyShown" in place ? await this.#seenBefore(call, takes, place) : place.seen;
     const first = { writer: place.writer, number: place.number, made: call.made, takes, seen };
+    if (!clock.isChecked) {
+      // Another process goes by the time in the id to stop a repeat, so that must be the nodes' time.
+      const asking = new Call(this.name, "read", call.until);
+      asking.precedesEdit = true;
+      await this.#cluster.send(asking, `${this.#path}/join`, { token: "" }, "token");
+    }
     if (call.isGiven) {
-      // Only a node's time can tell whether the id is too old.
-      if (!clock.isChecked) await this.#askAside(call.until, "/join", { token: "" }, "token");
+      if (clock.isAhead(call.id)) throw new Failed("invalid", ID_AHEAD);
       first.made = clock.momentOf(call.id);
       firstCopies.remember(this.#path, call.id, first);
     }
     return first;
   }
 
-  /** The token for the edit's copies that leave again, or late. `own` is the session's. */
-  async #seenBefore(call: Call, takes: Takes, place: Place, own: string): Promise<string | undefined> {
+  /** The token for the edit's copies that leave again, or late. */
+  async #seenBefore(call: Call, takes: Takes, place: Place): Promise<string | undefined> {
+    const { own } = call;
     if (takes === "nothing") return undefined;
     if (place.shown || place.hasManyShown) return place.shown ?? own;
-    if (!call.isGiven) return takes === "all" ? call.found : this.#glance(call, own, GLANCE_LASTS_MS);
+    if (!call.isGiven) return takes === "all" ? call.found : joined(own, await this.#glance(halfway(call), GLANCE_LASTS_MS));
     // Reading now could show what was added after the first copy, so the caller's word is all that there is.
     if (takes === "all" && !own) throw new Failed("invalid", NOTHING_SEEN);
     return place.resumed;
@@ -173,13 +192,28 @@ export abstract class Subject {
   }
 
   /**
-   * The session's token, and that of the list at some replica.
-   * The read carries no token, so that it waits for nothing. The edit keeps half of its time, and goes anyway.
+   * A token for what a new `remove` or `set` is to take: all that the session and some replica have.
+   *
+   * A replica that will not show the list still takes an edit, whose token serves as well. If that fails too, the call
+   * goes on with what the session has seen. With nothing at all it fails, since it could take nothing.
    */
-  async #glance(call: Call, own: string, maxAgeMs: number): Promise<string | undefined> {
-    const until = (performance.now() + call.until) / 2;
-    const read = () => this.#askAside(until, "", undefined, "list").catch(() => "");
-    return [own, await this.#past.glance(read, maxAgeMs)].filter(Boolean).join(",") || undefined;
+  async #find(call: Call, item: unknown): Promise<string | undefined> {
+    const until = call.own ? halfway(call) : call.until;
+    let found = await this.#glance(halfway(call), 0);
+    if (!found && (!call.own || performance.now() < until)) {
+      try {
+        const nothing = new Call(this.name, "edit", until);
+        found = (await this.#cluster.send(nothing, `${this.#path}/change`, { item, by: 0 }, "id")).token;
+      } catch (failure) {
+        if (!call.own) throw failure;
+      }
+    }
+    return joined(call.own, found);
+  }
+
+  /** The token of the list at some replica, or nothing. The read carries no token, so that it waits for nothing. */
+  #glance(until: number, maxAgeMs: number): Promise<string> {
+    return this.#past.glance(() => this.#askAside(until, "", undefined, "list").catch(() => ""), maxAgeMs);
   }
 
   /** The token from a request of which the caller is told nothing. */

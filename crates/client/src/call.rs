@@ -1,5 +1,6 @@
 //! The fields that all kinds of call and answer share.
 
+use trellis_api::ChangeRequest;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 
@@ -41,6 +42,33 @@ pub(crate) fn takes(call: &Call) -> Takes {
         Call::Change(change) if change.by < 0 => Takes::Part,
         _ => Takes::Nothing,
     }
+}
+
+/// The list and the item of a `remove` or `set` that would take whatever its replica has when it arrives.
+pub(crate) fn unlimited_removal(call: &Call) -> Option<(&str, &str)> {
+    match call {
+        Call::Remove(request) if !request.only_seen => Some((&request.list, &request.item)),
+        Call::Set(request) if !request.only_seen => Some((&request.list, &request.item)),
+        _ => None,
+    }
+}
+
+/// An edit that changes nothing. Its answer's token covers all that the replica has of the list.
+pub(crate) fn empty_change(list: &str, item: &str) -> Call {
+    Call::Change(ChangeRequest { list: list.into(), item: item.into(), by: 0, ..Default::default() })
+}
+
+/// Whether the call is an edit that its writer and number name, in place of an id.
+pub(crate) fn is_named_by_number(call: &Call) -> bool {
+    let writer = match call {
+        Call::Add(request) => &request.writer,
+        Call::Change(request) => &request.writer,
+        Call::Set(request) => &request.writer,
+        Call::Remove(request) => &request.writer,
+        Call::CounterAdd(request) => &request.writer,
+        _ => return false,
+    };
+    !writer.is_empty() && call.id().is_some_and(str::is_empty)
 }
 
 pub(crate) fn only_seen_mut(call: &mut Call) -> Option<&mut bool> {

@@ -10,6 +10,7 @@ use trellis_api::{ErrorCode, Map};
 
 use crate::clock::Clock;
 use crate::dial::Channel;
+use crate::link::Connection;
 use crate::terms::{FirstCopies, Terms};
 use crate::{CallExt, Counter, Error, Options, Pipeline, Route, Session, Submission};
 
@@ -67,9 +68,9 @@ impl Client {
         self.inspect(|pipeline| pipeline.map().clone()).await
     }
 
-    /// Makes one call outside any session. Waits for room if too many are under way.
+    /// Makes one call outside any session, as [`Pipeline::submit`] does. Waits for room if too many are under way.
     pub async fn call(&self, submission: Submission) -> Result<Answer, Error> {
-        self.call_on(Terms::new(&submission.call, &self.clock, Instant::now(), self.deadline), submission)
+        self.call_on(Terms::bare(&submission.call, &self.clock, Instant::now(), self.deadline), submission)
             .await
     }
 
@@ -82,10 +83,7 @@ impl Client {
 
     pub(crate) async fn call_on(&self, terms: Terms, mut submission: Submission) -> Result<Answer, Error> {
         // It is made here, so that it can be named even if the pipeline is gone.
-        let needs_id = !submission.call.asks_for_outcome() && !terms.is_verbatim;
-        if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && needs_id) {
-            *id = self.new_id();
-        }
+        terms.name(&mut submission.call, &self.clock);
         let (id, is_given) = (submission.call.id().unwrap_or_default().to_owned(), terms.is_given);
         let (reply, answer) = oneshot::channel();
         if self.commands.send(Command::Submit(terms, submission, reply)).await.is_err() && !is_given {
@@ -103,7 +101,7 @@ impl Client {
         list: &Arc<str>,
         route: &Route,
         avoid: Vec<usize>,
-    ) -> Result<Option<(usize, Channel)>, Error> {
+    ) -> Result<Option<(Connection, Channel)>, Error> {
         let (list, route) = (list.clone(), route.clone());
         self.inspect(move |pipeline| pipeline.locate(&list, &route, &avoid)).await?
     }
@@ -119,7 +117,7 @@ impl Client {
     }
 }
 
-fn stopped() -> trellis_api::Error {
+pub(crate) fn stopped() -> trellis_api::Error {
     trellis_api::Error::new(ErrorCode::NoReplica, "the client's runtime has shut down; connect again")
 }
 

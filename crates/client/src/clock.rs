@@ -71,6 +71,11 @@ impl Clock {
         Moment { monotonic: Instant::now(), device_millis: device_millis() - self.age_millis(id).max(0) }
     }
 
+    /// Whether the id is from the future, so that it says nothing of when its call was first made.
+    pub fn is_ahead(&self, id: Uuid) -> bool {
+        self.age_millis(id) < -TOLERANCE_MILLIS
+    }
+
     /// Whether an id that we made this long ago would now be given quite another time.
     pub fn has_moved_since(&self, id: Uuid, age: Duration) -> bool {
         !agrees(self.age_millis(id) - age.as_millis() as i64)

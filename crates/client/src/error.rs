@@ -12,7 +12,8 @@ pub enum Error {
     #[error("unknown: it may or may not take effect, {} {id} (last attempt: {last})", advice(.last))]
     Unknown {
         id: String,
-        /// Of an edit that takes something away: what a session of another client must resume from to repeat it.
+        /// Of a session's edit: what a session of another client must resume from to repeat it. Of a `remove` or `set`
+        /// outside a session: the token for the repeat.
         token: String,
         last: trellis_api::Error,
     },

@@ -33,6 +33,13 @@ pub(crate) enum News {
     Broken(Status),
 }
 
+/// One connection of a link. The link's next one is another, though it leads to the same node.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Connection {
+    pub link: usize,
+    pub dial: u32,
+}
+
 pub(crate) struct Stream {
     pub channel: Channel,
     pub batches: mpsc::Sender<Requests>,

@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
@@ -14,7 +14,7 @@ use trellis_api::{
 use crate::call::{self, Takes};
 use crate::clock::parse_id;
 use crate::past::{self, Place};
-use crate::terms::{FirstCopy, GLANCE_LASTS, Terms};
+use crate::terms::{FirstCopy, GLANCE_LASTS, Handover, ID_AHEAD, NOTHING_SEEN, Terms, joined};
 use crate::{CallExt, Error, Session};
 
 /// Dropping its future stops its retries, but an attempt that has left may still take effect.
@@ -50,15 +50,22 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         Some(id) => error.under_given_id(&id.to_string()),
         None => error,
     };
-    let known = given.filter(|_| call.is_edit()).and_then(|id| client.first_copies().get(&session.list, id));
+    let given_edit = given.filter(|_| call.is_edit());
+    let mut first = given_edit.and_then(|id| client.first_copies().get(&session.list, id));
+    if first.is_none() && given_edit.is_some_and(|id| client.clock.is_ahead(id)) {
+        return Err(not_sent(Error::refused(ErrorCode::Invalid, ID_AHEAD)));
+    }
+    first = first.or_else(|| {
+        let Handover { writer, number, seen, .. } = session.past.handover(given_edit?)?;
+        Some(FirstCopy { writer, number, made: terms.made, seen })
+    });
     // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
-    let place = (call.is_edit() && known.is_none()).then(|| session.past.place_edit());
+    let place = (call.is_edit() && first.is_none()).then(|| session.past.place_edit());
     let (token, sent) = session.token_to_send(terms.deadline).await.map_err(not_sent)?;
-    let mut first = known;
     if let Some(Place { writer, number, shown }) = place {
         let takes = call::takes(&call);
-        if takes == Takes::All && !terms.is_given {
-            terms.found = session.glance(&token, Duration::ZERO, &terms).await;
+        if let Some((_, item)) = call::unlimited_removal(&call).filter(|_| !terms.is_given) {
+            terms.found = session.find(&token, item, &terms).await?;
         }
         let seen = seen_before(&session, takes, shown, &token, &terms).await.map_err(not_sent)?;
         let copy = first.insert(FirstCopy { writer, number, made: terms.made, seen });
@@ -70,6 +77,7 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         call.number(&first.writer, first.number);
         (terms.made, terms.seen) = (first.made, first.seen.clone());
     }
+    let own = if first.is_some() { token.clone() } else { String::new() };
     *call.token_mut() = token;
     let mut result = session.send(terms, call).await;
     match &mut result {
@@ -77,15 +85,19 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
             let shows_list =
                 matches!(answer, Answer::Shown(_) | Answer::Decided(Decided { list: Some(_), .. }));
             session.past.answered(sent, call::token_mut(answer).map_or("", |token| token), shows_list).await;
+            if let Some(first) = &first {
+                session.past.take_edit_of(&first.writer);
+            }
         }
         Err(error) if error.last().code() == ErrorCode::SessionLost => session.past.lose(sent),
         Err(_) => {}
     }
-    if let (Err(Error::Unknown { id, token, .. }), Some(first)) = (&mut result, first) {
-        *token = first.seen.as_deref().unwrap_or_default().to_owned();
-        if let Some(id) = parse_id(id) {
-            client.first_copies().remember(&session.list, id, first, &client.clock);
-        }
+    if let (Err(Error::Unknown { id, token, .. }), Some(first)) = (&mut result, first)
+        && let Some(id) = parse_id(id)
+    {
+        let FirstCopy { writer, number, seen, .. } = first.clone();
+        *token = format!("{own},{}", Handover { id, writer, number, seen }).trim_start_matches(',').into();
+        client.first_copies().remember(&session.list, id, first, &client.clock);
     }
     result
 }
@@ -103,7 +115,7 @@ async fn seen_before(
         past::Shown::Lists(token) => Some(token),
         past::Shown::Many => Some(own.into()),
         _ if !terms.is_given && takes == Takes::All => terms.found.clone(),
-        _ if !terms.is_given => session.glance(own, GLANCE_LASTS, terms).await,
+        _ if !terms.is_given => joined(own, &session.glance(GLANCE_LASTS, terms).await),
         // Reading now could show what was added after the first copy, so the caller's word is all that there is.
         past::Shown::Resumed(token) => Some(token),
         past::Shown::Nothing if takes == Takes::Part => None,
@@ -113,9 +125,6 @@ async fn seen_before(
         past::Shown::Nothing => Some("".into()),
     })
 }
-
-const NOTHING_SEEN: &str = "under a given id this takes only what the session has seen, which is nothing; \
-    start from the token that it had before the first call, or read the list if this is the first";
 
 impl Operation<Decided> {
     /// Whose edits it must see, beyond the session's own.

@@ -5,7 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
+use uuid::Uuid;
 
+use crate::terms::Handover;
 use crate::{Error, Sent, Tokens};
 
 /// Every concurrent answer leaves a token, and every later request would carry them all: after a stall, the square
@@ -34,6 +36,8 @@ struct State {
     shown: VecDeque<(Arc<str>, Sent)>,
     /// The tokens that the caller gave.
     resumed: Option<Arc<str>>,
+    /// The edits in doubt that came with them.
+    handovers: Vec<Handover>,
     writer: Option<Arc<str>>,
     edits: u64,
     watch_turn_until: Option<Instant>,
@@ -63,14 +67,32 @@ impl Past {
     }
 
     pub fn resume(&self, token: &str) {
-        if token.is_empty() {
-            return;
-        }
         let mut state = self.state();
-        state.tokens.join(token);
-        // The list that was shown covers none of this.
-        state.shown.clear();
-        state.resumed = Some(state.tokens.send().0.into());
+        let mut has_more = false;
+        for part in token.split(',').filter(|part| !part.is_empty()) {
+            match Handover::parse(part) {
+                Some(handover) => state.handovers.push(handover),
+                None => {
+                    state.tokens.join(part);
+                    has_more = true;
+                }
+            }
+        }
+        if has_more {
+            state.outgrow_shown();
+        }
+    }
+
+    pub fn handover(&self, id: Uuid) -> Option<Handover> {
+        self.state().handovers.iter().find(|handover| handover.id == id).cloned()
+    }
+
+    /// Notes an answered edit, which another session may have numbered.
+    pub fn take_edit_of(&self, writer: &str) {
+        let mut state = self.state();
+        if state.writer.as_deref() != Some(writer) {
+            state.outgrow_shown();
+        }
     }
 
     pub fn forget(&self) {
@@ -164,9 +186,9 @@ impl Past {
     }
 
     /// Holds answers back for a moment, so that a watch which they keep overtaking can show a list.
-    pub fn give_watch_a_turn(&self) -> WatchTurn<'_> {
+    pub fn give_watch_a_turn(self: &Arc<Self>) -> WatchTurn {
         self.state().watch_turn_until = Some(Instant::now() + MAX_WATCH_TURN);
-        WatchTurn(self)
+        WatchTurn(self.clone())
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -185,6 +207,12 @@ impl State {
         }
     }
 
+    /// The session now knows of edits that neither the lists it was shown nor its own writer's numbers cover.
+    fn outgrow_shown(&mut self) {
+        self.shown.clear();
+        self.resumed = Some(self.tokens.send().0.into());
+    }
+
     fn lose(&mut self, sent: Sent) {
         self.tokens.drop_sent(sent);
         self.drop_shown(sent);
@@ -196,9 +224,9 @@ impl State {
     }
 }
 
-pub(crate) struct WatchTurn<'a>(&'a Past);
+pub(crate) struct WatchTurn(Arc<Past>);
 
-impl Drop for WatchTurn<'_> {
+impl Drop for WatchTurn {
     fn drop(&mut self) {
         self.0.state().watch_turn_until = None;
         self.0.watch_turn_ended.notify_waiters();

@@ -10,8 +10,9 @@ use trellis_api::{
     JoinRequest, OutcomeRequest, ReadRequest, Recorded, ReleaseRequest, RemoveRequest, SetRequest, Shown,
 };
 
+use crate::call;
 use crate::past::Past;
-use crate::terms::Terms;
+use crate::terms::{Terms, joined};
 use crate::{Client, Error, Operation, Route, Sent, Submission, Watch};
 
 /// Each operation sees all those of the session that were answered before it was awaited.
@@ -40,7 +41,7 @@ impl Session {
         Self { route, ..self.clone() }
     }
 
-    /// Carries on from a [`Self::token`], perhaps of another process.
+    /// Carries on from a [`Self::token`] or that of an [`Error::Unknown`], perhaps of another process.
     pub fn resume(self, token: &str) -> Self {
         self.past.resume(token);
         self
@@ -146,13 +147,32 @@ impl Session {
         self.past.to_send(join).await
     }
 
-    /// The session's `own` token, and that of the list at some replica. The read carries none, so that it waits for
-    /// nothing. The edit keeps half of its time, and goes even if the read fails.
-    pub(crate) async fn glance(&self, own: &str, max_age: Duration, edit: &Terms) -> Option<Arc<str>> {
-        let deadline = edit.deadline - self.client.deadline / 2;
+    /// A token for what a new `remove` or `set` is to take: the session's `own`, and all that some replica has.
+    ///
+    /// A replica that will not show the list still takes an edit, whose token serves as well. If that fails too, the
+    /// call goes on with what the session has seen. With nothing at all it fails, since it could take nothing.
+    pub(crate) async fn find(&self, own: &str, item: &str, edit: &Terms) -> Result<Option<Arc<str>>, Error> {
+        let mut found = self.glance(Duration::ZERO, edit).await;
+        let deadline = if own.is_empty() { edit.deadline } else { self.halfway(edit) };
+        if found.is_empty() && (own.is_empty() || Instant::now() < deadline) {
+            match self.token_from(call::empty_change(&self.list, item), deadline).await {
+                Ok(token) => found = token,
+                Err(error) if own.is_empty() => return Err(Error::without_effect(error.last().clone())),
+                Err(_) => {}
+            }
+        }
+        Ok(joined(own, &found))
+    }
+
+    /// The token of the list at some replica, or nothing. The read carries no token, so that it waits for nothing.
+    pub(crate) async fn glance(&self, max_age: Duration, edit: &Terms) -> String {
         let read = Call::Read(ReadRequest { list: self.list(), ..Default::default() });
-        let glance = self.past.glance(async { self.token_from(read, deadline).await.ok() }, max_age).await;
-        Some(format!("{own},{glance}").trim_matches(',')).filter(|both| !both.is_empty()).map(Into::into)
+        self.past.glance(async { self.token_from(read, self.halfway(edit)).await.ok() }, max_age).await
+    }
+
+    /// What precedes an edit leaves it half of its time.
+    fn halfway(&self, edit: &Terms) -> Instant {
+        edit.deadline - self.client.deadline / 2
     }
 
     /// Makes a call of which the caller is told nothing.
@@ -160,6 +180,6 @@ impl Session {
         let now = Instant::now();
         let terms = Terms::new(&call, &self.client.clock, now, deadline.saturating_duration_since(now));
         let mut answer = self.send(terms, call).await?;
-        Ok(crate::call::token_mut(&mut answer).map(std::mem::take).unwrap_or_default())
+        Ok(call::token_mut(&mut answer).map(std::mem::take).unwrap_or_default())
     }
 }

@@ -5,17 +5,20 @@
 //! that is remembered for a caller who makes it again under its id.
 //!
 //! The first copy is as dangerous: it may be held up on its way, and arrive after a repeat has been answered. So a
-//! session sends it with `only_seen` too. To take what its replica has all the same, it carries the token of a read
+//! client sends it with `only_seen` too. To take what its replica has all the same, it carries the token of a read
 //! that is made for it.
+//!
+//! A repeat in another process needs the same terms. They travel as a [`Handover`], in the token of the call's error.
 
 use std::collections::{HashMap, VecDeque};
+use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trellis_api::request::Call;
 use uuid::Uuid;
 
-use crate::CallExt;
+use crate::call::{self, CallExt};
 use crate::clock::{Clock, Moment, parse_id};
 
 /// Nodes know an edit's id for at least a minute. The rest is for the way there.
@@ -27,14 +30,21 @@ pub(crate) const GLANCE_LASTS: Duration = Duration::from_secs(1);
 /// Further than any node lets an id be ahead of its clock.
 const MAX_REMEMBERED: Duration = Duration::from_secs(3600);
 
+pub(crate) const NOTHING_SEEN: &str = "under a given id this takes only what the session has seen, which is nothing; \
+    start from the token that it had before the first call, or read the list if this is the first";
+pub(crate) const ID_AHEAD: &str = "the time in this id is still to come, so nobody could tell when a repeat might count \
+    twice, and it was not sent; if this is the first call, make it under a new id";
+
 pub(crate) struct Terms {
     pub deadline: Instant,
     /// When the caller first made the call.
     pub made: Moment,
-    /// The caller gave the id, so an earlier call under it may have had an effect.
+    /// The caller gave the id, or a writer and number in its place, so an earlier call may have had an effect.
     pub is_given: bool,
-    /// The caller answers for the call's name and for its earlier copies, so no id is made for it.
-    pub is_verbatim: bool,
+    /// The call keeps the name that it has, so no id is made for it.
+    pub keeps_name: bool,
+    /// No session has prepared the call, so the pipeline must see to it that a `remove` or `set` is limited.
+    pub is_bare: bool,
     /// For `only_seen`: the token of the last list that was shown before the call was made.
     pub seen: Option<Arc<str>>,
     /// Of a new `remove` or `set`: a token for all that the session and a replica had when it was made.
@@ -45,13 +55,28 @@ impl Terms {
     pub fn new(call: &Call, clock: &Clock, now: Instant, patience: Duration) -> Self {
         let given = call.id().filter(|id| !id.is_empty()).and_then(parse_id);
         let made = given.map_or_else(|| Moment::at(now), |id| clock.moment_of(id));
+        let is_numbered = call::is_named_by_number(call);
         Self {
             deadline: now + patience,
             made,
-            is_given: given.is_some(),
-            is_verbatim: false,
+            is_given: given.is_some() || is_numbered,
+            keeps_name: is_numbered,
+            is_bare: false,
             seen: None,
             found: None,
+        }
+    }
+
+    /// For a call outside any session.
+    pub fn bare(call: &Call, clock: &Clock, now: Instant, patience: Duration) -> Self {
+        Self { is_bare: true, ..Self::new(call, clock, now, patience) }
+    }
+
+    /// Gives the call an id, if it needs one.
+    pub fn name(&self, call: &mut Call, clock: &Clock) {
+        let needs_id = !call.asks_for_outcome() && !self.keeps_name;
+        if let Some(id) = call.id_mut().filter(|id| id.is_empty() && needs_id) {
+            *id = clock.new_id();
         }
     }
 
@@ -60,7 +85,8 @@ impl Terms {
             deadline: now + patience,
             made: Moment::at(now),
             is_given: false,
-            is_verbatim: true,
+            keeps_name: true,
+            is_bare: false,
             seen: None,
             found: None,
         }
@@ -74,6 +100,44 @@ pub(crate) struct FirstCopy {
     pub number: u64,
     pub made: Moment,
     pub seen: Option<Arc<str>>,
+}
+
+/// The terms of an edit in doubt, as one more part of a session's token. Every client writes and reads it alike.
+///
+/// Its text is `edit.ID.WRITER.NUMBER`, and then each token of `seen` after a dot. No node's token has a dot.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Handover {
+    pub id: Uuid,
+    pub writer: Arc<str>,
+    pub number: u64,
+    pub seen: Option<Arc<str>>,
+}
+
+impl Handover {
+    /// `None` if this part of a token is for the nodes.
+    pub fn parse(part: &str) -> Option<Self> {
+        let mut fields = part.strip_prefix("edit.")?.splitn(4, '.');
+        let (id, writer, number) = (parse_id(fields.next()?)?, fields.next()?, fields.next()?.parse().ok()?);
+        Some(Self {
+            id,
+            writer: writer.into(),
+            number,
+            seen: fields.next().map(|it| it.replace('.', ",").into()),
+        })
+    }
+}
+
+impl fmt::Display for Handover {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "edit.{}.{}.{}", self.id, self.writer, self.number)?;
+        let mut seen = self.seen.as_deref().unwrap_or_default().split(',').filter(|token| !token.is_empty());
+        seen.try_for_each(|token| write!(f, ".{token}"))
+    }
+}
+
+/// Tokens as one text, or `None` if both are empty.
+pub(crate) fn joined(first: &str, second: &str) -> Option<Arc<str>> {
+    Some(format!("{first},{second}").trim_matches(',')).filter(|both| !both.is_empty()).map(Into::into)
 }
 
 type Name = (Arc<str>, Uuid);

@@ -7,12 +7,14 @@
 
 use std::time::{Duration, Instant};
 
-use tonic::{Status, Streaming};
+use tokio::task::JoinHandle;
+use tonic::{Response, Status, Streaming};
 use trellis_api::{ErrorCode, List, Shown, WatchRequest};
 
-use crate::link::lists_client;
+use crate::dial::Channel;
+use crate::link::{Connection, lists_client};
 use crate::past::WatchTurn;
-use crate::{Error, Sent, Session, retry};
+use crate::{Error, Sent, Session, client, retry};
 
 /// How often a quiet watch asks whether its node is still the right one, and its stream still covers the session.
 const RECHECK: Duration = Duration::from_millis(200);
@@ -25,17 +27,49 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(6);
 /// A node that has failed the watch is the last choice for this long.
 const AVOID_FOR: Duration = Duration::from_secs(20);
 
+/// All that `next` has begun is kept here and not in its future, so a caller who cancels it often loses no progress.
 pub struct Watch {
     session: Session,
+    /// The question where the session's reads would go, while it is with the client.
+    locating: Option<Task<Option<(Connection, Channel)>>>,
+    opening: Option<Opening>,
     open: Option<Open>,
     /// The links that have failed it, and when the last did.
     avoid: (Vec<usize>, Instant),
+    /// Since when no node has served it, and the last reason that a node gave.
+    unserved: Option<(Instant, Option<Error>)>,
     overtaken_since: Option<Instant>,
+    turn: Option<WatchTurn>,
     last_shown: Option<(Option<List>, bool)>,
 }
 
+/// The mark of the tokens that a stream was asked for with, and the node's answer.
+type Asked = (Sent, Result<Streaming<Shown>, Status>);
+
+struct Opening {
+    connection: Connection,
+    began: Instant,
+    task: Task<Asked>,
+}
+
+/// Work that goes on while nobody polls the watch, so that it never sits on a lock of the session. Dropping it ends it.
+struct Task<T>(JoinHandle<Result<T, Error>>);
+
+impl<T> Task<T> {
+    async fn result(&mut self) -> Result<T, Error> {
+        (&mut self.0).await.map_err(|_| Error::Refused(client::stopped()))?
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
 struct Open {
-    link: usize,
+    /// The client pings only its latest connection to a node. An earlier one may be dead without a sign.
+    connection: Connection,
     states: Streaming<Shown>,
     /// Every later state on this stream covers the session's tokens up to this mark, and `last_token`.
     covers: Sent,
@@ -45,87 +79,122 @@ struct Open {
 
 impl Watch {
     pub(crate) fn new(session: Session) -> Self {
-        let avoid = (Vec::new(), Instant::now());
-        Self { session, open: None, avoid, overtaken_since: None, last_shown: None }
+        Self {
+            session,
+            locating: None,
+            opening: None,
+            open: None,
+            avoid: (Vec::new(), Instant::now()),
+            unserved: None,
+            overtaken_since: None,
+            turn: None,
+            last_shown: None,
+        }
     }
 
     /// The next state of the list. It is never older than an answer that the session has had. Fails if the refusal
     /// is final, or no node would serve it for the client's whole deadline, and may then be called again. Safe to cancel.
     pub async fn next(&mut self) -> Result<Shown, Error> {
-        let (session, mut last_served) = (self.session.clone(), Instant::now());
-        let (mut turn, mut refusal) = (None, None);
         loop {
-            let avoided = self.avoid.0.len();
-            let error = match self.step(&session, &mut turn).await {
-                Ok(Some(shown)) => return Ok(shown),
-                Ok(None) => {
-                    (last_served, refusal) = (Instant::now(), None);
-                    continue;
+            let (avoided, began) = (self.avoid.0.len(), Instant::now());
+            let error = match self.step().await {
+                Ok(shown) => {
+                    self.unserved = None;
+                    match shown {
+                        Some(shown) => return Ok(shown),
+                        None => continue,
+                    }
                 }
-                Err(error) if retry::is_final(error.code()) => return Err(error),
                 Err(error) => error,
             };
             let is_of_a_node = self.avoid.0.len() > avoided;
-            if is_of_a_node {
-                refusal = Some(error.clone());
-            } else {
-                turn = None;
-                tokio::time::sleep(RECHECK).await;
+            let (since, refusal) = self.unserved.take().unwrap_or((began, None));
+            let refusal = if is_of_a_node { Some(error.clone()) } else { refusal };
+            let is_final = retry::is_final(error.code());
+            if is_final || since.elapsed() > self.session.client.deadline {
+                self.turn = None;
+                return Err(refusal.filter(|_| !is_final).unwrap_or(error));
             }
-            if last_served.elapsed() > session.client.deadline {
-                return Err(refusal.unwrap_or(error));
+            self.unserved = Some((since, refusal));
+            if !is_of_a_node {
+                self.turn = None;
+                tokio::time::sleep(RECHECK).await;
             }
         }
     }
 
-    async fn step<'a>(
-        &mut self,
-        session: &'a Session,
-        turn: &mut Option<WatchTurn<'a>>,
-    ) -> Result<Option<Shown>, Error> {
+    async fn step(&mut self) -> Result<Option<Shown>, Error> {
         if self.avoid.1.elapsed() > AVOID_FOR {
             self.avoid.0.clear();
         }
-        let located = session.client.locate(&session.list, &session.route, self.avoid.0.clone()).await?;
-        let Some((link, channel)) = located else {
-            self.open = None;
-            self.avoid.0.clear();
-            return Err(Error::refused(ErrorCode::NoReplica, "no node in reach can serve the watch"));
-        };
-        if self.open.as_ref().is_none_or(|open| open.link != link) {
-            self.open = None;
-            if self.overtaken_since.take_if(|since| since.elapsed() > MAX_OVERTAKEN).is_some() {
-                // Ending the last turn must not end this one.
-                *turn = None;
-                *turn = Some(session.past.give_watch_a_turn());
-            }
-            let (token, covers) = session.token_to_send(Instant::now() + session.client.deadline).await?;
-            let mut client = lists_client(channel);
-            let opening = client.watch(WatchRequest { list: session.list.to_string(), token });
-            let opened = tokio::select! {
-                opened = opening => opened,
-                () = self.until_left(link) => Err(Status::unavailable("the node did not answer")),
-            };
-            let states = opened.map_err(|status| self.failed(link, covers, status))?.into_inner();
-            self.open = Some(Open { link, states, covers, last_token: String::new(), overtaken_at: None });
-        }
+        while !self.open_at_best_node().await? {}
         let received = self.receive().await;
         if self.open.as_ref().is_none_or(|open| !open.last_token.is_empty()) {
-            *turn = None;
+            self.turn = None;
         }
         received
     }
 
-    /// Ends when the client has given the node up, or the node has had its time.
-    async fn until_left(&self, link: usize) {
-        let (session, began) = (&self.session, Instant::now());
-        while began.elapsed() < OPEN_TIMEOUT {
-            tokio::time::sleep(RECHECK).await;
-            let located = session.client.locate(&session.list, &session.route, self.avoid.0.clone()).await;
-            if located.ok().flatten().is_none_or(|(chosen, _)| chosen != link) {
-                return;
-            }
+    /// Says whether a stream is open where the session's reads would go. If not, it waits a little for one.
+    async fn open_at_best_node(&mut self) -> Result<bool, Error> {
+        let located = self.locate().await?;
+        let best = located.as_ref().map(|(connection, _)| *connection);
+        let is_late =
+            |opening: &Opening| opening.began.elapsed() > OPEN_TIMEOUT && !opening.task.0.is_finished();
+        if let Some(left) =
+            self.opening.take_if(|opening| Some(opening.connection) != best || is_late(opening))
+        {
+            let silence = Status::unavailable("the node did not answer");
+            return Err(self.failed(left.connection.link, Sent::default(), silence));
         }
+        self.open.take_if(|open| Some(open.connection) != best);
+        let Some((connection, channel)) = located else {
+            self.avoid.0.clear();
+            return Err(Error::refused(ErrorCode::NoReplica, "no node in reach can serve the watch"));
+        };
+        if self.open.is_some() {
+            return Ok(true);
+        }
+        let opening = match self.opening.take() {
+            Some(opening) => opening,
+            None => self.begin_opening(connection, channel),
+        };
+        let Ok(ended) = tokio::time::timeout(RECHECK, self.opening.insert(opening).task.result()).await
+        else {
+            return Ok(false);
+        };
+        self.opening = None;
+        let (covers, states) = ended?;
+        let states = states.map_err(|status| self.failed(connection.link, covers, status))?;
+        self.open = Some(Open { connection, states, covers, last_token: String::new(), overtaken_at: None });
+        Ok(true)
+    }
+
+    async fn locate(&mut self) -> Result<Option<(Connection, Channel)>, Error> {
+        let locating = self.locating.get_or_insert_with(|| {
+            let (session, avoid) = (self.session.clone(), self.avoid.0.clone());
+            Task(tokio::spawn(
+                async move { session.client.locate(&session.list, &session.route, avoid).await },
+            ))
+        });
+        let located = locating.result().await;
+        self.locating = None;
+        located
+    }
+
+    fn begin_opening(&mut self, connection: Connection, channel: Channel) -> Opening {
+        if self.overtaken_since.take_if(|since| since.elapsed() > MAX_OVERTAKEN).is_some() {
+            // Ending the last turn must not end this one.
+            self.turn = None;
+            self.turn = Some(self.session.past.give_watch_a_turn());
+        }
+        let (session, began) = (self.session.clone(), Instant::now());
+        let task = tokio::spawn(async move {
+            let (token, covers) = session.token_to_send(began + session.client.deadline).await?;
+            let request = WatchRequest { list: session.list.to_string(), token };
+            Ok((covers, lists_client(channel).watch(request).await.map(Response::into_inner)))
+        });
+        Opening { connection, began, task: Task(task) }
     }
 
     /// `None` if there is nothing to show yet.
@@ -148,7 +217,7 @@ impl Watch {
             match message.and_then(|shown| shown.ok_or(Status::unavailable("the node ended the watch"))) {
                 Ok(shown) => shown,
                 Err(status) => {
-                    let (link, covers) = (open.link, open.covers);
+                    let (link, covers) = (open.connection.link, open.covers);
                     return Err(self.failed(link, covers, status));
                 }
             };

@@ -76,6 +76,10 @@ class Clock:
         """When the id says that it was made."""
         return Moment(time.monotonic(), time.time() - max(0.0, self._age_of(id)))
 
+    def is_ahead(self, id: str) -> bool:
+        """Whether the id is from the future, so that it says nothing of when its call was first made."""
+        return self._age_of(id) < -TOLERANCE_SECONDS
+
     def has_moved_since(self, id: str, made: Moment) -> bool:
         """Whether an id that we made then would now be given quite another time."""
         return abs(self._age_of(id) - made.age()) > TOLERANCE_SECONDS

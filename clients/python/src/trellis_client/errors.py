@@ -21,7 +21,7 @@ class Unknown(TrellisError):
     """Some attempt may have taken effect, or may yet. To settle it, make the same call with this `id`.
 
     A call under an id that the caller gave may not be the first, so it fails in this way too. `last` is the code of
-    the last attempt. To repeat an edit that takes something away at another `Client`, open the session with `token`.
+    the last attempt. To repeat an edit at another `Client`, open the session with `token`.
     """
 
     def __init__(self, id: str, last: str, reason: str, token: str = "") -> None:

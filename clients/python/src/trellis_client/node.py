@@ -5,6 +5,7 @@ has a label, which a node repeats. An answer with another label is never believe
 """
 
 import http.client
+import io
 import json
 import math
 import os
@@ -18,7 +19,7 @@ import time
 import zlib
 from collections import deque
 from contextlib import suppress
-from typing import Any
+from typing import Any, cast
 from urllib.parse import urlsplit
 
 from .clock import Clock, Moment, plain_id
@@ -63,9 +64,10 @@ class Node:
 
     def ask(self, path: str, body: Json | None, expected: str, timeout: float) -> Json:
         """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
+        until = time.monotonic() + timeout
         connection = self._connection(timeout)
         try:
-            response, is_labelled = self._send(connection, path, body, timeout)
+            response, is_labelled = self._send(connection, path, body, _Reader(connection.sock, until))
             answer = _parse(response.read(), expected, is_labelled)
             if body and "id" in body and answer.get("id") != plain_id(body["id"]):
                 raise Failed("unknown", f"{self._address} answered another request")
@@ -82,12 +84,14 @@ class Node:
         return answer
 
     def events(self, path: str, timeout: float) -> "Events":
+        until = time.monotonic() + timeout
         connection = self._connection(timeout)
         sock = connection.sock
         try:
-            response, is_labelled = self._send(connection, path, None, timeout)
+            response, is_labelled = self._send(connection, path, None, reader := _Reader(sock, until))
             if response.status != 200:
                 _parse(response.read(), "error", is_labelled)
+            reader.until = None
             sock.settimeout(WATCH_SILENCE_SECONDS)
             return Events(self, sock, response, is_labelled)
         except (OSError, http.client.HTTPException) as error:
@@ -106,10 +110,11 @@ class Node:
         return Failed("unknown", f"{self._address} did not answer ({error})")
 
     def _send(
-        self, connection: http.client.HTTPConnection, path: str, body: Json | None, timeout: float
+        self, connection: http.client.HTTPConnection, path: str, body: Json | None, reader: "_Reader"
     ) -> tuple[http.client.HTTPResponse, bool]:
         """The response, and whether it has the request's label."""
-        connection.sock.settimeout(timeout)
+        reader.limit_next_wait()
+        connection.response_class = cast(type[http.client.HTTPResponse], reader.response)
         payload = None if body is None else json.dumps(body).encode()
         label, asked = secrets.token_hex(8), Moment.now()
         headers = {**self._headers, "Trellis-Request": label}
@@ -142,6 +147,37 @@ class Node:
 
     def _shun(self) -> None:
         self._shunned_until = time.monotonic() + SHUN_SECONDS
+
+
+class _Reader(io.RawIOBase):
+    """Reads one response by a deadline. A socket's own timeout begins again with each byte that trickles in."""
+
+    def __init__(self, sock: socket.socket, until: float) -> None:
+        self._socket, self._file = sock, sock.makefile("rb", buffering=0)
+        self.until: float | None = until
+
+    def response(self, sock: socket.socket, **options: Any) -> http.client.HTTPResponse:
+        response = http.client.HTTPResponse(sock, **options)
+        response.fp.close()
+        response.fp = io.BufferedReader(self)
+        return response
+
+    def limit_next_wait(self) -> None:
+        if self.until is not None:
+            if (left := self.until - time.monotonic()) <= 0:
+                raise TimeoutError("timed out")
+            self._socket.settimeout(left)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int | None:
+        self.limit_next_wait()
+        return self._file.readinto(buffer)
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
 
 
 class Events:

@@ -72,6 +72,13 @@ class Past:
             _drop(self._shown, sent)
             self._resumed = None
 
+    def take_foreign_edit(self, writer: str) -> None:
+        """Notes an answered edit that another session numbered. No later `remove` may go by the lists shown before it."""
+        with self._lock:
+            if writer != self._writer:
+                self._shown.clear()
+                self._resumed = self.token() or None
+
     def place_edit(self) -> Place:
         with self._lock:
             self._edits += 1

@@ -6,8 +6,11 @@ for a caller who makes it again under its id.
 
 The first copy is as dangerous: it may be held up on its way, and arrive after a repeat has been answered. So it too goes
 with `only_seen`. To take what its replica has all the same, it carries the token of a read that is made for it.
+
+A repeat in another process needs the same terms. They travel as a `Handover`, in the token of the call's `Unknown`.
 """
 
+import re
 import threading
 from collections import OrderedDict
 from dataclasses import dataclass
@@ -45,6 +48,34 @@ class FirstCopy:
 
     def is_too_old_to_repeat(self) -> bool:
         return self.made.age() > REPEAT_EDITS_FOR_SECONDS
+
+
+@dataclass(frozen=True)
+class Handover:
+    """The terms of an edit in doubt, as one more part of a session's token. Every client writes and reads it alike.
+
+    Its text is `edit.ID.WRITER.NUMBER`, and then each token of `seen` after a dot. No node's token has a dot.
+    """
+
+    id: str
+    writer: str
+    number: int
+    seen: str | None
+
+    def __str__(self) -> str:
+        return ".".join(["edit", self.id, self.writer, str(self.number), *filter(None, (self.seen or "").split(","))])
+
+    @staticmethod
+    def split(token: str) -> tuple[str, dict[str, "Handover"]]:
+        """The parts of a token that are for the nodes, and the handovers by their ids."""
+        plain, handovers = [], {}
+        for part in token.split(","):
+            if match := re.fullmatch(r"edit\.([^.]+)\.([^.]+)\.([0-9]{1,15})(?:\.(.+))?", part):
+                id, writer, number, seen = match.groups()
+                handovers[id] = Handover(id, writer, int(number), seen and seen.replace(".", ","))
+            else:
+                plain.append(part)
+        return ",".join(plain), handovers
 
 
 class FirstCopies:

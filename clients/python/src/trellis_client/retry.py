@@ -13,7 +13,7 @@ from .clock import Clock, Moment, plain_id
 from .errors import Failed, Refused, TrellisError, Unknown
 from .forks import PerProcess
 from .node import Json, Node
-from .repeats import FirstCopies, FirstCopy
+from .repeats import FirstCopies, FirstCopy, Handover
 
 Kind = Literal["read", "watch", "edit", "ordered"]
 
@@ -52,6 +52,10 @@ class Call:
     """Some attempt may have taken effect, so only an answer can settle the call."""
     only_seen: bool = False
     """Its copies now carry `first.seen` in place of the session's token."""
+    own: str = ""
+    """Of an edit: the session's token when it was made."""
+    precedes_edit: bool = False
+    """An edit cannot leave before this is answered, so it waits for a replica as an edit does."""
 
     def may_be_repeat(self) -> bool:
         return self.in_doubt or self.is_given
@@ -59,7 +63,8 @@ class Call:
     def error(self, last: Failed) -> TrellisError:
         # After `id_reused` the id is another request's, so this one can never have run under it.
         if self.in_doubt or (self.is_given and last.code != "id_reused"):
-            return Unknown(self.id, last.code, last.message, self.first and self.first.seen or "")
+            handover = self.first and Handover(self.id, self.first.writer, self.first.number, self.first.seen)
+            return Unknown(self.id, last.code, last.message, f"{self.own},{handover or ''}".strip(","))
         return Refused("no_replica" if last.code in DOUBTFUL else last.code, last.message)
 
 
@@ -147,7 +152,8 @@ class Attempts:
     def _is_worth_waiting(self, code: str) -> bool:
         call = self._call
         # Any one replica can take an edit, so it waits for one to come back.
-        awaits_replica = call.kind == "edit" and code in ("no_replica", "disk_full") and self._misses_replica
+        is_for_edit = call.kind == "edit" or call.precedes_edit
+        awaits_replica = is_for_edit and code in ("no_replica", "disk_full") and self._misses_replica
         is_shed = code == "overloaded" and self._count < ATTEMPTS_WHEN_OVERLOADED
         return code == "unknown" or call.in_doubt or call.kind == "watch" or awaits_replica or is_shed
 

@@ -11,7 +11,7 @@ from .errors import Failed
 from .forks import PerProcess
 from .node import Json
 from .past import NOTHING_SENT, Past, Place
-from .repeats import GLANCE_LASTS_SECONDS, FirstCopy, Takes
+from .repeats import GLANCE_LASTS_SECONDS, FirstCopy, Handover, Takes
 from .retry import Call, Cluster, Kind
 from .watch import Watch
 
@@ -23,6 +23,10 @@ AMOUNTS = ("quantity", "by", "amount")
 NOTHING_SEEN = (
     "under a given id this takes only what the session has seen, which is nothing; "
     "start from the token that it had before the first call, or read the list if this is the first"
+)
+ID_AHEAD = (
+    "the time in this id is still to come, so nobody could tell when a repeat might count twice, and it was not sent; "
+    "if this is the first call, make it under a new id"
 )
 
 
@@ -36,6 +40,7 @@ class Subject:
         self.name = name
         self._cluster, self._kind = cluster, kind
         self._path = f"/v1/{kind}s/{quote(name, safe='')}"
+        token, self._handovers = Handover.split(token)
         self._past = PerProcess(Past(token), Past.after_fork)
 
     @property
@@ -54,16 +59,17 @@ class Subject:
         with self._call("edit", id, fields) as call:
             call.first = self._cluster.first_copies.get().get(self._path, call.id)
             # Edits are numbered in the order in which they were made, so this comes before any wait.
-            place = None if call.first else self._past.get().place_edit()
-            token, sent = self._token_to_send(call)
-            if place:
-                call.first = self._first_copy(call, takes, place, token)
+            terms = call.first or self._handovers.get(call.id) or self._past.get().place_edit()
+            call.own, sent = self._token_to_send(call)
+            call.first = terms if isinstance(terms, FirstCopy) else self._first_copy(call, takes, terms, fields)
             try:
-                return Edited(self._send(call, sent, f"/{verb}", {**fields, "token": token}, "id")["id"])
+                answer = self._send(call, sent, f"/{verb}", {**fields, "token": call.own}, "id")
             except Failed:
-                if call.first and call.in_doubt:
+                if call.in_doubt:
                     self._cluster.first_copies.get().remember(self._path, call.id, call.first)
                 raise
+            self._past.get().take_foreign_edit(call.first.writer)
+            return Edited(answer["id"])
 
     def _decide(self, verb: str, id: str | None, fields: Json) -> Json:
         with self._call("ordered", id, fields) as call:
@@ -100,27 +106,34 @@ class Subject:
         except Failed as failure:
             raise call.error(failure) from failure.__cause__
 
-    def _first_copy(self, call: Call, takes: Takes, place: Place, own: str) -> FirstCopy:
+    def _first_copy(self, call: Call, takes: Takes, place: Place | Handover, fields: Json) -> FirstCopy:
         if takes == "all" and not call.is_given:
-            call.found = self._glance(call, own, max_age=0)
-        cluster, seen = self._cluster, self._seen_before(call, takes, place, own)
+            call.found = self._find(call, fields["item"])
+        seen = place.seen if isinstance(place, Handover) else self._seen_before(call, takes, place)
+        clock = self._cluster.clock
+        if not clock.is_checked():
+            # Another process goes by the time in the id to stop a repeat, so that must be the nodes' time.
+            asking = Call(self.name, "read", call.until, precedes_edit=True)
+            self._cluster.send(asking, f"{self._path}/join", {"token": ""}, "token")
         if not call.is_given:
             return FirstCopy(place.writer, place.number, call.made, takes, seen)
-        if not cluster.clock.is_checked():
-            # Only a node's time can tell whether the id is too old.
-            self._ask_aside(call.until, "/join", {"token": ""}, "token")
-        first = FirstCopy(place.writer, place.number, cluster.clock.moment_of(call.id), takes, seen)
-        cluster.first_copies.get().remember(self._path, call.id, first)
+        if clock.is_ahead(call.id):
+            raise Failed("invalid", ID_AHEAD)
+        first = FirstCopy(place.writer, place.number, clock.moment_of(call.id), takes, seen)
+        self._cluster.first_copies.get().remember(self._path, call.id, first)
         return first
 
-    def _seen_before(self, call: Call, takes: Takes, place: Place, own: str) -> str | None:
-        """The token for the edit's copies that leave again, or late. `own` is the session's."""
+    def _seen_before(self, call: Call, takes: Takes, place: Place) -> str | None:
+        """The token for the edit's copies that leave again, or late."""
+        own = call.own
         if takes == "nothing":
             return None
         if place.shown or place.has_many_shown:
             return place.shown or own
         if not call.is_given:
-            return call.found if takes == "all" else self._glance(call, own, GLANCE_LASTS_SECONDS)
+            if takes == "all":
+                return call.found
+            return _joined(own, self._glance(_halfway(call), GLANCE_LASTS_SECONDS))
         # Reading now could show what was added after the first copy, so the caller's word is all that there is.
         if takes == "all" and not own:
             raise Failed("invalid", NOTHING_SEEN)
@@ -153,21 +166,43 @@ class Subject:
 
         return self._past.get().to_send(join, call.until)
 
-    def _glance(self, call: Call, own: str, max_age: float) -> str | None:
-        """The session's token, and that of the list at some replica.
+    def _find(self, call: Call, item: str) -> str | None:
+        """A token for what a new `remove` or `set` is to take: all that the session and some replica have.
 
-        The read carries no token, so that it waits for nothing. The edit keeps half of its time, and goes anyway.
+        A replica that will not show the list still takes an edit, whose token serves as well. If that fails too, the
+        call goes on with what the session has seen. With nothing at all it fails, since it could take nothing.
         """
-        until = (time.monotonic() + call.until) / 2
+        halfway = _halfway(call)
+        found, until = self._glance(halfway, max_age=0), halfway if call.own else call.until
+        if not found and (not call.own or time.monotonic() < until):
+            try:
+                nothing = {"item": item, "by": 0}
+                found = self._cluster.send(Call(self.name, "edit", until), f"{self._path}/change", nothing, "id")["token"]
+            except Failed:
+                if not call.own:
+                    raise
+        return _joined(call.own, found)
+
+    def _glance(self, until: float, max_age: float) -> str:
+        """The token of the list at some replica, or nothing. The read carries no token, so that it waits for nothing."""
 
         def read() -> str:
             with suppress(Failed):
                 return self._ask_aside(until, "", None, "list")
             return ""
 
-        return ",".join(filter(None, [own, self._past.get().glance(read, max_age, until)])) or None
+        return self._past.get().glance(read, max_age, until)
 
     def _ask_aside(self, until: float, rest: str, body: Json | None, expected: str) -> str:
         """The token from a request of which the caller is told nothing."""
         token: str = self._cluster.send(Call(self.name, "read", until), self._path + rest, body, expected)["token"]
         return token
+
+
+def _halfway(call: Call) -> float:
+    """What precedes an edit leaves it half of its time."""
+    return (time.monotonic() + call.until) / 2
+
+
+def _joined(*tokens: str) -> str | None:
+    return ",".join(filter(None, tokens)) or None

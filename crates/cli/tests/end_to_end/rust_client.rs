@@ -1,9 +1,14 @@
 //! The Rust client against real nodes: sessions, retries and failover.
 
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
 use serde_json::json;
 use tokio::task::JoinSet;
-use trellis_client::api::{ErrorCode, Item, Verdict};
-use trellis_client::{Client, Options, Route, Session};
+use trellis_client::api::request::Call;
+use trellis_client::api::{AddRequest, ErrorCode, Item, RemoveRequest, Verdict};
+use trellis_client::{Client, Observer, Options, Route, Session, Submission};
 
 use crate::harness::*;
 
@@ -73,5 +78,74 @@ fn a_claim_leaves_a_minority_unless_it_is_pinned_there() {
         assert_eq!(at(&ann, WEST).claim("milk", "ann").await.unwrap_err().code(), ErrorCode::NoMajority);
         let outcome = ann.claim("milk", "ann").await.unwrap().outcome.unwrap();
         assert_eq!((outcome.verdict(), outcome.position), (Verdict::Won, 2));
+    });
+}
+
+fn bare(call: Call) -> Submission {
+    Submission { call, route: Route::Node(WEST.into()), session: 0 }
+}
+
+#[test]
+fn a_bare_edit_that_its_writer_and_number_name_counts_once() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    block_on(async {
+        let client = Client::connect(&[cluster.grpc(WEST)], Options::default()).await.unwrap();
+        let (item, writer) = ("milk".into(), "ann's phone".into());
+        let add = AddRequest { list: list.name.clone(), item, writer, number: 1, ..Default::default() };
+        for _ in 0..2 {
+            client.call(bare(Call::Add(add.clone()))).await.unwrap();
+        }
+        assert_eq!(
+            at(&client.session(list.name.as_str()), WEST).read().await.unwrap().list.unwrap().items,
+            milk(1)
+        );
+    });
+}
+
+#[test]
+fn a_bare_remove_takes_what_its_replica_had_and_nothing_that_is_added_after_the_call() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    list.add(WEST, "milk", 5);
+    let first_copy = Arc::new(Mutex::new(None));
+    let noted = first_copy.clone();
+    let observer: Observer = Arc::new(move |attempt| {
+        if let Call::Remove(remove) = attempt.call {
+            noted.lock().unwrap().get_or_insert(remove.clone());
+        }
+    });
+    block_on(async {
+        let options = Options { observer: Some(observer), deadline: PATIENCE, ..Options::default() };
+        let client = Client::connect(&[cluster.grpc(WEST)], options).await.unwrap();
+        let remove = RemoveRequest { list: list.name.clone(), item: "milk".into(), ..Default::default() };
+        client.call(bare(Call::Remove(remove.clone()))).await.unwrap();
+        assert_eq!(
+            at(&client.session(list.name.as_str()), WEST).read().await.unwrap().list.unwrap().items,
+            []
+        );
+        // Under the caller's id and with no token it could take nothing, so it is not acknowledged.
+        let blind = client.call(bare(Call::Remove(RemoveRequest { id: client.new_id(), ..remove }))).await;
+        assert_eq!(blind.unwrap_err().last().code(), ErrorCode::Invalid);
+    });
+    let sent = first_copy.lock().unwrap().take().unwrap();
+    assert!(sent.only_seen, "if this copy is held up, it takes whatever its replica has by then");
+}
+
+#[test]
+fn a_watch_that_is_cancelled_at_every_wait_still_shows_its_list() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    list.add(WEST, "milk", 1);
+    block_on(async {
+        let (mut watch, began) = (at(&session(&cluster, &list).await, WEST).watch(), Instant::now());
+        // As in a `select!` with a screen's frames, at a node that is further away than a frame lasts.
+        loop {
+            if let Some(shown) = watch.next().now_or_never() {
+                return assert_eq!(shown.unwrap().list.unwrap().items, milk(1));
+            }
+            assert!(began.elapsed() < PATIENCE, "neither a list nor an error");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     });
 }

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use trellis_api::ErrorCode;
 use trellis_api::response::Answer;
 
+use super::removals::Removal;
 use super::{Finished, Pipeline, Submission};
 use crate::call::{self, Takes};
 use crate::clock::parse_id;
@@ -33,6 +34,8 @@ pub(super) struct Pending<T> {
     last_error: Option<Box<trellis_api::Error>>,
     /// The token that the call came with, once `terms.found` or `terms.seen` has taken its place.
     displaced_token: Option<Box<str>>,
+    /// The owner's call, if this one only finds the token for it.
+    pub precedes: Option<Box<Removal>>,
 }
 
 #[derive(Clone, Copy)]
@@ -55,6 +58,7 @@ impl<T> Pending<T> {
             met_no_replica: false,
             last_error: None,
             displaced_token: None,
+            precedes: None,
         }
     }
 
@@ -63,7 +67,10 @@ impl<T> Pending<T> {
     }
 
     fn could_count_twice(&self, now: Instant) -> bool {
-        self.may_be_repeat() && self.submission.call.is_edit() && self.terms.made.age(now) > REPEAT_EDITS_FOR
+        let call = &self.submission.call;
+        // A number is known for 30 days, where an id is known for a minute.
+        let has_id = call.is_edit() && !call::is_named_by_number(call);
+        self.may_be_repeat() && has_id && self.terms.made.age(now) > REPEAT_EDITS_FOR
     }
 
     /// Keeps an edit that leaves again, or leaves or arrives late, from taking what was added after its caller decided.
@@ -99,7 +106,13 @@ impl<T> Pipeline<T> {
             match pending.place {
                 _ if pending.terms.deadline <= now => self.fail(key),
                 Place::Waiting { until } if until > now => self.waiting.push(key),
-                _ => self.dispatch(key, now),
+                _ => {
+                    // Its id may have been made before any node had told the time.
+                    if pending.attempts == 0 {
+                        self.renew_id(key, now);
+                    }
+                    self.dispatch(key, now)
+                }
             }
         }
     }
@@ -203,7 +216,7 @@ impl<T> Pipeline<T> {
                 self.retry(key, link, error, now);
             }
             mut answer => {
-                let Pending { context, submission, terms, in_doubt, displaced_token, .. } =
+                let Pending { context, submission, terms, in_doubt, displaced_token, precedes, .. } =
                     self.pending.remove(key);
                 // The owner will take this token to cover the one that it submitted, as `found` does and `seen` need not.
                 if let Some(displaced) =
@@ -213,13 +226,11 @@ impl<T> Pipeline<T> {
                     *token = format!("{displaced},{token}");
                 }
                 self.retries.earn(submission.call.is_ordered());
-                self.finished.push(Finished {
-                    context,
-                    call: submission.call,
-                    result: Ok(answer),
-                    repeated: in_doubt,
-                    node: Some(self.router.links[link].member.clone()),
-                });
+                let (call, node) = (submission.call, Some(self.router.links[link].member.clone()));
+                self.finish(
+                    Finished { context, call, result: Ok(answer), repeated: in_doubt, node },
+                    precedes,
+                );
             }
         }
     }
@@ -238,8 +249,11 @@ impl<T> Pipeline<T> {
             return self.fail(key);
         }
         let standing = self.standing(key, link, code);
-        if standing.doubts_clock && self.renew_id(key, now) {
-            return self.dispatch(key, now);
+        if standing.doubts_clock {
+            self.correct_clock();
+            if self.renew_id(key, now) {
+                return self.dispatch(key, now);
+            }
         }
         let must_leave = standing.has_alternative && self.router.links[link].state() == State::Down;
         let next = retry::after(code, &standing, &mut self.retries);
@@ -283,7 +297,6 @@ impl<T> Pipeline<T> {
 
     /// Gives the call a new id, if the old one has the wrong time and is sure to have had no effect.
     fn renew_id(&mut self, key: usize, now: Instant) -> bool {
-        self.correct_clock();
         let pending = &mut self.pending[key];
         let (may_be_repeat, age) = (pending.may_be_repeat(), pending.terms.made.age(now));
         let is_wrong = |id: &&mut String| parse_id(id).is_some_and(|id| self.clock.has_moved_since(id, age));
@@ -296,16 +309,28 @@ impl<T> Pipeline<T> {
     }
 
     fn fail(&mut self, key: usize) {
-        let Pending { context, submission: Submission { call, .. }, terms, in_doubt, last_error, .. } =
-            self.pending.remove(key);
+        let Pending {
+            context,
+            submission: Submission { mut call, .. },
+            terms,
+            in_doubt,
+            last_error,
+            precedes,
+            ..
+        } = self.pending.remove(key);
         let id = call.id().unwrap_or_default();
         let last = last_error.map_or_else(unreachable, |error| *error);
-        let error = match () {
+        let mut error = match () {
             _ if in_doubt || terms.is_given && retry::leaves_doubt(last.code()) => Error::unknown(id, last),
             _ if terms.is_given => Error::Refused(last).under_given_id(id),
             _ => Error::without_effect(last),
         };
-        self.finished.push(Finished { context, call, result: Err(error), repeated: in_doubt, node: None });
+        if let Error::Unknown { token, .. } = &mut error
+            && call::only_seen_mut(&mut call).is_some_and(|only_seen| *only_seen)
+        {
+            token.clone_from(call.token_mut());
+        }
+        self.finish(Finished { context, call, result: Err(error), repeated: in_doubt, node: None }, precedes);
     }
 }
 

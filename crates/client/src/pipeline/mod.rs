@@ -5,6 +5,7 @@
 //! the owner must come back to it promptly.
 
 mod attempts;
+mod removals;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,15 +17,17 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 
-use crate::clock::{Clock, lead_of};
+use crate::call;
+use crate::clock::{Clock, lead_of, parse_id};
 use crate::dial::Channel;
 use crate::health::{Advice, TICK};
-use crate::link::{Event, News, PING_TAG, State};
+use crate::link::{Connection, Event, Link, News, PING_TAG, State};
 use crate::retry::Budget;
 use crate::routing::{Router, supersedes};
-use crate::terms::Terms;
+use crate::terms::{ID_AHEAD, NOTHING_SEEN, Terms};
 use crate::{CallExt, Error, Options, Route, fetch_map};
 use attempts::{Pending, key_of, unknown};
+use removals::Removal;
 
 const QUEUED_EVENTS: usize = 1024;
 const BATCH_BYTES: usize = 64 << 10;
@@ -34,8 +37,8 @@ const TICKS_PER_SWEEP: u64 = 8;
 const TICKS_PER_MAP: u64 = 400;
 
 pub struct Submission {
-    /// An empty `id` is filled in. A call that has one may have been sent before, so it is never called refused.
-    /// A `remove` or `set` that may be a repeat is sent with `only_seen`, and takes only what its token covers.
+    /// An empty `id` is filled in, unless `writer` and `number` name the edit. A call that comes with either name may
+    /// have been sent before, so it is never called refused, and a `remove` or `set` takes only what its token covers.
     pub call: Call,
     pub route: Route,
     /// Shown to the observer, and nothing else.
@@ -122,20 +125,27 @@ impl<T> Pipeline<T> {
 
     /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
     ///
-    /// The first copy of a `remove` or `set` goes as it is. Without `only_seen` it may be held up, and take what is added
-    /// after a repeat has finished the call. A [`Session`](crate::Session) reads first, to prevent that.
+    /// A new `remove` or `set` without `only_seen` reads the list first, and then takes no more than that.
     pub fn submit(&mut self, submission: Submission, context: T) {
+        let now = Instant::now();
+        let terms = Terms::bare(&submission.call, &self.clock, now, self.options.deadline);
+        self.submit_on(terms, submission, context, now);
+    }
+
+    /// For the benchmark, which tests the nodes with what a caller without a library sends: the first copy of a `remove`
+    /// or `set` goes as it is. If that is held up, it can take what is added after a repeat has finished the call.
+    #[doc(hidden)]
+    pub fn submit_without_reading(&mut self, submission: Submission, context: T) {
         let now = Instant::now();
         let terms = Terms::new(&submission.call, &self.clock, now, self.options.deadline);
         self.submit_on(terms, submission, context, now);
     }
 
     pub(crate) fn submit_on(&mut self, terms: Terms, mut submission: Submission, context: T, now: Instant) {
-        let needs_id = !submission.call.asks_for_outcome() && !terms.is_verbatim;
-        if let Some(id) = submission.call.id_mut().filter(|id| id.is_empty() && needs_id) {
-            *id = self.clock.new_id();
-        }
-        if let Err(error) = self.admit(&submission) {
+        terms.name(&mut submission.call, &self.clock);
+        if let Err(error) =
+            self.admit(&submission).and_then(|()| self.check_bare(&terms, &mut submission.call))
+        {
             let call = submission.call;
             let error =
                 if terms.is_given { error.under_given_id(call.id().unwrap_or_default()) } else { error };
@@ -147,8 +157,28 @@ impl<T> Pipeline<T> {
                 node: None,
             });
         }
-        let key = self.pending.insert(Pending::new(context, submission, terms, now));
+        if terms.is_bare && !terms.is_given && call::unlimited_removal(&submission.call).is_some() {
+            return self.read_before(Removal { submission, terms }, context, now);
+        }
+        self.start(Pending::new(context, submission, terms, now), now);
+    }
+
+    fn start(&mut self, pending: Pending<T>, now: Instant) {
+        let key = self.pending.insert(pending);
         self.dispatch(key, now);
+    }
+
+    /// Holds a bare edit under the caller's name to what a session demands of one.
+    fn check_bare(&self, terms: &Terms, call: &mut Call) -> Result<(), Error> {
+        if !(terms.is_bare && terms.is_given && call.is_edit()) {
+            Ok(())
+        } else if call.id().and_then(parse_id).is_some_and(|id| self.clock.is_ahead(id)) {
+            Err(Error::refused(ErrorCode::Invalid, ID_AHEAD))
+        } else if call::unlimited_removal(call).is_some() && call.token_mut().is_empty() {
+            Err(Error::refused(ErrorCode::Invalid, NOTHING_SEEN))
+        } else {
+            Ok(())
+        }
     }
 
     /// Works until at least one call has finished, and appends all that have. Safe to cancel.
@@ -160,16 +190,19 @@ impl<T> Pipeline<T> {
         into.append(&mut self.finished);
     }
 
-    /// The link on which a call on `list` would go now, and its connection.
+    /// The connection on which a call on `list` would go now.
     pub(crate) fn locate(
         &mut self,
         list: &str,
         route: &Route,
         avoid: &[usize],
-    ) -> Result<Option<(usize, Channel)>, Error> {
+    ) -> Result<Option<(Connection, Channel)>, Error> {
         self.router.check(route)?;
         let link = self.router.choose(list, route, avoid);
-        Ok(link.and_then(|link| Some((link, self.router.links[link].stream.as_ref()?.channel.clone()))))
+        Ok(link.and_then(|link| {
+            let Link { dial, stream, .. } = &self.router.links[link];
+            Some((Connection { link, dial: *dial }, stream.as_ref()?.channel.clone()))
+        }))
     }
 
     /// Says whether every node's clock agrees with ours.
@@ -239,8 +272,10 @@ impl<T> Pipeline<T> {
                     if response.tag == PING_TAG {
                         let link = &mut self.router.links[index];
                         let round_trip = link.health.ping_answered(now).filter(|_| response.unix_millis > 0);
-                        link.clock_lead =
-                            round_trip.map(|round_trip| lead_of(response.unix_millis, round_trip));
+                        let lead = round_trip.map(|round_trip| lead_of(response.unix_millis, round_trip));
+                        if std::mem::replace(&mut link.clock_lead, lead).is_none() {
+                            self.correct_clock();
+                        }
                     } else if let Some(key) = key_of(&self.pending, response.tag) {
                         let answer = response.answer.unwrap_or_else(|| unknown("the answer was empty"));
                         self.end_attempt(key, answer, now);
