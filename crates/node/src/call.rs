@@ -31,9 +31,15 @@ pub struct Call {
     pub awaits_change: bool,
     /// The nodes that have had it and could not serve it.
     pub tried: SmallVec<[NodeId; 4]>,
+    /// When the first node took it from the client, if the regions' clocks agreed there.
+    pub arrived_unix_millis: Option<u64>,
 }
 
 impl Call {
+    pub fn new(key: Key, session: Frontier, action: Action) -> Self {
+        Self { key, session, action, awaits_change: false, tried: SmallVec::new(), arrived_unix_millis: None }
+    }
+
     pub fn may_take_effect(&self) -> bool {
         matches!(self.action, Action::Edit { .. } | Action::Order { .. })
     }
@@ -162,7 +168,7 @@ impl Rules<'_> {
                 "the token is from before a restore or a new secret; drop the token",
             ),
         })?;
-        Ok(Call { key, session, action, awaits_change: false, tried: SmallVec::new() })
+        Ok(Call::new(key, session, action))
     }
 
     fn edit(

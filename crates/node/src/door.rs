@@ -17,7 +17,7 @@ use crate::admission::{Account, HouseholdId, cost};
 use crate::call::{Call, Rules};
 use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
-use crate::worker::{Asker, Sorter, uptime};
+use crate::worker::{Asker, Sorter, agreed_millis, uptime};
 use crate::{errors, guard, render};
 
 pub const MOST_REQUEST_BYTES: usize = 1 << 20;
@@ -79,14 +79,16 @@ pub struct Door<'a> {
     rules: Rules<'a>,
     grant: Option<&'a Grant>,
     is_closed: bool,
+    agreed_millis: Option<u64>,
 }
 
 impl Node {
     /// Good for one request or batch: it has read the clock. A secured node's `check` passes nothing here:
     /// for a client, use [`guard::Caller::door`].
     pub fn door(&self) -> Door<'_> {
-        let rules = Rules { seal: &self.seal, now_unix_millis: self.clock().wall_micros / 1000 };
-        Door { node: self, rules, grant: None, is_closed: *self.phase.borrow() == Phase::Draining }
+        let (clock, is_closed) = (self.clock(), *self.phase.borrow() == Phase::Draining);
+        let rules = Rules { seal: &self.seal, now_unix_millis: clock.wall_micros / 1000 };
+        Door { node: self, rules, grant: None, is_closed, agreed_millis: agreed_millis(&clock) }
     }
 
     /// Counts and writes the refusals of these tags.
@@ -115,7 +117,7 @@ impl<'a> Door<'a> {
             guard::judge(self.grant, &call, self.rules.now_unix_millis)
                 .map_err(|error| self.refuse(error))?;
         }
-        Ok(call)
+        Ok(Call { arrived_unix_millis: self.agreed_millis, ..call })
     }
 
     /// Counts an error that comes from no worker.

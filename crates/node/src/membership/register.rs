@@ -53,7 +53,7 @@ pub async fn replace(node: &Node, expected: u64, value: &[u8]) -> Result<bool, E
 async fn ask(node: &Node, action: Action) -> Result<Vec<u8>, Error> {
     let (key, session) = (Key::new(register::KIND, NAME), Frontier::default());
     let (sender, answer) = oneshot::channel();
-    let call = Call { key, session, action, awaits_change: false, tried: Default::default() };
+    let call = Call::new(key, session, action);
     node.inboxes.offer_one(call, &Account::exempt(), sender)?;
     let response = answer.await.ok().and_then(|bytes| Responses::decode(&*bytes).ok()?.only);
     let Response { error, answer } = response.ok_or_else(errors::unknown)?;

@@ -310,7 +310,7 @@ mod tests {
             view: Some(View { position: 8, bytes: view.into() }),
         };
         let (key, action, tried) = (key.clone(), Action::Outcome { id }, Default::default());
-        let call = Call { key, session: Frontier::default(), action, awaits_change: false, tried };
+        let call = Call { tried, ..Call::new(key, Frontier::default(), action) };
         let map = ClusterMap::found(&["a,west,h:1,h:2,h:3".parse().unwrap()], 1);
         Renderer { seal: &Seal::new(&[1; 16], &Default::default()), map: &map, call: &call }
             .answer(&mut out, tag, &answer)

@@ -410,8 +410,7 @@ mod tests {
     }
 
     fn has_room_for(inboxes: &Inboxes, account: &Account, list: &str) -> bool {
-        let (key, session, tried) = (Key::new(list::KIND, list), Frontier::default(), Default::default());
-        let call = Call { key, session, action: Action::Read, awaits_change: false, tried };
+        let call = Call::new(Key::new(list::KIND, list), Frontier::default(), Action::Read);
         inboxes.offer_one(call, account, oneshot::channel().0).is_ok()
     }
 

@@ -6,6 +6,7 @@
 //! [`errand`] for it, and under light load a door thread may [`stand_in`] for it.
 
 mod bulk;
+mod delays;
 mod doze;
 mod errand;
 mod inbox;
@@ -32,6 +33,8 @@ use trellis_replica::{BatchId, Output, PREFETCHED, ShardId};
 use trellis_transport::Writes;
 
 use self::bulk::Bulk;
+use self::delays::Delays;
+pub use self::delays::agreed_millis;
 pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
@@ -66,6 +69,7 @@ pub struct Worker {
     output: Output,
     /// The uptime, as last read.
     now: Duration,
+    delays: Delays,
 
     maps: watch::Receiver<Arc<ClusterMap>>,
     map: Arc<ClusterMap>,
@@ -96,7 +100,7 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn spawn(node: Arc<Node>, index: usize, host: Host) -> std::io::Result<()> {
+    pub fn spawn(node: Arc<Node>, index: usize, host: Host, start_began: Duration) -> std::io::Result<()> {
         let mut maps = node.map.subscribe();
         let map = maps.borrow().clone();
         maps.mark_changed();
@@ -107,6 +111,7 @@ impl Worker {
             limits,
             output: Output::default(),
             now: uptime(),
+            delays: Delays::new(start_began, uptime()),
             maps,
             map,
             seated: Vec::new(),
@@ -170,6 +175,7 @@ impl Worker {
         let mut events = std::mem::take(&mut self.events);
         inbox.begin_turn(began, &mut events);
         self.now = began;
+        self.delays.note_running(began);
         self.host.set_clock(self.node.clock());
         let mut deliveries = events.len();
         let has_read = events.iter().any(|event| matches!(event, Event::Finished(_)));

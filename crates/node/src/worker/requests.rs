@@ -6,11 +6,12 @@ use trellis_api::{Error, Overload};
 use trellis_replica::{Action, Answer, Presence, Refusal, Request, Ticket};
 
 use super::Worker;
-use super::inbox::{Tagged, class_of};
+use super::inbox::{Tagged, class_of, uptime};
 use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
 use crate::admission::{Account, Awaits, Passage, Shedding, Wait, cost};
+use crate::call::Call;
 use crate::errors;
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -64,6 +65,9 @@ impl Worker {
         awaits: Awaits,
         request @ Tagged { list, call, .. }: &Tagged,
     ) -> Result<Option<Wait>, Overload> {
+        if self.may_count_twice(call) {
+            return Err(Overload::HeldUp);
+        }
         let account = self.replies.account(reply);
         account.check_room()?;
         if account.is_limited() {
@@ -88,6 +92,11 @@ impl Worker {
         let wait = (held > 0).then(|| account.try_wait(held)).transpose()?;
         self.shedding[class_of(account)].admit(account.flow(*list), awaits, arrived, self.now)?;
         Ok(wait)
+    }
+
+    /// It reads the clocks afresh, since the process may have been paused in the middle of this turn.
+    fn may_count_twice(&mut self, call: &Call) -> bool {
+        call.may_take_effect() && self.delays.may_count_twice(call, uptime(), &self.node.clock())
     }
 
     /// What the account is charged for as long as the request waits.
@@ -163,6 +172,10 @@ impl Worker {
                 return;
             }
             for pending in ready {
+                if self.may_count_twice(&pending.call) {
+                    self.fail(&pending, &Overload::HeldUp.into());
+                    continue;
+                }
                 // The lists before this one may have used up the allowance.
                 match self.replies.account(pending.reply).try_work(0, self.now) {
                     Ok(()) => self.ask_host(pending),
