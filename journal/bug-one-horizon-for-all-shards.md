@@ -23,4 +23,4 @@ disk says so, which backups and restarts rely on too.
 
 ## Cost
 
-A shard that nobody writes to keeps its last hour of outcomes on disk until its next checkpoint. No format changed.
+A shard that has fallen quiet needs one more checkpoint to let its last outcomes go. No format changed.

@@ -13,9 +13,6 @@ use uuid::{Uuid, Variant, Version};
 use crate::errors::invalid;
 use crate::token::{BadToken, Seal};
 
-/// An id from further ahead would have to be remembered for that much longer.
-const FURTHEST_AHEAD_MILLIS: u64 = 24 * 60 * 60 * 1000;
-
 const MAX_WRITER: usize = 64;
 /// The largest whole number that every JSON parser keeps exactly.
 const MAX_NUMBER: u64 = (1 << 53) - 1;
@@ -194,18 +191,13 @@ impl Rules<'_> {
         Ok(Action::Order { id: self.id(id)?, operation: Bytes::from(operation), sync, brief })
     }
 
+    /// Any time will do here, since this node's clock may be wrong. Only a majority judges an id by its time.
     fn id(&self, text: &str) -> Result<RequestId, Error> {
         if text.is_empty() {
             let made = uuid::Builder::from_unix_timestamp_millis(self.now_unix_millis, &rand::random());
             return Ok(RequestId(made.into_uuid().into_bytes()));
         }
-        let id = parse_id(text)?;
-        if id.unix_millis() > self.now_unix_millis + FURTHEST_AHEAD_MILLIS {
-            return Err(invalid(
-                "the id was made more than a day from now; set your clock, or leave the id out",
-            ));
-        }
-        Ok(id)
+        parse_id(text)
     }
 }
 
@@ -306,12 +298,11 @@ mod tests {
     }
 
     #[test]
-    fn an_id_is_made_now_or_else_must_be_a_v7_from_no_further_than_tomorrow() {
+    fn an_id_is_made_now_or_else_must_be_a_v7_from_any_time() {
         let made = add(|_| ()).unwrap().id().unwrap();
         assert_eq!(made.unix_millis(), NOW);
         assert_eq!(parse_id(&Uuid::from_bytes(made.0).to_string()), Ok(made));
-        assert!(add(|add| add.id = id_at(NOW + FURTHEST_AHEAD_MILLIS)).is_ok());
-        assert!(add(|add| add.id = id_at(NOW + FURTHEST_AHEAD_MILLIS + 1)).is_err());
+        assert!(add(|add| add.id = id_at(2 * NOW)).is_ok());
         assert!(add(|add| add.id = "01943a6e-7c00-4d3b-9f41-5b2c8e6a1d07".into()).is_err());
     }
 }

@@ -68,6 +68,10 @@ pub fn refused(refusal: Refusal) -> Error {
             ErrorCode::IdExpired,
             "this id is too old to judge, and will never run again; read the list, and use a new id if need be",
         ),
+        Refusal::IdAhead => (
+            ErrorCode::Invalid,
+            "the time in the id is over 90 minutes ahead of the cluster's; set your clock, or leave the id out",
+        ),
         Refusal::TokenTooOld => (
             ErrorCode::TokenTooOld,
             "the item's older edits have been summed, and the token covers only some of them; \

@@ -188,4 +188,6 @@ pub enum Refusal {
     /// This disk has lost the object, and has not got it back from a peer.
     Damaged,
     TokenTooOld,
+    /// The id of an ordered operation is from so far ahead that its outcome would have to be kept for too long.
+    IdAhead,
 }

@@ -353,6 +353,11 @@ impl Account {
         self.spend(Overload::HouseholdDisk, |it| it.growth.try_write(list, size, bytes, now))
     }
 
+    /// For an outcome that will be kept for longer than usual.
+    pub fn try_keep(&self, bytes: usize, now: Duration) -> Result<(), Overload> {
+        self.spend(Overload::HouseholdDisk, |it| it.growth.try_keep(bytes, now))
+    }
+
     fn spend(&self, lacking: Overload, try_charge: impl FnOnce(&Allowance) -> bool) -> Result<(), Overload> {
         if self.0.household.allowance.as_ref().is_none_or(try_charge) { Ok(()) } else { Err(lacking) }
     }

@@ -52,6 +52,15 @@ pub fn stored_bytes(action: &Action) -> Option<usize> {
     }
 }
 
+/// The bytes of its outcome, if those must be paid for. An outcome is free for an hour, but that hour begins at the
+/// time in its id.
+pub fn lasting_bytes(action: &Action, now_unix_millis: impl FnOnce() -> u64) -> Option<usize> {
+    const FREE_LEAD_MILLIS: u64 = 5 * 60 * 1000;
+    const OUTCOME_ROWS_BYTES: usize = 512;
+    let Action::Order { id, operation, .. } = action else { return None };
+    (id.unix_millis() > now_unix_millis() + FREE_LEAD_MILLIS).then_some(OUTCOME_ROWS_BYTES + operation.len())
+}
+
 /// How long a worker stalls to write a list's view, if that is longer than a usual request waits anyway.
 pub fn of_long_view(bytes: usize) -> Option<u64> {
     (bytes >= 256 << 10).then_some(500 + bytes as u64 / 2048)

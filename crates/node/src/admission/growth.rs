@@ -45,6 +45,11 @@ impl Growth {
         true
     }
 
+    /// For bytes that are kept beside the lists.
+    pub fn try_keep(&self, bytes: usize, now: Duration) -> bool {
+        self.bytes.try_charge(bytes as u64, now)
+    }
+
     pub fn owes_nothing(&self, now: Duration) -> bool {
         self.bytes.is_full(now)
     }

@@ -129,6 +129,12 @@ impl Worker {
         {
             return self.fail(&pending, &reason.into());
         }
+        if account.is_limited()
+            && let Some(bytes) = cost::lasting_bytes(&call.action, || self.node.clock().wall_micros / 1000)
+            && let Err(reason) = account.try_keep(bytes, self.now)
+        {
+            return self.fail(&pending, &reason.into());
+        }
         if call.awaits_change && self.waiting.expect(shard, &call.key, self.now) {
             self.host.watch(shard, call.key.clone(), true);
         }

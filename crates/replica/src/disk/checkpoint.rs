@@ -96,6 +96,8 @@ pub struct Checkpoints {
     pub repaired_by: u64,
     /// The first batch with a record of this generation.
     first_batch: Option<BatchId>,
+    /// The latest time in the id of a stored outcome, until the store has been told that it may drop that one.
+    newest_outcome: Option<u64>,
     draft: Option<Draft>,
     writing: Option<Writing>,
     last: Duration,
@@ -132,6 +134,8 @@ impl Checkpoints {
             opened: None,
             repaired_by: 0,
             first_batch: None,
+            // The store may have some from an earlier run.
+            newest_outcome: Some(cx.clock.wall_micros / 1000),
             draft: None,
             writing: None,
             last: cx.now(),
@@ -203,6 +207,11 @@ impl Replica {
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
         if cx.now() >= self.replica.checkpoints.due() || cx.disk_full {
+            // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
+            let has_expired = |newest: &mut u64| *newest + EXPIRY_SLACK_MILLIS < cx.expiry.horizon();
+            if cx.can_write() && self.replica.checkpoints.newest_outcome.take_if(has_expired).is_some() {
+                self.replica.want_checkpoint(cx);
+            }
             self.checkpoint(cx);
         }
     }
@@ -264,6 +273,8 @@ impl<O: Object> Shard<O> {
                 if !slot.history.recent.is_empty() {
                     draft.histories.push((key.clone(), slot.head.position));
                 }
+                let newest = &mut self.replica.checkpoints.newest_outcome;
+                *newest = (*newest).max((slot.head.position > 0).then_some(slot.head.newest_id >> 16));
             }
         }
         if self.cache.lists.dirty.is_empty() {

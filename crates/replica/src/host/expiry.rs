@@ -115,6 +115,11 @@ impl Expiry {
         self.horizon.max(self.trusted.saturating_sub(self.life)).as_millis() as u64
     }
 
+    /// Whether the clocks are beyond doubt.
+    pub fn is_trusted(&self) -> bool {
+        !self.trusted.is_zero()
+    }
+
     pub fn advance(&mut self, clock: Clock) {
         let step =
             clock.uptime.saturating_sub(std::mem::replace(&mut self.last_uptime, clock.uptime)).min(MAX_STEP);

@@ -85,6 +85,8 @@ pub struct Limits {
     pub bytes_between_probes: usize,
     /// How long an edit's id is remembered after every replica has the edit.
     pub edit_id_life: Duration,
+    /// How far ahead the id of a new ordered operation may be. Its outcome stays on every disk for that much longer.
+    pub max_id_lead: Duration,
     /// How long an edit from behind damage in the log waits for an ordered operation that it saw. Only the loss of
     /// several disks can lose one, but even that must not keep the log for ever.
     pub salvage_timeout: Duration,
@@ -127,6 +129,7 @@ impl Default for Limits {
             bytes_between_probes: 4096,
             salvage_timeout: Duration::from_secs(600),
             edit_id_life: Duration::from_secs(62),
+            max_id_lead: Duration::from_secs(90 * 60),
             collects_little: false,
             remembered_bytes: u64::MAX,
         }

@@ -177,6 +177,12 @@ impl<O: Object> Visit<'_, O> {
                     let is_late = is_minority && self.cx.since(ask.caller.arrived) >= REJOIN_PATIENCE;
                     return if is_late { refuse(Refusal::NoMajority) } else { Some(Next::Wait) };
                 }
+                // The clock is a majority's only while one is in reach.
+                Judgement::Recorded(Recorded::No)
+                    if self.is_too_far_ahead(ask.id) && self.replica.can_order(self.cx) =>
+                {
+                    return refuse(Refusal::IdAhead);
+                }
                 Judgement::Recorded(Recorded::No) => {}
                 Judgement::TooOld if ask.may_take_effect() => return Some(Next::Answer(Answer::Unknown)),
                 // It is judged again when it can be offered. The clocks may be wrong only until then.

@@ -64,6 +64,13 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// Whether a new id is from too far ahead to run. Clocks that are in doubt may be behind, so they allow a day.
+    pub fn is_too_far_ahead(&self, id: RequestId) -> bool {
+        let least = if self.cx.expiry.is_trusted() { Duration::ZERO } else { Duration::from_secs(24 * 3600) };
+        let lead = Duration::from_millis(id.unix_millis().saturating_sub(self.cx.clock.wall_micros / 1000));
+        lead > self.cx.settings.limits.max_id_lead.max(least)
+    }
+
     /// Stores drop old outcomes when it suits them. If each replica showed one until then, a caller would get
     /// `IdExpired` from some and the outcome from others, for hours.
     fn has_lapsed(&self, outcome: &Outcome) -> bool {

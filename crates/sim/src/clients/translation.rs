@@ -111,7 +111,7 @@ pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Mal
 pub fn code_from(refusal: Refusal) -> ErrorCode {
     match refusal {
         Refusal::NotHere => ErrorCode::NoReplica,
-        Refusal::Invalid => ErrorCode::Invalid,
+        Refusal::Invalid | Refusal::IdAhead => ErrorCode::Invalid,
         Refusal::NotFound => ErrorCode::NotFound,
         Refusal::IdReused => ErrorCode::IdReused,
         Refusal::TokenTooOld => ErrorCode::TokenTooOld,
