@@ -49,6 +49,8 @@
 //! - An edit that is repeated after a minute, or after 30 days under a number, may count again. So may
 //!   one that was removed before its first copy's disk was lost.
 //! - A set or remove that is repeated at another node without `only_seen` may take what came in between.
+//! - What the first copy of a set or remove took may return, if an `only_seen` repeat made a copy of its own. What was
+//!   sent after that repeat's answer must: the final reads include it, unless a checkout may have bought it.
 //! - A claim on an item that is held but removed may be `lost` or `absent`.
 //! - While the nodes' clocks are wrong, an id may expire after half its time.
 //!

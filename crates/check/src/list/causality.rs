@@ -198,6 +198,7 @@ impl<'a> Causality<'a> {
         let run = self.run;
         let taker_list: Vec<_> = of_item.iter().copied().filter(|&at| all[at].kind != Kind::Amount).collect();
         let takers = Spans::new(taker_list.iter().map(|&at| (at, all[at].sent_us, all[at].horizon_us)), run);
+        let has_mixed_copies = taker_list.iter().any(|&at| all[at].has_mixed_copies);
         for &index in of_item {
             let edit = &all[index];
             if edit.kind == Kind::Remove {
@@ -212,6 +213,15 @@ impl<'a> Causality<'a> {
                 by_number.fold(takers.first_after(edit.sent_us, may_take), u64::min)
             };
             let safe_until_us = edit.safe_until_us.min(first_taker_us(&|_| true));
+            let (mut may_return, mut is_safe_in_the_end) = (false, false);
+            if has_mixed_copies {
+                let keeps = |taker: usize| {
+                    all[taker].is_numbered_after(edit)
+                        || !run.precedes(all[taker].final_horizon_us, edit.sent_us)
+                };
+                may_return = first_taker_us(&|taker| all[taker].has_mixed_copies) != NEVER;
+                is_safe_in_the_end = edit.safe_until_us.min(first_taker_us(&keeps)) == NEVER;
+            }
 
             let acknowledged_us = edit.acks.first().map_or(NEVER, |ack| ack.attempt.answered_us);
             let is_one = edit.copies == 1 || (edit.counts_once && edit.copies_meet);
@@ -235,6 +245,7 @@ impl<'a> Causality<'a> {
                 }
             }
             all[index].safe_until_us = safe_until_us;
+            (all[index].may_return, all[index].is_safe_in_the_end) = (may_return, is_safe_in_the_end);
         }
     }
 

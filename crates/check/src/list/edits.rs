@@ -61,6 +61,14 @@ pub struct Edit<'a> {
     acted_us: u64,
     /// No answer before this can lack the edit because another edit took it away.
     pub safe_until_us: u64,
+    /// The same for the final reads, by when every late first copy has met its repeat.
+    pub is_safe_in_the_end: bool,
+    /// The first copy of a set or remove may take it, and give it back on meeting an `only_seen` repeat.
+    pub may_return: bool,
+    /// Of a set or remove: it has a copy with `only_seen`, and one without.
+    pub has_mixed_copies: bool,
+    /// Once its copies have met, it takes no edit that was first sent after this, but for its writer's lower numbers.
+    pub final_horizon_us: u64,
     /// Of a set or remove: edits that are gone wherever it has arrived.
     pub takes: Vec<usize>,
     /// Those that are gone by the end. Something else may have taken them first at its replica, or it may have
@@ -177,6 +185,10 @@ impl<'a> Edits<'a> {
             named_until_us: sent_us.saturating_add(memory_us),
             acted_us: 0,
             safe_until_us: NEVER,
+            is_safe_in_the_end: false,
+            may_return: false,
+            has_mixed_copies: false,
+            final_horizon_us: NEVER,
             takes: Vec::new(),
             takes_in_the_end: Vec::new(),
         };
@@ -208,6 +220,17 @@ impl<'a> Edits<'a> {
         edit.counts_once = forgotten == 0;
         if kind == Kind::Set && !edit.counts_once {
             edit.safe_until_us = 0;
+        }
+        let plain = tries().filter(|attempt| !attempt.only_seen).count();
+        edit.has_mixed_copies =
+            kind != Kind::Amount && edit.copies > 1 && (1..same_name.len()).contains(&plain);
+        if edit.has_mixed_copies && plain == 1 && edit.counts_once && edit.copies_meet {
+            // A later repeat may have a later token.
+            let repeats = || tries().filter(|attempt| attempt.only_seen);
+            let answered =
+                edit.acks.iter().filter(|ack| ack.attempt.only_seen).map(|ack| ack.attempt.answered_us);
+            let last_sent_us = repeats().map(|attempt| attempt.sent_us).max().unwrap_or(0);
+            edit.final_horizon_us = answered.min().unwrap_or(NEVER).max(last_sent_us);
         }
         // A copy that came after the name was forgotten may count beside the others.
         let at = self.all.len();
@@ -242,7 +265,7 @@ impl Edit<'_> {
 
     fn promise_nothing(&mut self) {
         (self.copies, self.counts_once, self.copies_meet) = (u32::MAX, false, false);
-        (self.safe_until_us, self.named_until_us) = (0, 0);
+        (self.safe_until_us, self.named_until_us, self.final_horizon_us) = (0, 0, NEVER);
     }
 
     /// Whether it is certain to do what it says. One that shares its name with another edit is not.

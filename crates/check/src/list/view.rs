@@ -174,7 +174,8 @@ impl<'a> Judge<'a> {
         let emptied: Vec<_> = self.agreed.arrived.difference(&self.agreed.gone).collect();
         for index in emptied {
             self.maybe_bought.insert(index);
-            if self.edits.all[index].counts_once && self.edits.all[index].kind != Kind::Remove {
+            let edit = &self.edits.all[index];
+            if edit.counts_once && edit.kind != Kind::Remove && !edit.may_return {
                 self.agreed.gone.insert(index);
                 self.witnesses[index].gone = Some(witness);
             }
@@ -304,7 +305,10 @@ impl<'a> Judge<'a> {
     }
 
     fn is_safe(&self, sight: &Sight, index: usize) -> bool {
-        !self.maybe_bought[index] && self.run.precedes(sight.answered_us, self.edits.all[index].safe_until_us)
+        let edit = &self.edits.all[index];
+        !self.maybe_bought[index]
+            && (self.run.precedes(sight.answered_us, edit.safe_until_us)
+                || edit.is_safe_in_the_end && matches!(sight.sources, Sources::Everything))
     }
 
     fn part(&self, sight: &Sight, state: &Knowledge, index: usize) -> Part {
@@ -346,7 +350,10 @@ impl<'a> Judge<'a> {
                 if matches!(sight.contents, Contents::Receipt(_)) {
                     self.maybe_bought.insert(index);
                 }
-            } else if seen.state.arrived[index] && self.edits.all[index].counts_once {
+            } else if seen.state.arrived[index]
+                && self.edits.all[index].counts_once
+                && !self.edits.all[index].may_return
+            {
                 seen.state.gone.insert(index);
             }
         }

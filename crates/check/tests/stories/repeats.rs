@@ -63,6 +63,21 @@ fn a_repeated_remove_spares_a_later_add_if_it_is_only_seen() {
 }
 
 #[test]
+fn what_a_late_first_copy_took_must_return_and_nothing_else_may() {
+    judge(
+        "ann west add milk 5 -> ok\nbob west read -> milk=5\nbob east remove milk #r only_seen token=shown -> ok\n\
+         cat west add milk 2 -> ok\nbob west remove milk #r token=shown -> ok",
+        &[
+            ("cat west read -> ; final -> milk=2", None),
+            ("cat west checkout 0 -> won; final -> milk=2 round=1", None),
+            ("cat west checkout 0 -> won milk=2; final -> milk=2 round=1", Some(EditsCountOnce)),
+            ("final ->", Some(EditsSurvive)),
+            ("final -> milk=7", Some(RemovalsHold)),
+        ],
+    );
+}
+
+#[test]
 fn only_a_repeat_that_was_sent_before_the_answer_can_overtake_the_first_attempt() {
     let beginning = "ann west add milk 5 -> ok\nbob west read -> milk=5\nann west add milk 2 -> ok\n\
                      bob west remove milk #r -> ok";

@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 
 use super::forget::Pass;
+use super::late::has_copies_of_a_removal;
 use super::packed::Label;
 use super::pile::{Pile, Summary, TALL};
-use super::row::{Context, Row};
+use super::row::{Clear, Context, Row};
 use super::shelf::Redo;
 use super::writers::{Sighting, Writers};
 use super::{Bag, is_name};
@@ -298,7 +299,7 @@ impl Sweep<'_> {
         let has_fresh = fresh().next().is_some();
         let has_echo = has_fresh && fresh().any(|label| writers.stands_for(label.name));
         if is_unchanged && !has_echo {
-            (0..self.labels.len()).for_each(|at| self.note(self.labels[at].dot));
+            (0..self.labels.len()).for_each(|at| self.note(self.labels[at].dot, 0));
             return Redo::Keep;
         }
 
@@ -307,7 +308,7 @@ impl Sweep<'_> {
             let is_bought_lately = cx.is_cleared(row, u64::MAX) && !cx.is_cleared(row, cut.turn);
             self.pass.is_settled(row) && self.pass.awaited(row).next().is_none() && !is_bought_lately
         };
-        if !summary.stands && !is_unchanged && rows.iter().all(is_done) {
+        if !summary.stands && !is_unchanged && rows.iter().all(is_done) && !has_copies_of_a_removal(&rows) {
             return Redo::Rows(Vec::new(), None);
         }
         let mut fresh: Vec<_> = rows.extract_if(.., |row| !cx.agreed.has(row.dot)).collect();
@@ -363,20 +364,23 @@ impl Sweep<'_> {
         self.left.seals.extend(seal.map(|seal| (Name::from_slice(item), seal)));
     }
 
-    fn note(&mut self, dot: Dot) {
+    fn note(&mut self, dot: Dot, spared_through: u64) {
         let (Context { agreed, clears, .. }, left) = (self.pass.cx, &mut self.left);
         left.young += u32::from(!self.pass.cut.seen.has(dot));
         if agreed.has(dot) {
             left.origins.add(dot);
-            left.first_clear = clears[..left.first_clear].partition_point(|clear| !clear.seen.has(dot));
+            let leaves_it = |clear: &Clear| !clear.seen.has(dot) || clear.turn <= spared_through;
+            left.first_clear = clears[..left.first_clear].partition_point(leaves_it);
         } else {
             left.fresh += 1;
         }
     }
 
     fn note_row(&mut self, row: &Row) {
-        self.note(row.dot);
-        if self.pass.cut.seen.has(row.dot) {
+        // Young rows may be noted by their labels alone, and that must end the same.
+        let is_old = self.pass.cut.seen.has(row.dot);
+        self.note(row.dot, if is_old { row.spared_through } else { 0 });
+        if is_old {
             row.dots().for_each(|dot| _ = self.left.origins.add(dot));
             self.pass.awaited(row).for_each(|dot| _ = self.left.awaited.add(dot));
         }

@@ -10,14 +10,13 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 
-use super::packed::{KINDS, put_summed, read_summed};
+use super::packed::{Form, HAS_FORM, put_summed, read_summed};
 use super::row::{Blind, Detail, Kind, Parts, Row};
 use crate::wire::{Put, Reader};
 use crate::{Dot, EditName, Malformed, Numbered, Origin, Seen};
 
 /// No packed row is empty, so none begins with this.
 const MARK: u8 = 0;
-const KIND: u8 = 7;
 const HAS_ID: u8 = 1 << 3;
 const NUMBERED: u8 = 1 << 4;
 const BY_NUMBER: u8 = 1 << 5;
@@ -145,7 +144,12 @@ impl Coder {
         let EditName { id, numbered, by_number } = row.name;
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
         let naming = flag(id != 0, HAS_ID) | flag(numbered.is_some(), NUMBERED) | flag(by_number, BY_NUMBER);
-        out.put_byte(row.kind as u8 | naming | flag(row.only_seen, ONLY_SEEN) | flag(row.is_void, IS_VOID));
+        let form = Form::of(row);
+        let kind = if form.has_flags() { HAS_FORM } else { row.kind as u8 };
+        out.put_byte(kind | naming | flag(row.only_seen, ONLY_SEEN) | flag(row.is_void, IS_VOID));
+        if kind == HAS_FORM {
+            out.put_byte(form.0);
+        }
         self.put_dot(out, row.dot);
         if id != 0 {
             out.put(&id.to_le_bytes());
@@ -162,7 +166,7 @@ impl Coder {
         put_with_step(out, changes.len() as u64, row.depth.wrapping_sub(self.depth));
         changes.into_iter().for_each(|dot| self.put_dot(out, dot));
         match &row.detail {
-            Detail::None => {}
+            Detail::None | Detail::Removal { .. } => {}
             Detail::Fold(summed) => put_summed(out, summed, &row.saw),
             Detail::Blind(blind) => {
                 out.put_number(BLIND);
@@ -185,12 +189,14 @@ impl Coder {
                 }
             }
         }
+        Form::put_trailer(out, row, |out, dot| self.put_dot(out, dot));
         self.remember(row);
     }
 
     fn read(&mut self, reader: &mut Reader) -> Result<Row, Malformed> {
-        let (head, dot) = (reader.byte()?, self.read_dot(reader)?);
-        let kind = *KINDS.get(usize::from(head & KIND)).ok_or(Malformed)?;
+        let head = reader.byte()?;
+        let form = Form::read(head, reader)?;
+        let (kind, dot) = (form.kind()?, self.read_dot(reader)?);
         let (only_seen, is_void) = (head & ONLY_SEEN != 0, head & IS_VOID != 0);
         let id = if head & HAS_ID == 0 { 0 } else { reader.fixed()? };
         let numbered = (head & NUMBERED != 0).then(|| self.writers.read(reader)).transpose()?;
@@ -211,7 +217,9 @@ impl Coder {
             Kind::Remove if amount != 0 => return Err(Malformed),
             _ => Detail::None,
         };
-        let row = Row { dot, depth, kind, amount, name, only_seen, is_void, saw, detail };
+        let mut row =
+            Row { dot, depth, kind, amount, name, only_seen, is_void, spared_through: 0, saw, detail };
+        form.read_trailer(reader, &mut row, |reader| self.read_dot(reader))?;
         self.remember(&row);
         Ok(row)
     }

@@ -121,6 +121,7 @@ impl Pass<'_> {
             name: EditName::default(),
             only_seen: false,
             is_void: false,
+            spared_through: newest.spared_through,
             saw: dots.clone(),
             detail: Detail::None,
         };

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 
 use super::row::{Context, Detail, Kind, Row};
 use super::sum::{Knowledge, Scene};
-use super::tally::{Removals, Tally};
+use super::tally::Tally;
 use super::writers::Writers;
 use crate::{Cut, Dot, Seen};
 
@@ -55,7 +55,7 @@ impl Pass<'_> {
             };
             let standing = &earlier[earlier.iter().rposition(Row::is_removal).unwrap_or(0)..];
             let has_effect = match &row.detail {
-                Detail::None => row.counts() || row.is_removal(),
+                Detail::None | Detail::Removal { .. } => row.counts() || row.is_removal(),
                 Detail::Named { parts, .. } => {
                     !parts.is_empty()
                         && parts.iter().all(|(dot, _)| standing.iter().any(|other| other.dot == *dot))
@@ -72,7 +72,7 @@ impl Pass<'_> {
             return false;
         }
         let settled = rows.partition_point(|row| self.is_settled(row));
-        rows[..settled].iter_mut().for_each(|row| row.name.id = 0);
+        rows[..settled].iter_mut().for_each(expect_no_copy);
         if let Some(last) = rows[..settled].iter().rposition(Row::is_removal) {
             rows.drain(..last + usize::from(rows[last].kind == Kind::Remove));
         }
@@ -110,7 +110,14 @@ impl Pass<'_> {
         }
         // Twins need their ids to count once.
         for row in rows.iter_mut().filter(|row| self.is_settled(row) && tally.copies_of(row).len() <= 1) {
-            row.name.id = 0;
+            expect_no_copy(row);
+        }
+        // The removal that hid a standing edit from the checkouts may go.
+        let last_clear = self.cx.clears.last().map_or(0, |clear| clear.turn);
+        for (row, _) in
+            rows.iter_mut().zip(stands).filter(|(row, stands)| *stands && self.cx.is_cleared(row, u64::MAX))
+        {
+            row.spared_through = last_clear;
         }
         for row in rows.iter_mut() {
             if let Detail::Fold(summed) = &mut row.detail {
@@ -125,8 +132,8 @@ impl Pass<'_> {
     fn needed(self, scene: Scene, tally: &Tally, stands: &[bool]) -> Vec<bool> {
         let (rows, cx) = (scene.rows, self.cx);
         // An edit that is made later has these removals in its past, so it cannot have decreased what they took.
-        let old_removals = Removals::among(cx, rows.iter().filter(|row| self.cut.seen.has(row.dot)));
-        let is_long_spent = |row: &Row| old_removals.know(row) || cx.is_cleared(row, self.cut.turn);
+        let old_removals = tally.removals_among(scene, |row| self.cut.seen.has(row.dot));
+        let is_long_spent = |row: &Row| old_removals.know(row) || tally.is_cleared(scene, row, self.cut.turn);
         // How far a blind decrease shrinks is not final until all its past has arrived.
         let mut unsettled = Knowledge::default();
         (0..rows.len())
@@ -165,6 +172,14 @@ impl Pass<'_> {
     }
 }
 
+/// Drops what a row keeps for the sake of other copies.
+fn expect_no_copy(row: &mut Row) {
+    row.name.id = 0;
+    if let Detail::Removal { .. } = row.detail {
+        row.detail = Detail::None;
+    }
+}
+
 /// Takes out of a decrease what it took from increases that are gone, and says whether nothing is left of it.
 fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
     let asked = row.asked();
@@ -177,7 +192,7 @@ fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
             blind.shrunk = blind.shrunk.saturating_add(by);
             blind.shrunk >= asked
         }
-        Detail::None | Detail::Fold(_) => false,
+        Detail::None | Detail::Removal { .. } | Detail::Fold(_) => false,
     }
 }
 

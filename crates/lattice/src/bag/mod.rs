@@ -6,6 +6,7 @@
 //!
 //! - [`row`] is one edit, [`prepare`] makes it, and [`names`] tells whether it is a repeat;
 //! - [`tally`] says which edits stand, [`blind`] what a decrease that named nothing takes, and [`sum`] adds those up;
+//! - [`late`] keeps a removal's first copy from taking what was added after its repeat;
 //! - [`past`] adds up only what one decrease saw, and [`order`] finds the edits that another saw;
 //! - [`pile`] has the rows of one item, and [`shelf`] keeps the piles in the form that [`packed`] gives them;
 //! - [`dense`] is the shorter form in which a long pile is stored;
@@ -20,6 +21,7 @@ mod delta;
 mod dense;
 mod fold;
 mod forget;
+mod late;
 mod names;
 mod order;
 mod packed;

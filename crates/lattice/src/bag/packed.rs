@@ -11,11 +11,10 @@ use super::shares::MAX_SHARES;
 use crate::wire::{Put, Reader};
 use crate::{Dot, EditName, Malformed, Numbered, Origin, Seen};
 
-pub(super) const KINDS: [Kind; 6] =
-    [Kind::Add, Kind::Change, Kind::Set, Kind::Remove, Kind::Count, Kind::Fold];
+const KINDS: [Kind; 6] = [Kind::Add, Kind::Change, Kind::Set, Kind::Remove, Kind::Count, Kind::Fold];
 const KIND: u8 = 7;
-/// In place of the kind, which then follows the name.
-const VOID: u8 = 6;
+/// In place of the kind. A [`Form`] then follows the name.
+pub(super) const HAS_FORM: u8 = 6;
 const HAS_ID: u8 = 1 << 3;
 const NUMBERED: u8 = 1 << 4;
 const BY_NUMBER: u8 = 1 << 5;
@@ -24,6 +23,82 @@ const SAME_WRITER: u8 = 1 << 6;
 const HAS_SAW: u8 = 1 << 7;
 /// A vector with more dots than this is written as its difference from the last such, if that is shorter.
 const LONG_SAW: usize = 4;
+
+/// A row's kind, with the flags for which its first byte has no room. A void row's is just its kind.
+#[derive(Clone, Copy)]
+pub(super) struct Form(pub u8);
+
+impl Form {
+    const NOT_VOID: u8 = 1 << 3;
+    const HAS_DETAIL: u8 = 1 << 4;
+    const IS_SPARED: u8 = 1 << 5;
+    const END: u8 = 1 << 6;
+
+    #[inline]
+    pub fn of(row: &Row) -> Self {
+        let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
+        let has_detail = matches!(row.detail, Detail::Removal { .. });
+        let trailer = flag(has_detail, Self::HAS_DETAIL) | flag(row.spared_through > 0, Self::IS_SPARED);
+        Self(row.kind as u8 | flag(!row.is_void, Self::NOT_VOID) | trailer)
+    }
+
+    /// Of a row whose first byte is `head`.
+    #[inline]
+    pub fn read(head: u8, reader: &mut Reader) -> Result<Self, Malformed> {
+        let form = if head & KIND == HAS_FORM { reader.byte()? } else { head & KIND | Self::NOT_VOID };
+        if form < Self::END { Ok(Self(form)) } else { Err(Malformed) }
+    }
+
+    #[inline]
+    pub fn kind(self) -> Result<Kind, Malformed> {
+        KINDS.get(usize::from(self.0 & KIND)).copied().ok_or(Malformed)
+    }
+
+    #[inline]
+    pub fn is_void(self) -> bool {
+        self.0 & Self::NOT_VOID == 0
+    }
+
+    /// Whether it says more than the kind, and whether the row is void.
+    #[inline]
+    pub fn has_flags(self) -> bool {
+        self.0 >= Self::HAS_DETAIL
+    }
+
+    /// Writes the details that come last in a row.
+    #[inline]
+    pub fn put_trailer<O: Put>(out: &mut O, row: &Row, mut put_dot: impl FnMut(&mut O, Dot)) {
+        if row.spared_through > 0 {
+            out.put_number(row.spared_through);
+        }
+        if let Detail::Removal { had } = &row.detail {
+            out.put_number(had.as_ref().map_or(0, |had| had.iter().len() as u64 + 1));
+            had.iter().flat_map(|had| had.iter()).for_each(|dot| put_dot(out, dot));
+        }
+    }
+
+    #[inline]
+    pub fn read_trailer(
+        self,
+        reader: &mut Reader,
+        row: &mut Row,
+        mut read_dot: impl FnMut(&mut Reader) -> Result<Dot, Malformed>,
+    ) -> Result<(), Malformed> {
+        if self.0 & Self::IS_SPARED != 0 {
+            row.spared_through = reader.number()?;
+        }
+        match row.kind {
+            _ if self.0 & Self::HAS_DETAIL == 0 => {}
+            Kind::Set | Kind::Remove => {
+                let count = reader.number()?.checked_sub(1);
+                let had = count.map(|count| (0..count).map(|_| read_dot(reader)).collect()).transpose()?;
+                row.detail = Detail::Removal { had: had.map(Box::new) };
+            }
+            _ => return Err(Malformed),
+        }
+        Ok(())
+    }
+}
 
 /// Writes or reads the rows of one item, in order.
 pub(super) struct Coder<'a> {
@@ -57,7 +132,8 @@ impl<'a> Coder<'a> {
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
         let has_saw = !saw.is_empty() || row.only_seen;
         let naming = flag(id != 0, HAS_ID) | flag(numbered.is_some(), NUMBERED) | flag(by_number, BY_NUMBER);
-        let kind = if row.is_void { VOID } else { row.kind as u8 };
+        let form = Form::of(row);
+        let kind = if row.is_void || form.has_flags() { HAS_FORM } else { row.kind as u8 };
         out.put_byte(kind | naming | flag(same_writer, SAME_WRITER) | flag(has_saw, HAS_SAW));
         if id != 0 {
             out.put(&id.to_le_bytes());
@@ -69,8 +145,8 @@ impl<'a> Coder<'a> {
             out.put_number(number);
             self.writer = writer;
         }
-        if row.is_void {
-            out.put_byte(row.kind as u8);
+        if kind == HAS_FORM {
+            out.put_byte(form.0);
         }
         out.put_number(row.depth.wrapping_sub(std::mem::replace(&mut self.depth, row.depth)));
         if row.kind != Kind::Remove {
@@ -80,6 +156,7 @@ impl<'a> Coder<'a> {
             self.put_saw(out, saw, row.only_seen);
         }
         self.put_detail(out, row);
+        Form::put_trailer(out, row, |out, dot| self.put_dot(out, dot));
     }
 
     fn put_saw(&mut self, out: &mut impl Put, saw: Seen, only_seen: bool) {
@@ -113,7 +190,7 @@ impl<'a> Coder<'a> {
     #[inline]
     fn put_detail(&self, out: &mut impl Put, row: &Row) {
         match &row.detail {
-            Detail::None => {}
+            Detail::None | Detail::Removal { .. } => {}
             Detail::Fold(summed) => put_summed(out, summed, &row.saw),
             Detail::Blind(blind) => {
                 out.put_number(0);
@@ -180,9 +257,8 @@ impl<'a> Coder<'a> {
     #[inline]
     pub fn read_content(&mut self, reader: &mut Reader, dot: Dot) -> Result<Row, Malformed> {
         let (head, name) = self.read_name(reader)?;
-        let is_void = head & KIND == VOID;
-        let kind = if is_void { reader.byte()? } else { head & KIND };
-        let kind = *KINDS.get(usize::from(kind)).ok_or(Malformed)?;
+        let form = Form::read(head, reader)?;
+        let (kind, is_void) = (form.kind()?, form.is_void());
         self.depth = self.depth.wrapping_add(reader.number()?);
         let amount = if kind == Kind::Remove { 0 } else { reader.signed()? };
         let (mut saw, only_seen) =
@@ -197,7 +273,20 @@ impl<'a> Coder<'a> {
             Kind::Add | Kind::Set if amount < 1 => return Err(Malformed),
             _ => Detail::None,
         };
-        Ok(Row { dot, depth: self.depth, kind, amount, name, only_seen, is_void, saw, detail })
+        let mut row = Row {
+            dot,
+            depth: self.depth,
+            kind,
+            amount,
+            name,
+            only_seen,
+            is_void,
+            spared_through: 0,
+            saw,
+            detail,
+        };
+        form.read_trailer(reader, &mut row, |reader| self.read_dot(reader))?;
+        Ok(row)
     }
 
     fn read_decrease(&self, reader: &mut Reader) -> Result<Detail, Malformed> {
@@ -298,7 +387,11 @@ impl<'a> Packed<'a> {
         std::iter::from_fn(move || {
             let (dot, mut content) = rows.read_dot().ok()?;
             let (head, name) = rows.coder.read_name(&mut content).ok()?;
-            Some(Label { dot, name, is_fold: head & KIND == Kind::Fold as u8 })
+            Some(Label {
+                dot,
+                name,
+                is_fold: Form::read(head, &mut content).ok()?.kind().ok()? == Kind::Fold,
+            })
         })
     }
 }

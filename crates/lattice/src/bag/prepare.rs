@@ -32,6 +32,7 @@ impl Bag {
             only_seen: false,
             // Behind a number that is its only name, the removal waits for this row.
             is_void: is_removed && amount != 0 && !name.by_number,
+            spared_through: 0,
             saw: dots,
             detail: Detail::None,
         };
@@ -64,7 +65,10 @@ impl Bag {
         self.retired.abbreviate(&mut had, retirements);
         let within_token = if row.only_seen { submission.token.retirements() } else { u64::MAX };
         self.retired.abbreviate(&mut row.saw, retirements.min(within_token));
-        if is_decrease {
+        if row.is_removal() && submission.only_seen {
+            had.retain(|dot| !row.saw.has(dot));
+            row.detail = Detail::Removal { had: Some(Box::new(had)) };
+        } else if is_decrease {
             let has_gap = name.numbered.is_some_and(|it| found.has_gap_below(it.number));
             let has_past = submission.covers_session && !submission.lacks_object && !has_gap;
             let knows_all = !row.only_seen && name.numbered.is_none_or(|it| found.highest < it.number);

@@ -31,6 +31,8 @@ pub(super) struct Row {
     /// Its amount never counts. It is an [echo](Self::is_echo), or a later removal of its writer had taken it before
     /// it arrived. Such a removal is kept only as long as its id, and may be forgotten while this row is on its way.
     pub is_void: bool,
+    /// The checkouts up to this turn did not take it, since a [late copy](super::late) of a removal hid it from them.
+    pub spared_through: u64,
     /// The item's rows that its replica or its session had seen, or with `only_seen` its token alone.
     /// Of a fold: the rows that it sums.
     pub saw: Seen,
@@ -52,6 +54,12 @@ pub(super) enum Detail {
     /// It shrinks by every increase that it saw and that has been removed since, and [regains](super::blind) what it can.
     Blind(Box<Blind>),
     Fold(Box<Summed>),
+    /// Of a remove or a set, until no copy of it can be on its way.
+    Removal {
+        /// If its client said `only_seen`: the item's rows that its replica had beyond `saw`. They limit what a
+        /// [late copy](super::late) takes.
+        had: Option<Box<Seen>>,
+    },
 }
 
 /// What a fold still knows of the edits that it sums.
@@ -175,6 +183,14 @@ impl Row {
         if let Detail::Blind(blind) = &self.detail { Some(blind) } else { None }
     }
 
+    /// Of a removal whose client said `only_seen`, as it does in every repeat.
+    pub fn had_as_repeat(&self) -> Option<&Seen> {
+        match &self.detail {
+            Detail::Removal { had: Some(had), .. } if !self.is_echo() => Some(had),
+            _ => None,
+        }
+    }
+
     /// Equal for copies of one edit. Two requests that reuse a name at two replicas are both acknowledged,
     /// so both must count.
     #[inline]
@@ -261,6 +277,6 @@ impl<'c> Context<'c> {
     #[inline]
     pub fn is_cleared(self, row: &Row, turn: u64) -> bool {
         let clears = &self.clears[..self.clears.partition_point(|clear| clear.turn <= turn)];
-        clears.last().is_some_and(|clear| clear.seen.has(row.dot))
+        clears.last().is_some_and(|clear| clear.seen.has(row.dot) && clear.turn > row.spared_through)
     }
 }

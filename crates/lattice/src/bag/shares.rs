@@ -168,6 +168,17 @@ impl Share {
     pub fn face(dot: Dot, numbered: Option<Numbered>, amount: i64, saw: Seen) -> Row {
         let (name, kind, detail) =
             (EditName { id: 0, numbered, by_number: false }, Kind::Change, Detail::None);
-        Row { dot, depth: 0, kind, amount, name, only_seen: false, is_void: false, saw, detail }
+        Row {
+            dot,
+            depth: 0,
+            kind,
+            amount,
+            name,
+            only_seen: false,
+            is_void: false,
+            spared_through: 0,
+            saw,
+            detail,
+        }
     }
 }

@@ -415,6 +415,7 @@ mod tests {
                 name,
                 only_seen: false,
                 is_void: false,
+                spared_through: 0,
                 saw,
                 detail: Detail::None,
             }

@@ -4,11 +4,14 @@
 //! and a removal that saw either takes both. A row that does not stand is *spent*. It stays until an entry forgets it,
 //! because a twin of it, or something that it removes, may still be on its way.
 
+use std::borrow::Cow;
+
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::blind::{Blinds, Taking};
 use super::forget::Earliest;
+use super::late::Overtaken;
 use super::row::{Context, Detail, Kind, Parts, Row};
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use crate::{Dot, EditName, Origin, Seen};
@@ -37,12 +40,6 @@ fn hand(row: &Row) -> u64 {
 }
 
 impl Removals {
-    pub fn among<'a>(cx: Context, rows: impl Iterator<Item = &'a Row>) -> Self {
-        let mut removals = Self::default();
-        rows.filter(|row| row.is_removal()).for_each(|row| removals.include(cx, row));
-        removals
-    }
-
     fn include(&mut self, cx: Context, removal: &Row) {
         for Dot { origin, number } in cx.saw(removal) {
             let at = self.reach.iter().position(|(known, _)| *known == origin).unwrap_or_else(|| {
@@ -89,6 +86,8 @@ pub(super) struct Tally {
     removals: Removals,
     /// The removals, and the increases that may no longer stand, so that a blind decrease need not look at every member.
     removers: SmallVec<[usize; 4]>,
+    /// Those of the removals that a repeat has [overtaken](super::late).
+    overtaken: Vec<usize>,
     spent: SmallVec<[usize; 4]>,
     standing: Vec<Standing>,
     /// Where in `standing` the increase with each dot is, and the fold.
@@ -112,6 +111,7 @@ impl Tally {
         members.sort_unstable_by_key(|at| (scene.rows[*at].is_void, scene.rows[*at].place()));
         let mut tally = Self::default();
         members.iter().for_each(|at| tally.enrol(scene, *at));
+        tally.narrow_overtaken(scene);
         for row in members.into_iter().filter(|at| scene.rows[*at].counts()) {
             match tally.twins(scene, row) {
                 [first, ..] if *first != row => {}
@@ -126,6 +126,45 @@ impl Tally {
         }
         tally.refresh(scene);
         tally
+    }
+
+    /// Must follow whenever a removal has gained a twin.
+    fn narrow_overtaken(&mut self, scene: Scene) {
+        let is_overtaken =
+            |at: &usize| self.has_twins && self.as_overtaken(scene, &scene.rows[*at]).is_some();
+        self.overtaken = self.removers.iter().copied().filter(is_overtaken).collect();
+        if !self.overtaken.is_empty() {
+            self.removals = self.removals_among(scene, |_| true);
+        }
+    }
+
+    fn as_overtaken<'a>(&self, scene: Scene<'a>, removal: &'a Row) -> Option<Overtaken<'a>> {
+        Overtaken::among(removal, self.copies_of(removal).iter().map(|at| &scene.rows[*at]))
+    }
+
+    /// A removal as it counts beside its other copies.
+    fn narrowed<'a>(&self, scene: Scene<'a>, removal: &'a Row) -> Cow<'a, Row> {
+        let overtaken = (!self.overtaken.is_empty()).then(|| self.as_overtaken(scene, removal)).flatten();
+        overtaken.map_or(Cow::Borrowed(removal), |it| Cow::Owned(it.narrowed(scene.cx)))
+    }
+
+    pub fn removals_among(&self, scene: Scene, is_among: impl Fn(&Row) -> bool) -> Removals {
+        let mut removals = Removals::default();
+        for removal in self.removers(scene).filter(|row| is_among(row)) {
+            removals.include(scene.cx, &self.narrowed(scene, removal));
+        }
+        removals
+    }
+
+    /// Whether a checkout up to this turn has taken a copy. It has not if an overtaken removal hid the edit from it.
+    pub fn is_cleared(&self, scene: Scene, copy: &Row, turn: u64) -> bool {
+        let copies = || self.copies_of(copy).iter().map(|at| &scene.rows[*at]).chain([copy]);
+        let overtaken = || self.overtaken.iter().filter_map(|at| self.as_overtaken(scene, &scene.rows[*at]));
+        let mut clears = (scene.cx.clears.iter().rev().filter(|clear| clear.turn <= turn))
+            .take_while(|clear| clear.seen.has(copy.dot) && clear.turn > copy.spared_through);
+        scene.cx.is_cleared(copy, turn)
+            && (self.overtaken.is_empty()
+                || clears.any(|clear| !overtaken().any(|it| it.hid(scene.cx, &clear.seen, copies()))))
     }
 
     /// The echoes whose first copies a fold has summed. To have seen one is not enough to remove the sum.
@@ -300,12 +339,14 @@ impl Tally {
         // A set sent again by another process has another writer, and may have seen its own first copy.
         let is_by_another_edit = |copy: &Row| {
             let others = self.members.iter().filter(|at| edit.copies().all(|own| own != **at));
-            others.map(|at| &scene.rows[*at]).any(|row| row.is_removal() && scene.cx.knows(row, copy))
+            others
+                .map(|at| &scene.rows[*at])
+                .any(|row| row.is_removal() && scene.cx.knows(&self.narrowed(scene, row), copy))
         };
         let copies = if scene.rows[edit.row].kind == Kind::Fold { 1 } else { usize::MAX };
         scene.copies(edit).take(copies).any(|copy| {
             let is_doubtful = copy.kind == Kind::Set && !edit.twins.is_empty();
-            scene.cx.is_cleared(copy, u64::MAX)
+            self.is_cleared(scene, copy, u64::MAX)
                 || self.removals.know(copy) && (!is_doubtful || is_by_another_edit(copy))
         })
     }
@@ -338,7 +379,7 @@ impl Tally {
         let row = &scene.rows[self.standing[at].row];
         self.standing[at].worth = match &row.detail {
             Detail::Fold(summed) if !summed.shares.is_empty() && self.standing[at].share.is_none() => 0,
-            Detail::None | Detail::Fold(_) => scene.face(&self.standing[at]).amount,
+            Detail::None | Detail::Removal { .. } | Detail::Fold(_) => scene.face(&self.standing[at]).amount,
             Detail::Named { parts, overdraft } => {
                 let mut worth = overdraft.saturating_neg();
                 for (dot, part) in parts {
@@ -389,13 +430,14 @@ impl Tally {
         };
         let (mut sum, mut earlier) = (0_i64, None);
         for &at in spent.filter(|at| saw(**at)) {
-            let past = || self.removers(scene).filter(|row| cx.had(decrease, row));
-            let earlier = earlier.get_or_insert_with(|| Removals::among(cx, past()));
+            let earlier =
+                earlier.get_or_insert_with(|| self.removals_among(scene, |row| cx.had(decrease, row)));
             let twins = self.twins(scene, at);
             let is_first = twins.iter().find(|twin| saw(**twin)).is_none_or(|it| *it == at);
             let mut copies =
                 twins.iter().map(|at| &rows[*at]).filter(|copy| cx.had(decrease, copy)).chain([&rows[at]]);
-            if is_first && !copies.any(|copy| earlier.know(copy) || cx.is_cleared(copy, blind.turn)) {
+            if is_first && !copies.any(|copy| earlier.know(copy) || self.is_cleared(scene, copy, blind.turn))
+            {
                 sum = sum.saturating_add(cx.increases_known(decrease, &rows[at]).unwrap_or(0));
                 if sum >= decrease.asked() {
                     return decrease.asked();

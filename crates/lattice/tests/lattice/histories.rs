@@ -14,7 +14,7 @@ use trellis_lattice::list::{self, Edit, Operation, Outcome};
 use trellis_lattice::{Cut, Dot, EditName, Garbage, Numbered, Object, Origin, Point, Rejected, Seen};
 
 use crate::replica::{Manner, Replica, Token, items_of};
-use crate::specification::{Kind, Mask, Name, Row, allows};
+use crate::specification::{Kind, Mask, Name, Row, allows, bought};
 
 const SESSIONS: [&str; 4] = ["ann", "bob", "library", "phone"];
 const LIBRARY: usize = 2;
@@ -143,6 +143,7 @@ impl World {
                 self.edit(session(who).unwrap(), body, at, flags)
             }
             ["again", index, at, ref flags @ ..] => self.again(index.parse().unwrap(), place(at), flags),
+            ["first", index, at] => self.first(index.parse().unwrap(), place(at)),
             ["read", who, at] => self.read(session(who).unwrap(), place(at)),
             ["forget", who] => self.tokens[session(who).unwrap()] = Known::default(),
             ["checkout", at] => self.checkout(place(at)),
@@ -189,7 +190,15 @@ impl World {
         if before != Some(shown) {
             let known: Vec<Row> =
                 self.history.iter().filter(|row| row.dot & state.mask != 0).copied().collect();
-            assert!(allows(&known, shown), "it shows {shown}, which is not allowed");
+            // What a first copy took may be forgotten before such a repeat comes.
+            let too_late = |row: &Row| Row {
+                only_seen: row.only_seen
+                    && (row.kind == Kind::Change || row.dot & self.from_empty_disks == 0),
+                ..*row
+            };
+            let is_allowed =
+                allows(&known, shown) || allows(&Vec::from_iter(known.iter().map(too_late)), shown);
+            assert!(is_allowed, "it shows {shown}, which is not allowed");
             let may_differ = state.mask & self.from_empty_disks != 0;
             assert!(before.is_none() || may_differ, "the same edits show as {before:?} and as {shown}");
         }
@@ -295,10 +304,23 @@ impl World {
         }
     }
 
+    /// The first copy of an edit arrives late, without `only_seen`.
+    fn first(&mut self, index: usize, at: usize) {
+        let Some(request) = self.requests.get(index % self.requests.len().max(1)).cloned() else { return };
+        let copies = self.copies(request.name);
+        if copies != 0 && !self.aged.iter().all(|aged| aged.mask & copies != 0) {
+            self.send(&request, at, &["late"]);
+        }
+    }
+
     fn send(&mut self, request: &Request, at: usize, flags: &[&str]) {
         let Request { session, name, kind, amount, .. } = *request;
         let (only_seen, lacks_object) = (flags.contains(&"only_seen"), flags.contains(&"empty"));
-        let token = if only_seen { request.token.clone() } else { self.tokens[session].clone() };
+        let token = if only_seen || flags.contains(&"late") {
+            request.token.clone()
+        } else {
+            self.tokens[session].clone()
+        };
         let mut state = match lacks_object {
             true => State { it: Replica::new(list::KIND, self.new_origin().0), mask: 0 },
             false => self.state(at).clone(),
@@ -369,10 +391,11 @@ impl World {
     }
 
     fn checkout(&mut self, at: usize) {
-        let (round, dot, mut bought) = (self.results.len() as u64, 1 << self.history.len(), 0);
+        let (round, dot, mut receipt) = (self.results.len() as u64, 1 << self.history.len(), 0);
         let before = self.log.last().unwrap().join(&self.states[at]);
         let (name, had) = (Name(10_000 + round, 0), before.mask);
-        self.history.push(Row { dot, name, kind: Kind::Remove, amount: 0, had, saw: had, only_seen: false });
+        let saw = bought(&Vec::from_iter(self.history.iter().filter(|row| row.dot & had != 0).copied()));
+        self.history.push(Row { dot, name, kind: Kind::Remove, amount: 0, had, saw, only_seen: false });
         self.enter(at, ["a", "b", "c"][at], |state| {
             let mut outcome = Vec::new();
             state
@@ -380,11 +403,11 @@ impl World {
                 .object
                 .step(state.it.turn, &Operation::Checkout { shopper: "ann", round }.encode(), &mut outcome)
                 .unwrap();
-            bought = items_of(Outcome::decode(&outcome).unwrap().receipt.unwrap()).values().sum();
+            receipt = items_of(Outcome::decode(&outcome).unwrap().receipt.unwrap()).values().sum();
             state.mask |= dot;
         });
-        assert_eq!(bought, self.check(&before));
-        self.results.push(bought);
+        assert_eq!(receipt, self.check(&before));
+        self.results.push(receipt);
     }
 
     /// It agrees on all that the reports have, and cuts at what each had a minute before its report.
@@ -521,7 +544,8 @@ const STORIES: &[(&str, &[i64])] = &[
     ("phone +5 a; heal; tidy; again 0 d; read bob d; ann remove a; ann +1 a; bob -1 b", &[1]),
     ("phone +2 a; checkout a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 1]),
     ("phone +2 a; checkout a; read phone a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 0]),
-    ("phone =3 b; tidy; library =1 b; again 1 a empty; forget library; library -1 a", &[0]),
+    ("phone =3 b; tidy; read library b; library =1 b; again 1 a empty; forget library; library -1 a", &[0]),
+    ("phone =3 b; tidy; library =1 b; again 1 a empty; forget library; library -1 a", &[2]),
     ("phone =3 c; forget phone; read ann c; ann =1 a; again 0 a; phone -1 a", &[0]),
     // The first copy of a set took a decrease that its repeat left, so there was no overdraft.
     (
@@ -532,6 +556,19 @@ const STORIES: &[(&str, &[i64])] = &[
         "ann -1 b; library +1 c; sync b a; phone =3 a; again 2 b; forget phone; phone -3 b; checkout a",
         &[3, 1],
     ),
+    // The first copy of a removal comes after its repeat, and after an add. A checkout may come before the two meet.
+    ("ann +5 a; heal; ann remove c only_seen; bob +2 a; first 1 a", &[2]),
+    ("ann +5 a; heal; ann =1 c only_seen; bob +2 a; first 1 a", &[3]),
+    ("ann +5 a; heal; ann remove c only_seen; bob +2 a; first 1 a; checkout a", &[0, 2]),
+    ("ann +5 a; heal; ann =1 c only_seen; bob +2 a; first 1 a; checkout a; checkout a", &[1, 0, 2]),
+    ("ann +5 a; heal; ann =1 c only_seen; bob +2 a; first 1 a; checkout a; heal; tidy; tidy", &[1, 2]),
+    (
+        "ann +5 a; heal; ann =1 c only_seen; bob +2 a; first 1 a; checkout a; heal; tidy; checkout b",
+        &[1, 2, 0],
+    ),
+    ("ann +5 a; heal; ann remove c only_seen; bob +2 a; checkout a; first 1 a; checkout a", &[7, 0, 0]),
+    // What the repeat's replica had is older than its answer, and stays removed.
+    ("bob +5 a; heal; ann remove a; again 1 c", &[0]),
     // The token names a retirement that the replica has yet to take.
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),
@@ -548,6 +585,14 @@ fn every_story_ends_as_promised() {
             assert_eq!(tell(&format!("{before}{story}")), *results, "{before}{story}");
         }
     }
+}
+
+/// See journal/bug-late-first-copy.md.
+#[test]
+#[should_panic(expected = "the receipt lacks the later add")]
+fn known_issue_a_late_first_copy_hides_an_add_until_it_meets_its_repeat() {
+    let results = tell("ann +5 a; heal; ann remove c only_seen; bob +2 a; first 1 a; checkout a");
+    assert_eq!(results, [2, 0], "the receipt lacks the later add");
 }
 
 /// Each word is one of its alternatives, and `_` is none.
@@ -578,6 +623,18 @@ const A_PARTIAL_REMOVAL: [&str; 8] = [
     "ann|library -1|-1|+1 a|b",
     "bob remove|=1 c",
 ];
+/// The repeat of a removal is answered at `c`, and its first copy then finds more.
+const A_LATE_FIRST_COPY: [&str; 9] = [
+    "ann|library +1|+5|=2 a|b|c",
+    "sync a|b abc",
+    "ann|phone remove|=1 c only_seen",
+    "bob|library +1|+2|-1|=3 a|a|b",
+    "sync b a",
+    "first 1|2|3|4|5 a|b",
+    "bob|library -1|+1|remove a|b|c",
+    "checkout a|b",
+    "bob|library -1|+2 a|b|c",
+];
 const ON_AN_OLD_DISK: [&str; 3] = [
     "again 0|1|2|3|4|5 d _|only_seen",
     "forget ann|phone",
@@ -591,6 +648,7 @@ const A_FOLD: [&str; 6] =
 enum Plot {
     None,
     PartialRemoval,
+    LateFirstCopy,
     OldDisk,
 }
 
@@ -613,6 +671,15 @@ fn random_history(seed: u64, plot: Plot) -> Vec<String> {
         steps.truncate(3);
         for step in A_PARTIAL_REMOVAL {
             steps.extend(std::iter::repeat_n(step, random.random_range(0..=2)));
+        }
+    }
+    if plot == Plot::LateFirstCopy {
+        steps.truncate(1);
+        for step in A_LATE_FIRST_COPY {
+            steps.extend(std::iter::repeat_n(
+                step,
+                random.random_range(0..=2) + usize::from(step.starts_with("first")),
+            ));
         }
     }
     if plot == Plot::OldDisk {
@@ -646,6 +713,11 @@ fn random_histories_show_only_what_the_specification_allows() {
 #[test]
 fn so_do_those_in_which_a_removal_takes_a_part_of_what_a_decrease_saw() {
     try_histories(5000, Plot::PartialRemoval);
+}
+
+#[test]
+fn so_do_those_in_which_the_first_copy_of_a_removal_comes_last() {
+    try_histories(5000, Plot::LateFirstCopy);
 }
 
 #[test]

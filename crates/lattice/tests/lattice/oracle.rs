@@ -29,6 +29,8 @@ struct Fact {
     /// The same, or with `only_seen` its token alone.
     saw: Seen,
     only_seen: bool,
+    /// Its client said so, as it does in a repeat.
+    says_only_seen: bool,
     /// Of a decrease that is not blind: what it takes from which increase. An overdraft has none.
     parts: Option<Vec<(Option<Dot>, i64)>>,
 }
@@ -43,6 +45,12 @@ impl Fact {
 
     fn had(&self, other: &Self) -> bool {
         self.knows(other) || self.had.has(other.dot)
+    }
+
+    /// A removal's first copy takes only what each repeat `among` the facts had too.
+    fn takes(&self, other: &Self, facts: &[Self], among: impl Fn(&Self) -> bool) -> bool {
+        let is_repeat = |it: &&Self| it.name == self.name && it.says_only_seen && !self.says_only_seen;
+        self.knows(other) && facts.iter().filter(is_repeat).all(|it| !among(it) || it.had(other))
     }
 }
 
@@ -134,8 +142,19 @@ impl<'a> Item<'a> {
         }
         let removals: Vec<_> = facts.iter().filter(|fact| fact.is_removal).collect();
         let is_removed = |copy: &Fact, turn: usize, had: &dyn Fn(&Fact) -> bool| {
-            let bought = &log[turn.min(log.len() - 1)].bought;
-            had(copy) && (bought.has(copy.dot) || removals.iter().any(|it| had(it) && it.knows(copy)))
+            let buys = |decided: &Decided| {
+                let has = |it: &Fact| decided.bought.has(it.dot);
+                let copies = || facts.iter().filter(|it| it.name == copy.name && has(it));
+                let is_overtaken = |it: &Fact| {
+                    !it.says_only_seen
+                        && facts.iter().any(|other| other.name == it.name && other.says_only_seen)
+                };
+                let hid =
+                    |it: &&Fact| has(it) && is_overtaken(it) && copies().any(|own| it.takes(own, facts, has));
+                has(copy) && !removals.iter().any(hid)
+            };
+            let is_bought = log[..=turn.min(log.len() - 1)].iter().rev().any(buys);
+            had(copy) && (is_bought || removals.iter().any(|it| had(it) && it.takes(copy, facts, |_| true)))
         };
         let (spent, mut standing): (Vec<_>, Vec<_>) = edits
             .into_iter()
@@ -232,7 +251,7 @@ struct Oracle {
     old: Seen,
     log: Vec<Decided>,
     /// By what was bought, the count of retirements, the facts of one item, and how many of them are agreed.
-    quantities: HashMap<(Seen, usize, Vec<Dot>, usize), i64>,
+    quantities: HashMap<(Vec<Seen>, usize, Vec<Dot>, usize), i64>,
 }
 
 impl Oracle {
@@ -280,6 +299,7 @@ impl Oracle {
             turn: (*turn).max(manner.token.turn as usize),
             saw: if only_seen { token } else { had.clone() },
             only_seen,
+            says_only_seen: manner.only_seen,
             parts: None,
         };
         if amount < 0 && has_past() {
@@ -325,7 +345,9 @@ impl Oracle {
         for (item, facts) in &self.facts {
             let dots = facts.iter().map(|fact| fact.dot).filter(|dot| seen.has(*dot)).collect::<Vec<_>>();
             let agreed = dots.iter().filter(|dot| self.log[turn].seen.has(**dot)).count();
-            let key = (self.log[turn].bought.clone(), self.log[turn].retired.len(), dots, agreed);
+            let mut bought: Vec<_> = self.log[..=turn].iter().map(|it| it.bought.clone()).collect();
+            bought.dedup();
+            let key = (bought, self.log[turn].retired.len(), dots, agreed);
             let quantity = self.quantities.get(&key).copied().unwrap_or_else(|| {
                 let known = self.known(item, seen, turn);
                 value(&Vec::from_iter(&Item::of(&known, &self.log[..=turn]).standing))

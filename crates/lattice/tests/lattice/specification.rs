@@ -41,11 +41,25 @@ fn knows(row: &Row, edit: &Edit) -> bool {
     if row.name.0 == writer { row.name.1 > number } else { edit.iter().any(|copy| row.saw & copy.dot != 0) }
 }
 
+/// A removal without `only_seen` takes nothing that a copy with it did not have. That may have been added after the answer.
+fn narrowed(removal: &Row, history: &[Row]) -> Row {
+    let repeats =
+        history.iter().filter(|row| row.name == removal.name && row.only_seen && !removal.only_seen);
+    Row { saw: repeats.fold(removal.saw, |saw, repeat| saw & repeat.had), ..*removal }
+}
+
+/// The copies that a checkout of these rows takes: those of the edits that stand.
+pub fn bought(history: &[Row]) -> Mask {
+    standing(history).iter().flatten().map(|row| row.dot).sum()
+}
+
 /// The edits that no remove, set or checkout took.
 fn standing(history: &[Row]) -> Vec<Edit> {
     let mut sorted = history.to_vec();
     sorted.sort_by_key(|row| row.name);
-    let stands = |edit: &Edit| !history.iter().any(|row| row.kind != Kind::Change && knows(row, edit));
+    let removals = history.iter().filter(|row| row.kind != Kind::Change);
+    let removals: Vec<_> = removals.map(|row| narrowed(row, history)).collect();
+    let stands = |edit: &Edit| !removals.iter().any(|row| knows(row, edit));
     sorted
         .chunk_by(|a, b| a.name == b.name)
         .map(<[Row]>::to_vec)
@@ -53,16 +67,28 @@ fn standing(history: &[Row]) -> Vec<Edit> {
         .collect()
 }
 
-fn past_of(decrease: &Row, history: &[Row]) -> Vec<Row> {
+/// As its replica had it, and as it turns out once every repeat of a removal has come.
+fn pasts_of(decrease: &Row, history: &[Row]) -> [Vec<Row>; 2] {
     let is_past = |row: &&Row| {
         row.dot & decrease.had != 0 || row.name.0 == decrease.name.0 && row.name.1 < decrease.name.1
     };
-    history.iter().filter(is_past).copied().collect()
+    let as_had = |row: &Row| Row {
+        only_seen: row.only_seen && (row.kind == Kind::Change || row.dot & decrease.had != 0),
+        ..*row
+    };
+    let in_the_end = |row: &Row| if row.kind == Kind::Change { *row } else { narrowed(row, history) };
+    let past = || history.iter().filter(is_past);
+    [past().map(as_had).collect(), past().map(in_the_end).collect()]
 }
 
 /// The least and the most that a decrease may still take, since it dies with what it decreased.
 fn worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) {
-    let then = standing(&past_of(decrease, history));
+    let [one, other] = pasts_of(decrease, history).map(|past| worth_after(decrease, &past, alive));
+    (one.0.min(other.0), one.1.max(other.1))
+}
+
+fn worth_after(decrease: &Row, past: &[Row], alive: &[Edit]) -> (i64, i64) {
+    let then = standing(past);
     let found: Vec<Row> = then.iter().filter(|edit| knows(decrease, edit)).map(|edit| edit[0]).collect();
     let increases = |is_kept| {
         let rows = found.iter().filter(|row| alive.iter().any(|edit| edit[0].name == row.name) == is_kept);
@@ -84,7 +110,8 @@ fn bounded_worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) 
     if !decrease.only_seen || least >= most {
         return (least, most);
     }
-    let shown = most_shown(decrease, &past_of(decrease, history)).max(most_shown(decrease, history));
+    let then = pasts_of(decrease, history).map(|past| most_shown(decrease, &past));
+    let shown = then.into_iter().fold(most_shown(decrease, history), i64::max);
     (least, most.min(shown))
 }
 
