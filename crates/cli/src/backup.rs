@@ -17,7 +17,8 @@ const EXIT_CODES: &str = "\
 Exit codes:
   0  it holds all that was acknowledged before it began
   1  there is no usable backup
-  3  it is usable, but may lack the latest from the regions that it names";
+  3  it is usable, but may lack the latest from the regions that it names,
+     or lists that `trellis status` reports as lost";
 
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
@@ -95,7 +96,9 @@ fn describe(Manifest { cluster, began_unix_seconds, unheard, contents, .. }: &Ma
     let began = SystemTime::UNIX_EPOCH + Duration::from_secs((*began_unix_seconds).into());
     let but = match Vec::from_iter(unheard.iter().cloned()).join(", ") {
         regions if regions.is_empty() => regions,
-        regions => format!(", but perhaps not the latest from {regions}, which could not be heard"),
+        regions => format!(
+            ", but perhaps not the latest from {regions}, which could not be heard or reported a loss"
+        ),
     };
     format!(
         "{} and {}: all that {cluster} had acknowledged by {}{but}.",

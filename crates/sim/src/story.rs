@@ -38,7 +38,7 @@
 //! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
 //! | `checkpoint NODE…`, `rot-rows TEXT NODE…` | they write their stores; crashed nodes lose the blocks of their stores that have that text |
-//! | `backup` | takes one, which must have all that was acknowledged |
+//! | `backup [falls short]` | takes one, which must have all that was acknowledged, or must say that it has not |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
@@ -273,6 +273,14 @@ impl Teller {
                     self.world.back_up()?.is_some(),
                     "the story went otherwise",
                     "the backup is not whole"
+                );
+                return Ok(());
+            }
+            ["backup", "falls", "short"] => {
+                demand!(
+                    self.world.back_up()?.is_none(),
+                    "the story went otherwise",
+                    "the backup passes for whole"
                 );
                 return Ok(());
             }

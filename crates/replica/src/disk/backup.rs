@@ -36,6 +36,8 @@ pub struct Reach {
     /// or lost its disk. So all that is logged or held counts, until it is applied or a later term has ended it.
     log: LogEnd,
     held: Vec<Held>,
+    /// Acknowledged edits are known to be lost, and no operator has accepted that. So no copy has all that it should.
+    knows_of_loss: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,12 +54,16 @@ impl<O: Object> Shard<O> {
         let held = replica.holds.to_vec().into_iter();
         let has_log = replica.standing.disk.forgot.is_none() && replica.fragments.is_empty();
         let is_whole = has_log && replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
+        // `have` may be lost with the objects that only this replica had, but the log still has their names.
+        let unspread = replica.unspread.first_edits().filter(|_| replica.damage.exists());
+        let unspread = unspread.map(|(key, dot)| (key.clone(), Seen::from_iter([dot])));
         is_whole.then(|| Reach {
             have: replica.streams.have(),
             index: replica.copied().max(replica.group.dispatched),
-            strays: replica.strays.to_vec(),
+            strays: replica.strays.to_vec().into_iter().chain(unspread).collect(),
             log: replica.group.log().end(),
             held: held.map(|offer| Held { term: offer.term, turn: offer.turn(), key: offer.key }).collect(),
+            knows_of_loss: replica.losses.awaits_acceptance(),
         })
     }
 
@@ -66,6 +72,8 @@ impl<O: Object> Shard<O> {
         let (replica, group) = (&self.replica, &self.replica.group);
         let mut covers = replica.checkpoints.replaying == 0
             && !replica.damage.exists()
+            && !reach.knows_of_loss
+            && !replica.losses.awaits_acceptance()
             && replica.streams.have().covers(&reach.have)
             && replica.copied() >= reach.index
             && group.applied_end() >= reach.log;

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::job::object_key;
 use crate::object::visit::Visit;
-use crate::store::Hole;
+use crate::store::{Hole, Table, fingerprint};
 use crate::{Frontier, ShardId, wire};
 
 /// Beyond these the oldest are forgotten, since each checkpoint of the shard holds them all.
@@ -57,6 +57,7 @@ struct Orphans {
     hole: Hole,
     /// Their edits are among these.
     spans: Vec<Span>,
+    /// Also if they have all turned up since.
     is_accepted: bool,
 }
 
@@ -124,6 +125,34 @@ impl Losses {
         let id = xxh3_64(&wire::encode(&(&hole, &spans)));
         self.record.orphans.entry(id).or_insert(Orphans { millis, hole, spans, is_accepted: false });
         self.reindex();
+    }
+
+    /// For one whose name is known, and the edit that began it.
+    pub fn note_named_orphan(&mut self, millis: u64, key: &Key, first: Dot) {
+        let span = Span { origin: first.origin, after: first.number.saturating_sub(1), through: u64::MAX };
+        self.note_orphans(millis, self.hole_of(key), vec![span]);
+    }
+
+    fn hole_of(&self, key: &Key) -> Hole {
+        let start = object_key(self.shard, key.as_bytes());
+        let keys = start.clone()..[&start[..], &[0]].concat();
+        Hole { id: 0, table: Table::Objects, keys, fingerprints: None }
+    }
+
+    /// Whether an edit has been found of each object that this hole hides.
+    pub fn have_all_turned_up(&self, hole: &Hole) -> bool {
+        let is_hidden = |key: &&Key| hole.matches(&object_key(self.shard, key.as_bytes()));
+        let is_found = |(_, fates): &(_, &Vec<Fate>)| fates.iter().any(|it| matches!(it, Fate::Found(_)));
+        let mut found = self.by_key.iter().filter(is_found).map(|(key, _)| key).filter(is_hidden);
+        match &hole.fingerprints {
+            None => found.any(|key| self.hole_of(key).keys == hole.keys),
+            Some(lost) => {
+                let found: Vec<u16> =
+                    found.map(|key| fingerprint(&object_key(self.shard, key.as_bytes()))).collect();
+                let count = |among: &[u16], one: &u16| among.iter().filter(|it| *it == one).count();
+                lost.iter().all(|one| count(&found, one) >= count(lost, one))
+            }
+        }
     }
 
     /// Notes those of an object's edits that pass for lost. Returns whether there were any.
@@ -196,6 +225,11 @@ impl Losses {
             self.by_key.entry(key.clone()).or_default().push(*fate);
         }
         let is_empty = notes.is_empty() && orphans.is_empty() && *outcomes_before == 0;
+        let has_turned_up = |it: &Orphans| !it.is_accepted && self.have_all_turned_up(&it.hole);
+        let turned_up = self.record.orphans.iter().filter(|(_, it)| has_turned_up(it)).map(|(id, _)| *id);
+        for id in turned_up.collect::<Vec<_>>() {
+            self.record.orphans.entry(id).and_modify(|it| it.is_accepted = true);
+        }
         self.digest = if is_empty { 0 } else { xxh3_64(&wire::encode(&self.record)).max(1) };
     }
 }
@@ -233,7 +267,6 @@ impl<O: Object> Visit<'_, O> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::{Table, fingerprint};
 
     const SHARD: ShardId = ShardId(0);
 
@@ -269,6 +302,25 @@ mod tests {
         assert_eq!(here.merge(there.record().clone()), BTreeSet::from([key("a")]));
         assert!(here.merge(there.record().clone()).is_empty());
         assert!(!here.includes(&key("a"), dot(4)) && here.includes(&key("a"), dot(5)));
+    }
+
+    #[test]
+    fn orphans_need_no_operator_once_all_have_turned_up() {
+        let fingerprints = ["a", "b"].map(|name| fingerprint(&object_key(SHARD, key(name).as_bytes())));
+        let hole = Hole {
+            id: 1,
+            table: Table::Objects,
+            keys: vec![0]..vec![1],
+            fingerprints: Some(fingerprints.into()),
+        };
+        let mut losses = Losses::new(SHARD);
+        losses.note_orphans(1, hole, Span::between(0, dot(3)).into_iter().collect());
+        losses.note_named_orphan(1, &key("c"), dot(4));
+        for (name, number) in [("c", 5), ("a", 1), ("b", 2)] {
+            assert!(losses.awaits_acceptance());
+            assert!(losses.note_present(2, &key(name), &Seen::from_iter([dot(number)])));
+        }
+        assert!(!losses.awaits_acceptance());
     }
 
     #[test]

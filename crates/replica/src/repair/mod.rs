@@ -110,10 +110,15 @@ pub enum RepairWork {
         from: ScrubCursor,
         max_bytes: u64,
         then_compares: bool,
+        began: Duration,
     },
     Names(names::Scan),
     /// Replaces the holes of each id.
-    Narrow(Case, Vec<(u64, Vec<Hole>)>),
+    Narrow {
+        case: Case,
+        changes: Vec<(u64, Vec<Hole>)>,
+        began: Duration,
+    },
     FindMissing(outcomes::FindMissing),
     Supply(outcomes::Supply),
     StoreOutcomes(outcomes::Restore),
@@ -122,9 +127,9 @@ pub enum RepairWork {
 }
 
 pub enum RepairResult {
-    Scrubbed { scrubbed: Scrubbed, then_compares: bool },
+    Scrubbed { scrubbed: Scrubbed, then_compares: bool, began: Duration },
     Names(NodeId, Case, Names),
-    Narrowed(Case, Vec<Hole>),
+    Narrowed { case: Case, holes: Vec<Hole>, began: Duration },
     Missing(Case, Vec<Positions>),
     Supplied(NodeId, Case, Supplied),
     OutcomesStored(Case, u64),
@@ -134,7 +139,7 @@ pub enum RepairResult {
 
 impl RepairWork {
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Narrow(..) | Self::FindMissing(_) | Self::StoreOutcomes(_))
+        matches!(self, Self::Narrow { .. } | Self::FindMissing(_) | Self::StoreOutcomes(_))
     }
 
     /// Adds the holes that it meets to `holes`.
@@ -146,17 +151,18 @@ impl RepairWork {
     ) -> Result<RepairResult, S::Error> {
         let remains = &mut Remains::new(store, shard, holes);
         Ok(match self {
-            Self::Scrub { from, max_bytes, then_compares } => RepairResult::Scrubbed {
+            Self::Scrub { from, max_bytes, then_compares, began } => RepairResult::Scrubbed {
                 scrubbed: store.scrub_slice(shard.0, from, max_bytes)?,
                 then_compares,
+                began,
             },
             Self::Names(scan) => scan.run(remains)?,
-            Self::Narrow(case, changes) => {
+            Self::Narrow { case, changes, began } => {
                 let mut left = Vec::new();
                 for (id, rest) in changes {
                     left = store.narrow(shard.0, id, rest)?;
                 }
-                RepairResult::Narrowed(case, left)
+                RepairResult::Narrowed { case, holes: left, began }
             }
             Self::FindMissing(search) => search.run(remains)?,
             Self::Supply(supply) => supply.run(remains)?,
@@ -226,6 +232,8 @@ impl StoredDamage {
 pub struct Damage {
     /// By id. A hole that is partly repaired may be in several parts.
     holes: BTreeMap<u64, Vec<Hole>>,
+    /// When a hole was last found, narrowed or closed.
+    holes_changed: Option<Duration>,
     /// Holes whose objects no peer has ever heard of. Nothing can be got back, and nothing is hidden from the peers.
     orphaned_holes: Vec<u64>,
     objects: BTreeMap<Key, Provisional>,
@@ -408,7 +416,7 @@ impl Replica {
 
     fn narrow(&mut self, cx: &mut Context, case: Case, changes: Vec<(u64, Vec<Hole>)>) {
         self.damage.is_narrowing = true;
-        self.run_repair(cx, RepairWork::Narrow(case, changes));
+        self.run_repair(cx, RepairWork::Narrow { case, changes, began: cx.now() });
     }
 }
 
@@ -439,15 +447,25 @@ impl<O: Object> Shard<O> {
             self.run(cx, &key, Task::Examine);
         }
         self.replica.damage.holes.append(&mut new);
+        self.replica.damage.holes_changed = Some(cx.now());
         self.replica.damage.base_rewritten_by = None;
         self.replica.note_new_damage(cx);
     }
 
-    /// Takes the store's word for all the holes that the shard has.
-    fn set_holes(&mut self, cx: &mut Context, holes: Vec<Hole>) {
+    /// Takes the store's word for all the holes that the shard has, from a job that `began` then.
+    ///
+    /// Jobs overtake each other. A list from before a hole was found would close that hole unrepaired, and one from
+    /// before a hole was closed would open it again. Such a list is dropped; the next scrub or repair brings another.
+    fn set_holes(&mut self, cx: &mut Context, holes: Vec<Hole>, began: Duration) {
         let damage = &mut self.replica.damage;
+        if damage.holes_changed >= Some(began) {
+            return;
+        }
         damage.holes.retain(|id, parts| {
-            *parts = holes.iter().filter(|hole| hole.id == *id).cloned().collect();
+            let left: Vec<Hole> = holes.iter().filter(|hole| hole.id == *id).cloned().collect();
+            if *parts != left {
+                (*parts, damage.holes_changed) = (left, Some(cx.now()));
+            }
             cx.counters.holes_repaired += u64::from(parts.is_empty());
             !parts.is_empty()
         });
@@ -457,14 +475,19 @@ impl<O: Object> Shard<O> {
 
     pub fn tick_repair(&mut self, cx: &mut Context) {
         if !self.replica.damage.exists() {
-            let comparison = std::mem::take(&mut self.replica.damage.comparison);
-            self.replica.damage = Damage { comparison, ..Damage::default() };
+            let Damage { comparison, holes_changed, .. } = std::mem::take(&mut self.replica.damage);
+            self.replica.damage = Damage { comparison, holes_changed, ..Damage::default() };
             return;
         }
         // Until then a crash would lose the copies in memory, and the edits in the log that build on them.
         if self.replica.checkpoints.stored < self.replica.checkpoints.repaired_by {
             self.checkpoint(cx);
         }
+        // The peers can name the objects of such a hole after all, so the search for names goes on.
+        let Replica { damage: Damage { holes, orphaned_holes, .. }, losses, .. } = &mut self.replica;
+        orphaned_holes.retain(|id| {
+            holes.get(id).is_none_or(|parts| !parts.iter().all(|it| losses.have_all_turned_up(it)))
+        });
         self.replica.open_case(cx);
         self.replica.tick_provisional_objects(cx);
         let Some((case, mark)) = self.replica.damage.case.clone() else { return };
@@ -544,8 +567,8 @@ impl<O: Object> Shard<O> {
             return;
         }
         match result {
-            RepairResult::Scrubbed { scrubbed: Scrubbed { next: None, holes, .. }, .. } => {
-                self.set_holes(cx, holes);
+            RepairResult::Scrubbed { scrubbed: Scrubbed { next: None, holes, .. }, began, .. } => {
+                self.set_holes(cx, holes, began);
                 self.replica.begin_comparison(cx);
             }
             RepairResult::Scrubbed { then_compares: true, .. } => self.replica.begin_comparison(cx),
@@ -554,9 +577,9 @@ impl<O: Object> Shard<O> {
                 self.on_names(cx, to, case, names)
             }
             RepairResult::Names(to, case, names) => self.replica.send_names(cx, to, case, names),
-            RepairResult::Narrowed(case, holes) => {
+            RepairResult::Narrowed { case, holes, began } => {
                 self.replica.damage.is_narrowing &= !self.replica.damage.is_current(case);
-                self.set_holes(cx, holes);
+                self.set_holes(cx, holes, began);
             }
             RepairResult::Missing(case, missing) => self.replica.on_missing(case, missing),
             RepairResult::Supplied(to, case, supplied) => {

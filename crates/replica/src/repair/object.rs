@@ -27,7 +27,7 @@ use crate::order::entry::Entry;
 use crate::replica::{Replica, node_of};
 use crate::spread::fetch::{Caveats, Fetched};
 use crate::spread::stream::Change;
-use crate::store::{Hole, Table};
+use crate::store::Table;
 use crate::{Action, Digest, Frontier, Refusal, Seat, Seats};
 
 /// How long a request waits for the repair, beyond two round trips.
@@ -45,8 +45,6 @@ pub struct Testimony {
     coverage: Coverage,
     /// How far it has come with each origin of which it lacks some of the asker's mark. None if its own copy is lost.
     short: Option<Vec<Dot>>,
-    /// Its own copy has every turn that it has applied, however few those are.
-    is_usable: bool,
     /// See [`Provisional::older_row`].
     older_row: Seen,
 }
@@ -283,10 +281,10 @@ impl<O: Object> Visit<'_, O> {
         };
         let digest = Digest::of(&self.slot.head, &self.slot.object);
         let short = (!self.replica.damage.is_provisional(&self.slot.key)).then_some(short);
-        let (index, is_usable) = (self.slot.head.index, !self.replica.is_unusable(&self.slot.key));
+        let index = self.slot.head.index;
         let older_row = self.replica.damage.objects.get(&self.slot.key).map(|it| it.older_row.clone());
         let testimony =
-            Testimony { digest, index, coverage, short, is_usable, older_row: older_row.unwrap_or_default() };
+            Testimony { digest, index, coverage, short, older_row: older_row.unwrap_or_default() };
         let lane = if case.is_some() { Lane::Order } else { Lane::Bulk };
         self.replica.send_repair(
             self.cx,
@@ -424,11 +422,7 @@ impl<O: Object> Visit<'_, O> {
         let Some(first) = self.missing_first_edit() else { return };
         self.replica.unspread.forget(&self.slot.key);
         if !self.replica.damage.is_accepted {
-            let start = object_key(self.replica.id, self.slot.key.as_bytes());
-            let keys = start.clone()..[&start[..], &[0]].concat();
-            let hole = Hole { id: 0, table: Table::Objects, keys, fingerprints: None };
-            let spans = Span::between(first.number.saturating_sub(1), first).into_iter().collect();
-            self.replica.losses.note_orphans(self.cx.clock.wall_micros / 1000, hole, spans);
+            self.replica.losses.note_named_orphan(self.cx.clock.wall_micros / 1000, &self.slot.key, first);
         }
     }
 
@@ -566,18 +560,16 @@ impl<O: Object> Visit<'_, O> {
         };
         let is_alone = in_reach.is_empty() && !self.cx.is_greeting();
         let Provisional { is_usable, is_lost, .. } = *self.provisional();
-        // A peer that is only behind may catch up. The object would then be repaired, without the turns that are held.
-        let may_be_rebuilt = self.provisional().testimonies.iter().flatten().any(|it| it.is_usable);
         for (since, task) in std::mem::take(&mut self.provisional().waiting) {
             let is_in_vain = is_lost || is_alone || self.cx.since(since) > timeout;
             match task {
                 _ if is_usable => self.run(task),
-                // A new leader cannot open its term without this, and must not skip it while a copy may turn up.
-                Task::Recover(term, _) if is_lost && !may_be_rebuilt => self.recover(term, Vec::new()),
                 Task::Request(caller, _) if is_in_vain || self.cx.now() >= caller.deadline() => {
                     self.refuse(&caller, Refusal::Damaged)
                 }
                 Task::Offer(_) | Task::Report(..) | Task::Confirmed(..) if is_in_vain => {}
+                // A new leader's recovery waits too, and so does its term, even if the object seems lost. Opening the term
+                // would end the holds, and a copy that turned up later would lack their turns with nothing to show it.
                 _ => self.provisional().waiting.push((since, task)),
             }
         }

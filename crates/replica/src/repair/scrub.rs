@@ -53,6 +53,7 @@ impl Scrubber {
                 from: from.clone(),
                 max_bytes: cx.settings.limits.scrub_slice_bytes,
                 then_compares: slices.is_multiple_of(SLICES_PER_COMPARISON),
+                began: self.began,
             };
             cx.outbox.run(Job { shard, work: Work::Repair(Box::new(work)) });
         }

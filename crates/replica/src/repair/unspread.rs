@@ -31,6 +31,10 @@ impl Unspread {
         self.names.keys()
     }
 
+    pub fn first_edits(&self) -> impl Iterator<Item = (&Key, Dot)> {
+        self.names.iter().map(|(key, dot)| (key, *dot))
+    }
+
     pub fn first_edit(&self, key: &Key) -> Option<Dot> {
         self.names.get(key).copied()
     }

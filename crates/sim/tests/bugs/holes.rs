@@ -362,3 +362,128 @@ fn an_empty_disk_does_not_pass_for_filled_because_its_node_was() {
     ",
     );
 }
+
+#[test]
+fn a_scrub_from_before_a_hole_was_found_does_not_let_a_claim_run_again() {
+    for millis in (500..=4000).step_by(500) {
+        tell(&format!(
+            "
+            with no cache
+            with checkpoints every 150
+            bob@west add milk 1      -> ok
+            annie@west claim milk    -> won 1
+            cat@west claim tea       -> absent
+            wait 2000
+            cat@west checkout 0      -> won, milk 1
+            bob@west add milk 7      -> ok
+            wait 2000
+            crawl 6000 west          # so that a clean scrub's result is on its way for some seconds
+            wait {millis}
+            mend west
+            hold Repair to west
+            rot-rows annie west
+            annie@west again         # it finds the hole
+            wait 8000
+            annie@west again         -> won 1 | overloaded | unknown | behind
+        "
+        ));
+    }
+}
+
+/// No Raft log has ann's claim, and no store has the list.
+fn with_a_claim_held_on_a_lost_list(before: &str, claim: &str, then: &str) {
+    tell(&format!(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add eggs 1   -> ok
+        ann@west add milk 1   -> ok
+        {before}
+        wait 2000
+        drop Raft.Append from west
+        drop Report to west
+        drop Confirmed Verdict Stale
+        {claim}
+        wait 1000
+        crash west central north south east
+        copy south
+        rot-rows eggs west central north south east
+        heal
+        wait 8000
+        bob@north read        -> behind
+        {then}
+    "
+    ));
+}
+
+#[test]
+fn a_claim_that_is_held_on_a_lost_list_stands_when_the_list_turns_up() {
+    with_a_claim_held_on_a_lost_list(
+        "ann@west claim tea -> absent",
+        "ann@east claim milk -> won 1",
+        "
+        crash south
+        rollback south
+        heal
+        wait 15000
+        bob@north claim milk  -> lost to ann
+        ",
+    );
+}
+
+#[test]
+fn a_shard_orders_again_once_the_loss_of_a_list_with_a_held_claim_is_accepted() {
+    with_a_claim_held_on_a_lost_list(
+        "ann@west read ordered -> eggs 1, milk 1",
+        "drop Report\nann@east claim milk",
+        "
+        accept-loss west central north south east
+        wait 8000
+        bob@north claim tea  -> absent
+        ",
+    );
+}
+
+/// South tells all that the list is lost. Its edit is still on its way to north.
+const A_NEW_LIST_IS_LOST: &str = "
+    with no cache
+    with checkpoints every 150
+    drop Change from south
+    hold Change from south to north
+    drop List Fetch Resend Progress from west central north east to south
+    bob@south add eggs 1  -> ok
+    wait 2000
+    ruin south
+    cat@south read        -> behind
+    wait 3000
+    cat@west read         -> behind
+";
+
+#[test]
+fn a_lost_list_that_turns_up_needs_no_operator() {
+    tell(&format!(
+        "{A_NEW_LIST_IS_LOST}
+        deliver Change from south to north
+        heal
+        wait 5000
+        expect west settled
+        expect south settled
+        cat@south read        -> eggs 1
+    "
+    ));
+}
+
+#[test]
+fn a_backup_is_not_whole_while_a_lost_list_awaits_the_operator() {
+    tell(&format!(
+        "{A_NEW_LIST_IS_LOST}
+        drop Change
+        heal
+        wait 8000
+        backup falls short
+        accept-loss south
+        wait 8000
+        backup
+    "
+    ));
+}
