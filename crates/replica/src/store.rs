@@ -93,6 +93,11 @@ pub trait Store {
 
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Self::Error>;
 
+    /// About how much [`get`](Self::get) would read into memory at once. It reads no row to tell.
+    fn bytes_to_read(&self, _table: Table, _key: &[u8]) -> usize {
+        0
+    }
+
     /// Shows `visit` the rows in `range`, in order. It goes on past a hole, and fails only afterwards.
     fn scan(
         &self,

@@ -14,7 +14,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata, TryLockError};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
@@ -76,6 +76,14 @@ pub enum FolderError {
     Store(#[from] StoreError),
 }
 
+/// Every list is in the folder in plain text. Its group keeps what it was given, which is nothing if the node made it.
+/// A folder that belongs to another user cannot be changed, and stays as that user has set it.
+fn close_to_other_users(folder: &File) {
+    if let Some(mode) = folder.metadata().ok().map(|it| it.mode()).filter(|mode| mode & 0o007 != 0) {
+        let _ = folder.set_permissions(fs::Permissions::from_mode(mode & 0o7770));
+    }
+}
+
 /// Holds the folder's lock until it is dropped.
 pub struct DataFolder {
     path: PathBuf,
@@ -102,6 +110,7 @@ impl DataFolder {
         })?;
         // The last process may have ended between renaming a small file and syncing its name.
         lock.sync_all().map_err(failed)?;
+        close_to_other_users(&lock);
         let mut folder = Self {
             path: path.to_owned(),
             salt: 0,

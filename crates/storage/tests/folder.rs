@@ -210,3 +210,16 @@ fn a_folder_keeps_the_id_of_its_files_until_it_is_copied_or_a_copy_is_put_back()
         assert_eq!(id_at_a_start("data"), id, "after {put_back}");
     }
 }
+
+#[test]
+fn a_folder_is_closed_to_other_users_whoever_made_it() {
+    use std::os::unix::fs::PermissionsExt;
+    let temporary = tempfile::tempdir().unwrap();
+    let path = temporary.path().join("west-1");
+    let mode = || fs::metadata(&path).unwrap().permissions().mode() & 0o777;
+    drop(used_folder(&path));
+    assert_eq!(mode(), 0o700);
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+    drop(open(&path, "demo", "west-1").unwrap());
+    assert_eq!(mode(), 0o750);
+}

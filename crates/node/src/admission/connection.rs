@@ -2,7 +2,8 @@
 //!
 //! It starts as a stranger's, with little to spend. The first credential that it shows makes it that household's.
 //! If a second household shows up on it, it is a gateway's: slowing it down would punish all for one, so only its
-//! calls are charged to their households.
+//! calls are charged to their households. Its place and memory stay with the first. On a shared account, anybody with
+//! two credentials could take all that the node has.
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -64,6 +65,9 @@ struct State {
     memory: Hold,
     _place: Place,
     stranger: Option<Stranger>,
+    is_gateway: bool,
+    /// All that has been read from its socket.
+    input: usize,
     open_calls: usize,
     max_open_calls: usize,
     idle_since: Duration,
@@ -89,6 +93,8 @@ impl Connection {
                 _place: account.take_place(Kind::Connection),
                 account,
                 stranger: Some(Stranger { ticket, pace: admission.crowd.join(), input: 0 }),
+                is_gateway: false,
+                input: 0,
                 open_calls: 0,
                 max_open_calls: 0,
                 idle_since: now,
@@ -124,6 +130,7 @@ impl Connection {
     pub fn note_read(&self, bytes: usize, now: Duration) {
         let mut state = self.lock();
         state.charge_intake(cost::of_socket_read(bytes), now);
+        state.input = state.input.wrapping_add(bytes);
         let Some(stranger) = &mut state.stranger else { return };
         stranger.input += bytes;
         let input = stranger.input;
@@ -143,7 +150,8 @@ impl Connection {
         let mut state = self.lock();
         let (delay, was_stranger) = (state.pause(now), state.stranger.is_some());
         state.charge_intake(cost::CALL, now);
-        if state.account.is_far_over() {
+        // A gateway that reads its answers is not to blame for what its first household does elsewhere.
+        if state.account.is_far_over() && (!state.is_gateway || state.unsent_pieces > 0) {
             state.ends.get_or_insert(Closure::Unread);
         } else if !delay.is_zero() && !state.account.may_keep_waiting(head_bytes > 0) {
             state.ends.get_or_insert(Closure::Talkative);
@@ -174,8 +182,12 @@ impl Connection {
         if state.stranger.is_some() {
             account.check_place(Kind::Connection)?;
             self.hand_over(&mut state, account.clone());
-        } else if state.account.household() != HouseholdId::UNLIMITED {
-            self.hand_over(&mut state, self.admission.account(HouseholdId::UNLIMITED, now));
+        } else if account.household() == HouseholdId::UNLIMITED
+            && account.check_place(Kind::Connection).is_ok()
+        {
+            self.hand_over(&mut state, account.clone());
+        } else {
+            state.is_gateway = true;
         }
         Ok(account)
     }
@@ -246,12 +258,17 @@ impl State {
     }
 
     fn pause(&self, now: Duration) -> Duration {
-        self.stranger.as_ref().map_or_else(|| self.account.pause(now), |it| it.pace.debt(now))
+        match &self.stranger {
+            Some(stranger) => stranger.pace.debt(now),
+            None if self.is_gateway => Duration::ZERO,
+            None => self.account.pause(now),
+        }
     }
 
     fn charge_intake(&self, units: u64, now: Duration) {
         match &self.stranger {
             Some(stranger) => stranger.pace.charge(units, now),
+            None if self.is_gateway => {}
             None => self.account.charge_intake(units, now),
         }
     }
@@ -300,6 +317,11 @@ impl OpenCall {
             self.connection.admission.evict_if_crowded(now);
         }
         Ok(account)
+    }
+
+    /// How many bytes its connection has brought so far, for all calls together. The count wraps.
+    pub fn connection_input(&self) -> usize {
+        self.connection.lock().input
     }
 
     /// Charges a part of its answer.
@@ -443,6 +465,19 @@ mod tests {
         smiths.charge_work(1_000_000, START);
         assert!(gateway.pause(START).is_zero() && joneses.try_work(1, START).is_ok());
         assert_eq!(show(&gateway, "smiths").unwrap().try_work(1, START), Err(Overload::HouseholdWork));
+    }
+
+    #[test]
+    fn two_households_on_each_connection_get_no_more_than_their_two_shares() {
+        let admission = admission();
+        let open = |(first, second)| {
+            let connection = connect(&admission);
+            show(&connection, first).and_then(|_| show(&connection, second)).map(|_| connection)
+        };
+        let held =
+            [("a", "b"), ("b", "a")].map(|pair| Vec::from_iter((0..100).map_while(|_| open(pair).ok())));
+        assert!(held.iter().all(|connections| connections.len() <= 6));
+        assert!(show(&connect(&admission), "joneses").is_ok());
     }
 
     #[test]

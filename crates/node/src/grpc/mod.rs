@@ -5,26 +5,28 @@
 
 mod framing;
 mod options;
+mod pileup;
 mod standard;
 
 use std::sync::Arc;
 use std::task::Poll;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::{MethodRouter, post};
+use axum::{Extension, Router};
 use futures_util::{FutureExt, Stream, stream};
 use prost::Message;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
-use trellis_api::Error;
 use trellis_api::request::Call;
+use trellis_api::{Error, Overload};
 
 use self::framing::{Incoming, respond};
 use self::options::GrpcCaller;
-use crate::admission::cost;
+use self::pileup::Pileup;
+use crate::admission::{OpenCall, cost};
 use crate::guard::{self, Caller};
 use crate::node::Node;
 use crate::outlet::{Outlet, Part};
@@ -125,10 +127,14 @@ async fn watch(GrpcCaller(caller): GrpcCaller, body: Body) -> Response {
 }
 
 /// Ends once every request that was taken has its answer, with an error if the requests ended in one.
-async fn pipeline(GrpcCaller(caller): GrpcCaller, body: Body) -> Response {
+async fn pipeline(
+    GrpcCaller(caller): GrpcCaller,
+    Extension(call): Extension<Arc<OpenCall>>,
+    body: Body,
+) -> Response {
     let (outlet, mut outflow) = Outlet::new(caller.account.for_stream());
     let deadline = caller.deadline;
-    let mut reading = Some(tokio::spawn(take_requests(caller, body, outlet)));
+    let mut reading = Some(tokio::spawn(take_requests(caller, call, body, outlet)));
     respond_until(
         deadline,
         stream::poll_fn(move |context| {
@@ -143,7 +149,9 @@ async fn pipeline(GrpcCaller(caller): GrpcCaller, body: Body) -> Response {
     )
 }
 
-async fn take_requests(caller: Caller, body: Body, outlet: Outlet) -> Result<(), Error> {
+async fn take_requests(caller: Caller, call: Arc<OpenCall>, body: Body, outlet: Outlet) -> Result<(), Error> {
+    let (pileup, body) = Pileup::of(body, call, outlet.account().clone());
+    let refuse = |reason: Overload| caller.door().refuse(reason.into());
     let mut incoming = Incoming::new(body, outlet.account(), cost::PIPELINE_BYTES / 2);
     loop {
         // A client that hangs up has not been refused.
@@ -154,12 +162,12 @@ async fn take_requests(caller: Caller, body: Body, outlet: Outlet) -> Result<(),
             return Ok(());
         }
         while !batches.is_empty() {
-            if !outlet.has_room().await.map_err(|reason| caller.door().refuse(reason.into()))? {
+            if !pileup.during(outlet.has_room()).await.flatten().map_err(refuse)? {
                 return Ok(());
             }
             let pause = caller.account.pause(uptime());
             if !pause.is_zero() {
-                sleep(pause).await;
+                pileup.during(sleep(pause)).await.map_err(refuse)?;
             }
             caller.door().submit_slice(&mut batches, &outlet)?;
             tokio::task::coop::consume_budget().await;

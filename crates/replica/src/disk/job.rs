@@ -34,11 +34,12 @@ pub enum JobKind {
 
 pub enum Work {
     Load(Vec<Key>),
-    /// Looks for an id among an object's outcomes up to a position.
+    /// Looks for an id among an object's outcomes up to a position. It stops short of a read beyond `max_bytes`.
     Find {
         key: Key,
         id: RequestId,
         through: u64,
+        max_bytes: Option<usize>,
     },
     /// Reads outcomes for a peer's fetch: those after one position and through another, up to `most_bytes`.
     History {
@@ -222,13 +223,21 @@ impl Job {
                 let load = |key: Key| load(store, shard, &key, &mut holes).map(|loaded| (key, loaded));
                 JobResult::Loaded(keys.into_iter().map(load).collect::<Result<_, _>>()?)
             }
-            Work::Find { key, id, through } => {
-                match find_outcome(|row| store.get(Table::Outcomes, row), shard, &key, id) {
-                    Ok(found) => {
+            Work::Find { key, id, through, max_bytes } => {
+                let mut too_long = None;
+                let get = |row: &[u8]| {
+                    too_long = max_bytes.and_then(|max| {
+                        Some(store.bytes_to_read(Table::Outcomes, row)).filter(|it| *it > max)
+                    });
+                    if too_long.is_some() { Ok(None) } else { store.get(Table::Outcomes, row) }
+                };
+                match (find_outcome(get, shard, &key, id), too_long) {
+                    (_, Some(bytes)) => JobResult::Continue(key, Task::LongOutcome(id, bytes)),
+                    (Ok(found), None) => {
                         let found = found.filter(|outcome| outcome.position <= through);
                         JobResult::Continue(key, Task::Found(id, through, found.map(Box::new)))
                     }
-                    Err(error) => {
+                    (Err(error), None) => {
                         holes = S::holes_behind(error)?;
                         JobResult::Continue(key, Task::Unfindable(id))
                     }

@@ -12,6 +12,8 @@ use super::expiry::Expiry;
 use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::queues::JAMMED;
+use crate::object::grown_views::GrownViews;
+use crate::object::long_reads::LongReads;
 use crate::object::long_view::LongView;
 use crate::spread::window::Window;
 use crate::{Counters, Map, Settings};
@@ -53,6 +55,8 @@ pub struct Context {
     pub busy_objects: usize,
     pub scratch: Vec<u8>,
     pub long_view: LongView,
+    pub grown_views: GrownViews,
+    pub long_reads: LongReads,
     passing: BytesMut,
     started: Duration,
 }
@@ -81,6 +85,8 @@ impl Context {
             busy_objects: 0,
             scratch: Vec::new(),
             long_view: LongView::default(),
+            grown_views: GrownViews::default(),
+            long_reads: LongReads::default(),
             passing: BytesMut::new(),
             started: clock.uptime,
             settings,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::Object;
 
+use super::long_reads;
 use super::slot::Head;
 use super::visit::Visit;
 use crate::disk::job::{Job, Work};
@@ -117,10 +118,14 @@ pub struct Lookups {
     by_id: BTreeMap<RequestId, Lookup>,
     /// Oldest first.
     begun: VecDeque<(Duration, RequestId)>,
+    /// When each long outcome among them was found.
+    long: VecDeque<(Duration, RequestId)>,
 }
 
 enum Lookup {
     Searching,
+    /// The search would read this many bytes, and waits for room among the host's long reads.
+    Long(usize),
     /// The store may have lost it. Nothing is known until that is repaired, so it is asked again from this time.
     Unfindable(Duration),
     Found(Box<Outcome>),
@@ -128,13 +133,28 @@ enum Lookup {
 }
 
 impl Lookups {
-    pub fn found(&mut self, id: RequestId, through: u64, outcome: Option<Box<Outcome>>) {
+    fn found(&mut self, id: RequestId, through: u64, outcome: Option<Box<Outcome>>, now: Duration) {
         if let Some(lookup) = self.by_id.get_mut(&id) {
+            if outcome.as_ref().is_some_and(|outcome| outcome.bytes.len() > long_reads::SHORT_BYTES) {
+                self.long.push_back((now, id));
+            }
             *lookup = outcome.map_or(Lookup::AbsentThrough(through), Lookup::Found);
         }
     }
 
+    pub fn note_long(&mut self, id: RequestId, bytes: usize) {
+        if let Some(lookup) = self.by_id.get_mut(&id) {
+            *lookup = Lookup::Long(bytes);
+        }
+    }
+
     pub fn expire(&mut self, now: Duration) {
+        while let Some(&(_, id)) = self.long.front().filter(|(at, _)| now >= *at + long_reads::KEPT_FOR) {
+            self.long.pop_front();
+            if let Some(Lookup::Found(outcome)) = self.by_id.get(&id) {
+                self.note_long(id, outcome.bytes.len());
+            }
+        }
         while let Some((_, id)) = self.begun.front().filter(|(at, _)| now >= *at + REQUEST_LIFE) {
             self.by_id.remove(id);
             self.begun.pop_front();
@@ -150,8 +170,15 @@ pub enum Recorded {
 }
 
 impl<O: Object> Visit<'_, O> {
+    pub fn on_found(&mut self, id: RequestId, through: u64, outcome: Option<Box<Outcome>>) {
+        let now = self.cx.now();
+        self.cx.long_reads.end(&self.slot.key, id, now);
+        self.slot.busy().lookups.found(id, through, outcome, now);
+    }
+
     pub fn note_unfindable(&mut self, id: RequestId) {
         const SEARCH_AGAIN: Duration = Duration::from_millis(200);
+        self.cx.long_reads.end(&self.slot.key, id, self.cx.now());
         if let Some(lookup) = self.slot.busy().lookups.by_id.get_mut(&id) {
             *lookup = Lookup::Unfindable(self.cx.now() + SEARCH_AGAIN);
         }
@@ -166,9 +193,13 @@ impl<O: Object> Visit<'_, O> {
         if rank(id) > stored_newest_id || through == 0 {
             return Recorded::No;
         }
+        let (key, now, mut max_bytes) = (self.slot.key.clone(), self.cx.now(), Some(long_reads::SHORT_BYTES));
         let lookups = &mut self.slot.busy().lookups;
         match lookups.by_id.get(&id) {
-            Some(Lookup::Searching) => return Recorded::NotKnownYet,
+            Some(Lookup::Long(bytes)) if self.cx.long_reads.try_begin(&key, id, *bytes, now) => {
+                max_bytes = None
+            }
+            Some(Lookup::Searching | Lookup::Long(_)) => return Recorded::NotKnownYet,
             Some(Lookup::Found(outcome)) => return Recorded::Yes(Outcome::clone(outcome)),
             Some(Lookup::AbsentThrough(searched)) if *searched >= through => return Recorded::No,
             Some(Lookup::Unfindable(next)) if self.cx.now() < *next => return Recorded::NotKnownYet,
@@ -177,7 +208,7 @@ impl<O: Object> Visit<'_, O> {
         }
         lookups.by_id.insert(id, Lookup::Searching);
         self.cx.counters.outcome_lookups += 1;
-        let work = Work::Find { key: self.slot.key.clone(), id, through };
+        let work = Work::Find { key, id, through, max_bytes };
         self.cx.outbox.run(Job { shard: self.replica.id, work });
         Recorded::NotKnownYet
     }

@@ -6,7 +6,9 @@
 //! each works out afresh what it needs, so no event has to remember whom to wake.
 
 pub mod cache;
+pub mod grown_views;
 pub mod history;
+pub mod long_reads;
 pub mod long_view;
 pub mod retired;
 pub mod slot;

@@ -54,6 +54,8 @@ pub enum Task {
     Retire,
     /// The store was searched for an id, up to a position.
     Found(RequestId, u64, Option<Box<Outcome>>),
+    /// The search would have read this many bytes, so it must wait for its turn.
+    LongOutcome(RequestId, usize),
     /// The search met a hole.
     Unfindable(RequestId),
 
@@ -84,6 +86,8 @@ pub struct Caller {
     pub ticket: Ticket,
     pub session: Frontier,
     pub arrived: Duration,
+    /// How long the object's view was then. The node has made room for an answer of about that size.
+    pub view_bytes: usize,
 }
 
 impl Caller {
@@ -100,6 +104,6 @@ impl Caller {
 
 impl Task {
     pub fn request(ticket: Ticket, session: Frontier, action: Action, arrived: Duration) -> Self {
-        Self::Request(Caller { ticket, session, arrived }, action)
+        Self::Request(Caller { ticket, session, arrived, view_bytes: 0 }, action)
     }
 }

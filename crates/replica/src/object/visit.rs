@@ -55,7 +55,8 @@ impl<O: Object> Visit<'_, O> {
             Task::Recover(term, offers) => self.recover(term, offers),
             Task::Collect => self.start_collecting(),
             Task::Retire => self.start_retiring(),
-            Task::Found(id, through, outcome) => self.slot.busy().lookups.found(id, through, outcome),
+            Task::Found(id, through, outcome) => self.on_found(id, through, outcome),
+            Task::LongOutcome(id, bytes) => self.slot.busy().lookups.note_long(id, bytes),
             Task::Unfindable(id) => self.note_unfindable(id),
 
             Task::Repair => self.advance_repair(),
@@ -76,6 +77,7 @@ impl<O: Object> Visit<'_, O> {
         if self.is_orphan() && !matches!(action, Action::Edit { .. }) {
             return self.refuse(&caller, Refusal::Damaged);
         }
+        caller.view_bytes = self.slot.object.view_bytes();
         let lacks_object = self.lacks_object();
         let is_bounded = matches!(action, Action::Edit { only_seen, .. } if only_seen || lacks_object);
         let token = is_bounded.then(|| caller.session.seen.clone());
@@ -156,7 +158,14 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    pub fn view(&mut self, point: Point) -> View {
+    /// `None` if the object has outgrown what the asker expected, and too many such copies have been made.
+    pub fn view_for(&mut self, expected_bytes: usize, point: Point) -> Option<View> {
+        let (key, bytes, now) = (&self.slot.key, self.slot.object.view_bytes(), self.cx.now());
+        let is_shared = point == Point::Merged && !self.slot.changed && self.cx.long_view.has_merged(key);
+        (is_shared || self.cx.grown_views.admits(key, bytes, expected_bytes, now)).then(|| self.view(point))
+    }
+
+    fn view(&mut self, point: Point) -> View {
         const LONG_BYTES: usize = 64 << 10;
         let write = |out: &mut Vec<u8>| self.slot.object.view(point, out);
         if self.slot.object.view_bytes() > LONG_BYTES {

@@ -262,7 +262,7 @@ impl<O: Object> Visit<'_, O> {
             // A fetch carried the object past this ask's own step, and the list right after it is gone.
             return Answer::Unknown;
         }
-        let view = (!ask.brief).then(|| self.view(Point::Agreed));
+        let view = self.view_of_ask(ask);
         let unheard = outcome.unheard;
         answer(ask, Some(outcome), unheard, view, self.slot.frontier(Point::Agreed))
     }
@@ -400,7 +400,7 @@ impl<O: Object> Visit<'_, O> {
             let own = ask.offered.as_ref().filter(|offered| offered.attempt == operation.attempt);
             self.cx.counters.ordered_fast += u64::from(own.is_some_and(|it| it.holding.covers(it.witnesses)));
             let unheard = operation.unheard.minus(own.map_or(Seats::NONE, |offered| offered.heard));
-            let view = (!ask.brief).then(|| self.view(Point::Agreed));
+            let view = self.view_of_ask(&ask);
             self.conclude(ask, outcome.clone(), unheard, view, self.slot.frontier(Point::Agreed));
         }
     }
@@ -428,6 +428,10 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    fn view_of_ask(&mut self, ask: &Ask) -> Option<View> {
+        if ask.brief { None } else { self.view_for(ask.caller.view_bytes, Point::Agreed) }
+    }
+
     fn take_ask(&mut self, wanted: impl Fn(&Ask) -> bool) -> Option<Ask> {
         let asks = &mut self.slot.busy.as_mut()?.asks;
         asks.remove(asks.iter().position(wanted)?)
@@ -446,6 +450,9 @@ fn answer(
         (Some(step), Some(outcome), _) if fingerprint(step) != outcome.fingerprint => {
             Answer::Refused(Refusal::IdReused)
         }
+        // There was no room for the list. A repeat gets room, and the recorded outcome.
+        (Some(_), Some(_), None) if !ask.brief => Answer::Unknown,
+        (None, None, None) => Answer::Refused(Refusal::Overloaded),
         (Some(_), Some(outcome), view) => {
             Answer::Decided { token, outcome: Outcome { unheard, ..outcome }, view }
         }

@@ -212,7 +212,8 @@ impl<O: Object> Visit<'_, O> {
             id: operation.id,
             outcome,
             unheard: operation.unheard,
-            view: (!operation.brief).then(|| self.view(Point::Agreed)),
+            // The asker's room is no room here. Without a view, it waits until it has the step itself.
+            view: if operation.brief { None } else { self.view_for(0, Point::Agreed) },
             exact,
             agreed: self.slot.frontier(Point::Agreed),
         };

@@ -111,7 +111,10 @@ impl<O: Object> Visit<'_, O> {
             Some(repeat) if repeat.fingerprint != outcome.fingerprint => Answer::Refused(Refusal::IdReused),
             Some(repeat) => {
                 self.cx.counters.ordered_repeated += 1;
-                Answer::Decided { token, outcome, view: (!repeat.brief).then(|| self.view(Point::Agreed)) }
+                match (!repeat.brief).then(|| self.view_for(caller.view_bytes, Point::Agreed)) {
+                    Some(None) => Answer::Unknown,
+                    view => Answer::Decided { token, outcome, view: view.flatten() },
+                }
             }
         };
         self.answer(caller, answer);

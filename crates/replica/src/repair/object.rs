@@ -224,6 +224,7 @@ impl<O: Object> Visit<'_, O> {
             | Task::Seek(_)
             | Task::Verdict(_)
             | Task::Found(..)
+            | Task::LongOutcome(..)
             | Task::Unfindable(_)
             | Task::Repair
             | Task::Examine

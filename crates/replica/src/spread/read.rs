@@ -87,7 +87,9 @@ impl<O: Object> Visit<'_, O> {
             return self.has_waited_for_peers(caller).then_some(Answer::Refused(Refusal::Behind));
         }
         let token = self.slot.frontier(Point::Merged);
-        Some(Answer::Shown { token, view: self.view(Point::Merged), unverified, unheard: Seats::NONE })
+        // The read can wait for the next turn of grown views.
+        let view = self.view_for(caller.view_bytes, Point::Merged)?;
+        Some(Answer::Shown { token, view, unverified, unheard: Seats::NONE })
     }
 
     /// Makes sure that no old or empty disk shows in the object. When that is over, says whether it succeeded.

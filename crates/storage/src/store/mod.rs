@@ -451,6 +451,11 @@ impl Store for ObjectStore {
         shard.map_or(Ok(None), |shard| shard.get(&self.cache, table, key))
     }
 
+    fn bytes_to_read(&self, table: Table, key: &[u8]) -> usize {
+        let shard = shard_of(key).and_then(|number| self.shard(number));
+        shard.map_or(0, |shard| shard.longest_block(&self.cache, table, key))
+    }
+
     fn scan(
         &self,
         table: Table,

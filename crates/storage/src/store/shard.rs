@@ -215,6 +215,23 @@ impl Shard {
         if patch.is_some() || hidden.is_some() { self.get_past_damage(cache, table, key) } else { Ok(None) }
     }
 
+    /// The length of the longest block that may hold the key. What cannot be read is left for `get` to report.
+    pub(super) fn longest_block(&self, cache: &Cache, table: Table, key: &[u8]) -> usize {
+        let wanted = fingerprint(key);
+        let longest_in = |run: &Run| {
+            let index = cache.index(&self.file, run).ok()??;
+            let section = &index.sections[index.section_of(key)?];
+            let bytes = cache.directory(&self.file, section.directory).ok()??;
+            let mut directory = Directory::decode(&bytes, section).filter(|it| it.may_hold(wanted))?;
+            let blocks = std::iter::from_fn(|| directory.next_block());
+            blocks
+                .filter(|(_, fingerprints)| fingerprints.contains(&wanted))
+                .map(|(block, _)| block.length)
+                .max()
+        };
+        self.runs(table).iter().filter_map(longest_in).max().unwrap_or(0) as usize
+    }
+
     /// By a walk, so that a loss has the same name and extent however it is found.
     #[cold]
     fn get_past_damage(&self, cache: &Cache, table: Table, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
