@@ -52,6 +52,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.heap_bytes(), Self::Unknown(_) => 0)
     }
 
+    fn young_edits(&self) -> usize {
+        dispatch!(self, object => object.young_edits(), Self::Unknown(_) => 0)
+    }
+
     fn prefetch(&self, purpose: Purpose) {
         dispatch!(self, object => object.prefetch(purpose), Self::Unknown(_) => ())
     }

@@ -46,6 +46,10 @@ impl Object for Counter {
         self.additions.heap_bytes()
     }
 
+    fn young_edits(&self) -> usize {
+        self.additions.young_edits()
+    }
+
     fn seen(&self, point: Point) -> &Seen {
         self.additions.seen(point)
     }

@@ -21,6 +21,10 @@ pub trait Object: Sized + Send + 'static {
     fn encode(&self, out: &mut Vec<u8>);
     /// Roughly how much memory it takes. Costs the same however large it is.
     fn heap_bytes(&self) -> usize;
+    /// About how many of its edits no collection has yet looked at as old.
+    fn young_edits(&self) -> usize {
+        0
+    }
 
     /// Starts to pull it into the processor's cache. Called for each of a batch of objects before any is used,
     /// it lets their waits for memory overlap.

@@ -84,6 +84,7 @@ pub fn refused(refusal: Refusal) -> Error {
             (ErrorCode::TooLarge, message)
         }
         Refusal::Overloaded => return Overload::ListWaiters.into(),
+        Refusal::ListMemory => return Overload::ListMemory.into(),
         Refusal::CacheFull => return Overload::CacheFull.into(),
         Refusal::StoreBehind => return Overload::StoreBehind.into(),
         Refusal::LogBehind => return Overload::LogBehind.into(),

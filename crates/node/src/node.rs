@@ -24,7 +24,7 @@ use crate::secret::Secret;
 use crate::side_threads::SideThreads;
 use crate::tls::Tls;
 use crate::token::Seal;
-use crate::worker::{Event, Host, Inboxes, Worker};
+use crate::worker::{Event, Host, Inboxes, SharedUsage, Worker};
 use crate::{Config, frames};
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
@@ -59,6 +59,7 @@ pub struct Node {
     pub admission: Arc<Admission>,
     pub side_threads: SideThreads,
     pub reports: SharedReports,
+    pub usage: SharedUsage,
     pub errors: ErrorCounts,
     pub malformed_frames: MalformedFrames,
 }
@@ -138,6 +139,7 @@ impl Node {
             side_threads: SideThreads::start(config.threads.div_ceil(2))?,
             reports: SharedReports::default(),
             errors: ErrorCounts::default(),
+            usage: SharedUsage::new(config.threads),
             malformed_frames: MalformedFrames::default(),
         });
         listener.node.get_or_init(|| node.clone());

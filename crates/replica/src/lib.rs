@@ -36,6 +36,7 @@ pub use disk::backup;
 pub use disk::digest::{Digest, InMemory, Unstored};
 pub use disk::job::{Done, Job, JobKind};
 pub use host::Host;
+pub use host::long_objects::Usage;
 pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};

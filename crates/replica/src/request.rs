@@ -190,4 +190,6 @@ pub enum Refusal {
     TokenTooOld,
     /// The id of an ordered operation is from so far ahead that its outcome would have to be kept for too long.
     IdAhead,
+    /// This object would take more than its share of the node's memory.
+    ListMemory,
 }

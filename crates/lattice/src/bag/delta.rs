@@ -76,7 +76,11 @@ impl Bag {
         self.shelf.visit(origins, Some(since), |item, pile| {
             body.clear();
             match pile {
-                Pile::Tall(tall) => put_rows(&mut body, origins, tall.beyond(&self.seen.agreed, since)),
+                Pile::Tall(tall) => put_rows(
+                    &mut body,
+                    origins,
+                    tall.beyond(&self.seen.agreed, since).iter().map(AsRef::as_ref),
+                ),
                 Pile::Packed(packed) if packed.dots().all(|dot| since.has(dot)) => {}
                 Pile::Packed(packed) if packed.dots().all(|dot| !since.has(dot)) => body.put(packed.bytes),
                 Pile::Packed(packed) => {
@@ -133,12 +137,13 @@ impl Bag {
     }
 
     fn agree_through(&mut self, seen: &Seen) {
+        let before = if self.shelf.has_tall() { self.seen.agreed.clone() } else { Seen::NONE };
         if !self.seen.agreed.join(seen) {
             return;
         }
         self.retired.follow(&self.seen);
         let (cx, shelf) = self.shelf_mut();
-        shelf.agree(cx);
+        shelf.agree(cx, &before);
         let mut fresh = 0;
         if cx.agreed != cx.merged {
             shelf.visit(cx.merged, Some(cx.agreed), |_, pile| fresh += pile.count_fresh(cx.agreed));

@@ -9,12 +9,13 @@
 //! - [`late`] keeps a removal's first copy from taking what was added after its repeat;
 //! - [`past`] adds up only what one decrease saw, and [`order`] finds the edits that another saw;
 //! - [`pile`] has the rows of one item, and [`shelf`] keeps the piles in the form that [`packed`] gives them;
-//! - [`dense`] is the shorter form in which a long pile is stored;
+//! - [`dense`] is the shorter form in which a long pile is stored, and [`archive`] keeps its spent rows so in memory;
 //! - [`delta`] takes differences and joins them;
 //! - [`collect`] drops what no replica needs any more, by [`forget`] and [`fold`], which keeps [`shares`] around a gap;
 //! - [`retired`] keeps the version vectors short;
 //! - [`shadow`] saves an edit whose predecessor is lost.
 
+mod archive;
 mod blind;
 mod collect;
 mod delta;
@@ -160,6 +161,10 @@ impl Bag {
 
     pub fn view_bytes(&self) -> usize {
         self.shelf.view_bytes()
+    }
+
+    pub fn young_edits(&self) -> usize {
+        self.young as usize
     }
 
     pub fn unagreed_edits(&self) -> usize {

@@ -1,16 +1,22 @@
 //! The rows of one item, at both points at once: those whose dots `agreed` has seen are agreed.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 
+use super::archive::{Archive, Segment};
 use super::packed::{Label, Packed, Unpacker};
 use super::row::{Context, Detail, Kind, Row};
 use super::sum::Scene;
 use super::tally::Tally;
 use crate::wire::clamp;
-use crate::{EditName, Point, Seen};
+use crate::{Dot, EditName, Point, Seen};
 
 /// An item with more rows than this is *tall*: it is kept unpacked, with running tallies.
 pub(super) const TALL: usize = 32;
+/// So many of a tall pile's newest rows are never archived, since late rows mostly depend on those.
+const RECENT_ROWS: usize = 64;
+/// After a failure to archive, a pile waits until it has grown by one part in this many. That pays for the next try.
+const RETRY_SHARE: usize = 64;
 
 /// What `merged` makes of an item.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,15 +81,20 @@ impl Summary {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Tall {
-    /// In the order of their arrival.
+    /// Those that are not archived, about in the order of their arrival. The tallies are of these.
     rows: Vec<Row>,
-    /// Those that are not agreed.
+    /// Those of them that are not agreed.
     fresh: Vec<usize>,
+    archive: Archive,
+    /// Archiving waits until there are so many rows.
+    next_try: usize,
     extent: Extent,
-    agreed: Tally,
+    /// Most piles are never asked for it.
+    agreed: OnceCell<Tally>,
     merged: Tally,
+    heap_bytes: usize,
 }
 
 /// How far an item's rows go.
@@ -102,15 +113,24 @@ impl Extent {
 
 impl Tall {
     pub fn new(cx: Context, rows: Vec<Row>) -> Self {
-        let (agreed, fresh): (Vec<_>, _) = (0..rows.len()).partition(|at| cx.agreed.has(rows[*at].dot));
-        let (scene, mut extent) = (Scene { rows: &rows, cx }, Extent::default());
-        rows.iter().for_each(|row| extent.include(row));
-        let (agreed, merged) = (Tally::of(scene, agreed.into_iter()), Tally::of(scene, 0..rows.len()));
-        Self { rows, fresh, extent, agreed, merged }
+        let mut tall = Self::default();
+        rows.iter().for_each(|row| tall.extent.include(row));
+        tall.count_anew(cx, rows);
+        tall.tidy(cx);
+        tall
     }
 
-    pub fn len(&self) -> usize {
-        self.rows.len()
+    fn count_anew(&mut self, cx: Context, mut rows: Vec<Row>) {
+        (self.agreed, self.merged) = Default::default();
+        rows.shrink_to_fit();
+        self.fresh = (0..rows.len()).filter(|at| !cx.agreed.has(rows[*at].dot)).collect();
+        self.merged = Tally::of(Scene { rows: &rows, cx }, 0..rows.len());
+        self.rows = rows;
+    }
+
+    /// As of its last change.
+    pub fn heap_bytes(&self) -> usize {
+        self.heap_bytes
     }
 
     pub fn summary(&self) -> Summary {
@@ -118,25 +138,126 @@ impl Tall {
     }
 
     /// Takes rows into `merged`. Those that `agreed` has seen follow with [`agree`](Self::agree).
-    pub fn extend(&mut self, cx: Context, new: impl Iterator<Item = Row>) {
-        let first = self.rows.len();
-        self.rows.extend(new.inspect(|row| self.extent.include(row)));
-        self.fresh.extend(first..self.rows.len());
-        self.merged.extend(Scene { rows: &self.rows, cx }, first..self.rows.len());
+    pub fn extend(&mut self, cx: Context, new: &[Row]) {
+        new.iter().for_each(|row| self.extent.include(row));
+        let is_needed = |segment: &Segment| new.iter().any(|row| self.depends_on(cx, row, segment));
+        if let Some(first) = self.archive.segments().iter().position(is_needed) {
+            let restored = self.archive.rows_from(first).chain(std::mem::take(&mut self.rows));
+            let rows = restored.chain(new.iter().cloned()).collect();
+            self.archive.truncate(first);
+            self.count_anew(cx, rows);
+        } else {
+            let first = self.rows.len();
+            if self.rows.capacity() < first + new.len() {
+                self.rows.reserve_exact(new.len().max(first / 4));
+            }
+            self.rows.extend_from_slice(new);
+            self.fresh.extend(first..self.rows.len());
+            self.merged.extend(Scene { rows: &self.rows, cx }, first..self.rows.len());
+        }
+        self.tidy(cx);
     }
 
-    /// Follows `agreed`, which has seen more.
-    pub fn agree(&mut self, cx: Context) {
+    fn depends_on(&self, cx: Context, new: &Row, segment: &Segment) -> bool {
+        // A second copy of a removal may change what the first takes.
+        let mut twins = self.merged.copies_of(new).iter().map(|at| &self.rows[*at]);
+        segment.may_spend(new)
+            || segment.may_shrink(cx, new)
+            || new.is_removal() && twins.any(|twin| segment.relies_on(twin))
+    }
+
+    /// Follows `agreed`, which has seen more than it had `before`.
+    pub fn agree(&mut self, cx: Context, before: &Seen) {
+        self.archive.agree(before, cx.agreed);
         let rows = &self.rows;
         let mut agreed: Vec<_> = self.fresh.extract_if(.., |at| cx.agreed.has(rows[*at].dot)).collect();
-        agreed.sort_unstable_by_key(|at| rows[*at].place());
-        self.agreed.extend(Scene { rows, cx }, agreed.into_iter());
+        if let Some(tally) = self.agreed.get_mut() {
+            agreed.sort_unstable_by_key(|at| rows[*at].place());
+            tally.extend(Scene { rows, cx }, agreed.into_iter());
+        }
     }
 
     /// Follows a checkout.
     pub fn refresh(&mut self, cx: Context) {
-        self.agreed.refresh(Scene { rows: &self.rows, cx });
-        self.merged.refresh(Scene { rows: &self.rows, cx });
+        let scene = Scene { rows: &self.rows, cx };
+        self.agreed.get_mut().into_iter().chain([&mut self.merged]).for_each(|tally| tally.refresh(scene));
+        self.tidy(cx);
+    }
+
+    /// Archives once most rows are spent, so that each is counted anew only a few times.
+    fn tidy(&mut self, cx: Context) {
+        let (len, standing) = (self.rows.len(), self.merged.standing().len());
+        if len >= self.next_try && len >= 2 * (standing + RECENT_ROWS) {
+            self.next_try = if self.archive_spent(cx) { 0 } else { len + 1 + len / RETRY_SHARE };
+        }
+        // What a row and a standing edit add to a tally's tables, as measured.
+        const TALLIED_ROW_BYTES: usize = 100;
+        const STANDING_BYTES: usize = 280;
+        let tally = self.rows.len() * TALLIED_ROW_BYTES + self.merged.standing().len() * STANDING_BYTES;
+        let row = size_of::<Row>() + size_of::<Dot>() * self.extent.dots.iter().len().next_power_of_two();
+        self.heap_bytes = size_of::<Self>()
+            + self.rows.len() * row
+            + tally * (1 + usize::from(self.agreed.get().is_some()))
+            + self.archive.heap_bytes();
+    }
+
+    /// Archives the older rows that are spent among themselves, unless another row depends on one. Says whether it did.
+    fn archive_spent(&mut self, cx: Context) -> bool {
+        let (rows, older) = (&self.rows, self.rows.len() - RECENT_ROWS);
+        let standing = |tally: &Tally| {
+            let mut stands = vec![false; rows.len()];
+            tally.standing().iter().flat_map(|edit| edit.copies()).for_each(|at| stands[at] = true);
+            stands
+        };
+        let (stands, stood) = (standing(&self.merged), standing(&Tally::of(Scene { rows, cx }, 0..older)));
+        // A blind decrease may shrink by an echo that no removal knows.
+        let goes = |at: usize| at < older && !stands[at] && !stood[at] && !rows[at].is_echo();
+        let spent: Vec<_> = (0..older).filter(|at| goes(*at)).map(|at| &rows[at]).collect();
+        if spent.len() < older / 4 {
+            return false;
+        }
+        let segment = Segment::new(cx, &spent, &rows[..older], rows);
+        let depends = |at: usize| {
+            let row = &rows[at];
+            let has_older_twin = || self.merged.copies_of(row).iter().any(|twin| *twin < older);
+            segment.may_spend(row)
+                || stands[at] && segment.may_shrink(cx, row)
+                || at >= older && row.is_removal() && has_older_twin()
+                // A decrease that names such a row would seem to name the fold.
+                || row.kind == Kind::Fold && spent.iter().any(|it| row.saw.has(it.dot))
+        };
+        // What such a row knows grows with `agreed`.
+        let is_ahead = |row: &&Row| row.is_ahead_of(cx.agreed);
+        if spent.iter().any(is_ahead) || (0..rows.len()).any(|at| !goes(at) && depends(at)) {
+            return false;
+        }
+        self.archive.push(segment, &spent);
+        let rest = (0..rows.len()).filter(|at| !goes(*at)).map(|at| rows[at].clone()).collect();
+        self.count_anew(cx, rest);
+        true
+    }
+
+    fn tally_agreed<T>(&self, cx: Context, look: impl FnOnce(Scene, &Tally) -> T) -> T {
+        let of_agreed = |rows: &[Row]| {
+            Tally::of(Scene { rows, cx }, (0..rows.len()).filter(|at| cx.agreed.has(rows[*at].dot)))
+        };
+        let Some(first) = self.archive.first_partly_agreed(cx.agreed) else {
+            return look(Scene { rows: &self.rows, cx }, self.agreed.get_or_init(|| of_agreed(&self.rows)));
+        };
+        let rows: Vec<_> = self.archive.rows_from(first).chain(self.rows.iter().cloned()).collect();
+        look(Scene { rows: &rows, cx }, &of_agreed(&rows))
+    }
+
+    /// The rows that `since` lacks, in the order in which they are stored.
+    pub fn beyond(&self, agreed: &Seen, since: &Seen) -> Vec<Cow<'_, Row>> {
+        let mut rows: Vec<_> = match since.covers(agreed) {
+            true => self.fresh.iter().map(|at| Cow::Borrowed(&self.rows[*at])).collect(),
+            false => self.rows.iter().map(Cow::Borrowed).collect(),
+        };
+        rows.extend(self.archive.beyond(since).map(Cow::Owned));
+        rows.retain(|row| !since.has(row.dot));
+        rows.sort_by_cached_key(|row| row.place());
+        rows
     }
 }
 
@@ -148,21 +269,23 @@ pub(super) enum Pile<'a> {
 }
 
 impl<'a> Pile<'a> {
+    /// Unpacks them all, so this is not for every edit of a tall pile.
     pub fn rows(self) -> Cow<'a, [Row]> {
         match self {
             Self::Packed(packed) => Cow::Owned(packed.rows().collect()),
-            Self::Tall(tall) => Cow::Borrowed(&tall.rows),
+            Self::Tall(tall) if tall.archive.segments().is_empty() => Cow::Borrowed(&tall.rows),
+            Self::Tall(tall) => tall.archive.rows_from(0).chain(tall.rows.iter().cloned()).collect(),
         }
     }
 
-    /// Shows `look` the rows, with their tally at one point.
+    /// Shows `look` the tally at one point, with its rows. Spent rows on which nothing depends may be left out.
     pub fn tally<T>(self, cx: Context, point: Point, look: impl FnOnce(Scene, &Tally) -> T) -> T {
-        let rows = self.rows();
-        let scene = Scene { rows: &rows, cx };
         match (self, point) {
-            (Self::Tall(tall), Point::Agreed) => look(scene, &tall.agreed),
-            (Self::Tall(tall), Point::Merged) => look(scene, &tall.merged),
-            (Self::Packed(_), _) => {
+            (Self::Tall(tall), Point::Agreed) => tall.tally_agreed(cx, look),
+            (Self::Tall(tall), Point::Merged) => look(Scene { rows: &tall.rows, cx }, &tall.merged),
+            (Self::Packed(packed), _) => {
+                let rows: Vec<_> = packed.rows().collect();
+                let scene = Scene { rows: &rows, cx };
                 let members =
                     (0..rows.len()).filter(|at| point == Point::Merged || cx.agreed.has(rows[*at].dot));
                 look(scene, &Tally::of(scene, members))
@@ -170,11 +293,17 @@ impl<'a> Pile<'a> {
         }
     }
 
+    pub fn archive(self) -> Option<&'a Archive> {
+        if let Self::Tall(tall) = self { Some(&tall.archive) } else { None }
+    }
+
     /// Also says whether a removal follows the edit with this name, by their writer's numbers.
     #[inline]
     pub fn extent(self, name: EditName) -> (Extent, bool) {
         match self {
-            Self::Tall(tall) => (tall.extent.clone(), tall.merged.removals().follow(name)),
+            Self::Tall(Tall { extent, merged, archive, .. }) => {
+                (extent.clone(), merged.removals().follow(name) || archive.has_removal_after(name))
+            }
             Self::Packed(packed) => {
                 let (mut extent, mut is_removed) = (Extent::default(), false);
                 for row in packed.rows() {
@@ -190,7 +319,7 @@ impl<'a> Pile<'a> {
     pub fn count_fresh(self, agreed: &Seen) -> usize {
         match self {
             Self::Packed(packed) => packed.dots().filter(|dot| !agreed.has(*dot)).count(),
-            Self::Tall(tall) => tall.fresh.len(),
+            Self::Tall(tall) => tall.fresh.len() + tall.archive.fresh(),
         }
     }
 
@@ -199,27 +328,18 @@ impl<'a> Pile<'a> {
         let label = |row: &Row| Label { dot: row.dot, name: row.name, is_fold: row.kind == Kind::Fold };
         match self {
             Self::Packed(packed) => packed.labels().for_each(visit),
-            Self::Tall(tall) => tall.rows.iter().map(label).for_each(visit),
+            Self::Tall(tall) => {
+                let archived = tall.archive.rows_from(0).map(|row| label(&row));
+                archived.chain(tall.rows.iter().map(label)).for_each(visit)
+            }
         }
     }
 
-    pub fn has_twin_of(self, row: &Row) -> bool {
+    /// How many copies of the row's edit it has.
+    pub fn count_twins(self, row: &Row) -> usize {
         match self {
-            Self::Packed(packed) => packed.rows().any(|other| other.twin_key() == row.twin_key()),
-            Self::Tall(tall) => !tall.merged.copies_of(row).is_empty(),
+            Self::Packed(packed) => packed.rows().filter(|other| other.twin_key() == row.twin_key()).count(),
+            Self::Tall(tall) => tall.merged.copies_of(row).len() + tall.archive.count_twins(row),
         }
-    }
-}
-
-impl Tall {
-    /// The rows that `since` lacks, in the order in which they are stored.
-    pub fn beyond(&self, agreed: &Seen, since: &Seen) -> Vec<&Row> {
-        let mut rows: Vec<_> = match since.covers(agreed) {
-            true => self.fresh.iter().map(|at| &self.rows[*at]).collect(),
-            false => self.rows.iter().collect(),
-        };
-        rows.retain(|row| !since.has(row.dot));
-        rows.sort_unstable_by_key(|row| row.place());
-        rows
     }
 }

@@ -37,7 +37,8 @@ impl Bag {
             detail: Detail::None,
         };
         if found.rows > 0 {
-            let is_repeat = pile.has_twin_of(&row) && (found.rows == 1 || !self.has_other_body(item, &row));
+            // Two replicas may each have taken another edit under one name, before either heard of the other's.
+            let is_repeat = pile.count_twins(&row) == found.rows as usize;
             return Err(if is_repeat { Rejected::Repeated } else { Rejected::NameReused });
         }
         if self.collected().has_forgotten(name) {
@@ -83,16 +84,6 @@ impl Bag {
         Ok(())
     }
 
-    /// Two replicas may each have taken another edit under one name, before either heard of the other's.
-    fn has_other_body(&self, item: &[u8], row: &Row) -> bool {
-        let mut is_found = false;
-        self.shelf.visit(&self.seen.merged, None, |its_item, pile| {
-            let differs = |other: &Row| its_item != item || other.twin_key() != row.twin_key();
-            is_found |= pile.rows().iter().any(|other| other.name.key() == row.name.key() && differs(other));
-        });
-        is_found
-    }
-
     fn find(&mut self, name: EditName, wants_numbers: bool) -> Found {
         let forgotten = || name.numbered.map_or(0, |it| self.collected().forgotten_through(it.writer));
         if self.names.is_none() && self.shelf.is_small() {
@@ -133,7 +124,7 @@ impl Bag {
         let is_summed =
             |other: &Row| other.kind == Kind::Fold || seal.is_some_and(|seal| seal.has(other.dot));
         let is_missed = |other: &Row| is_summed(other) && !cx.covers(&row.saw, other);
-        pile.rows().iter().any(is_missed)
+        (matches!(pile, Pile::Tall(_)) || pile.rows().iter().any(is_missed))
             && pile.tally(cx, Point::Merged, |scene, tally| {
                 tally.standing().iter().any(|edit| scene.copies(edit).any(is_missed))
             })
@@ -162,9 +153,12 @@ impl Bag {
             let named = parts.iter().filter_map(|(dot, _)| Some(&standing[tally.increase(scene, *dot)?]));
             let relied_on =
                 named.chain(owed_to.filter(|edit| edit.worth < 0)).map(|edit| &scene.rows[edit.row]);
-            let is_sure = !tally
-                .removers(scene)
-                .any(|removal| self.may_have_taken(decrease, removal, relied_on.clone()));
+            let is_archived_doubt =
+                |edit| pile.archive().is_some_and(|it| it.may_have_taken(scene.cx, decrease, edit));
+            let is_sure = !relied_on.clone().any(is_archived_doubt)
+                && !tally
+                    .removers(scene)
+                    .any(|removal| self.may_have_taken(decrease, removal, relied_on.clone()));
             is_sure.then_some(Detail::Named { parts, overdraft })
         })
     }

@@ -36,7 +36,14 @@ struct Ledger {
 #[derive(Clone, Debug, Default)]
 struct TallPiles {
     piles: BTreeMap<Name, Box<Tall>>,
-    rows: usize,
+    heap_bytes: usize,
+}
+
+impl TallPiles {
+    fn change_each(&mut self, mut change: impl FnMut(&mut Tall)) {
+        self.piles.values_mut().for_each(|pile| change(pile));
+        self.heap_bytes = self.piles.values().map(|pile| pile.heap_bytes()).sum();
+    }
 }
 
 /// What a sweep makes of an item.
@@ -97,8 +104,7 @@ impl Shelf {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        // Each row of a tall pile is also in the tables of two tallies.
-        let tall = self.ledger.tall.as_ref().map_or(0, |tall| tall.rows * 5 * size_of::<Row>());
+        let tall = self.ledger.tall.as_ref().map_or(0, |tall| tall.heap_bytes);
         self.shown.heap_bytes() + self.hidden.heap_bytes() + tall
     }
 
@@ -260,18 +266,14 @@ impl Shelf {
         }
     }
 
-    /// Follows `agreed`, which has seen more.
-    pub fn agree(&mut self, cx: Context) {
-        self.ledger.tall.iter_mut().flat_map(|tall| tall.piles.values_mut()).for_each(|pile| pile.agree(cx));
+    /// Follows `agreed`, which has seen more than it had `before`.
+    pub fn agree(&mut self, cx: Context, before: &Seen) {
+        self.ledger.tall.iter_mut().for_each(|tall| tall.change_each(|pile| pile.agree(cx, before)));
     }
 
     /// Follows a checkout, which took the `removed` dots.
     pub fn clear(&mut self, cx: Context, removed: &Seen) {
-        self.ledger
-            .tall
-            .iter_mut()
-            .flat_map(|tall| tall.piles.values_mut())
-            .for_each(|pile| pile.refresh(cx));
+        self.ledger.tall.iter_mut().for_each(|tall| tall.change_each(|pile| pile.refresh(cx)));
         self.sweep(cx, self.ledger.at_zero > 0, |_, before, pile| match pile {
             _ if !before.stands => Redo::Keep,
             Pile::Packed(rows) if rows.dots().all(|dot| removed.has(dot)) => {
@@ -316,7 +318,8 @@ impl Shelf {
                 for row in rows {
                     let mut body = row.body.to_vec();
                     if let (_, Pile::Tall(tall)) = self.ledger.open(row.name, row.body, is_shown, origins) {
-                        dense::put_rows(&mut body, origins, tall.beyond(origins, &Seen::default()));
+                        let rows = tall.beyond(origins, &Seen::default());
+                        dense::put_rows(&mut body, origins, rows.iter().map(AsRef::as_ref));
                     }
                     put_row(bytes, row.name, &body);
                 }
@@ -385,11 +388,13 @@ impl Ledger {
         new: &[Row],
         body: &mut Body,
     ) -> Summary {
-        if let Some(TallPiles { piles, rows }) = self.tall.as_deref_mut().filter(|_| packed.bytes.is_empty())
+        if let Some(TallPiles { piles, heap_bytes }) =
+            self.tall.as_deref_mut().filter(|_| packed.bytes.is_empty())
             && let Some(tall) = piles.get_mut(item)
         {
-            *rows += new.len();
-            tall.extend(cx, new.iter().cloned());
+            *heap_bytes -= tall.heap_bytes();
+            tall.extend(cx, new);
+            *heap_bytes += tall.heap_bytes();
             put_summary(body, tall.summary());
             return tall.summary();
         }
@@ -433,14 +438,14 @@ impl Ledger {
     fn keep_tall(&mut self, cx: Context, item: &[u8], rows: Vec<Row>) -> Summary {
         let (pile, tall) = (Box::new(Tall::new(cx, rows)), self.tall.get_or_insert_default());
         let summary = pile.summary();
-        tall.rows += pile.len();
+        tall.heap_bytes += pile.heap_bytes();
         tall.piles.insert(Name::from_slice(item), pile);
         summary
     }
 
     fn drop_tall(&mut self, item: &[u8]) {
         if let Some(tall) = &mut self.tall {
-            tall.rows -= tall.piles.remove(item).map_or(0, |pile| pile.len());
+            tall.heap_bytes -= tall.piles.remove(item).map_or(0, |pile| pile.heap_bytes());
         }
         self.tall.take_if(|tall| tall.piles.is_empty());
     }

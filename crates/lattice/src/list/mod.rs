@@ -113,6 +113,10 @@ impl Object for List {
         self.items.heap_bytes() + self.claims.heap_bytes()
     }
 
+    fn young_edits(&self) -> usize {
+        self.items.young_edits()
+    }
+
     fn prefetch(&self, purpose: Purpose) {
         self.items.prefetch(purpose);
         if purpose != Purpose::Edit {

@@ -1,7 +1,7 @@
 //! A worker: one thread, one [`Host`], and all that the shell keeps for that host's shards.
 //!
 //! Its loop takes in events and requests, flushes the host, and hands on what came out: a batch for the log, a
-//! frame for each peer, a buffer of answers for each client. It shares no state with other workers and never
+//! frame for each peer, a buffer of answers for each client. It shares only a few counts with other workers and never
 //! waits for a disk or a socket, so it can always keep its deadlines. While it sleeps, the log's thread may run an
 //! [`errand`] for it, and under light load a door thread may [`stand_in`] for it.
 
@@ -18,6 +18,7 @@ mod requests;
 mod stand_in;
 mod strangers;
 mod tickets;
+mod usage;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -45,6 +46,7 @@ use self::replies::{Replies, ReplyId};
 pub use self::report::{Report, Waits};
 use self::strangers::Strangers;
 use self::tickets::{Pending, Tickets};
+pub use self::usage::SharedUsage;
 use self::waiting::Waiting;
 use crate::admission::{Loads, Shedding};
 use crate::frames;
@@ -59,6 +61,7 @@ const LONGEST_INTAKE: Duration = Duration::from_millis(2);
 /// Further into a frame, the processor sees for itself what will be read next.
 const FRAME_START: usize = 512;
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
+const SHARE_USAGE_EVERY: Duration = Duration::from_millis(100);
 const SWEEP_WAITS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Worker {
@@ -94,6 +97,7 @@ pub struct Worker {
     parcels: BTreeMap<NodeId, Parcel>,
     next_expiry: Duration,
     next_sweep: Duration,
+    next_usage: Duration,
 
     waits: Waits,
     passed_on: u64,
@@ -132,6 +136,7 @@ impl Worker {
             parcels: BTreeMap::new(),
             next_expiry: Duration::ZERO,
             next_sweep: Duration::ZERO,
+            next_usage: Duration::ZERO,
             waits: Waits::default(),
             passed_on: 0,
             node,
@@ -177,6 +182,10 @@ impl Worker {
         self.now = began;
         self.delays.note_running(began);
         self.host.set_clock(self.node.clock());
+        if began >= self.next_usage {
+            self.next_usage = began + SHARE_USAGE_EVERY;
+            self.host.set_usage_elsewhere(self.node.usage.exchange(self.index, self.host.usage()));
+        }
         let mut deliveries = events.len();
         let has_read = events.iter().any(|event| matches!(event, Event::Finished(_)));
         events.drain(..).for_each(|event| self.take_event(event));

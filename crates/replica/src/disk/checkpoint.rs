@@ -228,7 +228,15 @@ impl<O: Object> Shard<O> {
 
     /// Makes room in memory. Objects that changed must be written first.
     pub fn shrink(&mut self, cx: &mut Context) {
-        if self.replica.is_open() && self.cache.evict(cx, self.replica.checkpoints.stored) {
+        if self.replica.is_open() && self.cache.evict(cx, self.replica.id, self.replica.checkpoints.stored) {
+            self.checkpoint(cx);
+        }
+    }
+
+    /// The same for one long object.
+    pub fn shrink_by(&mut self, cx: &mut Context, key: &Key) {
+        let (id, stored) = (self.replica.id, self.replica.checkpoints.stored);
+        if self.replica.is_open() && self.cache.evict_long(cx, id, key, stored) {
             self.checkpoint(cx);
         }
     }
@@ -339,7 +347,7 @@ impl<O: Object> Shard<O> {
             if slot.busy.as_ref().is_none_or(|busy| !busy.history_jobs.is_reading()) {
                 slot.history.trim(position);
             }
-            slot.recount(cx);
+            slot.recount(cx, self.replica.id);
         }
     }
 }

@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 
 use super::expiry::Expiry;
+use super::long_objects::LongObjects;
 use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::queues::JAMMED;
@@ -23,9 +24,10 @@ pub const REQUEST_LIFE: Duration = Duration::from_millis(4500);
 /// How long after a start it takes the mesh to find the peers that are in reach.
 const GREETING: Duration = Duration::from_millis(1500);
 const PASSING_BYTES: usize = 32 << 10;
-const LONG_OBJECT_BYTES: usize = 1 << 20;
-/// About what the fullest list takes.
-const MAX_OBJECT_BYTES: usize = 32 << 20;
+/// However full the cache is, it has places for so many more objects, and a place is free again once any object leaves.
+/// What fills it may be in constant use, or be waiting for the very answers and catch-ups that a full cache would stop.
+const SPARE_PLACES_FOR_PEERS: usize = 256;
+const SPARE_PLACES_FOR_CLIENTS: usize = 32;
 
 pub struct Context {
     pub settings: Settings,
@@ -44,8 +46,10 @@ pub struct Context {
     pub rng: StdRng,
     pub window: Window,
     pub cached_bytes: usize,
-    /// The part of that in long objects.
-    long_bytes: usize,
+    /// Some of that is in these.
+    pub long: LongObjects,
+    /// The spare places that are taken: by objects that came in while the cache was full for peers, and for clients.
+    spares_taken: (usize, usize),
     /// Sent changes. They grow with the rate of edits, and only time frees them.
     pub pinned_bytes: usize,
     /// Kept behind gaps, by all shards together. Between counts it only rises.
@@ -78,7 +82,8 @@ impl Context {
             rng,
             window: Window::new(settings.limits.bulk_window),
             cached_bytes: 0,
-            long_bytes: 0,
+            long: LongObjects::new(&settings, clock.uptime),
+            spares_taken: (0, 0),
             pinned_bytes: 0,
             early_changes: 0,
             parked_tasks: 0,
@@ -155,11 +160,15 @@ impl Context {
         !self.disk_full && !self.is_backlogged()
     }
 
-    /// With less than a quarter of the cache, objects would be written and read back all the time. So would a long list
-    /// that is larger than a small cache, and reading it holds up all others.
-    pub fn room_for_objects(&self) -> usize {
-        let least = self.settings.cache_bytes / 4 + self.long_bytes.min(MAX_OBJECT_BYTES);
-        self.settings.cache_bytes.saturating_sub(self.pinned_bytes).max(least)
+    /// What is cached, without the long objects.
+    pub fn small_bytes(&self) -> usize {
+        self.cached_bytes - self.long.own().long_bytes
+    }
+
+    /// With less than a quarter of the cache, objects would be written and read back all the time.
+    pub fn room_for_small_objects(&self) -> usize {
+        let taken = self.pinned_bytes + self.long.on_node().long_bytes / self.settings.hosts;
+        self.settings.cache_bytes.saturating_sub(taken).max(self.settings.cache_bytes / 4)
     }
 
     /// They have a share of their own. If they could crowd out objects, no catch-up could close their gaps.
@@ -168,32 +177,40 @@ impl Context {
         self.early_changes * USUAL_BYTES < self.settings.cache_bytes / 8
     }
 
-    /// An object in the cache took `old` bytes, and now takes `new`.
-    pub fn count_cached(&mut self, old: usize, new: usize) {
-        let if_long = |bytes| if bytes >= LONG_OBJECT_BYTES { bytes } else { 0 };
-        self.cached_bytes = self.cached_bytes + new - old;
-        self.long_bytes = self.long_bytes + if_long(new) - if_long(old);
-    }
-
-    /// How far the cache is overfilled. One long list may be larger than a small cache, and must not shut all others out.
+    /// How far the cache is overfilled. Long objects do not count, or one busy list could shut all others out.
     pub fn cache_excess(&self) -> usize {
-        let counted = self.cached_bytes + self.pinned_bytes - self.long_bytes.min(MAX_OBJECT_BYTES);
-        counted.saturating_sub(self.settings.cache_bytes)
+        (self.small_bytes() + self.pinned_bytes).saturating_sub(self.settings.cache_bytes)
     }
 
     /// Whether there is memory to bring another object in.
     pub fn can_load(&self) -> bool {
-        self.can_load_within(self.settings.limits.cache_slack_bytes)
+        self.parked_tasks < self.settings.limits.parked_tasks
+            && (!self.is_full_for_peers() || self.spares_taken.0 < SPARE_PLACES_FOR_PEERS)
     }
 
     /// Clients are refused first. A replica that is as full as the origin of a change would otherwise have to drop it.
     pub fn can_load_for_client(&self) -> bool {
-        self.can_load_within(self.settings.limits.cache_slack_bytes / 4)
+        self.can_load() && (!self.is_full_for_clients() || self.spares_taken.1 < SPARE_PLACES_FOR_CLIENTS)
     }
 
-    fn can_load_within(&self, slack: usize) -> bool {
-        self.parked_tasks < self.settings.limits.parked_tasks
-            && self.cache_excess() < slack.max(self.settings.cache_bytes / 4)
+    fn is_full_for_peers(&self) -> bool {
+        self.cache_excess() >= self.settings.limits.cache_slack_bytes.max(self.settings.cache_bytes / 4)
+    }
+
+    fn is_full_for_clients(&self) -> bool {
+        self.cache_excess() >= self.settings.limits.cache_slack_bytes.max(self.settings.cache_bytes) / 4
+    }
+
+    pub fn note_load(&mut self) {
+        let take = |is_full, taken| if is_full { taken + 1 } else { 0 };
+        let (peers, clients) = self.spares_taken;
+        self.spares_taken =
+            (take(self.is_full_for_peers(), peers), take(self.is_full_for_clients(), clients));
+    }
+
+    pub fn note_eviction(&mut self) {
+        let (peers, clients) = self.spares_taken;
+        self.spares_taken = (peers.saturating_sub(1), clients.saturating_sub(1));
     }
 
     pub fn map<K, V>(&mut self) -> Map<K, V> {
@@ -223,18 +240,21 @@ impl Context {
 }
 
 #[test]
-fn a_full_cache_refuses_clients_before_peers_and_nobody_for_one_long_list() {
-    use crate::rig::{ME, Rig};
+fn a_full_cache_refuses_clients_before_peers_and_nobody_for_long_lists() {
+    use crate::rig::{ME, Rig, key};
     let cx = &mut Rig::new(crate::Tenant::founder(ME)).cx;
     (cx.settings.cache_bytes, cx.settings.limits.cache_slack_bytes) = (1 << 20, 1 << 20);
-    cx.count_cached(0, 20 << 20);
-    assert!(cx.can_load_for_client() && cx.cached_bytes < cx.room_for_objects());
+    cx.cached_bytes = 200 << 20;
+    cx.long.count(crate::ShardId(0), &key(), cx.cached_bytes, 0, Duration::ZERO);
+    assert!(cx.can_load_for_client() && cx.small_bytes() < cx.room_for_small_objects());
     let mut loads = std::iter::repeat_with(|| {
-        cx.count_cached(0, 1 << 10);
+        cx.cached_bytes += 1 << 10;
+        cx.note_load();
         (cx.can_load_for_client(), cx.can_load())
     });
-    assert_eq!(loads.position(|it| it == (false, true)), Some(1024 + 255));
-    assert_eq!(loads.position(|it| it == (false, false)), Some(767));
-    cx.count_cached(20 << 20, 0);
-    assert_eq!(cx.cache_excess(), 1 << 20);
+    assert_eq!(loads.position(|it| it == (false, true)), Some(1024 + 254 + SPARE_PLACES_FOR_CLIENTS));
+    assert!(loads.any(|it| it == (false, false)));
+    assert_eq!(cx.cache_excess() >> 10, 1023 + SPARE_PLACES_FOR_PEERS);
+    cx.note_eviction();
+    assert!(cx.can_load() && !cx.can_load_for_client());
 }

@@ -7,6 +7,7 @@
 mod backup;
 pub mod context;
 mod expiry;
+pub mod long_objects;
 pub mod outbox;
 pub mod paging;
 pub mod prefetch;
@@ -35,7 +36,7 @@ use crate::spread::pull::Need;
 use crate::store::{Hole, Store, Table};
 use crate::{
     Action, Answer, BatchId, Done, Frontier, ObjectStatus, Output, Presence, Refusal, Request, Settings,
-    ShardId, Status, Tenant, wire,
+    ShardId, Status, Tenant, Usage, wire,
 };
 
 const TICK: Duration = Duration::from_millis(25);
@@ -208,6 +209,16 @@ impl<O: Object> Host<O> {
 
     pub fn set_disk_full(&mut self, full: bool) {
         self.cx.disk_full = full;
+    }
+
+    /// What this host takes of the budgets that it shares with the node's other hosts.
+    pub fn usage(&self) -> Usage {
+        self.cx.long.own()
+    }
+
+    /// What those others take.
+    pub fn set_usage_elsewhere(&mut self, usage: Usage) {
+        self.cx.long.elsewhere = usage;
     }
 
     /// Nodes whose disks are known to be gone for good.
@@ -574,6 +585,7 @@ impl<O: Object> Host<O> {
         let now = self.cx.now();
         self.cx.outbox.expire(now);
         self.cx.long_view.expire(now);
+        self.cx.long.age(now);
         self.cx.window.begin_tick();
         let news = std::mem::take(&mut self.has_news);
         self.probe_lanes();
@@ -582,7 +594,7 @@ impl<O: Object> Host<O> {
         if self.cx.settings.limits.scrub_bytes_per_second > 0 {
             self.scrubber.tick(&mut self.cx, open.map(|shard| shard.replica.id));
         }
-        let over_budget = self.cx.cached_bytes > self.cx.room_for_objects();
+        let over_budget = self.cx.small_bytes() > self.cx.room_for_small_objects();
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
         let mut due = Vec::new();
         for (at, shard) in self.shards.iter().enumerate() {
@@ -660,8 +672,11 @@ impl<O: Object> Host<O> {
 
     /// A little in every turn, and more the further the cache is over its budget.
     fn shrink_cache(&mut self) {
-        let budget = self.cx.room_for_objects();
-        let excess = self.cx.cached_bytes.saturating_sub(budget);
+        let budget = self.cx.room_for_small_objects();
+        let excess = self.cx.small_bytes().saturating_sub(budget);
+        for (id, key) in self.cx.long.to_evict(self.cx.now(), excess > 0) {
+            self.with(id, |shard, cx| shard.shrink_by(cx, &key));
+        }
         for _ in 0..(excess * 512).div_ceil(budget.max(1)).min(32) {
             let mut later = (self.next_to_shrink + 1..self.shards.len()).chain(0..=self.next_to_shrink);
             self.next_to_shrink = later.find(|at| self.shards[*at].is_some()).unwrap_or(0);

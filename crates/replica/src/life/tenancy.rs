@@ -315,7 +315,7 @@ impl<O: Object> Shard<O> {
     pub fn erased(&mut self, cx: &mut Context) {
         let fresh = Replica::new(cx, self.replica.id);
         let old = std::mem::replace(&mut self.replica, fresh);
-        self.cache.clear(cx);
+        self.cache.clear(cx, self.replica.id);
         self.replica.checkpoints.start_at(old.checkpoints.generation + 1);
         self.replica.tenancy.presence = Presence::Gone;
         self.replica.place(cx, &old.tenancy.tenants);

@@ -104,6 +104,7 @@ impl<O: Object> Cache<O> {
     pub fn park(&mut self, cx: &mut Context, key: &Key, task: Task) {
         cx.parked_tasks += 1;
         let tasks = self.parked.entry(key.clone()).or_insert_with(|| {
+            cx.note_load();
             self.to_load.push(key.clone());
             Vec::with_capacity(1)
         });
@@ -119,11 +120,20 @@ impl<O: Object> Cache<O> {
     }
 
     /// Takes in an object from the store, and returns the tasks that waited for it.
-    pub fn loaded(&mut self, cx: &mut Context, key: &Key, row: Option<&[u8]>) -> Vec<Task> {
+    pub fn loaded(&mut self, cx: &mut Context, shard: ShardId, key: &Key, row: Option<&[u8]>) -> Vec<Task> {
         let Some(tasks) = self.parked.remove(key) else { return Vec::new() };
         cx.parked_tasks -= tasks.len();
+        let caller =
+            |task: &Task| if let Task::Request(caller, _) = task { Some(caller.ticket) } else { None };
+        if !cx.long.has_room_for(row.map_or(0, <[u8]>::len))
+            && let Some(tickets) = tasks.iter().map(caller).collect::<Option<Vec<_>>>()
+        {
+            tickets.into_iter().for_each(|it| cx.outbox.answer(it, Answer::Refused(Refusal::ListMemory)));
+            cx.note_eviction();
+            return Vec::new();
+        }
         let mut slot = Slot::new(key.clone(), row).expect("the store returns what was written to it");
-        slot.recount(cx);
+        slot.recount(cx, shard);
         self.slots.insert(Box::new(slot));
         self.round.push_back(key.clone());
         if self.parked.is_empty() {
@@ -160,9 +170,9 @@ impl<O: Object> Cache<O> {
         });
     }
 
-    /// Looks at a few objects in turn, and drops those that the store has and nobody has used since the last
+    /// Looks at a few objects in turn, and drops the small ones that the store has and nobody has used since the last
     /// look. Says whether many had to stay only because they are not yet written.
-    pub fn evict(&mut self, cx: &mut Context, stored_generation: u64) -> bool {
+    pub fn evict(&mut self, cx: &mut Context, shard: ShardId, stored_generation: u64) -> bool {
         let (looks, mut unwritten) = (self.round.len().min(EVICTION_LOOKS), 0);
         // These slots are cold by design, so let the waits for memory overlap.
         let upcoming: Vec<_> =
@@ -171,24 +181,49 @@ impl<O: Object> Cache<O> {
         for _ in 0..looks {
             let key = self.round.pop_front().expect("counted");
             let slot = self.slots.get_mut(&key).expect("the round names what is cached");
-            let wanted = std::mem::take(&mut slot.used) || slot.busy.is_some() || slot.listed_busy;
+            let wanted = std::mem::take(&mut slot.used) || slot.is_waited_on() || slot.is_long();
             if wanted || slot.saved_by > stored_generation {
                 unwritten += usize::from(!wanted);
                 self.round.push_back(key);
                 continue;
             }
-            let slot = self.slots.remove(&key).expect("just seen");
-            cx.counters.evictions += 1;
-            cx.count_cached(slot.counted_bytes as usize, 0);
-            self.evicted.seen.join(slot.seen());
-            self.evicted.index = self.evicted.index.max(slot.head.least_index());
+            self.drop_slot(cx, shard, &key);
         }
         unwritten * 2 > looks
     }
 
+    /// Drops a long object if it can. Says whether it had to stay only because it is not yet written.
+    pub fn evict_long(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        key: &Key,
+        stored_generation: u64,
+    ) -> bool {
+        let Some(slot) = self.slots.get(key).filter(|slot| !slot.is_waited_on()) else { return false };
+        let is_unwritten = slot.saved_by > stored_generation;
+        if !is_unwritten {
+            self.round.retain(|other| other != key);
+            self.drop_slot(cx, shard, key);
+        }
+        is_unwritten
+    }
+
+    fn drop_slot(&mut self, cx: &mut Context, shard: ShardId, key: &Key) {
+        let mut slot = self.slots.remove(key).expect("just seen");
+        cx.counters.evictions += 1;
+        cx.note_eviction();
+        slot.count_as(cx, shard, 0);
+        self.evicted.seen.join(slot.seen());
+        self.evicted.index = self.evicted.index.max(slot.head.least_index());
+    }
+
     /// Forgets everything, when the shard leaves this node.
-    pub fn clear(&mut self, cx: &mut Context) {
-        self.slots.values().for_each(|slot| cx.count_cached(slot.counted_bytes as usize, 0));
+    pub fn clear(&mut self, cx: &mut Context, shard: ShardId) {
+        for key in &self.round {
+            self.slots.get_mut(key).expect("the round names what is cached").count_as(cx, shard, 0);
+        }
+        (0..self.round.len() + self.parked.len()).for_each(|_| cx.note_eviction());
         cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
         *self = Self::new(cx);
     }

@@ -10,6 +10,7 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
 use super::retired::Unspoken;
 use crate::host::context::Context;
+use crate::host::long_objects::LONG_OBJECT_BYTES;
 use crate::object::task::Caller;
 use crate::order::ask::Ask;
 use crate::order::entry::EarlyEntries;
@@ -21,7 +22,7 @@ use crate::spread::history::HistoryJobs;
 use crate::spread::read::Reader;
 use crate::spread::stream::Delayed;
 use crate::spread::survey::Survey;
-use crate::{BatchId, Frontier, RequestId, wire};
+use crate::{BatchId, Frontier, RequestId, ShardId, wire};
 
 /// Where `agreed` stands in the object's sequence of entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -234,16 +235,32 @@ impl<O: Object> Slot<O> {
     }
 
     /// Brings the host's count of cached bytes up to date.
-    pub fn recount(&mut self, cx: &mut Context) {
+    pub fn recount(&mut self, cx: &mut Context, shard: ShardId) {
         const MAP_ENTRY: usize = 56;
         let heap = self.object.heap_bytes() + self.history.heap_bytes();
         let unspoken = self
             .unspoken
             .as_ref()
             .map_or(0, |it| size_of::<Unspoken>() + it.dots.iter().len() * size_of::<Dot>());
-        let bytes = size_of::<Self>() + MAP_ENTRY + heap + unspoken;
-        cx.count_cached(self.counted_bytes as usize, bytes);
+        self.count_as(cx, shard, size_of::<Self>() + MAP_ENTRY + heap + unspoken);
+    }
+
+    /// With no bytes, it has left the cache.
+    pub fn count_as(&mut self, cx: &mut Context, shard: ShardId, bytes: usize) {
+        let (was_long, bytes) = (self.is_long(), bytes.min(u32::MAX as usize));
+        cx.cached_bytes = cx.cached_bytes + bytes - self.counted_bytes as usize;
         self.counted_bytes = bytes as u32;
+        if was_long || self.is_long() {
+            cx.long.count(shard, &self.key, bytes, self.object.young_edits(), cx.clock.uptime);
+        }
+    }
+
+    pub fn is_waited_on(&self) -> bool {
+        self.busy.is_some() || self.listed_busy
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.counted_bytes as usize >= LONG_OBJECT_BYTES
     }
 }
 

@@ -147,10 +147,13 @@ impl<O: Object> Visit<'_, O> {
             if slot.unspoken.is_some() {
                 slot.remember(replica, &Seen::default(), &[]);
             }
-            slot.recount(cx);
+            slot.recount(cx, replica.id);
             if replica.watched.contains(&slot.key) {
                 cx.outbox.changed(replica.id, slot.key.clone());
             }
+        }
+        if slot.is_long() {
+            cx.long.note_use(&slot.key, cx.clock.uptime);
         }
         if slot.busy.is_some() && !slot.listed_busy {
             slot.listed_busy = true;

@@ -537,7 +537,13 @@ impl<O: Object> Shard<O> {
         match message {
             RepairMessage::Losses(record) => self.on_losses(cx, record),
             // Until the log is replayed, objects lack some of what the replica's progress says that they have.
-            _ if self.replica.checkpoints.replaying > 0 || !cx.can_load() => {}
+            _ if self.replica.checkpoints.replaying > 0 => {}
+            // Answers are always taken, since what waits for them may be what fills the cache.
+            RepairMessage::Inspect(_, key, _) if !cx.can_load() && self.cache.get(&key).is_none() => {}
+            RepairMessage::NamesWanted(..)
+            | RepairMessage::OutcomesWanted(..)
+            | RepairMessage::Compare(_)
+                if !cx.can_load() => {}
             RepairMessage::Inspect(_, _, mark) | RepairMessage::NamesWanted(_, NamesWanted { mark, .. })
                 if self.replica.coverage(&mark) == Coverage::Behind
                     && self.replica.may_yet_regain_entries(cx) => {}

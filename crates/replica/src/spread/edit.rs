@@ -75,6 +75,9 @@ impl<O: Object> Visit<'_, O> {
 
     fn take_edit(&mut self, caller: &Caller, edit: &Edit) -> Result<(), Refusal> {
         self.check_room()?;
+        if self.slot.is_long() && self.cx.long.grows_too_fast(&self.slot.key) {
+            return Err(Refusal::ListMemory);
+        }
         if self.replica.is_unannounced_heir() {
             return Err(Refusal::NotHere);
         }

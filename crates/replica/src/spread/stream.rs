@@ -327,6 +327,9 @@ impl<O: Object> Visit<'_, O> {
                 let _ = object.apply(change.dot, author, &[]);
             }
             self.slot.changed = true;
+            if self.slot.is_long() && !change.payload.is_empty() {
+                self.cx.long.note_edit(&self.slot.key, self.cx.clock.uptime);
+            }
             self.consider_tidying();
         }
     }

@@ -119,6 +119,7 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::TooLarge => ErrorCode::TooLarge,
         Refusal::Overloaded
         | Refusal::CacheFull
+        | Refusal::ListMemory
         | Refusal::StoreBehind
         | Refusal::LogBehind
         | Refusal::TimedOut => ErrorCode::Overloaded,

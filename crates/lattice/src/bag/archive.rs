@@ -1,0 +1,397 @@
+//! The spent rows of a tall pile, as bytes.
+//!
+//! No row is forgotten while a replica is absent, and an unpacked one takes twenty times its stored size. So rows that
+//! no longer stand are put away here in their [dense](super::dense) form, and left out of the pile's tallies.
+//!
+//! Leaving a row out gives a wrong quantity if another row *depends* on it. There are three ways to:
+//! - to be its twin;
+//! - to be known to it, if it is a removal;
+//! - to be a blind decrease that did not have it and its removal, and so may shrink by it.
+//!
+//! Each segment keeps enough to rule those out. When it cannot, the pile takes that segment and all later ones back.
+//! None of this is part of the state: a pile has the same rows, quantities and stored bytes whatever is archived.
+
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
+
+use super::dense;
+use super::row::{Context, Row};
+use crate::{Dot, EditName, Numbered, Seen};
+
+/// Oldest first. No row of a later segment, and none that counts outside them, depends on a row of an earlier one.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Archive(Vec<Segment>);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Segment {
+    /// Each is written by itself, so that segments are joined without reading them.
+    runs: Vec<Box<[u8]>>,
+    run_bytes: usize,
+    len: usize,
+    /// How many of its rows are not agreed.
+    fresh: usize,
+    /// The sorted [fingerprints](fingerprint) of its rows.
+    fingerprints: Vec<u64>,
+    /// Covers its rows.
+    dots: Seen,
+    /// To have had these dots, and the checkouts up to this turn, is to have found all its rows spent.
+    spent_by: (Seen, u64),
+    /// Covers every row that the pile had outside the archive when this was made.
+    relies_on: Seen,
+    /// What its removals saw, and the highest number of each of their writers.
+    removed: Seen,
+    removed_below: HashMap<u64, u64>,
+    /// What its removals saw by name, and the dots of those that say `only_seen`.
+    named: Seen,
+    repeats: Seen,
+}
+
+/// Equal for twins.
+fn fingerprint(row: &Row) -> Option<u64> {
+    row.twin_key().map(|key| FixedState::default().hash_one(key))
+}
+
+fn dots_of<'a>(rows: impl Iterator<Item = &'a Row>) -> Seen {
+    rows.flat_map(Row::dots).collect()
+}
+
+impl Segment {
+    /// The `rows` are spent in a pile of just the `older` ones. `all` are those and the newer ones.
+    pub fn new(cx: Context, rows: &[&Row], older: &[Row], all: &[Row]) -> Self {
+        let removals = older.iter().filter(|row| row.is_removal());
+        let is_any_cleared = rows.iter().any(|row| cx.is_cleared(row, u64::MAX));
+        let turn = cx.clears.last().filter(|_| is_any_cleared).map_or(0, |clear| clear.turn);
+        let mut segment = Self {
+            len: rows.len(),
+            fresh: rows.iter().filter(|row| !cx.agreed.has(row.dot)).count(),
+            fingerprints: rows.iter().filter_map(|row| fingerprint(row)).collect(),
+            spent_by: (dots_of(removals.chain(rows.iter().copied())), turn),
+            relies_on: dots_of(all.iter()),
+            dots: dots_of(rows.iter().copied()),
+            ..Self::default()
+        };
+        segment.fingerprints.sort_unstable();
+        segment.fingerprints.shrink_to_fit();
+        for removal in rows.iter().filter(|row| row.is_removal()) {
+            cx.saw(removal).for_each(|dot| _ = segment.removed.add(dot));
+            segment.named.join(&removal.saw);
+            segment.note_number(removal.name.numbered);
+            if removal.only_seen {
+                segment.repeats.add(removal.dot);
+            }
+        }
+        segment
+    }
+
+    fn note_number(&mut self, removal: Option<Numbered>) {
+        if let Some(Numbered { writer, number }) = removal {
+            let highest = self.removed_below.entry(writer).or_default();
+            *highest = number.max(*highest);
+        }
+    }
+
+    fn count_twins(&self, fingerprint: u64) -> usize {
+        let from = self.fingerprints.partition_point(|it| *it < fingerprint);
+        self.fingerprints[from..].iter().take_while(|it| **it == fingerprint).count()
+    }
+
+    fn has_removal_after(&self, name: EditName) -> bool {
+        name.numbered.is_some_and(|it| self.removed_below.get(&it.writer).is_some_and(|top| *top > it.number))
+    }
+
+    /// Whether the row may be a twin of one of these, or be known to one of these removals.
+    pub fn may_spend(&self, row: &Row) -> bool {
+        let can_be_removed = row.counts() || row.is_void;
+        can_be_removed && (self.removed.has(row.dot) || self.has_removal_after(row.name))
+            || fingerprint(row).is_some_and(|it| self.count_twins(it) > 0)
+    }
+
+    /// Whether the row is a blind decrease that may shrink by one of these.
+    pub fn may_shrink(&self, cx: Context, row: &Row) -> bool {
+        row.blind().is_some_and(|blind| {
+            let had = |dot: Dot| {
+                cx.reach(&row.saw, dot.origin).max(cx.reach(&blind.had, dot.origin)) >= dot.number
+                    || dot.origin == row.dot.origin && dot.number < row.dot.number
+            };
+            blind.turn < self.spent_by.1 || !self.spent_by.0.iter().all(had)
+        })
+    }
+
+    pub fn relies_on(&self, removal: &Row) -> bool {
+        self.relies_on.has(removal.dot)
+    }
+
+    fn rows(&self) -> impl Iterator<Item = Row> {
+        let read = |run: &[u8]| dense::read_rows(run, &Seen::NONE).expect("a segment reads what it wrote");
+        self.runs.iter().flat_map(move |run| read(run))
+    }
+
+    fn absorb(&mut self, later: Self) {
+        self.runs.extend(later.runs);
+        self.run_bytes += later.run_bytes;
+        self.len += later.len;
+        self.fresh += later.fresh;
+        self.fingerprints.reserve_exact(later.fingerprints.len());
+        self.fingerprints.extend(later.fingerprints);
+        // A stable sort merges the two sorted halves in one pass.
+        self.fingerprints.sort();
+        self.dots.join(&later.dots);
+        self.spent_by.0.join(&later.spent_by.0);
+        self.spent_by.1 = self.spent_by.1.max(later.spent_by.1);
+        self.relies_on.join(&later.relies_on);
+        self.removed.join(&later.removed);
+        later.removed_below.into_iter().for_each(|(writer, number)| {
+            self.note_number(Some(Numbered { writer, number }));
+        });
+        self.named.join(&later.named);
+        self.repeats.join(&later.repeats);
+    }
+
+    fn heap_bytes(&self) -> usize {
+        const VECTOR_BYTES: usize = 512;
+        let tables = size_of_val(&self.fingerprints[..]) + self.removed_below.capacity() * 20;
+        size_of::<Self>() + VECTOR_BYTES + self.run_bytes + size_of_val(&self.runs[..]) + tables
+    }
+}
+
+impl Archive {
+    pub fn segments(&self) -> &[Segment] {
+        &self.0
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.0.iter().map(Segment::heap_bytes).sum()
+    }
+
+    pub fn fresh(&self) -> usize {
+        self.0.iter().map(|segment| segment.fresh).sum()
+    }
+
+    /// Two segments are joined once all later ones outweigh them. So there are few, and recent rows are in short ones.
+    pub fn push(&mut self, mut segment: Segment, rows: &[&Row]) {
+        /// Reading a run unpacks all its rows at once.
+        const RUN_ROWS: usize = 1024;
+        for rows in rows.chunks(RUN_ROWS) {
+            let mut run = Vec::new();
+            dense::put_rows(&mut run, &Seen::NONE, rows.iter().copied());
+            segment.run_bytes += run.len();
+            segment.runs.push(run[..].into());
+        }
+        self.0.push(segment);
+        let (mut at, mut later) = (self.0.len() - 1, 0);
+        while at > 0 {
+            if self.0[at - 1].len + self.0[at].len <= later {
+                let absorbed = self.0.remove(at);
+                self.0[at - 1].absorb(absorbed);
+            } else {
+                later += self.0[at].len;
+            }
+            at -= 1;
+        }
+    }
+
+    /// The rows of the segments from this one on.
+    pub fn rows_from(&self, first: usize) -> impl Iterator<Item = Row> {
+        self.0[first..].iter().flat_map(Segment::rows)
+    }
+
+    pub fn truncate(&mut self, segments: usize) {
+        self.0.truncate(segments);
+    }
+
+    /// At least the rows that `since` lacks.
+    pub fn beyond(&self, since: &Seen) -> impl Iterator<Item = Row> {
+        self.0.iter().filter(|segment| !since.covers(&segment.dots)).flat_map(Segment::rows)
+    }
+
+    /// Follows `agreed`, which has moved on from `before`.
+    pub fn agree(&mut self, before: &Seen, agreed: &Seen) {
+        for segment in self.0.iter_mut().filter(|segment| segment.fresh > 0) {
+            if agreed.covers(&segment.dots) {
+                segment.fresh = 0;
+            } else if !before.covers(&agreed.meet(&segment.dots)) {
+                segment.fresh = segment.rows().filter(|row| !agreed.has(row.dot)).count();
+            }
+        }
+    }
+
+    /// The first segment that `agreed` cannot do without: it has some of its rows, and not all that made them spent.
+    pub fn first_partly_agreed(&self, agreed: &Seen) -> Option<usize> {
+        self.0.iter().position(|segment| segment.fresh < segment.len && !agreed.covers(&segment.relies_on))
+    }
+
+    pub fn count_twins(&self, row: &Row) -> usize {
+        fingerprint(row).map_or(0, |it| self.0.iter().map(|segment| segment.count_twins(it)).sum())
+    }
+
+    /// Whether one of its removals has a higher number of the same writer.
+    pub fn has_removal_after(&self, name: EditName) -> bool {
+        self.0.iter().any(|segment| segment.has_removal_after(name))
+    }
+
+    /// Whether a copy of one of its removals that this replica lacks may have taken `edit`, which a decrease of the
+    /// same writer relies on. It errs towards yes, which only makes that decrease blind.
+    pub fn may_have_taken(&self, cx: Context, decrease: &Row, edit: &Row) -> bool {
+        let is_own = decrease.name.follows(edit.name) == Some(true);
+        self.0.iter().any(|segment| {
+            let has_own =
+                decrease.name.numbered.is_some_and(|it| segment.removed_below.contains_key(&it.writer));
+            let knows = |dot: Dot| cx.reach(&edit.saw, dot.origin) >= dot.number;
+            has_own && !segment.repeats.iter().all(knows) || is_own && !cx.merged.covers(&segment.named)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::super::sum::Scene;
+    use super::super::tally::Tally;
+    use super::super::{Bag, Kind};
+    use super::*;
+    use crate::{Origin, Point, Rejected, Submission};
+
+    const ITEM: &[u8] = b"milk";
+
+    #[derive(Clone)]
+    struct Request {
+        kind: Kind,
+        amount: i64,
+        name: EditName,
+        token: (Seen, u64),
+        only_seen: bool,
+    }
+
+    /// Three replicas, of which the last is cut off at times. All take the same entries, each when it can.
+    struct Cluster {
+        random: SmallRng,
+        bags: [(Bag, usize); 3],
+        /// Each with whether it is a checkout.
+        entries: Vec<(Vec<u8>, bool)>,
+        tokens: [(Seen, u64); 4],
+        sent: Vec<Request>,
+    }
+
+    impl Cluster {
+        /// Once in about so many times.
+        fn rarely(&mut self, times: u32) -> bool {
+            self.random.random_ratio(1, times)
+        }
+
+        fn edit(&mut self, oddity: u32) {
+            let session = self.random.random_range(0..self.tokens.len());
+            let at = if self.rarely(oddity) { self.random.random_range(0..3) } else { session % 3 };
+            let kinds = [(Kind::Add, 2), (Kind::Change, 1), (Kind::Change, -1), (Kind::Change, -3)];
+            let removals = [(Kind::Remove, 0), (Kind::Set, 3)];
+            let choices = if self.rarely(6) { &removals[..] } else { &kinds };
+            let (kind, amount) = *choices.choose(&mut self.random).unwrap();
+            let count = self.sent.len() as u64;
+            let number = if self.rarely(oddity) { self.random.random_range(0..=count) } else { count };
+            let numbered = Numbered { writer: session as u64, number: number * 1000 + count % 1000 + 1 };
+            let name = EditName::new(Some(&count.to_le_bytes()), (session > 0).then_some(numbered));
+            let (token, only_seen) = (self.tokens[session].clone(), self.rarely(oddity));
+            let request = Request { kind, amount, name, token, only_seen };
+            self.submit(at, &request);
+            self.tokens[session].0.join(self.bags[at].0.seen(Point::Merged));
+            self.tokens[session].1 = self.tokens[session].1.max(self.bags[at].1 as u64);
+            self.sent.push(request);
+            if self.rarely(oddity) {
+                let again =
+                    Request { only_seen: true, ..self.sent.choose(&mut self.random).unwrap().clone() };
+                let at = self.random.random_range(0..3);
+                self.submit(at, &again);
+            }
+        }
+
+        fn submit(&mut self, at: usize, request: &Request) {
+            let ((bag, turn), origin) = (&mut self.bags[at], Origin(at as u64 + 1));
+            let (had, (token, token_turn)) = (bag.seen(Point::Merged).clone(), &request.token);
+            let ahead: Seen = token.iter().filter(|dot| !had.has(*dot)).collect();
+            let submission = Submission {
+                edit: &[],
+                name: request.name,
+                only_seen: request.only_seen,
+                token,
+                ahead: &ahead,
+                turn: *token_turn.max(&(*turn as u64)),
+                covers_session: ahead.is_empty() && *turn as u64 >= *token_turn,
+                lacks_object: false,
+                origin,
+            };
+            let rows = bag.shelf.get(ITEM, &had).1.rows();
+            let (is_known, mut change) = (rows.iter().any(|row| row.name == request.name), Vec::new());
+            let prepared = bag.prepare(&submission, ITEM, request.kind, request.amount, &mut change);
+            assert_eq!(prepared.err(), is_known.then_some(Rejected::Repeated));
+            bag.apply(Dot { origin, number: had.get(origin) + 1 }, &had, &change).unwrap();
+        }
+
+        fn hear(&mut self, at: usize, from: usize) {
+            while self.bags[at].1 < self.bags[from].1 {
+                self.take_entry(at);
+            }
+            let mut delta = Vec::new();
+            self.bags[from].0.unagreed_beyond(self.bags[at].0.seen(Point::Merged), &mut delta);
+            self.bags[at].0.join(&delta, Point::Merged, &Seen::NONE).unwrap();
+        }
+
+        fn take_entry(&mut self, at: usize) {
+            let (bag, turn) = &mut self.bags[at];
+            let (delta, is_checkout) = &self.entries[*turn];
+            bag.join(delta, Point::Agreed, &Seen::NONE).unwrap();
+            *turn += 1;
+            if *is_checkout {
+                bag.clear_agreed(*turn as u64);
+            }
+        }
+
+        /// Says whether any row was archived.
+        fn check(&self, at: usize) -> bool {
+            let (bag, cx) = (&self.bags[at].0, self.bags[at].0.context());
+            let worths = |scene: Scene, tally: &Tally| {
+                let mut worths =
+                    Vec::from_iter(tally.standing().iter().map(|it| (scene.rows[it.row].dot, it.worth)));
+                worths.sort_unstable();
+                (tally.value(), worths)
+            };
+            let pile = bag.shelf.get(ITEM, cx.merged).1;
+            let rows = pile.rows();
+            for (point, seen) in [(Point::Agreed, cx.agreed), (Point::Merged, cx.merged)] {
+                let scene = Scene { rows: &rows, cx };
+                let whole = Tally::of(scene, (0..rows.len()).filter(|at| seen.has(rows[*at].dot)));
+                assert_eq!(pile.tally(cx, point, worths), worths(scene, &whole), "{point:?}");
+            }
+            assert_eq!(bag.unagreed_edits(), rows.iter().filter(|row| !cx.agreed.has(row.dot)).count());
+            pile.archive().is_some_and(|archive| !archive.segments().is_empty())
+        }
+    }
+
+    #[test]
+    fn a_pile_counts_the_same_whatever_is_archived() {
+        const STEPS: usize = 1200;
+        let seeds = std::env::var("ARCHIVE_SEEDS").map_or(12, |it| it.parse().unwrap());
+        let mut checks_with_archive = 0;
+        for seed in 0..seeds {
+            let (bags, entries, tokens, sent) = Default::default();
+            let mut cluster = Cluster { random: SmallRng::seed_from_u64(seed), bags, entries, tokens, sent };
+            let mut is_cut = false;
+            for _ in 0..STEPS {
+                cluster.edit([8, 40, 200][seed as usize % 3]);
+                is_cut ^= cluster.rarely(200);
+                let connected = if is_cut { 2 } else { 3 };
+                let [at, from] = [(); 2].map(|()| cluster.random.random_range(0..connected));
+                cluster.hear(at, from);
+                if cluster.rarely(if seed % 2 == 0 { 20 } else { 300 }) {
+                    let (mut delta, is_checkout) = (Vec::new(), cluster.rarely(3));
+                    cluster.bags[0].0.unagreed(&mut delta);
+                    cluster.entries.push((delta, is_checkout));
+                    cluster.take_entry(0);
+                }
+                checks_with_archive += u64::from(cluster.check(at));
+            }
+        }
+        assert!(checks_with_archive > seeds * STEPS as u64 / 4, "{checks_with_archive}");
+    }
+}

@@ -1,0 +1,22 @@
+//! What each worker takes of the budgets that all share. The others learn of it a little late.
+
+use std::sync::Mutex;
+
+use trellis_replica::Usage;
+
+pub struct SharedUsage(Mutex<Vec<Usage>>);
+
+impl SharedUsage {
+    pub fn new(workers: usize) -> Self {
+        Self(Mutex::new(vec![Usage::default(); workers]))
+    }
+
+    /// Notes one worker's, and gives that of all the others.
+    pub(super) fn exchange(&self, worker: usize, own: Usage) -> Usage {
+        let mut all = self.0.lock().expect("a panic ends the process");
+        all[worker] = Usage::default();
+        let others = all.iter().fold(Usage::default(), |sum, usage| sum + *usage);
+        all[worker] = own;
+        others
+    }
+}

@@ -1,0 +1,264 @@
+//! The cached objects that take a MiB or more.
+//!
+//! One busy list can outweigh a host's whole cache, above all while a replica is absent and nothing is forgotten. It
+//! cannot be evicted while its edits go on, and reading it back would hold up every other list. So long objects are kept
+//! apart from the cache's books: none of them can get a small one refused. They share a budget of the whole node
+//! instead, and when that runs out, only those that take more than an even share of it are refused.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use trellis_lattice::Key;
+
+use crate::{Settings, ShardId};
+
+pub const LONG_OBJECT_BYTES: usize = 1 << 20;
+/// About what the fullest list takes. Even a small node has room for it.
+const MAX_OBJECT_BYTES: usize = 32 << 20;
+/// An object that was edited this lately would be read back at once.
+const IN_USE_FOR: Duration = Duration::from_secs(2);
+/// One that was not used for this long gives way to small ones.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
+
+/// What some hosts of a node take of the budgets that all its hosts share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub long_objects: usize,
+    pub long_bytes: usize,
+    /// The part of that in edits that are too recent to be forgotten, even with every replica present.
+    pub recent_bytes: usize,
+}
+
+impl std::ops::Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            long_objects: self.long_objects + other.long_objects,
+            long_bytes: self.long_bytes + other.long_bytes,
+            recent_bytes: self.recent_bytes + other.recent_bytes,
+        }
+    }
+}
+
+pub struct LongObjects {
+    objects: BTreeMap<Key, Long>,
+    own: Usage,
+    pub elsewhere: Usage,
+    /// For the objects of all the node's hosts.
+    budget: usize,
+    edit_life: Duration,
+    aged_at: Duration,
+}
+
+struct Long {
+    shard: ShardId,
+    bytes: usize,
+    /// What it takes for each edit that it has yet to forget.
+    edit_bytes: usize,
+    /// The edits that have come one by one, each fading over the life of an id. A backlog comes by a fetch.
+    recent_edits: usize,
+    used: Duration,
+    edited: Option<Duration>,
+}
+
+impl Long {
+    fn recent_bytes(&self) -> usize {
+        self.recent_edits * self.edit_bytes
+    }
+
+    fn usage(&self) -> Usage {
+        Usage { long_objects: 1, long_bytes: self.bytes, recent_bytes: self.recent_bytes() }
+    }
+}
+
+impl LongObjects {
+    pub fn new(settings: &Settings, now: Duration) -> Self {
+        Self {
+            objects: BTreeMap::new(),
+            own: Usage::default(),
+            elsewhere: Usage::default(),
+            budget: settings.cache_bytes.saturating_mul(settings.hosts),
+            edit_life: settings.limits.edit_id_life,
+            aged_at: now,
+        }
+    }
+
+    pub fn own(&self) -> Usage {
+        self.own
+    }
+
+    pub fn on_node(&self) -> Usage {
+        self.own + self.elsewhere
+    }
+
+    /// The object now takes `bytes`, and is to forget `young_edits`. With few bytes, it is no longer among these.
+    pub fn count(&mut self, shard: ShardId, key: &Key, bytes: usize, young_edits: usize, now: Duration) {
+        /// The dearest edit takes about this much. The rest of a large quotient is items that are there to stay.
+        const MAX_EDIT_BYTES: usize = 1 << 10;
+        if bytes < LONG_OBJECT_BYTES {
+            self.change(key, |long| (long.bytes, long.recent_edits) = (0, 0));
+            self.objects.remove(key);
+        } else {
+            if !self.objects.contains_key(key) {
+                let long = Long { shard, bytes: 0, edit_bytes: 0, recent_edits: 0, used: now, edited: None };
+                self.objects.insert(key.clone(), long);
+            }
+            let edit_bytes = (bytes / young_edits.max(1)).min(MAX_EDIT_BYTES);
+            self.change(key, |long| (long.bytes, long.edit_bytes) = (bytes, edit_bytes));
+        }
+        self.own.long_objects = self.objects.len();
+    }
+
+    pub fn note_use(&mut self, key: &Key, now: Duration) {
+        self.change(key, |long| long.used = now);
+    }
+
+    pub fn note_edit(&mut self, key: &Key, now: Duration) {
+        self.change(key, |long| (long.recent_edits, long.edited) = (long.recent_edits + 1, Some(now)));
+    }
+
+    fn change(&mut self, key: &Key, change: impl FnOnce(&mut Long)) {
+        let Some(long) = self.objects.get_mut(key) else { return };
+        let before = long.usage();
+        change(long);
+        self.own.long_bytes = self.own.long_bytes + long.bytes - before.long_bytes;
+        self.own.recent_bytes = self.own.recent_bytes + long.recent_bytes() - before.recent_bytes;
+    }
+
+    /// Lets recent edits fade, so that a steady rate counts for as many as come in the life of an id.
+    pub fn age(&mut self, now: Duration) {
+        const STEP: Duration = Duration::from_millis(250);
+        let elapsed = now.saturating_sub(self.aged_at);
+        if elapsed >= STEP {
+            self.aged_at = now;
+            let kept = self.edit_life.div_duration_f64(self.edit_life + elapsed);
+            for long in self.objects.values_mut() {
+                long.recent_edits = (long.recent_edits as f64 * kept) as usize;
+            }
+            self.own.recent_bytes = self.objects.values().map(Long::recent_bytes).sum();
+        }
+    }
+
+    /// Whether one more edit would give the object more than its share. What only an absent replica keeps it from
+    /// forgetting is not recent, so that never counts.
+    pub fn grows_too_fast(&self, key: &Key) -> bool {
+        let (recent, node) = (self.objects.get(key).map_or(0, Long::recent_bytes), self.on_node());
+        let (for_one, for_all) =
+            ((self.budget / 8).max(MAX_OBJECT_BYTES), (self.budget / 2).max(2 * MAX_OBJECT_BYTES));
+        recent > for_one || node.recent_bytes > for_all && recent > for_all / node.long_objects.max(1)
+    }
+
+    /// Whether a client may have an object of so many stored bytes read in.
+    pub fn has_room_for(&self, stored_bytes: usize) -> bool {
+        let (node, room) = (self.on_node(), self.budget.max(2 * MAX_OBJECT_BYTES));
+        node.long_bytes <= room || stored_bytes < (room / node.long_objects.max(1)).max(LONG_OBJECT_BYTES / 2)
+    }
+
+    /// Those that should leave memory, the least recently used first. The last one that was used may stay.
+    pub fn to_evict(&self, now: Duration, is_cache_short: bool) -> Vec<(ShardId, Key)> {
+        let mut excess =
+            self.on_node().long_bytes.saturating_sub((self.budget / 4 * 3).max(MAX_OBJECT_BYTES));
+        if excess == 0 && !is_cache_short {
+            return Vec::new();
+        }
+        let mut objects: Vec<_> = self.objects.iter().collect();
+        objects.sort_by_key(|(_, long)| long.used);
+        objects.pop_if(|(_, long)| now < long.used + IN_USE_FOR);
+        objects.retain(|(_, long)| {
+            let is_in_use = long.edited.is_some_and(|at| now < at + IN_USE_FOR);
+            let goes = excess > 0 && !is_in_use || is_cache_short && now >= long.used + IDLE_AFTER;
+            excess = excess.saturating_sub(if goes { long.bytes } else { 0 });
+            goes
+        });
+        objects.into_iter().map(|(key, long)| (long.shard, key.clone())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    /// On a node with the default memory.
+    struct Node {
+        long: LongObjects,
+        now: Duration,
+        edits: BTreeMap<usize, usize>,
+    }
+
+    fn key(list: usize) -> Key {
+        Key::new('l', &list.to_string())
+    }
+
+    impl Node {
+        fn new() -> Self {
+            let settings = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME)).cx.settings;
+            let long = LongObjects::new(&Settings { cache_bytes: 298 * MIB, ..settings }, Duration::ZERO);
+            Self { long, now: Duration::ZERO, edits: BTreeMap::new() }
+        }
+
+        /// Sends each list so many edits of a KiB a second, and forgets none. Gives the lists that were refused.
+        fn run(&mut self, seconds: usize, rates: &[usize]) -> Vec<usize> {
+            let mut refused = std::collections::BTreeSet::new();
+            for _ in 0..seconds {
+                self.now += Duration::from_secs(1);
+                self.long.age(self.now);
+                for (list, rate) in rates.iter().enumerate() {
+                    let (key, edits) = (key(list), self.edits.entry(list).or_default());
+                    for _ in 0..*rate {
+                        if self.long.grows_too_fast(&key) {
+                            refused.insert(list);
+                            break;
+                        }
+                        *edits += 1;
+                        self.long.note_edit(&key, self.now);
+                    }
+                    self.long.count(ShardId(0), &key, *edits << 10, *edits, self.now);
+                }
+            }
+            refused.into_iter().collect()
+        }
+    }
+
+    #[test]
+    fn busy_lists_are_never_refused_for_what_an_absent_replica_makes_them_keep() {
+        assert_eq!(Node::new().run(600, &[500; 4]), []);
+    }
+
+    #[test]
+    fn a_flooded_list_is_held_to_its_share_until_it_slows_down_and_its_neighbours_are_not_refused() {
+        let mut node = Node::new();
+        assert_eq!(node.run(60, &[5000, 500, 500]), [0]);
+        assert!(node.edits[&0] << 10 < 80 * MIB);
+        node.run(1, &[0]);
+        assert_eq!(node.run(60, &[500; 3]), []);
+    }
+
+    #[test]
+    fn many_flooded_lists_share_one_budget() {
+        let (mut node, mut rates) = (Node::new(), [1000; 20]);
+        rates[0] = 100;
+        assert_eq!(node.run(60, &rates), Vec::from_iter(1..20));
+        assert!(node.long.on_node().long_bytes < 330 * MIB);
+    }
+
+    #[test]
+    fn beyond_their_room_the_least_used_leave_but_none_that_is_being_edited() {
+        let (Node { mut long, .. }, second) = (Node::new(), Duration::from_secs);
+        (0..4).for_each(|list| long.count(ShardId(0), &key(list), 70 * MIB, 0, second(list as u64)));
+        let leaving = |long: &LongObjects, now, is_short| {
+            Vec::from_iter(long.to_evict(second(now), is_short).into_iter().map(|(_, key)| key))
+        };
+        assert_eq!(leaving(&long, 4, false), [key(0)]);
+        long.note_edit(&key(0), second(4));
+        assert_eq!(leaving(&long, 4, false), [key(1)]);
+        long.count(ShardId(0), &key(1), 0, 0, second(4));
+        assert_eq!(leaving(&long, 12, false), []);
+        assert_eq!(leaving(&long, 12, true), [key(0), key(2)]);
+
+        long.elsewhere = Usage { long_objects: 1, long_bytes: 100 * MIB, recent_bytes: 0 };
+        assert!(long.has_room_for(10 * MIB) && !long.has_room_for(80 * MIB));
+    }
+}
