@@ -161,9 +161,9 @@ impl Tall {
     fn depends_on(&self, cx: Context, new: &Row, segment: &Segment) -> bool {
         // A second copy of a removal may change what the first takes.
         let mut twins = self.merged.copies_of(new).iter().map(|at| &self.rows[*at]);
-        segment.may_spend(new)
-            || segment.may_shrink(cx, new)
-            || new.is_removal() && twins.any(|twin| segment.relies_on(twin))
+        let mut is_relied_on =
+            || twins.any(|twin| segment.relies_on(twin)) || self.archive.count_twins(new) > 0;
+        segment.may_spend(new) || segment.may_shrink(cx, new) || new.is_removal() && is_relied_on()
     }
 
     /// Follows `agreed`, which has seen more than it had `before`.

@@ -186,3 +186,26 @@ fn nor_does_one_that_keeps_going_below_zero() {
         }
     }
 }
+
+/// Nothing is collected while a replica is absent.
+#[test]
+fn removed_edits_take_little_memory_and_still_count_once_and_as_seen() {
+    const EDITS: u64 = 20_000;
+    let (mut west, add) = (Replica::new(list::KIND, 1), Edit::Add { item: "milk", quantity: 1 }.encode());
+    let mut east = west.copy(2);
+    for id in 0..EDITS {
+        let remove = Edit::Remove { item: "milk" }.encode();
+        west.try_edit(if id % 4 == 2 { &remove } else { &add }, &Manner::under(id)).unwrap();
+    }
+    let is_small = |it: &Replica| it.object.heap_bytes() < 80 * EDITS as usize;
+    assert!(is_small(&west), "{} bytes", west.object.heap_bytes());
+    assert_eq!(west.try_edit(&add, &Manner::under(4)).err(), Some(trellis_lattice::Rejected::Repeated));
+
+    // A thousand of them were sent to east too, and one add was new there.
+    (0..1000).for_each(|n| drop(east.try_edit(&add, &Manner::under(4 * n)).unwrap()));
+    east.edit(&add);
+    let (here, mut there) = (west.join(&east), east.join(&west));
+    assert_eq!((here.items()["milk"], here.bytes()), (2, there.bytes()));
+    there.reload();
+    assert_eq!(there.items(), here.items());
+}

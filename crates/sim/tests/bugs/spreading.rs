@@ -170,3 +170,32 @@ fn a_replica_shows_an_edit_of_its_peer_only_once_that_is_on_its_own_disk() {
     ",
     );
 }
+
+#[test]
+fn a_cache_that_busy_lists_keep_full_still_catches_up() {
+    tell(
+        "with a full cache
+        with 3 lists
+        with 2 sessions
+        wait 2000
+        cut east
+        wait 20000
+        reconnect
+        wait 10000
+        ann@east:2 claim nothing -> absent
+        settle",
+    );
+}
+
+#[test]
+fn a_cache_that_busy_lists_keep_full_is_still_repaired() {
+    tell(
+        "with a full cache
+        with 3 lists
+        with 2 sessions
+        wait 3000
+        ruin east
+        wait 3000
+        settle",
+    );
+}
