@@ -5,6 +5,8 @@ use crate::{EditName, Malformed};
 
 /// A day more than is promised, since days are whole here.
 const REMEMBERED_DAYS: u32 = 31;
+/// Above the bits of a stored day: the writer's `reached` follows.
+const HAS_REACHED: u64 = 1 << 34;
 
 #[derive(Clone, Copy, Debug)]
 struct Writer {
@@ -15,6 +17,9 @@ struct Writer {
     day: Option<u32>,
     /// It has old rows beyond `through`.
     has_gap: bool,
+    /// With a gap, the highest number that had come by `day`. Only the edits below it are surely that old, so only
+    /// their gaps may be given up. One above it may have been made a minute ago.
+    reached: u64,
 }
 
 /// In the order of the writers.
@@ -69,7 +74,8 @@ impl Writers {
         sightings.sort_unstable();
         let mut sighted = Vec::new();
         for rows in sightings.chunk_by(|a, b| a.writer == b.writer) {
-            let unknown = Writer { writer: rows[0].writer, through: 0, day: None, has_gap: false };
+            let unknown =
+                Writer { writer: rows[0].writer, through: 0, day: None, has_gap: false, reached: 0 };
             let mut before = self.get(unknown.writer).copied().unwrap_or(unknown);
             // A number beside an id may leap over lower ones. One of those could be an edit's only name, and would
             // then be taken for a repeat. So no leap counts once the writer has named an edit by its number.
@@ -78,15 +84,24 @@ impl Writers {
             }
             let (gives_up, mut after) =
                 (before.has_gap && is_expired(&before), Writer { has_gap: false, ..before });
+            let (mut is_renewed, mut highest) = (false, 0);
             for row in rows.iter().filter(|row| row.is_old && row.number > before.through) {
-                if before.day.is_none() || gives_up || row.number <= after.through.saturating_add(1) {
+                let is_given_up = gives_up && row.number <= before.reached;
+                if before.day.is_none() || is_given_up || row.number <= after.through.saturating_add(1) {
                     after.through = row.number;
                 } else {
                     after.has_gap |= row.by_number;
                 }
-                if row.by_number && (after.through > before.through || !before.has_gap) {
-                    after.day = Some(days.1);
+                if row.by_number {
+                    is_renewed |= after.through > before.through || !before.has_gap || gives_up;
+                    highest = row.number;
                 }
+            }
+            if is_renewed {
+                (after.day, after.reached) = (Some(days.1), highest);
+            }
+            if !after.has_gap {
+                after.reached = 0;
             }
             let is_needed = after.day.is_some() || after.through > 0 && rows.iter().any(|row| !row.is_old);
             sighted.extend(is_needed.then_some(after));
@@ -104,7 +119,11 @@ impl Writers {
         for it in &self.0 {
             out.put(&it.writer.to_le_bytes());
             out.put_number(it.through);
-            out.put_number(it.day.map_or(0, |day| u64::from(day) + 1) << 1 | u64::from(it.has_gap));
+            let rest = it.day.map_or(0, |day| u64::from(day) + 1) << 1 | u64::from(it.has_gap);
+            out.put_number(if it.reached > 0 { rest | HAS_REACHED } else { rest });
+            if it.reached > 0 {
+                out.put_number(it.reached);
+            }
         }
     }
 
@@ -112,8 +131,13 @@ impl Writers {
         let mut writers = Vec::new();
         for _ in 0..reader.number()? {
             let (writer, through, rest) = (reader.fixed()?, reader.number()?, reader.number()?);
-            let day = (rest >> 1).checked_sub(1).map(u32::try_from).transpose().map_err(|_| Malformed)?;
-            writers.push(Writer { writer, through, day, has_gap: rest & 1 == 1 });
+            let reached = if rest & HAS_REACHED == 0 { 0 } else { reader.number()? };
+            let day = ((rest & !HAS_REACHED) >> 1)
+                .checked_sub(1)
+                .map(u32::try_from)
+                .transpose()
+                .map_err(|_| Malformed)?;
+            writers.push(Writer { writer, through, day, has_gap: rest & 1 == 1, reached });
         }
         if writers.is_sorted_by(|a, b| a.writer < b.writer) { Ok(Self(writers)) } else { Err(Malformed) }
     }

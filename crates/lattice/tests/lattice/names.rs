@@ -80,6 +80,33 @@ fn what_follows_a_gap_is_kept_until_the_gap_is_filled_or_thirty_days_old() {
     assert_eq!(remove(&mut list, "milk", &by_number(2)), Some(Rejected::Repeated));
 }
 
+/// A writer that was idle for a month is forgotten, so its next number opens a gap that nothing will ever fill.
+#[test]
+fn giving_up_an_old_gap_drops_no_edit_of_a_new_one() {
+    for day_of_new_gap in [171, 172] {
+        let mut list = Replica::new(list::KIND, 1);
+        assert_eq!(add(&mut list, "eggs", 1, &by_number(1)), None);
+        assert_eq!(remove(&mut list, "eggs", &by_number(2)), None);
+        collect_on_day(&mut list, 100);
+        collect_on_day(&mut list, 135);
+        assert_eq!(add(&mut list, "bread", 1, &by_number(3)), None);
+        collect_on_day(&mut list, 140);
+
+        // The phone makes numbers 4 and 5. Only 5 gets through, and 4 is sent again later.
+        assert_eq!(add(&mut list, "tea", 1, &by_number(5)), None);
+        collect_on_day(&mut list, day_of_new_gap);
+        list.reload();
+        for day in [172, 202] {
+            collect_on_day(&mut list, day);
+            let mut filled = list.clone();
+            assert_eq!(add(&mut filled, "milk", 1, &by_number(4)), None, "on day {day}");
+            assert_eq!(filled.items().get("milk"), Some(&1));
+        }
+        collect_on_day(&mut list, 204);
+        assert_eq!(add(&mut list, "milk", 1, &by_number(4)), Some(Rejected::Repeated));
+    }
+}
+
 #[test]
 fn only_so_many_edits_are_stored_behind_gaps_and_filling_one_makes_room() {
     let mut list = Replica::new(list::KIND, 1);
