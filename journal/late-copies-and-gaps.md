@@ -55,6 +55,8 @@ Where a removal is concurrent with many blind decreases, the cost is still their
 
 ## What an old disk cannot do
 
+The common cases of both were [cured later](bug-edits-from-a-returning-disk.md). The proofs still hold for the rest.
+
 A `remove` at an old disk may have seen only some of the edits that the others have since summed. It leaves the sum, as the rule for a
 node that could not get the list says. Taking just its part is impossible in a list whose size does not grow with its past:
 

@@ -2,6 +2,7 @@
 //!
 //! What it does to the agreed rows depends on `agreed` and the [`Cut`] alone, so it is the same at every replica.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use super::forget::Pass;
@@ -10,6 +11,7 @@ use super::packed::Label;
 use super::pile::{Pile, Summary, TALL};
 use super::row::{Clear, Context, Row};
 use super::shelf::Redo;
+use super::stale::{Firsts, shrink_by_forgotten};
 use super::writers::{Sighting, Writers};
 use super::{Bag, is_name};
 use crate::table::Name;
@@ -323,6 +325,9 @@ impl Sweep<'_> {
             self.fold(item, &mut rows);
         }
         fresh.retain_mut(|row| !writers.stands_for(row.name) || row.become_echo());
+        let firsts = LazyCell::new(|| Firsts::of(&rows));
+        shrink_by_forgotten(&mut fresh, |dot| firsts.has_none_through(dot));
+        drop(firsts);
         rows.append(&mut fresh);
         rows.iter().for_each(|row| self.note_row(row));
         Redo::Rows(rows, keeps_summary.then_some(summary))

@@ -130,7 +130,7 @@ impl Bag {
                 new.extend(rows.filter_map(|row| self.admit(row)));
             }
             if !new.is_empty() {
-                self.insert(item, &new);
+                self.insert(item, &mut new);
             }
             Ok(())
         })

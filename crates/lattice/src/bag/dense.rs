@@ -217,8 +217,19 @@ impl Coder {
             Kind::Remove if amount != 0 => return Err(Malformed),
             _ => Detail::None,
         };
-        let mut row =
-            Row { dot, depth, kind, amount, name, only_seen, is_void, spared_through: 0, saw, detail };
+        let mut row = Row {
+            dot,
+            depth,
+            kind,
+            amount,
+            name,
+            only_seen,
+            is_void,
+            outlives_an_increase: false,
+            spared_through: 0,
+            saw,
+            detail,
+        };
         form.read_trailer(reader, &mut row, |reader| self.read_dot(reader))?;
         self.remember(&row);
         Ok(row)
@@ -234,7 +245,7 @@ impl Coder {
             BLIND => {
                 let (turn, shrunk) = (reader.number()?, reader.signed()?);
                 let had = reader.number().and_then(|count| self.read_changes(reader, count, expected))?;
-                Detail::Blind(Box::new(Blind { had, turn, shrunk }))
+                Detail::Blind(Box::new(Blind { had, turn, shrunk, found: Parts::new() }))
             }
             ONE_PART => {
                 let part = (self.read_dot(reader)?, amount.saturating_neg());

@@ -12,6 +12,7 @@
 use super::forget::{Earliest, Pass};
 use super::row::{Detail, Kind, Parts, Row, Span, Summed};
 use super::shares::Split;
+use super::stale::runs_of;
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use super::tally::Tally;
 use crate::{Dot, EditName, Seen};
@@ -50,6 +51,9 @@ impl Pass<'_> {
     pub fn fold(self, rows: &mut Vec<Row>, seal: &Seen) -> bool {
         let scene = Scene { rows, cx: self.cx };
         let tally = Tally::of(scene, 0..rows.len());
+        if tally.part_taken(scene).is_some() {
+            return false;
+        }
         let is_sealed = |row: &Row| self.is_settled(row) && row.dots().all(|dot| seal.has(dot));
         let mut inside: Vec<_> =
             tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
@@ -111,7 +115,12 @@ impl Pass<'_> {
 
         let sum = Sum::of(scene, inside.iter().copied());
         let increases = inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(scene.increases_in(edit)));
-        let detail = Summed { increases, spans: spans_of(summed()), shares: Vec::new() };
+        let detail = Summed {
+            increases,
+            spans: spans_of(summed()),
+            shares: Vec::new(),
+            runs: runs_of(scene, inside, &dots, rest()),
+        };
         let newest = summed().filter(|row| !row.is_void).max_by_key(|row| row.place())?;
         let fold = Row {
             dot: newest.dot,
@@ -121,6 +130,7 @@ impl Pass<'_> {
             name: EditName::default(),
             only_seen: false,
             is_void: false,
+            outlives_an_increase: false,
             spared_through: newest.spared_through,
             saw: dots.clone(),
             detail: Detail::None,

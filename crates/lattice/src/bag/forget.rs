@@ -7,10 +7,11 @@
 use foldhash::HashMap;
 
 use super::row::{Context, Detail, Kind, Row};
+use super::stale::note_outliving;
 use super::sum::{Knowledge, Scene};
 use super::tally::Tally;
 use super::writers::Writers;
-use crate::{Cut, Dot, Seen};
+use crate::{Cut, Dot};
 
 /// What is the same for every item in one collection.
 #[derive(Clone, Copy)]
@@ -85,15 +86,22 @@ impl Pass<'_> {
         let tally = Tally::of(scene, 0..rows.len());
         let mut stands = vec![false; rows.len()];
         tally.standing().iter().flat_map(|edit| edit.copies()).for_each(|at| stands[at] = true);
-        let mut stays = self.needed(scene, &tally, &stands);
+        // The removals that took a part of the fold stay until it can be made smaller by that.
+        let mut part_taken = tally.part_taken(scene);
+        let is_unsettled = |at: &usize| !self.is_settled(&rows[*at]);
+        let held = part_taken.take_if(|(_, part)| part.removals.iter().any(is_unsettled));
+        let held = held.map_or(Vec::new(), |(_, part)| part.removals);
+        let mut stays = self.needed(scene, &tally, &stands, &held);
 
         let goes = |at: usize| !stays[at];
         let any_goes = stays.contains(&false);
         let fates: HashMap<Dot, bool> = (0..rows.len()).map(|at| (rows[at].dot, stays[at])).collect();
         let folds = (0..rows.len()).filter(|at| stays[*at] && rows[*at].kind == Kind::Fold);
-        let summed: Seen = folds.flat_map(|at| rows[at].dots()).collect();
+        let folds: Vec<_> = folds.map(|at| rows[at].clone()).collect();
         // A decrease from an old disk may name an increase that an earlier collection forgot.
-        let is_gone = |dot: Dot| !fates.get(&dot).copied().unwrap_or_else(|| summed.has(dot));
+        let is_gone = |dot: Dot| {
+            !fates.get(&dot).copied().unwrap_or_else(|| folds.iter().any(|fold| fold.may_sum(dot)))
+        };
         let shrinks = |at: usize| {
             if stands[at] && any_goes { tally.removed_since(scene, &rows[at], goes) } else { 0 }
         };
@@ -109,9 +117,15 @@ impl Pass<'_> {
             }
         }
         // Twins need their ids to count once.
-        for row in rows.iter_mut().filter(|row| self.is_settled(row) && tally.copies_of(row).len() <= 1) {
-            expect_no_copy(row);
+        for (at, row) in rows.iter_mut().enumerate() {
+            if self.is_settled(row) && tally.copies_of(row).len() <= 1 && !held.contains(&at) {
+                expect_no_copy(row);
+            }
         }
+        if let Some((fold, part)) = part_taken {
+            part.apply_to(&mut rows[fold]);
+        }
+        note_outliving(rows, &stays);
         // The removal that hid a standing edit from the checkouts may go.
         let last_clear = self.cx.clears.last().map_or(0, |clear| clear.turn);
         for (row, _) in
@@ -129,7 +143,7 @@ impl Pass<'_> {
     }
 
     /// Which rows must stay. Twins stay or go together.
-    fn needed(self, scene: Scene, tally: &Tally, stands: &[bool]) -> Vec<bool> {
+    fn needed(self, scene: Scene, tally: &Tally, stands: &[bool], held: &[usize]) -> Vec<bool> {
         let (rows, cx) = (scene.rows, self.cx);
         // An edit that is made later has these removals in its past, so it cannot have decreased what they took.
         let old_removals = tally.removals_among(scene, |row| self.cut.seen.has(row.dot));
@@ -154,6 +168,9 @@ impl Pass<'_> {
                 || copies(at).any(Row::counts) && !copies(at).any(is_long_spent)
         };
         let mut stays: Vec<bool> = (0..rows.len()).map(stays).collect();
+        held.iter()
+            .flat_map(|at| tally.twins(scene, *at).iter().chain([at]))
+            .for_each(|at| stays[*at] = true);
 
         // A spent row that stays would stand again without its removals, and a set is both.
         let mut spent = Earliest::default();
@@ -189,6 +206,7 @@ fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
             parts.is_empty() && *overdraft == 0
         }
         Detail::Blind(blind) => {
+            blind.found.clear();
             blind.shrunk = blind.shrunk.saturating_add(by);
             blind.shrunk >= asked
         }

@@ -12,6 +12,7 @@
 //! - [`dense`] is the shorter form in which a long pile is stored, and [`archive`] keeps its spent rows so in memory;
 //! - [`delta`] takes differences and joins them;
 //! - [`collect`] drops what no replica needs any more, by [`forget`] and [`fold`], which keeps [`shares`] around a gap;
+//! - [`stale`] places an edit that comes after what it saw was summed or forgotten;
 //! - [`retired`] keeps the version vectors short;
 //! - [`shadow`] saves an edit whose predecessor is lost.
 
@@ -34,9 +35,12 @@ mod row;
 mod shadow;
 mod shares;
 mod shelf;
+mod stale;
 mod sum;
 mod tally;
 mod writers;
+
+use std::cell::LazyCell;
 
 use collect::Collected;
 use names::NameIndex;
@@ -47,6 +51,7 @@ pub(crate) use row::Kind;
 use row::{Clear, Context, Row};
 pub use shadow::{changes_of_delta, shadow_of_change};
 use shelf::Shelf;
+use stale::Firsts;
 
 use crate::points::Points;
 use crate::wire::{Put, Reader, is_text};
@@ -184,7 +189,7 @@ impl Bag {
         self.see(std::iter::once(dot));
         self.retired.see(dot);
         if let Some(row) = row.and_then(|row| self.admit(row)) {
-            self.insert(rest.0, &[row]);
+            self.insert(rest.0, &mut [row]);
         }
         Ok(())
     }
@@ -196,9 +201,25 @@ impl Bag {
         (!is_repeat || row.become_echo()).then_some(row)
     }
 
+    /// Shrinks new blind decreases by the increases that they found and that are [forgotten](stale) here.
+    #[inline]
+    fn shrink_by_forgotten(&self, item: &[u8], rows: &mut [Row]) {
+        let (cx, collected) = (self.context(), self.collected());
+        let pile = || self.shelf.get(item, cx.merged).1;
+        let firsts = LazyCell::new(|| Firsts::of(&pile().rows()));
+        stale::shrink_by_forgotten(rows, |dot| {
+            // The collections lose track of an origin that is retired, and a disk that returns may bring it back.
+            let is_untracked = cx.agreed.retirements() > 0 && !collected.is_old(Dot { number: 1, ..dot });
+            (collected.is_old(dot) || is_untracked)
+                && pile().tally(cx, Point::Merged, |scene, tally| tally.increase(scene, dot).is_none())
+                && firsts.has_none_through(dot)
+        });
+    }
+
     /// Stores rows whose dots `merged` has just seen, as fresh ones.
     #[inline]
-    fn insert(&mut self, item: &[u8], rows: &[Row]) {
+    fn insert(&mut self, item: &[u8], rows: &mut [Row]) {
+        self.shrink_by_forgotten(item, rows);
         if let Some(index) = &mut self.names {
             rows.iter().for_each(|row| index.note(row.name, Collected::or_nothing(&self.collected)));
         }

@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 
-use super::row::{Blind, Detail, Kind, Parts, Row, Share, Span, Summed};
+use super::row::{Blind, Detail, Kind, Parts, Row, Run, Share, Span, Summed};
 use super::shares::MAX_SHARES;
 use crate::wire::{Put, Reader};
 use crate::{Dot, EditName, Malformed, Numbered, Origin, Seen};
@@ -21,6 +21,8 @@ const BY_NUMBER: u8 = 1 << 5;
 const SAME_WRITER: u8 = 1 << 6;
 /// It says `only_seen`, or saw more than its own origin's rows.
 const HAS_SAW: u8 = 1 << 7;
+/// Beside the count of a fold's shares: a run follows them for each of its origins.
+const HAS_RUNS: u64 = 1 << 8;
 /// A vector with more dots than this is written as its difference from the last such, if that is shorter.
 const LONG_SAW: usize = 4;
 
@@ -30,23 +32,26 @@ pub(super) struct Form(pub u8);
 
 impl Form {
     const NOT_VOID: u8 = 1 << 3;
-    const HAS_DETAIL: u8 = 1 << 4;
+    const HAS_HAD: u8 = 1 << 4;
     const IS_SPARED: u8 = 1 << 5;
-    const END: u8 = 1 << 6;
+    const OUTLIVES: u8 = 1 << 6;
+    const HAS_FOUND: u8 = 1 << 7;
 
     #[inline]
     pub fn of(row: &Row) -> Self {
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
-        let has_detail = matches!(row.detail, Detail::Removal { .. });
-        let trailer = flag(has_detail, Self::HAS_DETAIL) | flag(row.spared_through > 0, Self::IS_SPARED);
-        Self(row.kind as u8 | flag(!row.is_void, Self::NOT_VOID) | trailer)
+        let marks = flag(!row.is_void, Self::NOT_VOID) | flag(row.outlives_an_increase, Self::OUTLIVES);
+        let trailer = flag(row.spared_through > 0, Self::IS_SPARED)
+            | flag(matches!(row.detail, Detail::Removal { had: Some(_), .. }), Self::HAS_HAD)
+            | flag(!row.found().is_empty(), Self::HAS_FOUND);
+        Self(row.kind as u8 | marks | trailer)
     }
 
     /// Of a row whose first byte is `head`.
     #[inline]
     pub fn read(head: u8, reader: &mut Reader) -> Result<Self, Malformed> {
         let form = if head & KIND == HAS_FORM { reader.byte()? } else { head & KIND | Self::NOT_VOID };
-        if form < Self::END { Ok(Self(form)) } else { Err(Malformed) }
+        Ok(Self(form))
     }
 
     #[inline]
@@ -62,7 +67,7 @@ impl Form {
     /// Whether it says more than the kind, and whether the row is void.
     #[inline]
     pub fn has_flags(self) -> bool {
-        self.0 >= Self::HAS_DETAIL
+        self.0 >= Self::HAS_HAD
     }
 
     /// Writes the details that come last in a row.
@@ -71,9 +76,14 @@ impl Form {
         if row.spared_through > 0 {
             out.put_number(row.spared_through);
         }
-        if let Detail::Removal { had } = &row.detail {
-            out.put_number(had.as_ref().map_or(0, |had| had.iter().len() as u64 + 1));
-            had.iter().flat_map(|had| had.iter()).for_each(|dot| put_dot(out, dot));
+        if let Detail::Removal { had: Some(had), .. } = &row.detail {
+            out.put_number(had.iter().len() as u64);
+            had.iter().for_each(|dot| put_dot(out, dot));
+        }
+        // The lowest bit of each total says whether another follows.
+        for (at, (dot, total)) in row.found().iter().enumerate() {
+            put_dot(out, *dot);
+            out.put_number((*total as u64) << 1 | u64::from(at + 1 < row.found().len()));
         }
     }
 
@@ -87,13 +97,22 @@ impl Form {
         if self.0 & Self::IS_SPARED != 0 {
             row.spared_through = reader.number()?;
         }
-        match row.kind {
-            _ if self.0 & Self::HAS_DETAIL == 0 => {}
-            Kind::Set | Kind::Remove => {
-                let count = reader.number()?.checked_sub(1);
-                let had = count.map(|count| (0..count).map(|_| read_dot(reader)).collect()).transpose()?;
-                row.detail = Detail::Removal { had: had.map(Box::new) };
-            }
+        row.outlives_an_increase = self.0 & Self::OUTLIVES != 0;
+        if self.0 & (Self::HAS_HAD | Self::HAS_FOUND) == 0 {
+            return Ok(());
+        }
+        let (mut had, mut found, mut has_more) = (None, Parts::new(), self.0 & Self::HAS_FOUND != 0);
+        if self.0 & Self::HAS_HAD != 0 {
+            had = Some(Box::new((0..reader.number()?).map(|_| read_dot(reader)).collect::<Result<_, _>>()?));
+        }
+        while has_more {
+            let (dot, total) = (read_dot(reader)?, reader.number()?);
+            found.push((dot, (total >> 1) as i64));
+            has_more = total & 1 == 1;
+        }
+        match (row.kind, &mut row.detail) {
+            (Kind::Set | Kind::Remove, detail) => *detail = Detail::Removal { found, had },
+            (_, Detail::Blind(blind)) if had.is_none() => blind.found = found,
             _ => return Err(Malformed),
         }
         Ok(())
@@ -281,6 +300,7 @@ impl<'a> Coder<'a> {
             name,
             only_seen,
             is_void,
+            outlives_an_increase: false,
             spared_through: 0,
             saw,
             detail,
@@ -293,7 +313,7 @@ impl<'a> Coder<'a> {
         let Some(count) = reader.number()?.checked_sub(1) else {
             let (turn, shrunk) = (reader.number()?, reader.signed()?);
             let had = reader.number().and_then(|count| self.read_dots(reader, count))?;
-            return Ok(Detail::Blind(Box::new(Blind { had, turn, shrunk })));
+            return Ok(Detail::Blind(Box::new(Blind { had, turn, shrunk, found: Parts::new() })));
         };
         let (overdraft, mut parts) = (reader.signed()?, Parts::new());
         for _ in 0..count {
@@ -339,17 +359,39 @@ pub(super) fn put_summed(out: &mut impl Put, summed: &Summed, dots: &Seen) {
         out.put_number(span.first);
         out.put_number(span.last);
     }
-    out.put_number(summed.shares.len() as u64);
+    out.put_number(summed.shares.len() as u64 | if summed.runs.is_empty() { 0 } else { HAS_RUNS });
     summed.shares.iter().for_each(|share| Coder::new(dots).put_share(out, share));
+    for (run, last) in summed.runs.iter().zip(dots.iter()) {
+        let length = last.number.saturating_sub(run.first.number);
+        out.put_number(
+            length.min(u64::MAX >> 2) << 2 | u64::from(run.taken != 0) << 1 | u64::from(run.is_broken),
+        );
+        out.put_signed(run.total);
+        if run.taken != 0 {
+            out.put_signed(run.taken);
+        }
+    }
 }
 
 pub(super) fn read_summed(reader: &mut Reader, dots: &Seen) -> Result<Box<Summed>, Malformed> {
     let (increases, count) = (reader.signed()?, reader.number()?);
     let span = |_| Ok(Span { writer: reader.fixed()?, first: reader.number()?, last: reader.number()? });
     let spans = (0..count).map(span).collect::<Result<_, _>>()?;
-    let count = Some(reader.number()?).filter(|count| *count <= MAX_SHARES as u64).ok_or(Malformed)?;
+    let head = reader.number()?;
+    let count = Some(head & !HAS_RUNS).filter(|count| *count <= MAX_SHARES as u64).ok_or(Malformed)?;
     let shares = (0..count).map(|_| Coder::new(dots).read_share(reader)).collect::<Result<_, _>>()?;
-    Ok(Box::new(Summed { increases, spans, shares }))
+    let run = |last: Dot| {
+        let (head, total) = (reader.number()?, reader.signed()?);
+        let first = Dot { number: last.number.checked_sub(head >> 2).ok_or(Malformed)?, ..last };
+        Ok(Run {
+            first,
+            total,
+            taken: if head & 2 == 0 { 0 } else { reader.signed()? },
+            is_broken: head & 1 == 1,
+        })
+    };
+    let runs = dots.iter().filter(|_| head & HAS_RUNS != 0).map(run).collect::<Result<_, _>>()?;
+    Ok(Box::new(Summed { increases, spans, shares, runs }))
 }
 
 /// Such a row saw all its origin's earlier ones, which goes without saying.

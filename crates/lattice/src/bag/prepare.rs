@@ -4,7 +4,10 @@ use super::collect::Collected;
 use super::names::{self, Found, NameIndex};
 use super::packed::Coder;
 use super::pile::{Extent, Pile, Summary};
-use super::row::{Blind, Detail, Kind, Row};
+use super::row::{Blind, Detail, Kind, Parts, Row};
+use super::stale::{found_by_decrease, found_by_removal};
+use super::sum::Scene;
+use super::tally::Tally;
 use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_WRITERS};
 use crate::wire::Put;
 use crate::{Dot, EditName, Point, Rejected, Seen, Submission};
@@ -32,6 +35,7 @@ impl Bag {
             only_seen: false,
             // Behind a number that is its only name, the removal waits for this row.
             is_void: is_removed && amount != 0 && !name.by_number,
+            outlives_an_increase: false,
             spared_through: 0,
             saw: dots,
             detail: Detail::None,
@@ -66,9 +70,18 @@ impl Bag {
         self.retired.abbreviate(&mut had, retirements);
         let within_token = if row.only_seen { submission.token.retirements() } else { u64::MAX };
         self.retired.abbreviate(&mut row.saw, retirements.min(within_token));
-        if row.is_removal() && submission.only_seen {
+        let find = |row: &Row, look: fn(Scene, &Tally, &Row) -> Parts| match summary.stands
+            && !submission.lacks_object
+        {
+            true => pile.tally(cx, Point::Merged, |scene, tally| look(scene, tally, row)),
+            false => Parts::new(),
+        };
+        if row.is_removal() {
             had.retain(|dot| !row.saw.has(dot));
-            row.detail = Detail::Removal { had: Some(Box::new(had)) };
+            let (found, had) = (find(&row, found_by_removal), submission.only_seen.then(|| Box::new(had)));
+            if !found.is_empty() || had.is_some() {
+                row.detail = Detail::Removal { found, had };
+            }
         } else if is_decrease {
             let has_gap = name.numbered.is_some_and(|it| found.has_gap_below(it.number));
             let has_past = submission.covers_session && !submission.lacks_object && !has_gap;
@@ -76,7 +89,9 @@ impl Bag {
             // A lower number that was held back may still come, with the increase that is missing here.
             let may_have_gap = found.has_lapsed && !name.by_number;
             let named = has_past.then(|| self.name_increases(pile, &row, knows_all, may_have_gap)).flatten();
-            let blind = || Blind { had, turn: submission.turn, shrunk: 0 };
+            // With `only_seen` it never takes more than the increases that are left.
+            let found = || if row.only_seen { Parts::new() } else { find(&row, found_by_decrease) };
+            let blind = || Blind { had, turn: submission.turn, shrunk: 0, found: found() };
             row.detail = named.unwrap_or_else(|| Detail::Blind(Box::new(blind())));
         }
         Coder::new(self.seen(Point::Merged)).put_content(change, &row);

@@ -31,6 +31,8 @@ pub(super) struct Row {
     /// Its amount never counts. It is an [echo](Self::is_echo), or a later removal of its writer had taken it before
     /// it arrived. Such a removal is kept only as long as its id, and may be forgotten while this row is on its way.
     pub is_void: bool,
+    /// A later increase of its origin was removed and forgotten before it. So a sum with it has a broken [`Run`].
+    pub outlives_an_increase: bool,
     /// The checkouts up to this turn did not take it, since a [late copy](super::late) of a removal hid it from them.
     pub spared_through: u64,
     /// The item's rows that its replica or its session had seen, or with `only_seen` its token alone.
@@ -56,6 +58,9 @@ pub(super) enum Detail {
     Fold(Box<Summed>),
     /// Of a remove or a set, until no copy of it can be on its way.
     Removal {
+        /// For each origin, the first of the standing increases that it took at its replica, and their total.
+        /// They tell its part of a [sum that it did not see](super::stale).
+        found: Parts,
         /// If its client said `only_seen`: the item's rows that its replica had beyond `saw`. They limit what a
         /// [late copy](super::late) takes.
         had: Option<Box<Seen>>,
@@ -71,6 +76,19 @@ pub(super) struct Summed {
     pub spans: Vec<Span>,
     /// If there are any, they count in its place, and its own amount is only what later decreases may name.
     pub shares: Vec<Share>,
+    /// In the order of the origins. A fold that an earlier build made has none.
+    pub runs: Vec<Run>,
+}
+
+/// The rows of one origin in a fold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Run {
+    pub first: Dot,
+    /// The sum of its increases, and how much of that [stale removals](super::stale) have taken out of the fold.
+    pub total: i64,
+    pub taken: i64,
+    /// The total may lack some of the origin's increases after the first.
+    pub is_broken: bool,
 }
 
 /// [Some of a fold's edits](super::shares), all increases or all decreases. It is removed only with its fold.
@@ -106,6 +124,9 @@ pub(super) struct Blind {
     pub turn: u64,
     /// By how much it has shrunk for increases that are now forgotten.
     pub shrunk: i64,
+    /// For some origins, the last of the standing increases at its replica, and their total. It is kept until the
+    /// row is agreed, in case it comes [after they are forgotten](super::stale).
+    pub found: Parts,
 }
 
 /// A checkout or a reset: it removed these dots of every item.
@@ -181,6 +202,27 @@ impl Row {
 
     pub fn blind(&self) -> Option<&Blind> {
         if let Detail::Blind(blind) = &self.detail { Some(blind) } else { None }
+    }
+
+    /// What a removal or a blind decrease [found](super::stale) at its replica.
+    #[inline]
+    pub fn found(&self) -> &[(Dot, i64)] {
+        match &self.detail {
+            Detail::Removal { found, .. } => found,
+            Detail::Blind(blind) => &blind.found,
+            _ => &[],
+        }
+    }
+
+    /// Whether it is a fold that may have summed this dot.
+    pub fn may_sum(&self, dot: Dot) -> bool {
+        self.saw.has(dot) && self.first_summed(dot.origin).is_some_and(|first| first <= dot.number)
+    }
+
+    /// Of a fold that has rows of this origin: none has a lower number.
+    pub fn first_summed(&self, origin: Origin) -> Option<u64> {
+        let runs = &self.summed().filter(|_| self.saw.get(origin) > 0)?.runs;
+        Some(runs.binary_search_by_key(&origin, |run| run.first.origin).map_or(0, |at| runs[at].first.number))
     }
 
     /// Of a removal whose client said `only_seen`, as it does in every repeat.

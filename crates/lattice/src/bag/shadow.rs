@@ -7,7 +7,7 @@
 
 use super::delta::for_each_item;
 use super::packed::Coder;
-use super::row::{Blind, Detail, Kind};
+use super::row::{Blind, Detail, Kind, Parts};
 use crate::points::Points;
 use crate::wire::{Put, Reader};
 use crate::{Dot, Malformed, Seen};
@@ -26,7 +26,10 @@ pub fn shadow_of_change(
     // The increases that it names may be lost, or be shadows themselves.
     if let Detail::Named { .. } = row.detail {
         let had = if row.only_seen { author.clone() } else { Seen::default() };
-        row.detail = Detail::Blind(Box::new(Blind { had, turn, shrunk: 0 }));
+        row.detail = Detail::Blind(Box::new(Blind { had, turn, shrunk: 0, found: Parts::new() }));
+    }
+    if let Detail::Blind(blind) = &mut row.detail {
+        blind.found.clear();
     }
     Coder::new(new_author).put_content(&mut shadow, &row);
     shadow.put(rest.0);
@@ -44,7 +47,12 @@ pub fn changes_of_delta(delta: &[u8], author: &Seen) -> Result<Vec<(Dot, Vec<u8>
         packed.rows().check(&span.agreed, |_| ())?;
         for mut row in packed.rows().filter(|row| row.kind != Kind::Fold) {
             if let Detail::Named { .. } = row.detail {
-                row.detail = Detail::Blind(Box::new(Blind { had: Seen::NONE, turn: 0, shrunk: 0 }));
+                row.detail = Detail::Blind(Box::new(Blind {
+                    had: Seen::NONE,
+                    turn: 0,
+                    shrunk: 0,
+                    found: Parts::new(),
+                }));
             }
             let mut change = Vec::new();
             Coder::new(author).put_content(&mut change, &row);

@@ -176,6 +176,7 @@ impl Share {
             name,
             only_seen: false,
             is_void: false,
+            outlives_an_increase: false,
             spared_through: 0,
             saw,
             detail,

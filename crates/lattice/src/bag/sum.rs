@@ -415,6 +415,7 @@ mod tests {
                 name,
                 only_seen: false,
                 is_void: false,
+                outlives_an_increase: false,
                 spared_through: 0,
                 saw,
                 detail: Detail::None,

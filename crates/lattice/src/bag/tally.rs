@@ -13,6 +13,7 @@ use super::blind::{Blinds, Taking};
 use super::forget::Earliest;
 use super::late::Overtaken;
 use super::row::{Context, Detail, Kind, Parts, Row};
+use super::stale::PartTaken;
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use crate::{Dot, EditName, Origin, Seen};
 
@@ -234,7 +235,7 @@ impl Tally {
             self.enrol(scene, at);
             has_new_twin |= self.twins(scene, at).len() > 1 || scene.rows[at].is_echo();
             let (row, edit) = (&scene.rows[at], Standing::new(at, Vec::new()));
-            has_removal |= row.is_removal();
+            has_removal |= row.is_removal() || row.amount < 0 && self.has_lost_part_of_fold(scene);
             is_stale |= has_new_twin || has_removal;
             if row.counts() && self.is_spent(scene, &edit) {
                 self.note_spent(scene, &edit);
@@ -369,9 +370,25 @@ impl Tally {
         }
     }
 
+    /// The standing fold, if stale removals have taken a part of it.
+    pub fn part_taken(&self, scene: Scene) -> Option<(usize, PartTaken)> {
+        let fold = self.standing[self.fold?].row;
+        let removals =
+            self.removers.iter().copied().filter(|at| self.as_overtaken(scene, &scene.rows[*at]).is_none());
+        Some((fold, PartTaken::of(scene, self, &scene.rows[fold], removals)?))
+    }
+
+    /// If so, what is left of it depends on the concurrent decreases.
+    fn has_lost_part_of_fold(&self, scene: Scene) -> bool {
+        self.fold.map(|at| &self.standing[at]).is_some_and(|edit| {
+            let fold = &scene.rows[edit.row];
+            fold.shares().is_empty() && edit.worth != fold.amount
+        })
+    }
+
     /// The standing increase that has this dot, or has summed it.
     pub fn increase(&self, scene: Scene, dot: Dot) -> Option<usize> {
-        let fold = self.fold.filter(|at| scene.rows[self.standing[*at].row].saw.has(dot));
+        let fold = self.fold.filter(|at| scene.rows[self.standing[*at].row].may_sum(dot));
         self.increases.get(&dot).copied().or(fold.filter(|_| !self.unsummed.contains(&dot)))
     }
 
@@ -379,6 +396,9 @@ impl Tally {
         let row = &scene.rows[self.standing[at].row];
         self.standing[at].worth = match &row.detail {
             Detail::Fold(summed) if !summed.shares.is_empty() && self.standing[at].share.is_none() => 0,
+            Detail::Fold(_) if self.standing[at].share.is_none() => {
+                self.part_taken(scene).map_or(row.amount, |(_, part)| part.amount)
+            }
             Detail::None | Detail::Removal { .. } | Detail::Fold(_) => scene.face(&self.standing[at]).amount,
             Detail::Named { parts, overdraft } => {
                 let mut worth = overdraft.saturating_neg();

@@ -12,5 +12,6 @@ mod names;
 mod oracle;
 mod replica;
 mod specification;
+mod stale;
 mod verdicts;
 mod world;
