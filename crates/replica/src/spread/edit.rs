@@ -1,4 +1,4 @@
-//! Taking an edit: one log record, and no word with any peer, unless the disk is empty.
+//! Taking an edit: one log record, and no word with any peer, unless the disk may lack the object.
 
 use std::time::Duration;
 
@@ -27,9 +27,10 @@ pub struct Edit {
 }
 
 impl<O: Object> Visit<'_, O> {
-    /// Without a token or the object, a removal would be acknowledged and take nothing. So that one waits a little.
+    /// Without a token or the object, a removal would be acknowledged and take nothing. At a disk that may be an old one,
+    /// it could take only a part of what the others have since summed. So it first waits a little for the object.
     pub fn submit(&mut self, caller: Caller, edit: Edit) {
-        let is_blind = (self.replica.is_refilling() || edit.lacks_object)
+        let is_blind = (self.replica.is_refilling() || edit.lacks_object || !self.is_verified(&caller))
             && caller.session == Frontier::default()
             && !edit.only_seen
             && self.slot.object.takes_away(&edit.bytes);
@@ -55,7 +56,7 @@ impl<O: Object> Visit<'_, O> {
     fn awaits_object(&mut self, caller: &Caller) -> bool {
         match self.replica.is_unusable(&self.slot.key) {
             true => !self.replica.peers_in_reach(self.cx).is_empty(),
-            false => self.replica.is_refilling() && self.bring_up_to_date(caller).is_none(),
+            false => self.bring_up_to_date(caller).is_none(),
         }
     }
 
@@ -84,7 +85,13 @@ impl<O: Object> Visit<'_, O> {
         // This replica has seen the unsalvaged edits too, though its object does not show them yet.
         // They stay out of the token, which their loss would spoil.
         let lacking = caller.session.seen.iter().filter(|dot| !self.can_show(*dot));
-        let ahead: Seen = lacking.chain(self.unsalvaged().map(|(_, dot)| dot)).collect();
+        let mut ahead: Seen = lacking.chain(self.unsalvaged().map(|(_, dot)| dot)).collect();
+        // A hole hides what this replica has seen of the object, but the shard's version vector still covers it.
+        let is_in_hole = self.replica.is_unusable(&self.slot.key) && !edit.only_seen;
+        if is_in_hole && self.slot.object.takes_away(&edit.bytes) {
+            let have = self.replica.streams.have();
+            have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = ahead.add(dot));
+        }
         let submission = Submission {
             edit: &edit.bytes,
             name: edit.name,
@@ -92,8 +99,8 @@ impl<O: Object> Visit<'_, O> {
             token: edit.token.as_ref().unwrap_or(&caller.session.seen),
             ahead: &ahead,
             turn: caller.session.turn.max(self.slot.head.turn),
-            covers_session: ahead.is_empty() && self.slot.head.turn >= caller.session.turn,
-            lacks_object: edit.lacks_object,
+            covers_session: ahead.is_empty() && self.slot.head.turn >= caller.session.turn && !is_in_hole,
+            lacks_object: edit.lacks_object && !is_in_hole,
             origin: self.replica.origin,
         };
         let mut change = std::mem::take(&mut self.cx.scratch);

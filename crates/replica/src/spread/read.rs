@@ -100,7 +100,7 @@ impl<O: Object> Visit<'_, O> {
         Some(self.is_verified(caller))
     }
 
-    fn is_verified(&self, caller: &Caller) -> bool {
+    pub fn is_verified(&self, caller: &Caller) -> bool {
         match self.replica.is_refilling() {
             true => self.slot.verified.is_some_and(|at| caller.arrived < at.uptime() + FRESH_FOR),
             false if self.replica.may_be_set_back() => self.slot.verified.is_some(),

@@ -487,3 +487,25 @@ fn a_backup_is_not_whole_while_a_lost_list_awaits_the_operator() {
     "
     ));
 }
+
+#[test]
+fn a_remove_in_a_hole_takes_all_that_its_replica_had_seen() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1    -> ok
+        ann@west add eggs 1    -> ok
+        wait 2000
+        cut south
+        wait 3000
+        ruin south
+        bob@south add milk 2   -> ok
+        ann@west add milk 4    -> ok
+        cat@south remove milk  -> ok
+        heal
+        wait 5000
+        dan@west read          -> eggs 1, milk 4
+    ",
+    );
+}

@@ -1,0 +1,24 @@
+# A remove in a store's hole took nothing
+
+## How it showed
+
+West was cut off, and its store had rotted. It acknowledged an add of milk, and then a `remove` of it without a token.
+After the repair the milk was on the list.
+
+## Cause
+
+A replica that lacked the list treated every removal as `only_seen`. That is the rule for an empty disk, which has seen nothing.
+But a replica with a hole has seen much, and only cannot read it.
+
+## Fix
+
+In a hole, a `remove`, `set` or decrease covers the shard's version vector, which names every edit that the replica has merged
+(`replica/src/spread/edit.rs`). So it takes the recent add, and also what lies in the hole. It takes nothing that the replica had not received.
+
+## Test
+
+`tests/cases/audit-02-remove-in-a-hole-takes-nothing`, and `a_remove_in_a_hole_takes_all_that_its_replica_had_seen` in the simulator.
+
+## Cost
+
+Such an edit's row has about 11 bytes for each origin of its shard. No format changes.
