@@ -174,4 +174,4 @@ every later add. But the log has a retirement before any row that saw it. So a r
 until it catches up. It has Bob's edit, not agreed, and a token that names one retirement and not Bob's origin. It has just the same if Bob's edit
 never left `a` and another origin was retired, and then 0 is right. To tell these apart a token must say which origins were retired, for as long
 as an old disk may return, and retiring exists to stop that. So the disk leaves the edit, which is the safe side.
-`HISTORIES=500000` fails on this history among those with an old disk.
+It now [refuses the read](bug-old-disk-shows-what-a-set-replaced.md) meanwhile.

@@ -72,6 +72,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.view(point, out), Self::Unknown(_) => ())
     }
 
+    fn may_show_what_was_taken(&self) -> bool {
+        dispatch!(self, object => object.may_show_what_was_taken(), Self::Unknown(_) => false)
+    }
+
     fn takes_away(&self, edit: &[u8]) -> bool {
         dispatch!(self, object => object.takes_away(edit), Self::Unknown(_) => false)
     }

@@ -38,6 +38,11 @@ pub trait Object: Sized + Send + 'static {
         0
     }
 
+    /// Whether `merged` may show what one of its edits has taken away, if this is an old disk that lacks a retirement.
+    fn may_show_what_was_taken(&self) -> bool {
+        false
+    }
+
     /// Whether what the edit does depends on what this replica has seen.
     fn takes_away(&self, _edit: &[u8]) -> bool {
         false

@@ -153,6 +153,24 @@ impl Bag {
         shelf.rebuild(cx);
     }
 
+    /// A token from after a retirement no longer names the retired origins. An old disk may have edits of theirs that it
+    /// never agreed on, and cannot tell those from edits that the token does not cover.
+    pub fn may_show_what_was_taken(&self) -> bool {
+        let (cx, mut is_in_doubt) = (self.context(), false);
+        if self.has_row_ahead {
+            self.shelf.visit(cx.merged, Some(cx.agreed), |_, pile| {
+                let rows = pile.rows();
+                let mut takers = rows.iter().filter(|row| row.only_seen && row.is_ahead_of(cx.agreed));
+                // Its own origin was alive after that retirement.
+                let may_cover = |taker: &Row, row: &Row| {
+                    row.counts() && row.dot.origin != taker.dot.origin && !cx.covers(&taker.saw, row)
+                };
+                is_in_doubt = is_in_doubt || takers.any(|taker| rows.iter().any(|row| may_cover(taker, row)));
+            });
+        }
+        is_in_doubt
+    }
+
     /// Follows `agreed`, all of which a row that is ahead of it covers.
     ///
     /// The log has a retirement before any row that saw it. So if such a row is itself agreed, its token is from turns

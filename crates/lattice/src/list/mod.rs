@@ -139,6 +139,10 @@ impl Object for List {
         self.claims.write(out);
     }
 
+    fn may_show_what_was_taken(&self) -> bool {
+        self.items.may_show_what_was_taken()
+    }
+
     fn takes_away(&self, edit: &[u8]) -> bool {
         matches!(
             Edit::decode(edit),

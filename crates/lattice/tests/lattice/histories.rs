@@ -362,7 +362,10 @@ impl World {
                     *self.state(at) = state.clone();
                 }
                 if at == OLD_DISK {
-                    self.check(&state);
+                    // Otherwise its node refuses the read.
+                    if !state.it.object.may_show_what_was_taken() {
+                        self.check(&state);
+                    }
                 } else {
                     self.hear(at, &state);
                 }
@@ -575,6 +578,8 @@ const STORIES: &[(&str, &[i64])] = &[
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob -2 b only_seen", &[3]),
     // An old disk cannot spell that retirement out, and another replica has yet to take it.
     ("bob -1 a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen", &[1]),
+    ("bob -1 a; save a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen", &[1]),
+    ("bob +5 a; save a; restart a; tidy; retire b; read ann b; ann =3 d only_seen", &[3]),
     ("bob +5 a; restart a; tidy; retire b; read ann b; ann remove d; bob +1 a; settle a", &[1]),
 ];
 

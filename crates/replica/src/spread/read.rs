@@ -82,6 +82,9 @@ impl<O: Object> Visit<'_, O> {
         if unverified && (has_lost_state || may_have_shown_more) {
             return Some(Answer::Refused(Refusal::Behind));
         }
+        if unverified && self.slot.object.may_show_what_was_taken() {
+            return Some(Answer::Refused(Refusal::Behind));
+        }
         // The object would lack an edit that was acknowledged here.
         if self.unsalvaged().next().is_some() {
             return self.has_waited_for_peers(caller).then_some(Answer::Refused(Refusal::Behind));
