@@ -56,12 +56,11 @@ Not refusing during a cluster's first hour would end the one case too, but the c
 An expiry is final, so a backup carries it. The simulator allowed for ids that had expired ahead of their time in the first cluster, but not in one restored
 from it (seeds 34824, 36833 and 68593 of `c7dca65`). It now makes the same allowance there.
 
-### What remains
+### What remained
 
 Clients take the time from the nodes. So after an hour of believed wrong clocks their ids bear those out, and the outcomes are dropped, as they must be
-under right clocks. Those ids must never run again, so young ones will have to be refused when that hour really comes. The store refuses
-them for the whole month before it too, since the horizon is one number. The cure is the set of intervals that was set aside above, in the store,
-bases, fetches, repairs, digests and backups. Simply moving the horizon back is none: clocks that are wrongly set back would let old ids run twice.
+under right clocks. With one number for the horizon, right ids were then refused until that time came. [The set of intervals](bug-no-claims-after-wrong-clocks.md)
+that was set aside above has since been built.
 
 ## What a copy lacks
 
@@ -74,7 +73,7 @@ and each passes on its own copy's mark, in a repair too.
 
 `not_found` and `id_expired` now take a turn, as an operation without a step (`order/lookup.rs`). That counts every
 hold without a rule of its own. An expiry raises a number in the list's agreed state, by the *id's* time and not the
-clock's, so a wrong clock leaves no mark on later ids. Every replica skips a step under an older id.
+clock's, so a wrong clock leaves no mark on later ids. Every replica skips a step under such an id. (The number has since become [a few intervals](bug-no-claims-after-wrong-clocks.md).)
 
 Asking a majority what it holds would cost no entry, but an offer that is still in flight could be held a moment later.
 

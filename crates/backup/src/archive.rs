@@ -24,7 +24,9 @@ use trellis_replica::store::Row;
 use crate::Progress;
 use crate::stream::{self, Contents, Destination};
 
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
+/// It has a number where later ones may have intervals of time, and is read as it is.
+const OLDEST_FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
 const SUMS: &str = "SHA256SUMS";
 const SHARDS: &str = "shards";
@@ -75,7 +77,7 @@ impl Archive {
         };
         let manifest = read().with_context(|| damaged(&folder.join(MANIFEST)))?;
         ensure!(
-            manifest.format == FORMAT,
+            (OLDEST_FORMAT..=FORMAT).contains(&manifest.format),
             "the backup has format {}; use the build that took it",
             manifest.format
         );

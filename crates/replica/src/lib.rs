@@ -17,6 +17,7 @@
 
 mod disk;
 mod host;
+mod id_times;
 mod life;
 mod message;
 mod object;
@@ -41,6 +42,7 @@ pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
+pub use id_times::IdTimes;
 pub use life::doubt::FilesId;
 pub use placement::{RunId, Seat, Seats, ShardId, Succession, Tenant};
 pub use repair::DamageStatus;

@@ -12,6 +12,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::IdTimes;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Table {
     Objects,
@@ -114,9 +116,9 @@ pub trait Store {
     /// Like [`write`](Self::write), but the row is then all that its shard holds.
     fn reset(&self, row: Row) -> Result<(), Self::Error>;
 
-    /// This shard's rows of [`Table::Outcomes`] whose value starts with a big-endian `u64` below this may be dropped,
+    /// This shard's rows of [`Table::Outcomes`] whose value starts with a big-endian `u64` among these may be dropped,
     /// whenever that is convenient. No other shard's may.
-    fn expire_outcomes(&self, shard: u32, before_unix_millis: u64);
+    fn expire_outcomes(&self, shard: u32, times: IdTimes);
 
     /// The holes that made a read fail. Any other error comes back, and must stop the node.
     fn holes_behind(error: Self::Error) -> Result<Vec<Hole>, Self::Error>;

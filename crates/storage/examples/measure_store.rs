@@ -96,7 +96,7 @@ impl Load {
         let (mut write_backs, mut most_disk, mut slowest) = (0, 0, Duration::ZERO);
         for round in 0..rounds {
             for shard in 0..self.shards {
-                self.store.expire_outcomes(shard, round);
+                self.store.expire_outcomes(shard, trellis_replica::IdTimes::of(0..round));
                 let mut numbers = std::collections::BTreeSet::new();
                 while numbers.len() < WRITE_BACKS {
                     // Zipf 0.6, by inverting its cumulative distribution.

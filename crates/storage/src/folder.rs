@@ -25,7 +25,10 @@ use crate::log::{Log, LogError, LogOptions, Reading, Recovery, TAIL};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+/// A folder of this format is read as it is, and marked as of the present one: the build that wrote it would take the new
+/// kinds of record for damage.
+const PREVIOUS_FORMAT: u32 = 2;
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOG: &str = "log";
 const STORE: &str = "store";
@@ -274,6 +277,13 @@ impl DataFolder {
             }
         };
         let salt = self.check_identity(&String::from_utf8_lossy(&text), wanted)?;
+        let text = match text.strip_prefix(format!("format {PREVIOUS_FORMAT}\n").as_bytes()) {
+            Some(rest) => {
+                to_write = copies.iter().collect();
+                [format!("format {FORMAT}\n").as_bytes(), rest].concat()
+            }
+            None => text,
+        };
         for path in to_write {
             small_file::replace(path, &text).map_err(|cause| self.failed(cause))?;
         }
@@ -290,7 +300,7 @@ impl DataFolder {
         if found > FORMAT {
             return Err(FolderError::NewerFormat { path, found });
         }
-        if found < FORMAT {
+        if found < PREVIOUS_FORMAT {
             return Err(FolderError::OlderFormat { path, found });
         }
         let (found, cluster) = (field("cluster")?.to_owned(), format!("{:?}", wanted.cluster));

@@ -9,6 +9,7 @@ use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
+use trellis_replica::IdTimes;
 use trellis_replica::store::{Row, Store, Table};
 use trellis_storage::{DataFolder, Identity, LogOptions, ObjectStore, StoreError, StoreOptions};
 
@@ -368,7 +369,7 @@ fn expired_outcomes_go_even_from_a_shard_that_is_never_written_again() {
         it.fill(table, 0, 0..10, Some(&99u64.to_be_bytes()));
         it.fill(table, 0, 10..20, Some(&100u64.to_be_bytes()));
     }
-    it.store.expire_outcomes(0, 100);
+    it.store.expire_outcomes(0, IdTimes::of(0..100));
     it.store.tidy().unwrap();
     it.model.retain(|(table, _), value| *table != Table::Outcomes || value[7] == 100);
     assert_eq!(contents(&it.store).unwrap(), it.model);
@@ -382,10 +383,22 @@ fn expired_outcomes_go_even_from_a_shard_that_is_never_written_again() {
 fn one_shards_horizon_drops_no_outcome_of_another() {
     let mut it = Fixture::new(0);
     (0..2).for_each(|shard| it.fill(Table::Outcomes, shard, 0..10, Some(&99u64.to_be_bytes())));
-    it.store.expire_outcomes(0, 0);
-    it.store.expire_outcomes(1, 100);
+    it.store.expire_outcomes(0, IdTimes::of(0..0));
+    it.store.expire_outcomes(1, IdTimes::of(0..100));
     while it.store.tidy().unwrap().is_some() {}
     it.model.retain(|(_, key), _| key.starts_with(&0u32.to_be_bytes()));
+    assert_eq!(contents(&it.store).unwrap(), it.model);
+}
+
+#[test]
+fn outcomes_from_between_two_expired_intervals_stay() {
+    let mut it = Fixture::new(0);
+    for (number, time) in (0..).zip([50u64, 150, 250]) {
+        it.fill(Table::Outcomes, 0, number..number + 1, Some(&time.to_be_bytes()));
+    }
+    it.store.expire_outcomes(0, [0..100, 200..300].into_iter().collect());
+    while it.store.tidy().unwrap().is_some() {}
+    it.model.retain(|_, value| value[7] == 150);
     assert_eq!(contents(&it.store).unwrap(), it.model);
 }
 

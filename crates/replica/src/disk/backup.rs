@@ -23,7 +23,7 @@ use crate::object::task::Task;
 use crate::order::raft_log::{LogEnd, RaftLog};
 use crate::shard::Shard;
 use crate::store::{Row, Store, Table};
-use crate::{Frontier, ShardId, wire};
+use crate::{Frontier, IdTimes, ShardId, wire};
 
 /// How far one replica had come at some moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,8 +112,8 @@ impl<O: Object> Shard<O> {
 pub enum Item<'a> {
     Object(Key, Head, &'a [u8]),
     Outcome(Key, Kept),
-    /// The last. Ids from before this have expired, and their outcomes may be missing.
-    Horizon(u64),
+    /// The last. Ids from these times have expired, and their outcomes may be missing.
+    Horizon(IdTimes),
     /// Comes just before the horizon, and covers what the objects have retired.
     Retired(Seen),
 }
@@ -162,7 +162,7 @@ pub fn export<S: Store>(
     }
     let is_whole = |state: &State| !state.damage.has_provisional_objects();
     if flow.is_continue() && base.as_ref().is_none_or(|base| base.state.as_ref().is_some_and(is_whole)) {
-        let _ = take(Item::Horizon(base.map_or(0, |base| base.horizon)));
+        let _ = take(Item::Horizon(base.map(|base| base.forgotten).unwrap_or_default()));
     }
     Ok(())
 }
@@ -198,7 +198,7 @@ impl Founding {
                 self.have.join(&retired);
                 Ok(Vec::new())
             }
-            Item::Horizon(horizon) => {
+            Item::Horizon(forgotten) => {
                 let mut raft = RaftLog::default();
                 raft.skip_to(LogEnd { term: 1, index: self.index }, 0);
                 let state = State {
@@ -221,7 +221,7 @@ impl Founding {
                     losses: Default::default(),
                     passed_edits: 0,
                 };
-                let base = Base { shard: self.shard, generation: 1, horizon, state: Some(state) };
+                let base = Base { shard: self.shard, generation: 1, forgotten, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])
             }
         }

@@ -15,7 +15,6 @@ use crate::host::prefetch::prefetch_objects;
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
 use crate::object::cache::Evicted;
-use crate::object::history::EXPIRY_SLACK_MILLIS;
 use crate::order::fragments::Link;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{LogEnd, RaftLog};
@@ -25,7 +24,7 @@ use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::history::LoggedRuns;
 use crate::store::{Row, Table};
-use crate::{BatchId, PREFETCHED, ShardId, wire};
+use crate::{BatchId, IdTimes, PREFETCHED, ShardId, wire};
 
 /// However short of memory or disk, a shard is not written more often than this.
 const LEAST_INTERVAL: Duration = Duration::from_millis(500);
@@ -37,7 +36,8 @@ const HASTE_AFTER_START: u32 = 8;
 pub struct Base {
     pub shard: ShardId,
     pub generation: u64,
-    pub horizon: u64,
+    /// The ids whose outcomes the store may have dropped.
+    pub forgotten: IdTimes,
     /// None once the shard has left this node.
     pub state: Option<State>,
 }
@@ -67,8 +67,8 @@ pub struct State {
 }
 
 impl Base {
-    pub fn tombstone(shard: ShardId, generation: u64, horizon: u64) -> Self {
-        Self { shard, generation, horizon, state: None }
+    pub fn tombstone(shard: ShardId, generation: u64, forgotten: IdTimes) -> Self {
+        Self { shard, generation, forgotten, state: None }
     }
 }
 
@@ -208,7 +208,7 @@ impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
         if cx.now() >= self.replica.checkpoints.due() || cx.disk_full {
             // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
-            let has_expired = |newest: &mut u64| *newest + EXPIRY_SLACK_MILLIS < cx.expiry.horizon();
+            let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
             if cx.can_write() && self.replica.checkpoints.newest_outcome.take_if(has_expired).is_some() {
                 self.replica.want_checkpoint(cx);
             }
@@ -328,11 +328,11 @@ impl<O: Object> Shard<O> {
         let base = Base {
             shard: id,
             generation: replica.checkpoints.generation,
-            horizon: cx.expiry.horizon(),
+            forgotten: cx.expiry.forgotten().clone(),
             state: Some(state),
         };
         rows.push(base_row(id, wire::encode(&base)));
-        let expired = cx.expiry.horizon().saturating_sub(EXPIRY_SLACK_MILLIS);
+        let expired = cx.expiry.droppable();
         cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, expired } });
         replica.log_bookmark_again(cx);
         replica.log_unspread_again(cx);

@@ -191,7 +191,7 @@ impl<O: Object> Shard<O> {
             objects: slots.map(unstored).collect(),
             is_damaged: self.replica.damage.exists(),
             is_refilling: self.replica.is_refilling(),
-            oldest_id_millis: cx.expiry.horizon(),
+            oldest_id_millis: cx.expiry.forgotten().end(),
         })
     }
 }

@@ -13,7 +13,7 @@ use crate::repair::{RepairResult, RepairWork};
 use crate::spread::history::Run;
 use crate::spread::listing::{Page, Scan};
 use crate::store::{Hole, Row, Store, Table};
-use crate::{Outcome, RequestId, ShardId, wire};
+use crate::{IdTimes, Outcome, RequestId, ShardId, wire};
 
 pub struct Job {
     pub(crate) shard: ShardId,
@@ -59,7 +59,7 @@ pub enum Work {
     },
     Checkpoint {
         rows: Vec<Row>,
-        expired: u64,
+        expired: IdTimes,
     },
     Repair(Box<RepairWork>),
     /// Replaces the shard by this tombstone, in one step, so that no crash can leave a part of it behind.

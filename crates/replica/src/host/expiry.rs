@@ -1,9 +1,12 @@
 //! Which ids are too old to judge, whatever the clocks do.
 //!
-//! Forgetting cannot be undone: if outcomes were dropped up to a time that lies in the future, no id could be
-//! judged until that time came. So the *horizon*, before which they may be dropped, moves no faster than this
-//! process is seen to run. It jumps only to make up for time that was spent down, once the clocks have been believed
-//! for as long as an outcome lives, and no further than the ids of recorded outcomes bear out. No peer moves it.
+//! Forgetting cannot be undone: an id whose outcome may have been dropped must never run. So the times of such ids,
+//! the *forgotten* ones, are intervals whose ends move no faster than this process is seen to run. To make up for time
+//! that was spent down, a new interval is begun once the clocks have been believed for as long as an outcome lives. It
+//! reaches no further than the ids of recorded outcomes bear out, and it leaves out the time that the clocks skipped.
+//! If they were wrong after all, right ids fall in that gap, and run.
+//!
+//! The *horizon* moves on in the same way, but falls back with the clocks. Ids before it are refused, gaps included.
 //!
 //! Old ids are refused sooner than that, but only by clocks that all regions agree on, and that fit what this node
 //! or a peer believed before. A new cluster has no earlier belief, so it goes by the earliest clock that it has seen.
@@ -12,17 +15,28 @@ use std::time::Duration;
 
 use trellis_mesh::Clock;
 
+use crate::IdTimes;
+use crate::object::history::EXPIRY_SLACK_MILLIS;
+
 /// A host reads the clock at least once a second. More between two readings may be a leap of the uptime.
 const MAX_STEP: Duration = Duration::from_secs(2);
 /// Clocks agree while they are within this fraction of an outcome's life: a minute, by default.
 const TOLERANCE_DIVISOR: u32 = 60;
 /// A time that came by a leap, or that some region disputes, is believed after this many lives: a day.
 const LIVES_TO_OVERRULE: u32 = 24;
+/// A timeline follows clocks that gain or lose at most this fraction of the time that passes. Many small leaps would
+/// otherwise carry it anywhere.
+const MAX_DRIFT_DIVISOR: u32 = 1000;
 
 /// Times are since the Unix epoch.
 pub struct Expiry {
     life: Duration,
     horizon: Duration,
+    forgotten: IdTimes,
+    /// Running time that the forgotten intervals have yet to grow by. It is under a millisecond.
+    unspent: Duration,
+    /// A life before the time of a majority of the clocks, believed or not. No interval grows past it.
+    limit: Duration,
     /// The present, or zero while the clocks are in doubt.
     trusted: Duration,
     last_uptime: Duration,
@@ -58,6 +72,9 @@ impl Expiry {
         Self {
             life,
             horizon: Duration::ZERO,
+            forgotten: IdTimes::default(),
+            unspent: Duration::ZERO,
+            limit: Duration::ZERO,
             trusted: Duration::ZERO,
             last_uptime: uptime,
             reference: Duration::ZERO,
@@ -70,9 +87,21 @@ impl Expiry {
         }
     }
 
-    /// Takes a horizon from this node's own disk.
-    pub fn restore(&mut self, horizon_millis: u64) {
-        self.horizon = self.horizon.max(Duration::from_millis(horizon_millis));
+    /// Takes what this node's own disk says is forgotten.
+    pub fn restore(&mut self, forgotten: &IdTimes) {
+        self.forgotten.join(forgotten);
+        self.horizon = self.horizon.max(Duration::from_millis(forgotten.end()));
+    }
+
+    /// Takes what a peer has forgotten, as far as the clocks call it old. Outcomes that were copied from there would
+    /// otherwise lie in a gap of this node's intervals, and never be dropped.
+    pub fn learn(&mut self, forgotten: &IdTimes) {
+        self.forgotten.join(&forgotten.before(self.limit.as_millis() as u64));
+    }
+
+    /// Forgets every id before the horizon. A hole in the store may have held ids from any gap, so it needs this to expire.
+    pub fn close_gaps(&mut self) {
+        self.forgotten.join(&IdTimes::of(0..self.horizon()));
     }
 
     /// What to tell peers, and the next start, of the time: a Unix millisecond, or 0.
@@ -105,9 +134,29 @@ impl Expiry {
         self.is_founding = self.reference.is_zero();
     }
 
-    /// The outcomes of ids from before this Unix millisecond may be gone. It never goes back.
+    /// The outcomes of these ids may be gone. It only grows.
+    pub fn forgotten(&self) -> &IdTimes {
+        &self.forgotten
+    }
+
+    /// A Unix millisecond that is at least a life ago, as far as running time shows. It may go back.
     pub fn horizon(&self) -> u64 {
         self.horizon.as_millis() as u64
+    }
+
+    /// Replicas may differ in which outcomes they have of ids from before this Unix millisecond.
+    pub fn complete_from(&self) -> u64 {
+        self.expired_before().max(self.forgotten.end())
+    }
+
+    /// Those of the forgotten ids whose outcomes the store is to drop. It leaves out any whose time is yet to come.
+    pub fn droppable(&self) -> IdTimes {
+        self.forgotten.before(self.limit.as_millis() as u64).shortened(EXPIRY_SLACK_MILLIS)
+    }
+
+    pub fn is_droppable(&self, millis: u64) -> bool {
+        self.forgotten.contains_with_margin(millis, EXPIRY_SLACK_MILLIS)
+            && Duration::from_millis(millis + EXPIRY_SLACK_MILLIS) < self.limit
     }
 
     /// Ids from before this Unix millisecond are to be refused. It may go back, so it must destroy nothing.
@@ -121,8 +170,8 @@ impl Expiry {
     }
 
     pub fn advance(&mut self, clock: Clock) {
-        let step =
-            clock.uptime.saturating_sub(std::mem::replace(&mut self.last_uptime, clock.uptime)).min(MAX_STEP);
+        let elapsed = clock.uptime.saturating_sub(std::mem::replace(&mut self.last_uptime, clock.uptime));
+        let step = elapsed.min(MAX_STEP);
         self.believed.iter_mut().chain(&mut self.rival).for_each(|timeline| timeline.now += step);
         self.reference += if self.reference.is_zero() { Duration::ZERO } else { step };
         self.trusted = Duration::ZERO;
@@ -133,18 +182,23 @@ impl Expiry {
             return;
         }
         let passed = Duration::from_micros(clock.passed_micros);
-        self.horizon = self.horizon.max(passed.saturating_sub(self.life).min(self.horizon + step));
+        self.limit = passed.saturating_sub(self.life);
+        self.horizon = self.limit.min(self.horizon + step);
+        self.grow_forgotten(step);
 
         let is_unanimous = self.agree(passed, Duration::from_micros(clock.passed_everywhere_micros));
         // The belief may be from wrong clocks at the founding. It would make ids expire if they went wrong again.
+        // One that outcomes were dropped by has lasted long, and takes as long to give up.
+        let has_lasted = |it: &Timeline| self.agree(it.now, passed) && it.unanimous_for >= self.life;
         if is_unanimous
             && passed + self.life / 2 < self.reference
-            && self.horizon < passed.saturating_sub(self.life)
+            && (Duration::from_millis(self.forgotten.end()) < self.limit
+                || self.believed.iter().chain(&self.rival).any(has_lasted))
         {
             (self.believed, self.reference, self.is_vouched_for) = (None, Duration::ZERO, false);
         }
         let Some(Timeline { age, confirmed_for: Some(confirmed_for), .. }) =
-            self.follow(passed, step, is_unanimous)
+            self.follow(passed, elapsed, is_unanimous)
         else {
             return;
         };
@@ -160,6 +214,24 @@ impl Expiry {
         if confirmed_for >= self.life {
             let borne_out = if overrules { passed } else { passed.min(self.newest_id) };
             self.horizon = self.horizon.max(borne_out.saturating_sub(self.life));
+            self.forget_between(passed.saturating_sub(age + self.life), borne_out.saturating_sub(self.life));
+        }
+    }
+
+    fn grow_forgotten(&mut self, step: Duration) {
+        let (millis, limit) = ((self.unspent + step).as_millis() as u64, self.limit.as_millis() as u64);
+        self.unspent = self.unspent + step - Duration::from_millis(millis);
+        if millis > 0 {
+            self.forgotten = self.forgotten.with_ends(|end| end.max(limit.min(end + millis)));
+        }
+    }
+
+    /// It begins a little sooner, at a round time, so that nodes which started together forget the same ids.
+    fn forget_between(&mut self, start: Duration, end: Duration) {
+        let [start, end] = [start, end].map(|time| time.as_millis() as u64);
+        if start < end && !self.forgotten.covers(&(start..end)) {
+            let rounded = start - start % EXPIRY_SLACK_MILLIS;
+            self.forgotten.join(&IdTimes::of(rounded.saturating_sub(EXPIRY_SLACK_MILLIS)..end));
         }
     }
 
@@ -168,10 +240,13 @@ impl Expiry {
     }
 
     /// Counts a reading towards its timeline, and returns that if it is the believed one.
-    fn follow(&mut self, now: Duration, step: Duration, is_unanimous: bool) -> Option<Timeline> {
+    fn follow(&mut self, now: Duration, elapsed: Duration, is_unanimous: bool) -> Option<Timeline> {
+        let step = elapsed.min(MAX_STEP);
+        // Timelines have been moved on by the step alone, so after a pause they are behind by the rest.
+        let (drift, paused) = (step / MAX_DRIFT_DIVISOR, elapsed - step);
         let extend = |timeline: Option<Timeline>| {
             timeline.filter(|it| self.agree(it.now, now)).map(|it| Timeline {
-                now,
+                now: now.clamp(it.now.saturating_sub(drift), it.now + paused + drift),
                 age: it.age + step,
                 unanimous_for: it.unanimous_for + step * u32::from(is_unanimous),
                 confirmed_for: it.confirmed_for.map(|time| time + step),
@@ -213,7 +288,7 @@ mod tests {
         /// With a horizon on disk from so many seconds ago.
         fn start(downtime: u64) -> Self {
             let (mut expiry, now) = (Expiry::new(Duration::from_secs(HOUR), Duration::ZERO), 1_800_000_000);
-            expiry.restore((now - downtime - HOUR) * 1000);
+            expiry.restore(&IdTimes::of(0..(now - downtime - HOUR) * 1000));
             expiry.corroborate((now - downtime) * 1000, false);
             Self { expiry, uptime: 0, now }
         }
@@ -235,9 +310,13 @@ mod tests {
             }
         }
 
-        /// How far the refusals and the horizon lag behind an hour ago. Neither may be ahead.
+        fn has_expired(&self, millis: u64) -> bool {
+            millis < self.expiry.expired_before() || self.expiry.forgotten().contains(millis)
+        }
+
+        /// How far the refusals and the forgetting lag behind an hour ago. Neither may be ahead.
         fn lags(&self) -> [u64; 2] {
-            [self.expiry.expired_before(), self.expiry.horizon()]
+            [self.expiry.expired_before(), self.expiry.forgotten().end()]
                 .map(|millis| (self.now - HOUR).checked_sub(millis / 1000).expect("it is early"))
         }
     }
@@ -303,9 +382,37 @@ mod tests {
     fn clocks_that_are_believed_too_soon_take_no_outcome_of_a_right_id_early() {
         let mut node = Node::start(0);
         node.run(20 * HOUR, MONTH, MONTH);
-        assert!(node.expiry.horizon() <= (node.now - HOUR) * 1000);
+        assert!(node.expiry.forgotten().end() <= (node.now - HOUR) * 1000);
         node.run(1, 0, 0);
         assert_eq!(node.lags(), [0, 0]);
+    }
+
+    #[test]
+    fn clocks_that_creep_ahead_expire_nothing_early() {
+        let mut node = Node::start(0);
+        node.run(2 * HOUR, 0, 0);
+        for ahead in (40..3 * HOUR).step_by(40) {
+            node.expiry.note_outcome((node.now + ahead) * 1000);
+            node.run(2, ahead, ahead);
+            assert!(!node.has_expired((node.now - HOUR + 61) * 1000));
+        }
+    }
+
+    #[test]
+    fn right_ids_run_as_soon_as_clocks_are_put_right_that_were_believed_for_days() {
+        let mut node = Node::start(0);
+        for _ in 0..50 {
+            node.expiry.note_outcome((node.now + MONTH) * 1000);
+            node.run(HOUR, MONTH, MONTH);
+        }
+        let dropped = (node.now + MONTH - 10 * HOUR) * 1000;
+        assert!(node.expiry.forgotten().contains(dropped));
+        node.run(1, 0, 0);
+        assert!(!node.has_expired((node.now - HOUR) * 1000));
+        assert!(node.has_expired(dropped));
+        node.run(5 * HOUR, 0, 0);
+        let forgotten = |age| node.expiry.forgotten().contains((node.now - age) * 1000);
+        assert_eq!([forgotten(HOUR), forgotten(HOUR + 1)], [false, true]);
     }
 
     #[test]

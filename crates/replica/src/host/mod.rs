@@ -127,7 +127,7 @@ impl<O: Object> Host<O> {
     /// Takes one row of [`Table::Bases`], whichever host it is for.
     pub fn restore(&mut self, row: &[u8]) -> Result<(), Malformed> {
         let base: Base = wire::decode(row)?;
-        self.cx.expiry.restore(base.horizon);
+        self.cx.expiry.restore(&base.forgotten);
         self.create(base.shard);
         self.with(base.shard, |shard, cx| shard.replica.restore(cx, base)).unwrap_or(Ok(()))
     }

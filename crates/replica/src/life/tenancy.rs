@@ -306,8 +306,11 @@ impl<O: Object> Shard<O> {
             replica.break_off_catch_up(cx);
             // A scan that is queued would find the store erased.
             replica.listings.clear();
-            let tombstone =
-                Base::tombstone(replica.id, replica.checkpoints.generation + 1, cx.expiry.horizon());
+            let tombstone = Base::tombstone(
+                replica.id,
+                replica.checkpoints.generation + 1,
+                cx.expiry.forgotten().clone(),
+            );
             cx.outbox.run(Job { shard: replica.id, work: Work::Erase(wire::encode(&tombstone)) });
         }
     }

@@ -16,7 +16,7 @@ use super::slot::Head;
 use super::visit::Visit;
 use crate::disk::job::{Job, Work};
 use crate::host::context::REQUEST_LIFE;
-use crate::{Outcome, RequestId};
+use crate::{IdTimes, Outcome, RequestId};
 
 /// Outcomes are stored this much longer than their ids count, so a request that was in time at its
 /// asker is still judged rightly at the leader.
@@ -102,8 +102,9 @@ impl History {
     }
 
     /// Whether the store may hold an unexpired outcome beyond `position`.
-    pub fn needs_store_beyond(&self, position: u64, horizon: u64) -> bool {
-        self.stored_through > position && (self.stored_newest_id >> 16) + EXPIRY_SLACK_MILLIS >= horizon
+    pub fn needs_store_beyond(&self, position: u64, forgotten: &IdTimes) -> bool {
+        self.stored_through > position
+            && (self.stored_newest_id >> 16) + EXPIRY_SLACK_MILLIS >= forgotten.first_gap()
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
 
-use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
+use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups, rank};
 use super::retired::Unspoken;
 use crate::host::context::Context;
 use crate::host::long_objects::LONG_OBJECT_BYTES;
@@ -22,7 +22,7 @@ use crate::spread::history::HistoryJobs;
 use crate::spread::read::Reader;
 use crate::spread::stream::Delayed;
 use crate::spread::survey::Survey;
-use crate::{BatchId, Frontier, RequestId, ShardId, wire};
+use crate::{BatchId, Frontier, IdTimes, RequestId, ShardId, wire};
 
 /// Where `agreed` stands in the object's sequence of entries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,10 +38,10 @@ pub struct Head {
     pub index: u64,
     /// A turn whose entry is at that index or before it. Turns taken in one round trip run ahead of the log.
     pub indexed_turn: u64,
-    /// No step is taken under an id from before this Unix millisecond.
-    pub expired_before: u64,
-    /// It was copied from a peer that may have dropped the outcomes of ids before this. Replicas may differ in it.
-    pub forgotten_before: u64,
+    /// No step is taken under an id from these times.
+    pub expired: IdTimes,
+    /// It was copied from a peer that may have dropped the outcomes of these ids. Replicas may differ in it.
+    pub forgotten: IdTimes,
     /// Its position when its [lineage](crate::repair::lineage) began.
     pub lineage_position: u64,
 }
@@ -52,35 +52,41 @@ impl Head {
         self.index.max(self.turn.min(1))
     }
 
+    /// An id that is higher than all that have run is new, whatever has been forgotten.
+    pub fn may_have_run(&self, id: RequestId) -> bool {
+        rank(id) <= self.newest_id
+    }
+
     /// Whether an id that has no outcome here must not run.
     pub fn is_too_old(&self, id: RequestId) -> bool {
-        id.unix_millis() < self.expired_before.max(self.forgotten_before)
+        self.expired.contains(id.unix_millis()) || self.forgotten.contains(id.unix_millis())
     }
 
-    /// The same for a leader with this `horizon`. An offer may have been on its way for any time, so the first copy of
-    /// its request may have run and its outcome be gone. One that was in time at its asker a moment ago must still pass.
-    pub fn may_have_forgotten(&self, id: RequestId, horizon: u64) -> bool {
-        id.unix_millis() + EXPIRY_SLACK_MILLIS / 2 < horizon || self.is_too_old(id)
+    /// The same for a leader that has forgotten its `own`. An offer may have been on its way for any time, so the first
+    /// copy of its request may have run and its outcome be gone. One that was in time at its asker a moment ago must
+    /// still pass.
+    pub fn may_have_forgotten(&self, id: RequestId, own: &IdTimes) -> bool {
+        own.contains_with_margin(id.unix_millis(), EXPIRY_SLACK_MILLIS / 2) && self.may_have_run(id)
+            || self.is_too_old(id)
     }
 
-    /// The horizon to tell a peer with this object's outcomes. The source of this copy may have dropped more than
-    /// this replica's `own` would.
-    pub fn horizon(&self, own: u64) -> u64 {
-        if self.forgotten_before == 0 {
-            own
-        } else {
-            own.max(self.forgotten_before.saturating_add(EXPIRY_SLACK_MILLIS))
-        }
+    /// What to tell a peer is forgotten of this object's outcomes. The source of this copy may have dropped more than
+    /// this replica's `own`.
+    pub fn all_forgotten(&self, own: &IdTimes) -> IdTimes {
+        let mut all = own.clone();
+        all.join(&self.forgotten.with_ends(|end| end.saturating_add(EXPIRY_SLACK_MILLIS)));
+        all
     }
 
-    /// Moves on to a peer's later head, given the horizons there and here.
-    pub fn adopt(&mut self, theirs: &Self, their_horizon: u64, own_horizon: u64) {
-        // However wrong the peer's horizon, it cannot have dropped what it never had.
-        let dropped = their_horizon.saturating_sub(EXPIRY_SLACK_MILLIS).min((theirs.newest_id >> 16) + 1);
-        let forgotten = [self.forgotten_before, theirs.forgotten_before, dropped]
-            .into_iter()
-            .filter(|before| *before > own_horizon.saturating_sub(EXPIRY_SLACK_MILLIS / 2).max(1));
-        *self = Self { index: self.index, forgotten_before: forgotten.max().unwrap_or(0), ..theirs.clone() };
+    /// Moves on to a peer's later head, given what is forgotten there and here.
+    pub fn adopt(&mut self, theirs: &Self, there: &IdTimes, here: &IdTimes) {
+        // However wrong the peer's clocks, it cannot have dropped what it never had.
+        let mut lacking = there.shortened(EXPIRY_SLACK_MILLIS).before((theirs.newest_id >> 16) + 1);
+        lacking.join(&self.forgotten);
+        lacking.join(&theirs.forgotten);
+        let refused = here.shortened(EXPIRY_SLACK_MILLIS / 2);
+        let forgotten = lacking.intervals().filter(|it| it.end > 1 && !refused.covers(it)).collect();
+        *self = Self { index: self.index, forgotten, ..theirs.clone() };
     }
 }
 
@@ -303,13 +309,15 @@ mod tests {
 fn a_leader_judges_no_id_whose_outcome_it_or_the_source_of_its_copy_may_have_dropped() {
     const HORIZON: u64 = 1_000_000;
     let id = |millis: u64| RequestId((u128::from(millis) << 80).to_be_bytes());
-    let own = Head::default();
-    assert!(own.may_have_forgotten(id(HORIZON - 30_001), HORIZON));
-    assert!(!own.may_have_forgotten(id(HORIZON - 30_000), HORIZON));
+    let (forgotten, nothing) = (IdTimes::of(0..HORIZON), IdTimes::default());
+    assert!(!Head::default().may_have_forgotten(id(1), &forgotten), "nothing has run");
+    let own = Head { newest_id: HORIZON << 16, ..Head::default() };
+    assert!(own.may_have_forgotten(id(HORIZON - 30_001), &forgotten));
+    assert!(!own.may_have_forgotten(id(HORIZON - 30_000), &forgotten));
 
     // An empty disk begins with no horizon.
     let mut copied = Head::default();
-    copied.adopt(&Head { newest_id: HORIZON << 16, ..Head::default() }, HORIZON, 0);
-    assert!(copied.may_have_forgotten(id(HORIZON - EXPIRY_SLACK_MILLIS - 1), 0));
-    assert!(!copied.may_have_forgotten(id(HORIZON - EXPIRY_SLACK_MILLIS), 0));
+    copied.adopt(&Head { newest_id: HORIZON << 16, ..Head::default() }, &forgotten, &nothing);
+    assert!(copied.may_have_forgotten(id(HORIZON - EXPIRY_SLACK_MILLIS - 1), &nothing));
+    assert!(!copied.may_have_forgotten(id(HORIZON - EXPIRY_SLACK_MILLIS), &nothing));
 }

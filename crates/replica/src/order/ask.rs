@@ -289,7 +289,7 @@ impl<O: Object> Visit<'_, O> {
                 brief: ask.brief,
                 unheard: if gather { self.unspoken_for() } else { Seats::NONE },
                 step: ask.step.clone(),
-                expires_before: ask.barrier.map_or(0, Barrier::expires_before),
+                expires: ask.barrier.map(Barrier::expired_times).unwrap_or_default(),
             },
             term: self.replica.group.term(),
             leader,

@@ -15,7 +15,7 @@ use super::offer::{Attempt, Verdict};
 use crate::message::Message;
 use crate::object::history::{Kept, fingerprint, rank};
 use crate::object::visit::Visit;
-use crate::{Outcome, RequestId, Seat, Seats};
+use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
 
 const SEEK_TURN_EVERY: Duration = Duration::from_secs(1);
 
@@ -54,8 +54,8 @@ pub struct Operation {
     pub unheard: Seats,
     /// None for an ordered read.
     pub step: Option<Bytes>,
-    /// Of a [barrier](super::lookup) that expires the ids from before this Unix millisecond. Otherwise 0.
-    pub expires_before: u64,
+    /// Of a [barrier](super::lookup) that expires the ids from these times. Otherwise empty.
+    pub expires: IdTimes,
 }
 
 /// Committed entries that wait because the object lacks a turn before them.
@@ -175,9 +175,9 @@ impl<O: Object> Visit<'_, O> {
             if self.replica.tenancy.seat.is_none_or(|me| operation.unheard.has(me)) {
                 self.slot.heard_after = entry.turn;
             }
-            let expired_before = self.slot.head.expired_before.max(operation.expires_before);
-            self.slot.head.expired_before = expired_before;
-            let step = operation.step.as_ref().filter(|_| operation.id.unix_millis() >= expired_before);
+            self.slot.head.expired.join(&operation.expires);
+            let is_expired = self.slot.head.expired.contains(operation.id.unix_millis());
+            let step = operation.step.as_ref().filter(|_| !is_expired);
             let outcome = step.map(|step| self.step(operation, step));
             if self.replica.will_miss_commit(operation.asker) {
                 self.send_verdict(operation, outcome.clone(), true);

@@ -254,7 +254,7 @@ impl<O: Object> Visit<'_, O> {
                         self.send_verdict(&operation, Some(outcome), false);
                         return false;
                     }
-                    Recorded::No if self.slot.head.may_have_forgotten(id, self.cx.expiry.horizon()) => {
+                    Recorded::No if self.slot.head.may_have_forgotten(id, self.cx.expiry.forgotten()) => {
                         return false;
                     }
                     Recorded::No => {}

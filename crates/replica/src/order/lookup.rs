@@ -3,7 +3,7 @@
 //! One replica cannot: the operation may have been decided a moment ago, or be held by witnesses and decided later.
 //! So the question takes a turn of its own, as a *barrier*: an operation without a step. Whatever was decided
 //! before it is then in the object. A barrier may also *expire* the id, after which every replica skips any step
-//! under that id or an older one. That makes `IdExpired` final, whatever any clock says later.
+//! under an id of that millisecond. That makes `IdExpired` final, whatever any clock says later.
 //!
 //! A winner that is told `IdExpired` never learns that it has won. So the record is asked before any clock, and again
 //! once the barrier has passed.
@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use trellis_lattice::{Object, Point};
 
-use crate::object::history::{EXPIRY_SLACK_MILLIS, Recorded};
+use crate::object::history::Recorded;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::spread::read::Wants;
-use crate::{Answer, Frontier, Outcome, Refusal, RequestId};
+use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId};
 
 #[derive(Clone, Copy)]
 pub struct Barrier {
@@ -34,8 +34,9 @@ pub struct Repeat {
 }
 
 impl Barrier {
-    pub fn expires_before(self) -> u64 {
-        if self.expires { self.id.unix_millis() + 1 } else { 0 }
+    /// Not the earlier times too: if the clocks are ahead, right ids are still to come from those.
+    pub fn expired_times(self) -> IdTimes {
+        IdTimes::of(self.id.unix_millis()..self.id.unix_millis() + u64::from(self.expires))
     }
 }
 
@@ -56,7 +57,10 @@ pub struct Passed {
 
 impl<O: Object> Visit<'_, O> {
     pub fn judge_id(&mut self, id: RequestId) -> Judgement {
-        let is_old = id.unix_millis() < self.cx.expiry.expired_before() || self.slot.head.is_too_old(id);
+        let (expiry, head, millis) = (&self.cx.expiry, &self.slot.head, id.unix_millis());
+        let is_old = millis < expiry.expired_before()
+            || expiry.forgotten().contains(millis) && head.may_have_run(id)
+            || head.is_too_old(id);
         match self.recorded(id) {
             Recorded::No if is_old => Judgement::TooOld,
             Recorded::Yes(outcome) if self.has_lapsed(&outcome) => Judgement::TooOld,
@@ -74,8 +78,8 @@ impl<O: Object> Visit<'_, O> {
     /// Stores drop old outcomes when it suits them. If each replica showed one until then, a caller would get
     /// `IdExpired` from some and the outcome from others, for hours.
     fn has_lapsed(&self, outcome: &Outcome) -> bool {
-        let latest = outcome.id.unix_millis().max(outcome.stamp / 1000);
-        latest + EXPIRY_SLACK_MILLIS < self.cx.expiry.horizon()
+        self.cx.expiry.is_droppable(outcome.id.unix_millis())
+            && self.cx.expiry.is_droppable(outcome.stamp / 1000)
     }
 
     /// Takes a lookup one step on. Returns false while it has to wait here.
@@ -131,7 +135,7 @@ fn an_id_is_not_called_new_if_the_source_of_this_copy_may_have_dropped_its_outco
     use crate::rig::{ME, Rig};
 
     let mut rig = Rig::new(crate::Tenant::founder(ME));
-    rig.slot.head.forgotten_before = 1000;
+    rig.slot.head.forgotten = IdTimes::of(0..1000);
     let id = |millis: u128| RequestId((millis << 80).to_be_bytes());
     assert!(matches!(rig.visit().judge_id(id(999)), Judgement::TooOld));
     assert!(matches!(rig.visit().judge_id(id(1000)), Judgement::Recorded(Recorded::No)));

@@ -16,7 +16,7 @@ pub fn offer(attempt: u64) -> Offer {
             id: RequestId([0; 16]),
             asker: Seat(2),
             time: 0,
-            expires_before: 0,
+            expires: Default::default(),
             brief: false,
             unheard: Seats::NONE,
             step: None,

@@ -498,7 +498,7 @@ mod tests {
     #[test]
     fn a_cut_dates_itself_between_the_horizon_and_the_wall_clock() {
         let mut rig = member();
-        rig.cx.expiry.restore(20_000 * 86_400_000 - 1);
+        rig.cx.expiry.restore(&crate::IdTimes::of(0..20_000 * 86_400_000 - 1));
         rig.cx.clock.wall_micros = 20_003 * 86_400_000_000;
         assert_eq!(cut_in_time(&mut rig).unwrap().days, (19_999, 20_003));
     }

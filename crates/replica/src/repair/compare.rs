@@ -169,7 +169,7 @@ impl Replica {
             && !self.peers_in_reach(cx).is_empty()
         {
             let (from, oldest_id_millis) =
-                (self.damage.comparison.next_key.clone(), cx.expiry.expired_before());
+                (self.damage.comparison.next_key.clone(), cx.expiry.complete_from());
             let page = Page { from, next: None, oldest_id_millis, summaries: Vec::new() };
             let max_objects = cx.settings.limits.compared_objects;
             self.run_repair(cx, RepairWork::Summarize(Summarize { page, max_objects }));

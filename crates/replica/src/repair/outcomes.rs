@@ -22,7 +22,7 @@ use crate::object::history::{EXPIRY_SLACK_MILLIS, Kept};
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::store::{Hole, Store, Table};
-use crate::{Limits, Seat, Seats, ShardId};
+use crate::{IdTimes, Limits, Seat, Seats, ShardId};
 
 /// A longer stretch without rows is not tried against a hole's fingerprints position by position.
 const MAX_TRIED_POSITIONS: u64 = 1 << 22;
@@ -166,7 +166,7 @@ pub struct Supplied {
     unknown: Vec<Positions>,
     /// Some of the unknown did not fit, or are not in its store yet.
     has_more: bool,
-    horizon: u64,
+    forgotten: IdTimes,
 }
 
 pub struct Supply {
@@ -182,7 +182,7 @@ impl Supply {
         for (key, positions) in &supplied.asked {
             // The row first: outcomes are stored with it or before it.
             let head = remains.head(key)?.unwrap_or_default();
-            supplied.horizon = head.horizon(supplied.horizon);
+            supplied.forgotten = head.all_forgotten(&supplied.forgotten);
             let stored = head.position;
             let mut unknown = vec![positions.clone()];
             if max_bytes > 0 && !positions.is_empty() {
@@ -322,7 +322,7 @@ impl Replica {
     }
 
     pub(super) fn on_outcomes(&mut self, cx: &mut Context, from: NodeId, case: Case, supplied: Supplied) {
-        let Supplied { asked, outcomes, mut unknown, has_more, horizon } = supplied;
+        let Supplied { asked, outcomes, mut unknown, has_more, forgotten } = supplied;
         let (is_current, search) = (self.damage.is_current(case), &mut self.damage.outcome_search);
         let is_awaited =
             is_current && search.stage == Stage::Asking && search.batch() == asked && cx.can_write();
@@ -332,7 +332,12 @@ impl Replica {
         search.asking = Some(seat);
         search.pace.note_answer(cx, from);
         // A peer whose clock is ahead may have dropped outcomes that still count here.
-        if horizon > cx.expiry.horizon() + EXPIRY_SLACK_MILLIS / 2 {
+        cx.expiry.learn(&forgotten);
+        if !forgotten
+            .shortened(EXPIRY_SLACK_MILLIS / 2)
+            .intervals()
+            .all(|it| cx.expiry.forgotten().covers(&it))
+        {
             let supplied =
                 |key| outcomes.iter().filter(move |(of, _)| of == key).map(|(_, it)| it.outcome.position);
             let rest = asked
@@ -347,7 +352,7 @@ impl Replica {
             (search.exhausted, search.passed) = (search.exhausted.with(seat), 0);
         }
         (search.stage, search.retry) = (Stage::Storing, Retry::default());
-        let horizon = cx.expiry.expired_before().max(self.losses.outcomes_given_up_before());
+        let horizon = cx.expiry.complete_from().max(self.losses.outcomes_given_up_before());
         self.run_repair(cx, RepairWork::StoreOutcomes(Restore { case, outcomes, horizon }));
     }
 }
@@ -379,8 +384,8 @@ impl<O: Object> Shard<O> {
         if asked.iter().any(is_only_in_memory) {
             self.checkpoint(cx);
         }
-        let (outcomes, unknown, horizon) = (Vec::new(), Vec::new(), cx.expiry.horizon());
-        let supplied = Supplied { asked, outcomes, unknown, has_more: false, horizon };
+        let (outcomes, unknown, forgotten) = (Vec::new(), Vec::new(), cx.expiry.forgotten().clone());
+        let supplied = Supplied { asked, outcomes, unknown, has_more: false, forgotten };
         let max_bytes = max_bytes.min(cx.settings.limits.max_history_bytes);
         self.replica.run_repair(cx, RepairWork::Supply(Supply { to, case, max_bytes, supplied }));
     }
@@ -432,6 +437,9 @@ impl<O: Object> Shard<O> {
                 (search.is_lost, search.passed) = (has_heard_all && was_in_vain, 0);
                 search.retry.times = if search.is_lost { super::MAX_DOUBLINGS } else { 2 };
                 search.retry.note_asked(cx, round_trip);
+                if search.is_lost && !search.holes.is_empty() {
+                    cx.expiry.close_gaps();
+                }
                 let is_given_up = search.is_lost && replica.damage.is_accepted;
                 if search.holes.is_empty() || is_given_up {
                     search.wanted.clear();
@@ -480,7 +488,7 @@ mod tests {
             Err(())
         }
 
-        fn expire_outcomes(&self, _: u32, _: u64) {}
+        fn expire_outcomes(&self, _: u32, _: IdTimes) {}
 
         fn holes_behind((): ()) -> Result<Vec<Hole>, ()> {
             Err(())

@@ -22,7 +22,7 @@ use crate::object::retired::Unspoken;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::repair::lineage::lineage_of;
-use crate::{Frontier, MAX_COUNT, Seat, Seats};
+use crate::{Frontier, IdTimes, MAX_COUNT, Seat, Seats};
 
 /// However many requests wait on an object, it is fetched at most this often.
 const PACE: Duration = Duration::from_millis(20);
@@ -60,7 +60,7 @@ pub struct Fetched {
     pub baselines: SmallVec<[BaselineId; 1]>,
     pub turn: u64,
     pub index: u64,
-    pub horizon: u64,
+    pub forgotten: IdTimes,
     /// The sender has lost the object, so it may have had more than this.
     pub is_partial: bool,
     /// The progress that the asker last heard may be from before the sender lost its disk.
@@ -248,7 +248,7 @@ impl<O: Object> Visit<'_, O> {
             baselines,
             turn: slot.head.turn,
             index: slot.head.index,
-            horizon: slot.head.horizon(self.cx.expiry.horizon()),
+            forgotten: slot.head.all_forgotten(self.cx.expiry.forgotten()),
             is_partial: self.replica.is_unusable(&slot.key),
             is_refilling: self.replica.is_refilling(),
             body,
@@ -309,9 +309,9 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         if let Body::Outcomes(run) = fetched.body {
-            return self.store_history(from, run, fetched.horizon);
+            return self.store_history(from, run, &fetched.forgotten);
         }
-        fetched.horizon = fetched.horizon.max(self.replica.stored_ahead.horizon(&self.slot.key));
+        fetched.forgotten.join(&self.replica.stored_ahead.forgotten(&self.slot.key));
         if matches!(&fetched.body, Body::Whole { outcomes, .. } if !echo.bulk && self.expects_step_among(outcomes))
         {
             return self.ask_again_at_once(from);
@@ -369,7 +369,7 @@ impl<O: Object> Visit<'_, O> {
                 let is_behind = self.slot.head.turn < head.turn;
                 self.slot.object.join_difference(object, is_behind, &self.retired())?;
                 if is_behind {
-                    self.adopt(head, *after, outcomes, fetched.horizon);
+                    self.adopt(head, *after, outcomes, &fetched.forgotten);
                 }
             }
             Body::Whole { head, object, beyond: None, after, outcomes } => {
@@ -387,7 +387,7 @@ impl<O: Object> Visit<'_, O> {
                         return Err(Malformed);
                     }
                     self.slot.object = theirs;
-                    self.adopt(head, *after, outcomes, fetched.horizon);
+                    self.adopt(head, *after, outcomes, &fetched.forgotten);
                     if self.slot.has_retired() {
                         self.replica.keep_baselines(&fetched.baselines);
                         self.slot.remember(self.replica, &fetched.seen, &fetched.baselines);
@@ -411,7 +411,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Moves the slot on to the turn that its object has just reached.
-    fn adopt(&mut self, head: &Head, after: u64, outcomes: &[Kept], horizon: u64) {
+    fn adopt(&mut self, head: &Head, after: u64, outcomes: &[Kept], forgotten: &IdTimes) {
         self.cx.counters.objects_adopted += 1;
         self.replica.stored_ahead.forget_through(&self.slot.key, head.position);
         let slot = &mut *self.slot;
@@ -424,7 +424,8 @@ impl<O: Object> Visit<'_, O> {
             slot.history.note_stored(after.min(head.position), head.newest_id);
         }
         slot.history.recent.extend(outcomes.iter().filter(|kept| kept.outcome.position > known).cloned());
-        slot.head.adopt(head, horizon, self.cx.expiry.horizon());
+        self.cx.expiry.learn(forgotten);
+        slot.head.adopt(head, forgotten, self.cx.expiry.forgotten());
         self.cx.expiry.note_outcome(head.newest_id >> 16);
         slot.heard_after = head.turn;
         self.note_untidiness();

@@ -20,7 +20,7 @@ use crate::disk::job::{Job, Work};
 use crate::disk::record::Record;
 use crate::object::history::Kept;
 use crate::object::visit::Visit;
-use crate::{Limits, wire};
+use crate::{IdTimes, Limits, wire};
 
 /// By then the object has come some other way, or nobody wants it.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
@@ -42,9 +42,9 @@ pub struct StoredAhead(BTreeMap<Key, Ahead>);
 struct Ahead {
     through: u64,
     runs: u8,
-    /// The latest of the peers that served them. The object may come from another, which has dropped fewer outcomes.
+    /// What the peers that served them have forgotten. The object may come from another, which has dropped fewer outcomes.
     /// Going by that one alone, an id whose outcome the runs lack would pass for new, and run again.
-    horizon: u64,
+    forgotten: IdTimes,
     at: Duration,
 }
 
@@ -57,18 +57,19 @@ impl StoredAhead {
         self.0.get(key).map_or(0, |it| it.runs)
     }
 
-    pub fn horizon(&self, key: &Key) -> u64 {
-        self.0.get(key).map_or(0, |it| it.horizon)
+    pub fn forgotten(&self, key: &Key) -> IdTimes {
+        self.0.get(key).map(|it| it.forgotten.clone()).unwrap_or_default()
     }
 
-    fn note_horizon(&mut self, key: &Key, horizon: u64, at: Duration) {
+    fn note_forgotten(&mut self, key: &Key, forgotten: &IdTimes, at: Duration) {
         let ahead = self.0.entry(key.clone()).or_default();
-        (ahead.horizon, ahead.at) = (ahead.horizon.max(horizon), at);
+        ahead.forgotten.join(forgotten);
+        ahead.at = at;
     }
 
     fn add_run(&mut self, key: &Key, through: u64, at: Duration) {
         let ahead = self.0.entry(key.clone()).or_default();
-        *ahead = Ahead { through, runs: ahead.runs.saturating_add(1), at, ..*ahead };
+        (ahead.through, ahead.runs, ahead.at) = (through, ahead.runs.saturating_add(1), at);
     }
 
     pub fn forget_through(&mut self, key: &Key, position: u64) {
@@ -151,7 +152,7 @@ impl<O: Object> Visit<'_, O> {
         let mut run = stored.unwrap_or(Run { after: position, through: position, outcomes: Vec::new() });
         run.after = position;
         run.outcomes.retain(|kept| kept.outcome.position > position);
-        if history.needs_store_beyond(run.through, self.cx.expiry.horizon()) {
+        if history.needs_store_beyond(run.through, self.cx.expiry.forgotten()) {
             return (run.through > position).then_some(run);
         }
         let mut bytes: usize = run.outcomes.iter().map(wire::size).sum();
@@ -200,14 +201,14 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Takes a run that answers this replica's own fetch, so it begins where the outcomes here ended.
-    pub fn store_history(&mut self, from: NodeId, run: Run, horizon: u64) {
+    pub fn store_history(&mut self, from: NodeId, run: Run, forgotten: &IdTimes) {
         let stored = self.replica.stored_ahead.through(&self.slot.key).max(self.slot.history.stored_through);
         if run.through <= stored.max(self.slot.head.position) || self.slot.busy().history_jobs.write.is_some()
         {
             return;
         }
         self.cx.counters.history_pages += 1;
-        self.replica.stored_ahead.note_horizon(&self.slot.key, horizon, self.cx.now());
+        self.replica.stored_ahead.note_forgotten(&self.slot.key, forgotten, self.cx.now());
         self.replica.write(self.cx, &Record::History(self.slot.key.clone(), run.clone()));
         self.slot.busy().history_jobs.write = Some(run.through);
         self.slot.busy().history_jobs.begun_by = Some(self.replica.origin);
@@ -259,7 +260,7 @@ fn a_history_from_two_peers_is_known_to_lack_what_either_had_dropped() {
             baselines,
             turn: 9,
             index: 9,
-            horizon,
+            forgotten: IdTimes::of(0..horizon),
             is_partial,
             is_refilling: false,
             body,
@@ -276,5 +277,8 @@ fn a_history_from_two_peers_is_known_to_lack_what_either_had_dropped() {
     rig.visit().on_fetched(NodeId(2), answer(0, whole), Default::default());
     assert_eq!(rig.slot.head.position, 9);
     assert!(rig.slot.head.is_too_old(crate::RequestId((5000u128 << 80).to_be_bytes())));
-    assert!(rig.slot.head.horizon(0) > 5000, "whoever copies from here must be told in turn");
+    assert!(
+        rig.slot.head.all_forgotten(&IdTimes::default()).contains(5000),
+        "whoever copies from here must be told in turn"
+    );
 }

@@ -12,6 +12,7 @@ use crate::failure::{Checked, demand};
 use crate::world::{self, Ailment, Trouble, World};
 
 const HOUR: Duration = Duration::from_secs(3600);
+const MAX_DEVICE_LEAD_SECONDS: i64 = 30;
 const TIME_TO_HEAR_CLOCKS: Duration = ms(2000);
 
 /// The one case in which no store can tell a young id from an old one: the clocks of all regions are ahead, and have
@@ -47,10 +48,11 @@ impl Misled {
         Ok(())
     }
 
-    /// A device whose clock was ahead may have had an id expired whose time has yet to come.
+    /// Devices whose clocks were seconds ahead may have had so many ids expired that their list refuses the times
+    /// between those too. Ids from further ahead must hold up nobody.
     pub fn seconds_ahead_of(&self, unix_micros: u64) -> i64 {
-        self.newest_id
-            .map_or(0, |newest| (newest + 1).saturating_sub(unix_micros / 1000).div_ceil(1000) as i64)
+        let ahead = |newest: u64| (newest + 1).saturating_sub(unix_micros / 1000).div_ceil(1000) as i64;
+        self.newest_id.map(ahead).filter(|seconds| *seconds <= MAX_DEVICE_LEAD_SECONDS).unwrap_or(0)
     }
 }
 

@@ -217,3 +217,87 @@ fn votes_from_before_the_clocks_were_corrected_expire_no_id() {
     "
     ));
 }
+
+#[test]
+fn right_ids_run_after_outcomes_began_to_be_forgotten_by_clocks_that_were_all_ahead() {
+    tell(&format!(
+        "
+        with outcomes for 20000
+        with checkpoints every 1000
+        with skew 2592000 {EVERYONE}
+        ann@west add milk 1                -> ok
+        ann@west claim milk aged -2592000  -> won 1    # as the nodes would make it
+        wait 30000
+        cat@west add eggs 1                -> ok       # so that the stores say what is forgotten
+        wait 3000
+        heal
+        wait 2000
+        bob@east claim eggs                -> won 1
+        crash {EVERYONE}
+        heal
+        settle
+        wait 2000
+        dan@north claim eggs               -> lost to bob
+        ann@north again                    -> won 1
+    "
+    ));
+}
+
+#[test]
+fn an_id_that_expired_ahead_of_its_time_holds_up_no_other() {
+    tell(&format!(
+        "
+        with skew 2592000 {EVERYONE}
+        ann@west add milk 1            -> ok
+        ann@west claim milk aged -600  -> id_expired
+        heal
+        wait 2000
+        ann@north again                -> id_expired
+        bob@east claim milk            -> won 1
+    "
+    ));
+}
+
+/// Founded under clocks that are five minutes ahead. The story goes on just before the time in ann's id really comes.
+fn when_the_time_of_wrong_clocks_comes(then: &str) {
+    tell(&format!(
+        "
+        with 2 lists
+        with outcomes for 20000
+        with skew 300 {EVERYONE}
+        ann@west claim milk aged -300  -> absent
+        wait 45000
+        heal
+        wait 240000
+        {then}
+    "
+    ));
+}
+
+#[test]
+fn a_list_that_wrong_clocks_never_touched_takes_claims_when_their_time_comes() {
+    when_the_time_of_wrong_clocks_comes("bob@east:1 claim milk -> absent \n bob@north:1 again -> absent");
+}
+
+#[test]
+#[should_panic(expected = "but it was: id_expired")]
+fn known_issue_a_list_that_was_used_under_wrong_clocks_takes_claims_when_their_time_comes() {
+    when_the_time_of_wrong_clocks_comes("bob@east claim milk -> absent");
+}
+
+#[test]
+#[should_panic(expected = "but it was: id_expired")]
+fn known_issue_many_ids_that_expired_ahead_of_their_time_hold_up_no_other() {
+    let claims = [0, 20, 100, 200, 300, 400, 500, 600, 700]
+        .map(|seconds| format!("ann@west claim milk aged -{seconds} -> id_expired"))
+        .join("\n");
+    tell(&format!(
+        "
+        with skew 2592000 {EVERYONE}
+        {claims}
+        heal
+        wait 2000
+        bob@east claim milk -> absent
+    "
+    ));
+}

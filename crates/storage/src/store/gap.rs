@@ -3,6 +3,7 @@
 //! A lost piece may have held the latest row of a key, so it hides that key's rows in all older runs. It takes
 //! nothing from the rows of newer ones.
 
+use trellis_replica::IdTimes;
 use trellis_replica::store::{Hole, Table};
 
 use super::piece::{Fields, FileId, put_number};
@@ -33,8 +34,9 @@ impl Gap {
         (self.hole.id ^ file.generation << GENERATION_SHIFT) >> GENERATION_SHIFT == 0
     }
 
-    pub(super) fn has_expired(&self, expired_before: u64) -> bool {
-        self.hole.table == Table::Outcomes && self.latest.is_some_and(|latest| latest < expired_before)
+    /// Only the latest of its lost rows is known, so the others may be from any earlier time.
+    pub(super) fn has_expired(&self, expired: &IdTimes) -> bool {
+        self.hole.table == Table::Outcomes && self.latest.is_some_and(|latest| latest < expired.first_gap())
     }
 
     pub(super) fn encode(&self, bytes: &mut Vec<u8>) {

@@ -39,6 +39,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use trellis_replica::IdTimes;
 use trellis_replica::store::{Hole, Row, ScrubCursor, Scrubbed, Store, Table, Visitor};
 
 use crate::disk::{FileDisk, SharedDisk};
@@ -151,9 +152,9 @@ pub struct ObjectStore {
     /// Of all of them. Many writes ask, and a sum would visit every shard.
     disk_bytes: AtomicU64,
     turns_to_write: Mutex<HashMap<u32, Arc<Mutex<()>>>>,
-    /// For each shard, since their owners go by different horizons. An owner that is not told of a dropped outcome
+    /// For each shard, since their owners forget different ids. An owner that is not told of a dropped outcome
     /// takes its id for new, and runs the operation again.
-    expired_before: Mutex<HashMap<u32, u64>>,
+    expired: Mutex<HashMap<u32, IdTimes>>,
     waits_for_room: AtomicBool,
     defers_rewrites: AtomicBool,
     appended_bytes: AtomicU64,
@@ -197,7 +198,7 @@ impl ObjectStore {
             disk_bytes: AtomicU64::new(shards.values().map(|shard| shard.bytes()).sum()),
             shards: RwLock::new(shards),
             turns_to_write: Mutex::default(),
-            expired_before: Mutex::default(),
+            expired: Mutex::default(),
             waits_for_room: AtomicBool::new(true),
             defers_rewrites: AtomicBool::new(false),
             appended_bytes: AtomicU64::new(0),
@@ -223,7 +224,7 @@ impl ObjectStore {
         // though not so much that a write would have to rewrite it.
         let min_garbage = (self.sizes.min_growth_bytes as f64 * (leeway - 1.0)) as u64;
         let due = |shard: &Shard| {
-            shard.has_expired_run(self.expired_before(shard.file.id.shard))
+            shard.has_expired_run(&self.expired(shard.file.id.shard))
                 || shard.looseness() > 1.0 && (shard.garbage() > min_garbage || shard.file.is_flawed())
         };
         // On a disk that is nearly full, small shards make the room for large ones.
@@ -269,8 +270,8 @@ impl ObjectStore {
         self.shards().get(&number).cloned()
     }
 
-    fn expired_before(&self, number: u32) -> u64 {
-        self.expired_before.lock().unwrap_or_else(PoisonError::into_inner).get(&number).copied().unwrap_or(0)
+    fn expired(&self, number: u32) -> IdTimes {
+        self.expired.lock().unwrap_or_else(PoisonError::into_inner).get(&number).cloned().unwrap_or_default()
     }
 
     fn in_turn<T>(&self, number: u32, write: impl FnOnce() -> T) -> T {
@@ -326,8 +327,8 @@ impl ObjectStore {
                 return Ok(false);
             }
         }
-        let expired_before = self.expired_before(number);
-        match self.replace(old, |old, next| old.rewritten(next, &self.cache, &loan, expired_before)) {
+        let expired = self.expired(number);
+        match self.replace(old, |old, next| old.rewritten(next, &self.cache, &loan, &expired)) {
             Ok(bytes) => {
                 self.rewritten_bytes.fetch_add(bytes, Relaxed);
                 put_off().remove(&number);
@@ -492,8 +493,8 @@ impl Store for ObjectStore {
         })
     }
 
-    fn expire_outcomes(&self, number: u32, before_unix_millis: u64) {
-        self.expired_before.lock().unwrap_or_else(PoisonError::into_inner).insert(number, before_unix_millis);
+    fn expire_outcomes(&self, number: u32, times: IdTimes) {
+        self.expired.lock().unwrap_or_else(PoisonError::into_inner).insert(number, times);
     }
 
     fn holes_behind(error: StoreError) -> Result<Vec<Hole>, StoreError> {

@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use trellis_replica::IdTimes;
 use trellis_replica::store::{Hole, Row, ScrubCursor, Table, Visitor};
 
 use super::cache::Cache;
@@ -453,19 +454,18 @@ impl Shard {
         next: &Self,
         cache: &Cache,
         loan: &Loan,
-        expired_before: u64,
+        expired: &IdTimes,
     ) -> Result<Self, StoreError> {
         let mut out = Appender::new(&next.file, 0, Some(loan));
         let mut manifest = Manifest::default();
         for table in TABLES {
             let (old, walk, mut gaps) =
                 (self.table(cache, table), Walk::default(), self.gaps(table).to_vec());
-            let is_live = |value: Value<&[u8]>| {
-                value.bytes().is_some_and(|value| !is_expired(table, value, expired_before))
-            };
+            let is_live =
+                |value: Value<&[u8]>| value.bytes().is_some_and(|value| !is_expired(table, value, expired));
             let keep = |(_, value): Entry, trust| trust == Trust::Sound && is_live(value);
             let sound = merge_into(&mut out, old, walk, &mut gaps, keep)?;
-            gaps.retain(|gap| !gap.has_expired(expired_before));
+            gaps.retain(|gap| !gap.has_expired(expired));
             let mut outdated = None;
             if !gaps.is_empty() {
                 // By key, not by trust: a piece that failed just now may be readable this time.
@@ -473,7 +473,7 @@ impl Shard {
                 let keep = |(key, value): Entry, _| hidden_runs(&known, key).is_some() && is_live(value);
                 outdated = merge_into(&mut out, old, walk, &mut found, keep)?;
                 found.retain(|gap| known.iter().all(|known| known.hole != gap.hole));
-                gaps.extend(found.into_iter().filter(|gap| !gap.has_expired(expired_before)));
+                gaps.extend(found.into_iter().filter(|gap| !gap.has_expired(expired)));
             }
             gaps.iter_mut().for_each(|gap| gap.above = usize::from(outdated.is_some()));
             manifest.runs[table as usize].extend(outdated.into_iter().chain(sound));
@@ -508,9 +508,9 @@ impl Shard {
 
     /// Becomes true at most about once in the life of an outcome, since a rewrite leaves one run that
     /// reaches to the present. So a quiet shard keeps no outcome for much more than two lives.
-    pub(super) fn has_expired_run(&self, expired_before: u64) -> bool {
-        self.runs(Table::Outcomes).iter().any(|run| run.latest.is_some_and(|latest| latest < expired_before))
-            || self.gaps(Table::Outcomes).iter().any(|gap| gap.has_expired(expired_before))
+    pub(super) fn has_expired_run(&self, expired: &IdTimes) -> bool {
+        self.runs(Table::Outcomes).iter().any(|run| run.latest.is_some_and(|latest| expired.contains(latest)))
+            || self.gaps(Table::Outcomes).iter().any(|gap| gap.has_expired(expired))
     }
 
     fn finish(&self, mut out: Appender, mut manifest: Manifest) -> Result<Self, StoreError> {
@@ -550,8 +550,8 @@ fn merge_into(
     }
 }
 
-fn is_expired(table: Table, value: &[u8], expired_before: u64) -> bool {
-    table == Table::Outcomes && recorded_at(value).is_some_and(|at| at < expired_before)
+fn is_expired(table: Table, value: &[u8], expired: &IdTimes) -> bool {
+    table == Table::Outcomes && recorded_at(value).is_some_and(|at| expired.contains(at))
 }
 
 /// Where the runs begin that are worth merging: the youngest two, and each older one that is no larger than

@@ -1,0 +1,163 @@
+//! A set of the times in ids, as a few intervals of Unix milliseconds.
+//!
+//! Forgetting an outcome cannot be undone, and neither can calling an id expired. If either were recorded as "all ids
+//! before this time", clocks that are a month ahead would shut out every right id for a month. So both are recorded
+//! as intervals, which leave out the time that the clocks skipped.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Beyond this, the narrowest gap is filled. That refuses more ids, and never lets one run twice.
+const MAX_INTERVALS: usize = 8;
+/// Is added to the count of intervals. A smaller number stands for all times before it, and nothing follows it.
+const LIST_TAG: u64 = 1 << 63;
+
+/// The intervals are in order, and neither touch nor are empty. Most sets have none, and then take no memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct IdTimes(Option<Arc<Vec<Range<u64>>>>);
+
+impl IdTimes {
+    pub fn of(interval: Range<u64>) -> Self {
+        Self::from_iter([interval])
+    }
+
+    pub fn intervals(&self) -> impl Iterator<Item = Range<u64>> + '_ {
+        self.0.iter().flat_map(|intervals| intervals.iter().cloned())
+    }
+
+    pub fn contains(&self, millis: u64) -> bool {
+        self.contains_with_margin(millis, 0)
+    }
+
+    /// The same as `self.shortened(margin).contains(millis)`.
+    pub fn contains_with_margin(&self, millis: u64, margin: u64) -> bool {
+        self.intervals().any(|it| it.start <= millis && millis.saturating_add(margin) < it.end)
+    }
+
+    pub fn covers(&self, other: &Range<u64>) -> bool {
+        self.intervals().any(|it| it.start <= other.start && other.end <= it.end)
+    }
+
+    /// It has every time before this one.
+    pub fn first_gap(&self) -> u64 {
+        self.intervals().next().filter(|it| it.start == 0).map_or(0, |it| it.end)
+    }
+
+    /// It has no time from this one on.
+    pub fn end(&self) -> u64 {
+        self.intervals().last().map_or(0, |it| it.end)
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        if !other.intervals().all(|it| self.covers(&it)) {
+            *self = self.intervals().chain(other.intervals()).collect();
+        }
+    }
+
+    /// Each interval ends so much sooner.
+    pub fn shortened(&self, millis: u64) -> Self {
+        self.with_ends(|end| end.saturating_sub(millis))
+    }
+
+    pub fn before(&self, millis: u64) -> Self {
+        self.with_ends(|end| end.min(millis))
+    }
+
+    pub fn with_ends(&self, new_end: impl Fn(u64) -> u64) -> Self {
+        self.intervals().map(|it| it.start..new_end(it.end)).collect()
+    }
+}
+
+impl FromIterator<Range<u64>> for IdTimes {
+    fn from_iter<I: IntoIterator<Item = Range<u64>>>(intervals: I) -> Self {
+        let mut intervals: Vec<_> = intervals.into_iter().filter(|it| !it.is_empty()).collect();
+        intervals.sort_unstable_by_key(|it| it.start);
+        intervals.dedup_by(|next, kept| {
+            let touches = next.start <= kept.end;
+            if touches {
+                kept.end = kept.end.max(next.end);
+            }
+            touches
+        });
+        while intervals.len() > MAX_INTERVALS {
+            let gap_below = |at: &usize| intervals[*at].start - intervals[at - 1].end;
+            let at = (1..intervals.len()).min_by_key(gap_below).expect("there are several");
+            intervals[at - 1].end = intervals.remove(at).end;
+        }
+        Self((!intervals.is_empty()).then(|| Arc::new(intervals)))
+    }
+}
+
+/// Folders, logs and backups of earlier versions have a plain number here, which must keep its meaning.
+impl Serialize for IdTimes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.first_gap() == self.end() && self.end() < LIST_TAG {
+            return self.end().serialize(serializer);
+        }
+        let count = self.intervals().count();
+        let mut fields = serializer.serialize_tuple(1 + count)?;
+        fields.serialize_element(&(LIST_TAG + count as u64))?;
+        self.intervals().try_for_each(|it| fields.serialize_element(&it))?;
+        fields.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for IdTimes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(1 + MAX_INTERVALS, Fields)
+    }
+}
+
+struct Fields;
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = IdTimes;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a time, or a few intervals")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<IdTimes, A::Error> {
+        let missing = || A::Error::custom("too many intervals");
+        let first: u64 = fields.next_element()?.ok_or_else(missing)?;
+        let Some(count) = first.checked_sub(LIST_TAG) else { return Ok(IdTimes::of(0..first)) };
+        (0..count).map(|_| fields.next_element::<Range<u64>>()?.ok_or_else(missing)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire;
+
+    #[test]
+    fn a_plain_number_is_read_as_all_times_before_it() {
+        for number in [0, 1_800_000_000_000u64] {
+            let bytes = wire::encode(&(number, 7u8));
+            assert_eq!(wire::decode(&bytes), Ok((IdTimes::of(0..number), 7u8)));
+            assert_eq!(wire::encode(&(IdTimes::of(0..number), 7u8)), bytes);
+        }
+    }
+
+    #[test]
+    fn intervals_are_read_back_unless_there_are_too_many() {
+        let times: IdTimes = (0..MAX_INTERVALS as u64).map(|at| at * 10..at * 10 + 5).collect();
+        assert_eq!(wire::decode(&wire::encode(&(&times, 7u8))), Ok((times, 7u8)));
+        let too_many = wire::encode(&(LIST_TAG + 9, [(1u64, 2u64); 9]));
+        assert!(wire::decode::<IdTimes>(&too_many).is_err());
+    }
+
+    #[test]
+    fn however_many_times_are_added_it_has_them_all_and_keeps_the_widest_gap() {
+        let added = || (0..100).map(|at| at * at).chain((0..100).map(|at| 1_000_000 + at * 7));
+        let mut times = IdTimes::default();
+        added().for_each(|at| times.join(&IdTimes::of(at..at + 1)));
+        assert!(added().all(|at| times.contains(at)));
+        assert_eq!((times.intervals().count(), times.contains(500_000)), (MAX_INTERVALS, false));
+    }
+}
