@@ -14,7 +14,8 @@ without another look, though the barrier may bring the very outcome to a replica
 
 The record comes first, and is searched again behind the barrier (`order/lookup.rs`). An outcome is withheld only when both its id
 and its stamp are behind the horizon, by as much as lets a store drop it. Without that, replicas would disagree for hours on which
-old ids have an outcome, since each store drops them when it suits it.
+old ids have an outcome, since each store drops them when it suits it. So is one that is as old by the clocks, once a barrier has expired its id:
+after one replica has said `id_expired`, no other that has heard of that shows the outcome.
 
 ## Test
 

@@ -142,6 +142,9 @@ pub struct Route {
     /// It stands for a whole [`LibraryCall`], and so for any number of attempts at any nodes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub through_library: bool,
+    /// The clocks of all regions had been ahead since the founding, so no node could know that the id was young.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub misled_by_clocks: bool,
 }
 
 /// One request to one node, and what came of it.

@@ -231,6 +231,11 @@ impl<'a> Causes<'a> {
                 let is_other = |other: &&Attempt| other.call != *call && other.call != Call::GetOutcome;
                 (!same_id.iter().any(is_other), "no other request had that name")
             }
+            // Such clocks may keep a young id from running. They may not hide that it has run.
+            ErrorCode::IdExpired if attempt.route.misled_by_clocks => (
+                same_id.iter().any(|other| other.answer.outcome().is_some()),
+                "the id is young, and has an outcome",
+            ),
             ErrorCode::IdExpired => {
                 let was_sent = same_id.iter().any(|other| other.call != Call::GetOutcome);
                 (self.is_young(attempt) && was_sent, "the id is young")

@@ -81,3 +81,18 @@ fn no_clock_excuses_an_id_that_expires_young() {
     history.setup.node_clocks_skewed = true;
     assert_eq!(check(&history).broken(), [Promise::ErrorsJustified]);
 }
+
+#[test]
+fn clocks_that_misled_the_nodes_excuse_an_early_expiry_only_if_the_id_never_runs() {
+    let (expiry, read) = ("ann east claim a #x -> id_expired", "bob east ordered-read -> @0");
+    for (before, after, broken) in [
+        ("unknown", String::new(), None),
+        ("absent", String::new(), Some(Promise::ErrorsJustified)),
+        ("unknown", "ann west outcome #x -> absent @1".into(), Some(Promise::ErrorsJustified)),
+        ("unknown", format!("{read}\nfinal -> @1"), Some(Promise::RefusedMeansNever)),
+    ] {
+        let mut history = script::history(&format!("ann west claim a #x -> {before}\n{expiry}\n{after}"));
+        history.attempts[1].route.misled_by_clocks = true;
+        assert_eq!(check(&history).broken(), Vec::from_iter(broken), "{before}, {after}");
+    }
+}

@@ -77,9 +77,12 @@ impl<O: Object> Visit<'_, O> {
 
     /// Stores drop old outcomes when it suits them. If each replica showed one until then, a caller would get
     /// `IdExpired` from some and the outcome from others, for hours.
+    /// Replicas also differ in what they may drop, so an old outcome is withheld once a barrier has expired its id.
     fn has_lapsed(&self, outcome: &Outcome) -> bool {
-        self.cx.expiry.is_droppable(outcome.id.unix_millis())
-            && self.cx.expiry.is_droppable(outcome.stamp / 1000)
+        let (expiry, times) = (&self.cx.expiry, [outcome.id.unix_millis(), outcome.stamp / 1000]);
+        let is_old = times.iter().all(|millis| *millis < expiry.expired_before());
+        times.iter().all(|millis| expiry.is_droppable(*millis))
+            || is_old && self.slot.head.expired.contains(times[0])
     }
 
     /// Takes a lookup one step on. Returns false while it has to wait here.
@@ -139,4 +142,22 @@ fn an_id_is_not_called_new_if_the_source_of_this_copy_may_have_dropped_its_outco
     let id = |millis: u128| RequestId((millis << 80).to_be_bytes());
     assert!(matches!(rig.visit().judge_id(id(999)), Judgement::TooOld));
     assert!(matches!(rig.visit().judge_id(id(1000)), Judgement::Recorded(Recorded::No)));
+}
+
+#[test]
+fn an_old_outcome_is_withheld_once_a_barrier_has_expired_its_id_but_a_fresh_one_is_not() {
+    use crate::object::history::{Kept, rank};
+    use crate::rig::{ME, Rig};
+
+    let id = RequestId((5000u128 << 80).to_be_bytes());
+    for (stamp_millis, is_expired, is_shown) in [(5000, false, true), (9000, true, true), (5000, true, false)]
+    {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        rig.cx.expiry.restore(&IdTimes::of(0..8000));
+        rig.slot.head.expired = Barrier { id, expires: is_expired, repeat: None }.expired_times();
+        let (unheard, bytes) = Default::default();
+        let outcome = Outcome { id, fingerprint: 0, position: 1, stamp: stamp_millis * 1000, unheard, bytes };
+        rig.slot.history.recent.push(Kept { newest_id: rank(id), outcome });
+        assert_eq!(matches!(rig.visit().judge_id(id), Judgement::Recorded(Recorded::Yes(_))), is_shown);
+    }
 }

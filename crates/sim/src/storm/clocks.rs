@@ -23,7 +23,7 @@ pub struct Misled {
     until: Duration,
     /// The latest id that was sent by then, as a Unix millisecond.
     newest_id: Option<u64>,
-    /// The ids whose early `id_expired` is kept from the checker, which therefore cannot see that it is final.
+    /// The ids that got `id_expired` too early. Those of counters are in no history, so no checker sees that it is final.
     expired: BTreeSet<(Key, RequestId)>,
 }
 
