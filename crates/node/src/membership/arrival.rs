@@ -120,27 +120,26 @@ impl Arrival<'_> {
             }
         };
         // First, or a crash would leave the name with a number that no folder has.
-        self.take(folder.disk, &place)?;
+        self.take(folder.disk, &mut place)?;
         if let Some(node) = outranked {
             self.supplant(node, &mut place).await;
-            self.take(folder.disk, &place)?;
+            self.take(folder.disk, &mut place)?;
         }
         Ok(place)
     }
 
-    fn take(&self, disk: DiskId, place: &Place) -> Result<()> {
-        let encoded = place.map.encode();
-        let record = Folder::encode_member(disk, place.node, place.is_founding, &encoded);
-        // Writing it also mends a damaged copy. A full disk must not stop a node whose folder already says as much.
+    fn take(&self, disk: DiskId, place: &mut Place) -> Result<()> {
+        let record = Folder::encode_member(disk, place.node, place.is_founding, &place.map.encode());
+        // Writing it also mends a damaged copy. A full disk must not stop a node whose folder already has its number,
+        // but it goes only by a map that is saved: see `gossip::adopt`.
         if let Err(error) = disk::save(self.data, &record) {
-            let is_same =
-                |saved: &Folder| matches!(&saved.history, History::Member(it) if it.node == place.node);
-            if !disk::load(self.data).is_ok_and(|saved| is_same(&saved)) {
-                return Err(error.into());
+            match disk::load(self.data).map(|saved| saved.history) {
+                Ok(History::Member(saved)) if saved.node == place.node => *place = *saved,
+                _ => return Err(error.into()),
             }
         }
         disk::note_address(self.data, &self.intent.me.peer);
-        self.reception.set_map(encoded.into());
+        self.reception.set_map(place.map.encode().into());
         self.reception.set_founding(place.is_founding);
         self.reception.set_role(place.map.role_of(place.node));
         Ok(())

@@ -80,13 +80,16 @@ fn take_in(node: &Node, from: NodeId, message: Message) -> bool {
 }
 
 /// Goes by `map` from now on, if it is newer, and says so to others. Only the membership thread calls this.
+///
+/// A node that handed its seats over by a map that it could not save would take edits for them again after a restart,
+/// and nobody would wait for those. So it keeps the old map, and is offered the new one again with the next reminder.
 pub fn adopt(node: &Node, map: ClusterMap, encoded: Bytes) {
     let old = current(node);
     if !map.succeeds(&old) {
         return;
     }
     if let Err(error) = node.membership.save(node.id, &encoded) {
-        tracing::warn!(%error, "cannot save the cluster map; a restart will have to fetch it");
+        return tracing::warn!(%error, "cannot save the new cluster map, so this node keeps the old one");
     }
     let standing = map.standing(node.id);
     if standing != old.standing(node.id) {
