@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
-use trellis_client::api::Member;
-use trellis_node::NodeStatus;
+use trellis_client::api::{Member, Shard};
+use trellis_node::{Loss, NodeStatus};
+use trellis_replica::ShardId;
 
 use crate::admin::Admin;
 use crate::target::Target;
@@ -16,8 +17,8 @@ that is sent again may run again. If that is worse than going back in time every
 
 Whatever still has a whole copy is repaired as usual, so every node must answer. The damaged files are kept.
 
-If most regions have lost logs or stores, every data folder that is not running now is refused from then on, with any
-edits that only it has. So first start any that you still hope for.";
+If most replicas of a shard have lost logs or stores, that shard is void in every data folder that is not running now,
+with any edits that only that folder has. So first start any that you still hope for.";
 
 #[derive(clap::Args)]
 #[command(after_help = WHAT_IT_DOES)]
@@ -58,10 +59,12 @@ pub fn run(args: LossArgs) -> Result<()> {
         bail!("nothing has been changed; add --yes to give up what has no copy left");
     }
     // An empty disk counts as forgetful only once every peer has answered it, which may be before it is told.
-    let is_majority = most_are_stuck(admin.map.members.iter().zip(statuses.iter().map(Some)), |it| {
-        it.forgetful + it.refilling
-    });
-    let loss = statuses.iter().map(|it| it.epoch + 1).max().filter(|_| is_majority);
+    let has_forgotten = |at: &&u32| is_stuck(&statuses[**at as usize], |it| it.forgetful + it.refilling);
+    let is_given_up = |it: &Shard| 2 * it.replicas.iter().filter(has_forgotten).count() > it.replicas.len();
+    let shards = (0..).map(ShardId).zip(&admin.map.shards).filter(|(_, shard)| is_given_up(shard));
+    let epoch = statuses.iter().map(|it| it.epoch + 1).max().unwrap_or_default();
+    let loss =
+        Some(Loss { epoch, shards: shards.map(|(id, _)| id).collect() }).filter(|it| !it.shards.is_empty());
     // A sound node too may be waiting for entries that only a damaged one has told it of.
     for member in &admin.map.members {
         let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &loss);
@@ -69,6 +72,11 @@ pub fn run(args: LossArgs) -> Result<()> {
     }
     println!("Accepted. `trellis status` shows when the damage is gone.");
     Ok(())
+}
+
+/// One that has lost its store rejoins, and then votes for no log that lacks what the store had.
+fn is_stuck(status: &NodeStatus, forgotten: fn(&NodeStatus) -> usize) -> bool {
+    forgotten(status) > 0 && (status.rejoining > 0 || !status.takes_claims)
 }
 
 /// Whether most regions have a node that has `forgotten` some shards, and cannot go on. A minority makes up for that
@@ -80,8 +88,7 @@ pub fn most_are_stuck<'a>(
     let (mut all, mut stuck) = (BTreeSet::new(), BTreeSet::new());
     for (Member { region, .. }, status) in nodes {
         all.insert(region);
-        // One that has lost its store rejoins, and then votes for no log that lacks what the store had.
-        if status.is_some_and(|it| forgotten(it) > 0 && (it.rejoining > 0 || !it.takes_claims)) {
+        if status.is_some_and(|it| is_stuck(it, forgotten)) {
             stuck.insert(region);
         }
     }

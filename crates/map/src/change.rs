@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
 use trellis_replica::Seat;
 
-use crate::{BadName, ClusterMap, Member, Standing};
+use crate::{BadName, ClusterMap, Loss, Member, Standing};
 
 /// Enough for a thousand nodes to move four times.
 const VACATED_ADDRESSES_KEPT: usize = 4096;
@@ -29,8 +29,8 @@ pub enum Change {
     Supplant { node: NodeId, by: NodeId },
     /// An operator lets an empty disk replace this node even from an address that it has left.
     ForgetAddresses(NodeId),
-    /// Raises [`ClusterMap::last_loss`].
-    NoteLoss(u64),
+    /// Voids older copies of the shards that an operator has given up.
+    NoteLoss(Loss),
     /// Takes back a node that is leaving or was removed.
     Readmit(NodeId),
     /// Removes a node that is there to hand over.
@@ -97,11 +97,7 @@ impl ClusterMap {
             Change::Retire(ref member) => return self.retire(member),
             Change::Supplant { node, by } => return self.supplant(node, by),
             Change::ForgetAddresses(node) => return self.forget_addresses(node),
-            Change::NoteLoss(loss) => {
-                let is_news = loss > self.last_loss;
-                self.last_loss = self.last_loss.max(loss);
-                return Ok(is_news);
-            }
+            Change::NoteLoss(ref loss) => return Ok(self.note_loss(loss)),
             Change::Readmit(node) | Change::Leave(node) | Change::Lose(node) | Change::Return(node) => node,
             Change::Dismiss { node, .. } => node,
         };

@@ -11,6 +11,7 @@
 //! | `displacement` | When another cluster has been put in this one's place |
 //! | `member` | A member, and how it stands |
 //! | `change` | Joins and removals, and why one may be refused |
+//! | `loss` | Which shards an operator has given up |
 //! | `plan` | Where a region's shards ought to be |
 //! | `moves` | Getting them there, a step at a time |
 //! | `silence` | When a silent node is given up |
@@ -21,6 +22,7 @@ mod displacement;
 mod folder;
 mod founding;
 mod introduction;
+mod loss;
 mod map;
 mod member;
 mod moves;
@@ -33,6 +35,7 @@ pub use displacement::Strangers;
 pub use folder::{Entry, Folder, History, Intent, Place, Unfit, Way};
 pub use founding::{BackupId, Charter, ClusterId, DiskId, Obstacle, Shape};
 pub use introduction::{Introduction, Role, prevailing_cluster};
+pub use loss::Loss;
 pub use map::{ClusterMap, MalformedMap};
 pub use member::{BadName, Member, Standing, check_name};
 pub use moves::{Progress, Share};

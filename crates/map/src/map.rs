@@ -22,7 +22,7 @@ pub struct ClusterMap {
     /// Nodes whose disks are known to be gone for good.
     pub destroyed: Vec<NodeId>,
     /// Names the last time that an operator gave up what a majority had lost, by the next epoch at that time, or is 0.
-    /// Terms and turns have since been used again, so no folder from before may return.
+    /// Terms and turns have since been used again, so no copy from before may return of a shard that was given up.
     pub last_loss: u64,
     /// For each shard, one tenant for each region.
     pub shards: Vec<Vec<Tenant>>,
@@ -41,6 +41,8 @@ pub struct ClusterMap {
     pub(crate) next_id: u16,
     /// For each region and shard, the node that ought to have the seat.
     pub(crate) wanted: Vec<Vec<NodeId>>,
+    /// For each shard, the last loss that gave it up. While this is empty, `last_loss` stands for every shard.
+    pub(crate) given_up: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,6 +81,7 @@ impl ClusterMap {
             vacated: Vec::new(),
             superseded: Vec::new(),
             wanted,
+            given_up: Vec::new(),
         }
     }
 
@@ -97,6 +100,8 @@ impl ClusterMap {
         let mut plain = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| MalformedMap)?;
         decoder.take(MOST_BYTES).read_to_end(&mut plain).map_err(|_| MalformedMap)?;
+        // Older maps end before `given_up`, which this makes empty. In newer ones it is left unread.
+        plain.push(0);
         postcard::from_bytes(&plain).ok().filter(Self::is_consistent).ok_or(MalformedMap)
     }
 
@@ -106,6 +111,7 @@ impl ClusterMap {
             && shards > 0
             && self.shards.iter().all(|tenants| tenants.len() == seats)
             && self.seats().all(|seat| !self.active(seat).is_empty())
+            && [0, shards].contains(&self.given_up.len())
             && self.wanted.len() == seats
             && self.wanted.iter().all(|region| region.len() == shards)
             && self.members.values().all(|member| self.regions.contains(&member.region))

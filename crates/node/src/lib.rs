@@ -49,4 +49,4 @@ pub use membership::{ClusterStatus, MemberCommand, MemberStatus};
 pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;
 pub use tls::TlsFiles;
-pub use trellis_map::{Member, Standing};
+pub use trellis_map::{Loss, Member, Standing};

@@ -118,11 +118,25 @@ fn return_freed_memory_sooner() -> Result<()> {
 }
 
 /// Runs the same command in place of this process. Whatever was answered is on disk.
+pub fn start_again() -> ! {
+    start_again_with(&[])
+}
+
 pub fn start_again_as_a_copy() -> ! {
+    start_again_with(&[(IS_A_COPY, "1")])
+}
+
+fn start_again_with(environment: &[(&str, &str)]) -> ! {
     let program = std::env::current_exe();
     let error = program.map_or_else(
         |error| error,
-        |it| Command::new(it).args(std::env::args_os().skip(1)).env(IS_A_COPY, "1").exec(),
+        |it| {
+            Command::new(it)
+                .args(std::env::args_os().skip(1))
+                .env_remove(IS_A_COPY)
+                .envs(environment.iter().copied())
+                .exec()
+        },
     );
     tracing::error!("stopping, since the node cannot start itself again: {error}");
     std::process::exit(1)

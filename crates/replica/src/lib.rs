@@ -34,6 +34,7 @@ pub mod store;
 mod wire;
 
 pub use disk::backup;
+pub use disk::checkpoint::discard_shard;
 pub use disk::digest::{Digest, InMemory, Unstored};
 pub use disk::job::{Done, Job, JobKind};
 pub use host::Host;

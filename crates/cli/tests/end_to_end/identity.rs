@@ -220,6 +220,44 @@ fn a_folder_from_before_an_accepted_loss_of_most_regions_is_refused() {
 }
 
 #[test]
+fn a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest() {
+    let cluster = with_spares();
+    JOINERS[1..].iter().for_each(|node| cluster.join(node).unwrap());
+    cluster.wait_until_at_rest().unwrap();
+    let lists = concurrently(0..32, |_| cluster.list());
+    concurrently(&lists, |list| list.add(WEST, "tea", 1));
+    concurrently(&lists, |list| list.settles_on(json!({"tea": 1})));
+    cluster.cut_until_known(&[WEST]);
+    concurrently(&lists, |list| list.add(WEST, "milk", 1));
+    cluster.kill(WEST).unwrap();
+    cluster.save_disk(WEST, "before").unwrap();
+    cluster.network().heal();
+
+    // West holds every shard, and central-2 half of them. Only that half loses a majority.
+    wipe(&cluster, &[WEST, "central-2"]);
+    start_waiting(&cluster, &[WEST, "central-2"]);
+    let status = |node| get(&cluster.url(node, "/v1/status"));
+    eventually("only those are stuck", || when(status(WEST), |it| it.is_ok() && it["rejoining"] == 16));
+    cluster.wait_until_takes_claims(CENTRAL).unwrap();
+    eventually("every node knows of the loss", || {
+        trellis(cluster.dir(), &format!("accept-loss --yes --nodes {}", cluster.grpc(EAST)));
+        let knows = |node: &&str| get(&cluster.url(node, "/v1/cluster"))["last_loss"].as_u64() > Some(0);
+        when(cluster.running().iter().all(knows), |it| *it)
+    });
+    cluster.wait_until_ready().unwrap();
+
+    cluster.kill(WEST).unwrap();
+    cluster.restore_disk(WEST, "before").unwrap();
+    cluster.restart(WEST);
+    cluster.wait_until_ready().unwrap();
+    let claim = json!({"item": "milk", "shopper": "ann", "sync": "all"});
+    let kept =
+        concurrently(&lists, |list| list.decide(EAST, "claim", claim.clone())["outcome"]["verdict"] == "won");
+    assert!(kept.contains(&true) && kept.contains(&false), "{kept:?}");
+    trellis(cluster.dir(), &format!("status --verify --nodes {}", cluster.grpc(EAST))).prints(0, " 0 differ");
+}
+
+#[test]
 fn a_restored_folder_founds_its_own_cluster_or_is_refused() {
     let cluster = Cluster::of(three_regions());
     let list = cluster.list();

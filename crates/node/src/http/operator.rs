@@ -107,7 +107,7 @@ async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
 
 /// An operator's word that what is damaged here, and has no copy left, is to be given up.
 ///
-/// The body is empty or `null`, or the next epoch if most regions have forgotten what they had decided.
+/// The body is empty or `null`, or a [`trellis_map::Loss`] if most replicas of some shards have forgotten what they had decided.
 async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus>, Failure> {
     let loss = if body.is_empty() { Ok(None) } else { serde_json::from_slice(&body) };
     if let Some(loss) =

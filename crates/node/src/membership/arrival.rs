@@ -122,7 +122,9 @@ impl Arrival<'_> {
         // First, or a crash would leave the name with a number that no folder has.
         self.take(folder.disk, &mut place)?;
         if let Some(node) = outranked {
+            let known = place.clone();
             self.supplant(node, &mut place).await;
+            self.drop_what_was_given_up(&known, &place.map)?;
             self.take(folder.disk, &mut place)?;
         }
         Ok(place)
@@ -194,13 +196,8 @@ impl Arrival<'_> {
         {
             return Err(self.unfit(Unfit::Displaced { found: own, theirs }));
         }
-        let known_loss = place.map.last_loss.max(disk::last_loss(self.data));
-        let refuse_if_given_up = |map: &ClusterMap| match map.last_loss > known_loss {
-            true => Err(self.unfit(Unfit::GivenUp)),
-            false => Ok(()),
-        };
         if let Some(map) = latest_map(&answers, own).filter(|map| map.succeeds(&place.map)) {
-            refuse_if_given_up(&map)?;
+            self.drop_what_was_given_up(&place, &map)?;
             if map.member(place.node) != place.map.member(place.node) {
                 twin = find_twin(self.reception, &map, place.node).await;
             }
@@ -215,10 +212,33 @@ impl Arrival<'_> {
         let (me, node) = (self.reception.introduction(), place.node);
         let outranks =
             twin.as_ref().is_some_and(|it| it.from.is_outranked_by(it.since_entry, &me, &place.map));
-        let place = self.retire(place, twin, outranks).await;
-        refuse_if_given_up(&place.map)?;
-        let outranked = (outranks && place.node != node).then_some(node);
-        Ok((place, outranked))
+        let retired = self.retire(place.clone(), twin, outranks).await;
+        self.drop_what_was_given_up(&place, &retired.map)?;
+        let outranked = (outranks && retired.node != node).then_some(node);
+        Ok((retired, outranked))
+    }
+
+    /// Must come before `map` is saved. Erases the folder's copies of the shards that were given up without it, so that
+    /// its other shards can return with their edits. A folder with no other shard is refused, and left as it is.
+    fn drop_what_was_given_up(&self, known: &Place, map: &ClusterMap) -> Result<()> {
+        let void = map.given_up_since(known.map.last_loss.max(disk::last_loss(self.data, map).epoch));
+        if void.is_empty() {
+            return Ok(());
+        }
+        let is_own = |shard: &_| known.map.parties(*shard).any(|it| it == known.node);
+        let own = Vec::from_iter(known.map.shard_ids().filter(is_own));
+        let own_void = own.iter().filter(|shard| void.binary_search(shard).is_ok()).count();
+        if own_void > 0 && own_void == own.len() {
+            return Err(self.unfit(Unfit::GivenUp));
+        }
+        if own_void > 0 {
+            tracing::warn!(
+                shards = own_void,
+                "erasing the shards that `trellis accept-loss` gave up in this node's absence"
+            );
+        }
+        // It may also hold shards in which its map no longer names it.
+        disk::discard(self.data, &void)
     }
 
     /// A node may be copied when it has just moved, and then neither it nor the copy is at the map's address. A copy

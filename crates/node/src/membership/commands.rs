@@ -38,7 +38,7 @@ pub struct ClusterStatus {
     /// No other history has the same, not even one that was restored from this.
     pub id: String,
     pub epoch: u64,
-    /// Not 0 once folders from before an accepted loss are refused.
+    /// Not 0 once an accepted loss has made older copies of some shard void.
     pub last_loss: u64,
     /// Every shard is where it ought to be.
     pub at_rest: bool,

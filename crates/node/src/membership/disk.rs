@@ -4,9 +4,9 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
-use trellis_map::{DiskId, Folder, History};
-use trellis_replica::FilesId;
-use trellis_storage::{DataFolder, FolderError};
+use trellis_map::{ClusterMap, DiskId, Folder, History, Loss};
+use trellis_replica::{FilesId, ShardId};
+use trellis_storage::{DataFolder, FolderError, StoreOptions};
 
 const FILE: &str = "membership";
 const ADDRESS_FILE: &str = "address";
@@ -76,13 +76,24 @@ pub fn note_entry(data: &DataFolder) {
 }
 
 /// The last loss that was accepted with this folder in view. Its map may have yet to learn of it.
-pub fn last_loss(data: &DataFolder) -> u64 {
-    let bytes = data.read_file(LOSS_FILE).ok().flatten();
-    bytes.and_then(|it| it.try_into().ok()).map_or(0, u64::from_le_bytes)
+pub fn last_loss(data: &DataFolder, map: &ClusterMap) -> Loss {
+    let bytes = data.read_file(LOSS_FILE).ok().flatten().unwrap_or_default();
+    let Some((epoch, shards)) = bytes.split_first_chunk() else { return Loss::default() };
+    // Older builds wrote only the epoch, which stood for every shard.
+    let shards = postcard::from_bytes(shards).unwrap_or_else(|_| map.shard_ids().collect());
+    Loss { epoch: u64::from_le_bytes(*epoch), shards }
 }
 
-pub fn note_loss(data: &DataFolder, loss: u64) {
-    if let Err(error) = data.replace_file(LOSS_FILE, &loss.to_le_bytes()) {
+pub fn note_loss(data: &DataFolder, loss: &Loss) {
+    let bytes = postcard::to_extend(&loss.shards, loss.epoch.to_le_bytes().to_vec());
+    if let Err(error) = data.replace_file(LOSS_FILE, &bytes.expect("it can be written to memory")) {
         tracing::warn!(%error, "cannot save that a loss was accepted");
     }
+}
+
+/// Erases this folder's copies of `shards`, whatever they hold. The node must not have opened its store yet.
+pub fn discard(data: &DataFolder, shards: &[ShardId]) -> Result<()> {
+    const MEMORY_BYTES: usize = 16 << 20;
+    let store = data.open_store(StoreOptions { memory_bytes: MEMORY_BYTES })?;
+    Ok(shards.iter().try_for_each(|&shard| trellis_replica::discard_shard(&store, shard))?)
 }

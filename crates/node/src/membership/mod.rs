@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
 use trellis_lattice::Malformed;
-use trellis_map::{Change, Folder, Place, Role};
+use trellis_map::{Change, Folder, Loss, Place, Role};
 use trellis_mesh::NodeId;
 use trellis_replica::FilesId;
 use trellis_storage::DataFolder;
@@ -184,22 +184,31 @@ async fn end_founding(node: &Node) {
     }
 }
 
-/// Waits for the disk. See [`ClusterMap::last_loss`].
-pub fn note_loss(node: &Node, loss: u64) {
-    let Membership { folder, has_accepted_a_loss, .. } = &node.membership;
-    disk::note_loss(folder, loss.max(disk::last_loss(folder)));
+/// Waits for the disk.
+pub fn note_loss(node: &Node, mut loss: Loss) {
+    let (Membership { folder, has_accepted_a_loss, .. }, map) = (&node.membership, current(node));
+    let earlier = disk::last_loss(folder, &map);
+    loss.epoch = loss.epoch.max(earlier.epoch);
+    if !map.has_noted(&earlier) {
+        loss.shards.extend(earlier.shards);
+        loss.shards.sort_unstable();
+        loss.shards.dedup();
+    }
+    disk::note_loss(folder, &loss);
     has_accepted_a_loss.notify_one();
 }
 
 /// The map may have no majority until the loss has been given up, and the node may restart before that.
 async fn publish_losses(node: &Node) {
     loop {
-        let loss = disk::last_loss(&node.membership.folder);
-        while current(node).last_loss < loss {
+        let map = current(node);
+        let loss = disk::last_loss(&node.membership.folder, &map);
+        if map.has_noted(&loss) {
+            node.membership.has_accepted_a_loss.notified().await;
+        } else {
             Message::Wish(Change::NoteLoss(loss)).send_to_stewards(node);
             tokio::time::sleep(PUBLISH_LOSS_EVERY).await;
         }
-        node.membership.has_accepted_a_loss.notified().await;
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
-use trellis_map::{Change, Introduction, Role, Strangers, Unfit};
+use trellis_map::{Change, Introduction, Role, Strangers};
 use trellis_mesh::{Health, NodeId};
 
 use super::arrival::{
@@ -46,7 +46,7 @@ pub async fn run(node: &Node) {
         let neighbours = map.neighbours(node.id);
         let lost = neighbours.iter().filter(|&&other| is_lost(node, other)).count();
         // Nodes that have the next map already take no new link from this one.
-        let awaits_loss = disk::last_loss(&node.membership.folder) > map.last_loss;
+        let awaits_loss = disk::last_loss(&node.membership.folder, &map).epoch > map.last_loss;
         let mut is_urgent = readdress.is_some();
         let has_cause =
             lost > 0 || awaits_loss || readdress.is_some() || node.membership.is_astray.load(Relaxed);
@@ -173,13 +173,16 @@ async fn look_around(
         note_address(node, &answer.from);
         // A way that frames do not take says nothing of whether this node is cut off.
         if let (Contact::Peer(_), Some(map)) = (&contacts[at], answer.map()) {
-            if map.last_loss <= current(node).last_loss.max(disk::last_loss(&node.membership.folder)) {
+            let accepted = disk::last_loss(&node.membership.folder, &map).epoch;
+            if map.last_loss <= current(node).last_loss.max(accepted) {
                 let encoded = map.encode().into();
                 gossip::adopt(node, map, encoded);
             } else if is_mostly_alone {
                 // With that map it would pass the handshake. One that was there at the time has its links, and gets it by those.
-                tracing::error!("stopping, since the data folder {}", Unfit::GivenUp);
-                std::process::exit(1);
+                tracing::warn!(
+                    "shards were given up in this node's absence; starting again, to drop its copies"
+                );
+                crate::serve::start_again();
             }
         }
     }

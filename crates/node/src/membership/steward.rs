@@ -167,7 +167,7 @@ fn log(map: &ClusterMap, change: &Change) {
         Change::NoteLoss(_) => {
             return tracing::info!(
                 epoch = map.epoch,
-                "data folders from before the accepted loss are now refused"
+                "older copies of the shards that were given up are now void"
             );
         }
         Change::Readmit(node) | Change::Return(node) => (name(node), "is back"),

@@ -23,7 +23,7 @@ use crate::repair::losses::LossRecord;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::history::LoggedRuns;
-use crate::store::{Row, Table};
+use crate::store::{Row, Store, Table};
 use crate::{BatchId, IdTimes, PREFETCHED, ShardId, wire};
 
 /// However short of memory or disk, a shard is not written more often than this.
@@ -70,6 +70,17 @@ impl Base {
     pub fn tombstone(shard: ShardId, generation: u64, forgotten: IdTimes) -> Self {
         Self { shard, generation, forgotten, state: None }
     }
+}
+
+/// Before a start: erases a shard from the store, and hides its records in the log, as if it had moved away.
+pub fn discard_shard<S: Store>(store: &S, shard: ShardId) -> Result<(), S::Error> {
+    /// The log has not been read, and may be some generations ahead of the store, but never this many.
+    const GENERATIONS_SKIPPED: u64 = 1 << 32;
+    let row = store.get(Table::Bases, &object_key(shard, &[]))?;
+    let base = row.and_then(|row| wire::decode(&row).ok());
+    let base = base.unwrap_or_else(|| Base::tombstone(shard, 0, Default::default()));
+    let tombstone = Base { generation: base.generation + GENERATIONS_SKIPPED, state: None, ..base };
+    store.reset(base_row(shard, wire::encode(&tombstone)))
 }
 
 pub struct Checkpoints {

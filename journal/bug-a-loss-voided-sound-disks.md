@@ -1,0 +1,29 @@
+# Accepting a loss voided disks whose shards had lost nothing
+
+## How it showed
+
+A node took edits behind a cut, and was switched off. Two nodes that shared no shard with it lost their disks, and the
+loss was accepted. The first node was then refused for good, with all its acknowledged edits.
+
+## Cause
+
+The map had one `last_loss` for the whole cluster, and refused every folder from before it.
+
+## Fix
+
+`accept-loss` names the shards of which most replicas are on stuck nodes, and the map keeps the last loss for each
+shard. A folder that returns erases its copies of just those shards, before it saves the new map, and hands over or
+serves the rest. A running node that learns of such a loss starts itself again to do that. A folder that holds nothing
+else is still refused.
+
+## Test
+
+`tests/cases/members-12-a-loss-elsewhere-voids-a-sound-disk`,
+`a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest`, and
+`a_loss_voids_only_its_own_shards_but_one_in_an_older_map_voids_all` in `crates/map`.
+
+## Cost
+
+The map and the folder's note of a loss each gain a list of shards. Older ones are read as voiding every shard. The body
+of `POST /v1/admin/accept-loss` has changed. Edits that only the returning folder had in a shard that was given up are
+lost as before, and are now erased too.
