@@ -33,10 +33,17 @@ pub struct LossArgs {
 pub fn run(args: LossArgs) -> Result<()> {
     let admin = Admin::connect(&args.target)?;
     let (mut is_damaged, mut statuses) = (false, Vec::new());
+    let cluster = admin.cluster()?;
+    let is_destroyed =
+        |member: &Member| cluster.members.iter().any(|it| it.name == member.name && it.destroyed);
     for member in &admin.map.members {
+        if is_destroyed(member) {
+            statuses.push(None);
+            continue;
+        }
         let status: NodeStatus = admin.get(member, "/v1/status").with_context(|| {
             format!(
-                "{} may still have a copy; bring it back, or remove it with `trellis node remove`",
+                "{} may still have a copy; bring it back, or remove it with `trellis node remove`, adding --destroyed if its disk is gone",
                 member.name
             )
         })?;
@@ -49,7 +56,7 @@ pub fn run(args: LossArgs) -> Result<()> {
                 member.name
             );
         }
-        statuses.push(status);
+        statuses.push(Some(status));
     }
     if !is_damaged {
         println!("No node knows of any damage.");
@@ -59,14 +66,16 @@ pub fn run(args: LossArgs) -> Result<()> {
         bail!("nothing has been changed; add --yes to give up what has no copy left");
     }
     // An empty disk counts as forgetful only once every peer has answered it, which may be before it is told.
-    let has_forgotten = |at: &&u32| is_stuck(&statuses[**at as usize], |it| it.forgetful + it.refilling);
+    let has_forgotten = |at: &&u32| {
+        statuses[**at as usize].as_ref().is_none_or(|it| is_stuck(it, |it| it.forgetful + it.refilling))
+    };
     let is_given_up = |it: &Shard| 2 * it.replicas.iter().filter(has_forgotten).count() > it.replicas.len();
     let shards = (0..).map(ShardId).zip(&admin.map.shards).filter(|(_, shard)| is_given_up(shard));
-    let epoch = statuses.iter().map(|it| it.epoch + 1).max().unwrap_or_default();
+    let epoch = statuses.iter().flatten().map(|it| it.epoch + 1).max().unwrap_or_default();
     let loss =
         Some(Loss { epoch, shards: shards.map(|(id, _)| id).collect() }).filter(|it| !it.shards.is_empty());
     // A sound node too may be waiting for entries that only a damaged one has told it of.
-    for member in &admin.map.members {
+    for member in admin.map.members.iter().filter(|it| !is_destroyed(it)) {
         let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &loss);
         accepted.with_context(|| format!("{} was not told; run this again", member.name))?;
     }

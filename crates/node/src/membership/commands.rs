@@ -54,6 +54,8 @@ pub struct MemberStatus {
     /// Where other nodes dial it.
     pub peer: String,
     pub standing: Standing,
+    /// Its disk was declared destroyed. It stays listed until others have settled in its seats.
+    pub destroyed: bool,
     pub shards: usize,
     /// Shards that it has yet to take on, and to give up.
     pub arriving: usize,
@@ -68,6 +70,7 @@ impl ClusterStatus {
             region: member.region.clone(),
             peer: member.peer.clone(),
             standing: map.standing(node),
+            destroyed: map.destroyed.contains(&node),
             shards: shares[&node].seats,
             arriving: shares[&node].arriving,
             departing: shares[&node].departing,
@@ -110,7 +113,10 @@ impl MemberCommand {
             Self::Remove { destroyed, .. } => {
                 map.draft().apply(&Change::Leave(subject)).map_err(refused)?;
                 let answering = probe(node, &map.neighbours(subject) | &[subject].into()).await;
-                map.check_removal(subject, &answering).map_err(refused)?;
+                // A destroyed disk has no vote left to lose, and its seats must pass on before a loss can be accepted.
+                if !destroyed {
+                    map.check_removal(subject, &answering).map_err(refused)?;
+                }
                 match (answering.contains(&subject), destroyed) {
                     (true, true) => {
                         return Err(invalid(format!(
