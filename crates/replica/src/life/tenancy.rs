@@ -319,6 +319,8 @@ impl<O: Object> Shard<O> {
         let fresh = Replica::new(cx, self.replica.id);
         let old = std::mem::replace(&mut self.replica, fresh);
         self.cache.clear(cx, self.replica.id);
+        // The node asks for each watch only once, and the shard may come back while they last.
+        self.replica.watched = old.watched;
         self.replica.checkpoints.start_at(old.checkpoints.generation + 1);
         self.replica.tenancy.presence = Presence::Gone;
         self.replica.place(cx, &old.tenancy.tenants);
@@ -446,6 +448,15 @@ mod tests {
             Work::Erase(tombstone) => wire::decode(&tombstone).ok(),
             _ => None,
         })
+    }
+
+    #[test]
+    fn watches_outlast_the_erasure_of_their_shard() {
+        let mut rig = departed();
+        rig.replica().watch(key(), true);
+        depart(&mut rig).unwrap();
+        rig.shard.erased(&mut rig.cx);
+        assert!(rig.replica().watched.contains(&key()));
     }
 
     #[test]
