@@ -141,6 +141,13 @@ impl ClusterMap {
         self.standings.get(&node).copied().unwrap_or(usual)
     }
 
+    /// The nodes that are no members any more, and that no shard awaits: whatever edits they had are handed over. In order.
+    pub fn departed(&self) -> Vec<NodeId> {
+        let awaited = self.awaited();
+        let nodes = (0..self.next_id).map(NodeId);
+        nodes.filter(|node| !self.members.contains_key(node) && !awaited.contains_key(node)).collect()
+    }
+
     /// Such a node only hands over its edits, and is never a member again.
     pub fn is_superseded(&self, node: NodeId) -> bool {
         self.superseded.contains(&node)

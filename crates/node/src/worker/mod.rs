@@ -239,6 +239,7 @@ impl Worker {
             self.seated = map.shard_ids().map(|shard| map.is_seated(me, shard)).collect();
             self.neighbours = map.neighbours(me);
             self.host.set_destroyed(&map.destroyed);
+            self.host.set_departed(&map.departed());
             for shard in map.shard_ids().filter(|shard| shard.host(workers) == self.index) {
                 self.host.place(shard, map.tenants(shard));
             }

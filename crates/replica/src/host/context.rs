@@ -37,6 +37,8 @@ pub struct Context {
     pub peers: Peers,
     pub disk_full: bool,
     pub destroyed: Vec<NodeId>,
+    /// Nodes that have handed over and left the cluster, each with the uptime at which that was learnt.
+    pub departed: std::collections::BTreeMap<NodeId, Duration>,
     /// At this start. A shard that seems new may then have lost all its records.
     pub log_had_a_hole: bool,
     pub expiry: Expiry,
@@ -74,6 +76,7 @@ impl Context {
             peers: Peers::default(),
             disk_full: false,
             destroyed: Vec::new(),
+            departed: Default::default(),
             log_had_a_hole: false,
             expiry: Expiry::new(settings.outcome_life, clock.uptime),
             outbox: Outbox::new(&settings.limits, rng.random()),

@@ -226,6 +226,12 @@ impl<O: Object> Host<O> {
         self.cx.destroyed = nodes.to_vec();
     }
 
+    /// Nodes that have handed over all their edits, and left the cluster.
+    pub fn set_departed(&mut self, nodes: &[NodeId]) {
+        let since = |node| self.cx.departed.get(node).copied().unwrap_or(self.cx.now());
+        self.cx.departed = nodes.iter().map(|node| (*node, since(node))).collect();
+    }
+
     /// Whether the disk has it that all the shards in which this host sits are founded, or is damaged. From then on, the node must
     /// start without [`Settings::founder`].
     pub fn has_founded(&mut self) -> bool {

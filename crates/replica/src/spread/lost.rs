@@ -1,7 +1,7 @@
 //! Telling a session that is lost from one that is only out of reach.
 //!
 //! An edit is lost if every seat lacks it, and the disk that took it is known to be gone. An operator may say so,
-//! or its node may answer from another disk. A node that was only replaced may yet come back with the edit.
+//! or its node may answer from another disk, or may have handed over and left without it. A node that was only replaced may yet come back with the edit.
 
 use std::collections::VecDeque;
 use std::iter::once;
@@ -60,6 +60,7 @@ impl<O: Object> Visit<'_, O> {
             // The seats must have answered after it was disowned, or its node may have handed over in between.
             if self.has_lost_its_disk(origin, caller.arrived)
                 || self.replica.disowned.was_by(origin, caller.arrived)
+                || self.had_departed(node_of(origin), caller.arrived)
             {
                 return Some(Refusal::SessionLost);
             }
@@ -70,6 +71,11 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         Some(out_of_reach)
+    }
+
+    /// A node that has been taken back may be known here as a tenant before the map says so.
+    fn had_departed(&self, node: NodeId, time: Duration) -> bool {
+        self.cx.departed.get(&node).is_some_and(|since| *since < time) && !self.replica.tenancy.names(node)
     }
 
     /// Going by the operator, and by the lives in which the seats have answered since the request arrived.
