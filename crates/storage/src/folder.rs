@@ -6,6 +6,7 @@
 //! store/           the object store, and an empty `owner-SALT` that ties it to this folder
 //! */*.damaged      what is left of files that lost data; only an operator deletes them
 //! NAME.state       the node's small files
+//! reserve          room that the node keeps back for a full disk; its contents mean nothing
 //! ```
 //!
 //! The log continues the store, so neither can be trusted without the other. If one of them is lost, the

@@ -1,6 +1,7 @@
 //! What the data folder says of itself: its cluster, its number and the latest map. With that a node starts and serves
 //! whether or not anyone else is in reach.
 
+use std::io;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
@@ -33,7 +34,17 @@ pub fn load(data: &DataFolder) -> Result<Folder> {
 }
 
 pub fn save(data: &DataFolder, encoded: &[u8]) -> Result<(), FolderError> {
-    data.replace_mirrored(FILE, encoded)
+    loop {
+        match data.replace_mirrored(FILE, encoded) {
+            Err(FolderError::Io { cause, .. })
+                if is_lack_of_room(&cause) && super::reserve::draw_on(data) => {}
+            result => return result,
+        }
+    }
+}
+
+fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// The peer address at which this folder last served. The map may have yet to learn of it.

@@ -17,6 +17,7 @@ mod pace;
 mod reception;
 mod register;
 mod report;
+mod reserve;
 mod scout;
 mod steward;
 
@@ -154,6 +155,7 @@ pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
             end_founding(&node),
             report::announce_when_settled(&node),
             publish_losses(&node),
+            reserve::tend(&node),
             steward::run(&node),
             steward::hold_inquests(&node)
         )
