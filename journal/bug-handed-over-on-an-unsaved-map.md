@@ -17,7 +17,7 @@ takes its seats, it stays a predecessor, and its region counts as unheard.
 
 ## Test
 
-`tests/cases/members-10-let-go-on-a-map-it-never-saved`.
+`tests/cases/members-10-let-go-on-a-map-it-never-saved`, and `a_node_does_not_go_by_a_map_that_it_cannot_save`.
 
 ## Cost
 
