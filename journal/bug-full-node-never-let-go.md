@@ -7,21 +7,24 @@ Another program's file filled a node's disk. The node was removed, and its shard
 
 ## Cause
 
-Erasing a shard waits for its checkpoint, and writes a tombstone before it frees anything. Both need room, and so does
-the map that lets the node go. The log keeps a margin only against the node's own writes.
+Erasing a shard waited for its checkpoint, and queued behind those of other shards, which all waited for room. It also
+writes a tombstone before it frees anything, and the map that lets the node go must be saved. The log keeps a margin
+only against the node's own writes.
 
 ## Fix
 
-A node keeps a file of 4 MiB. It shrinks that in steps while it cannot save the map, or is full and has a shard that it
-has handed over, and fills it again once there is room.
+Erasures have a thread of their own, and on a full disk wait for no checkpoint. The store drops the writes that an
+erasure has overtaken.
 
-This has a limit. An erasure still queues behind checkpoints, so if those that are waiting need more than the reserve,
-or the other program takes all that is freed, an operator must make room. Nothing is lost meanwhile.
+For the map, the log and the tombstones, a node keeps a file of 4 MiB. It shrinks that in steps while it needs room to
+let a shard go, and fills it again later. That file alone was tried first, and failed on a busy node, whose waiting
+checkpoints were larger. A program that goes on taking every byte that is freed must still be stopped by hand.
 
 ## Test
 
-`tests/cases/members-09-full-node-never-lets-go`.
+`tests/cases/members-09-full-node-never-lets-go`, also with `BUSY=1`, and
+`a_write_that_a_reset_has_overtaken_is_dropped` in `crates/storage`.
 
 ## Cost
 
-4 MiB in each data folder, written once.
+4 MiB in each data folder, written once, and one more thread.

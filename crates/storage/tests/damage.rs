@@ -294,6 +294,20 @@ fn an_erase_happens_whole_or_not_at_all() {
 }
 
 #[test]
+fn a_write_that_a_reset_has_overtaken_is_dropped() {
+    let it = Fixture::new(0, Sizes::USUAL);
+    let row = |value: &[u8]| Row { value: Some(value.into()), ..base(0) };
+    let stored = || it.store.get(Table::Bases, &base(0).key).unwrap().unwrap();
+    it.store.fence_resets();
+    it.store.reset(row(b"gone")).unwrap();
+    it.store.write(vec![row(b"earlier")]).unwrap();
+    assert_eq!(stored(), b"gone"[..]);
+    it.store.lift_fence(0);
+    it.store.write(vec![row(b"back")]).unwrap();
+    assert_eq!(stored(), b"back"[..]);
+}
+
+#[test]
 fn a_rewrite_never_takes_the_last_of_the_disk() {
     let mut it = Fixture::new(0, Sizes::USUAL);
     it.write(0, 0..8000);

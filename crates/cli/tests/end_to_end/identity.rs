@@ -714,19 +714,19 @@ fn a_removed_node_hands_over_from_a_new_address_and_only_an_operator_takes_it_ba
 
 #[test]
 fn a_node_does_not_go_by_a_map_that_it_cannot_save() {
-    let cluster = with_spares();
-    let draft = cluster.node(WEST).unwrap().data.join("membership.state.new");
+    let cluster = Cluster::of(ClusterConfig { nodes_per_region: 2, ..three_regions() });
+    // The one that does not store the map's register.
+    let name = if trellis_api::shard_of("map", 32) < 16 { WEST_2 } else { WEST };
+    let (node, url) = (cluster.node(name).unwrap(), cluster.url(name, "/v1/cluster"));
+    let draft = node.data.join("membership.state.new");
     eventually("its next save must fail", || fs::create_dir(&draft));
-    cluster.start(WEST_2).unwrap();
-    let has_tried =
-        || fs::read_to_string(&cluster.node(WEST).unwrap().log).unwrap().contains("cannot save the");
-    eventually("it has been offered a new map", || when(has_tried(), |it| *it));
-    cluster.wait_until_takes_edits(WEST_2).unwrap();
-    assert_eq!(get(&cluster.url(WEST, "/v1/cluster"))["epoch"], 0);
+    trellis(cluster.dir(), &format!("node remove {name} --no-wait --nodes {}", cluster.grpc(EAST)))
+        .prints(0, name);
+    let failures = || fs::read_to_string(&node.log).unwrap().matches("cannot save the").count();
+    eventually("it has tried twice", || when(failures(), |it| *it >= 2));
+    assert_eq!(get(&url)["epoch"], 0);
     fs::remove_dir(&draft).unwrap();
-    eventually("it follows", || {
-        when(get(&cluster.url(WEST, "/v1/cluster")), |it| it["epoch"] != 0 && it["at_rest"] == true)
-    });
+    eventually("it has left", || when(is_member(&cluster, name), |it| !it));
 }
 
 #[test]

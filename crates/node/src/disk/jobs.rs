@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Sender, unbounded};
-use trellis_replica::{Job, JobKind};
+use trellis_replica::{Done, Job, JobKind, ShardId};
 use trellis_storage::ObjectStore;
 
 use super::stop;
@@ -20,7 +20,13 @@ const READS_AT_A_TIME: usize = 8;
 /// A disk gives its best only with several reads at once, which a burst of cold objects needs.
 const READS_IN_FLIGHT: usize = 8;
 
-type Queue = Sender<(usize, Vec<Job>)>;
+type Queue = Sender<(usize, Errand)>;
+
+enum Errand {
+    Run(Vec<Job>),
+    /// The shard is erased, and this has now queued behind every write that the erasure overtook.
+    Erased(ShardId, Box<Done>),
+}
 
 pub struct JobThreads {
     reads: Queue,
@@ -28,6 +34,8 @@ pub struct JobThreads {
     background: Queue,
     /// One thread each, which keeps a host's writes in order.
     writes: Vec<Queue>,
+    /// Erasures have a thread of their own, since on a full disk the writes wait for them.
+    erasures: Sender<(usize, ShardId, Job)>,
     readers: Vec<BusySince>,
 }
 
@@ -37,13 +45,21 @@ type BusySince = Arc<Mutex<Option<Instant>>>;
 impl JobThreads {
     pub fn start(store: &Arc<ObjectStore>, inboxes: &Arc<Inboxes>) -> io::Result<Self> {
         let pool = |name: &str, threads| -> io::Result<(Queue, Vec<BusySince>)> {
-            let (queue, jobs) = unbounded::<(usize, Vec<Job>)>();
+            let (queue, jobs) = unbounded::<(usize, Errand)>();
             let clocks: Vec<_> = (0..threads).map(|_| BusySince::default()).collect();
             for clock in clocks.clone() {
                 let set_clock = move |since| *clock.lock().unwrap_or_else(PoisonError::into_inner) = since;
                 let (jobs, store, inboxes) = (jobs.clone(), store.clone(), inboxes.clone());
                 std::thread::Builder::new().name(name.into()).spawn(move || {
-                    for (worker, jobs) in jobs {
+                    for (worker, errand) in jobs {
+                        let jobs = match errand {
+                            Errand::Run(jobs) => jobs,
+                            Errand::Erased(shard, done) => {
+                                store.lift_fence(shard.0);
+                                inboxes.all()[worker].post(Event::Finished(*done));
+                                continue;
+                            }
+                        };
                         for job in jobs {
                             set_clock(Some(Instant::now()));
                             let done = job.run(&*store).unwrap_or_else(|error| stop(&error));
@@ -57,14 +73,15 @@ impl JobThreads {
         };
         let workers = inboxes.all().len();
         let (reads, readers) = pool("store-read", (2 * workers).max(READS_IN_FLIGHT))?;
+        let writes = (0..workers.div_ceil(2)).map(|_| Ok(pool("store-write", 1)?.0));
+        let writes: Vec<Queue> = writes.collect::<io::Result<_>>()?;
         Ok(Self {
+            erasures: start_erasing(store.clone(), writes.clone())?,
+            writes,
             reads,
             readers,
             bulk: pool("store-bulk", workers.div_ceil(4))?.0,
             background: pool("store-check", workers.div_ceil(4))?.0,
-            writes: (0..workers.div_ceil(2))
-                .map(|_| Ok(pool("store-write", 1)?.0))
-                .collect::<io::Result<_>>()?,
         })
     }
 
@@ -77,9 +94,14 @@ impl JobThreads {
     }
 
     pub fn run(&self, worker: usize, jobs: impl Iterator<Item = Job>) {
-        let send = |queue: &Queue, jobs| queue.send((worker, jobs)).expect("these threads never end");
+        let send =
+            |queue: &Queue, jobs| queue.send((worker, Errand::Run(jobs))).expect("these threads never end");
         let mut reads = Vec::new();
         for job in jobs {
+            if let Some(shard) = job.erases() {
+                self.erasures.send((worker, shard, job)).expect("these threads never end");
+                continue;
+            }
             match job.kind() {
                 JobKind::Read => reads.push(job),
                 JobKind::Bulk => send(&self.bulk, vec![job]),
@@ -94,4 +116,17 @@ impl JobThreads {
             send(&self.reads, reads);
         }
     }
+}
+
+fn start_erasing(store: Arc<ObjectStore>, writes: Vec<Queue>) -> io::Result<Sender<(usize, ShardId, Job)>> {
+    let (queue, jobs) = unbounded::<(usize, ShardId, Job)>();
+    store.fence_resets();
+    std::thread::Builder::new().name("store-erase".into()).spawn(move || {
+        for (worker, shard, job) in jobs {
+            let done = job.run(&*store).unwrap_or_else(|error| stop(&error));
+            let erased = (worker, Errand::Erased(shard, Box::new(done)));
+            writes[worker % writes.len()].send(erased).expect("these threads never end");
+        }
+    })?;
+    Ok(queue)
 }

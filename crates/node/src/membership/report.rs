@@ -62,7 +62,7 @@ pub async fn announce_when_settled(node: &Node) {
     }
 }
 
-pub async fn held_shards(node: &Node) -> Option<Vec<ShardStatus>> {
+async fn held_shards(node: &Node) -> Option<Vec<ShardStatus>> {
     Some(observe::reports(node).await?.into_iter().flat_map(|report| report.host.shards).collect())
 }
 

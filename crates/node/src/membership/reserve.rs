@@ -1,16 +1,17 @@
 //! Room that a node keeps back, so that it can still give up its shards when something else has filled its disk.
 //!
-//! Erasing a shard takes a saved map, a finished checkpoint and a small new file, and each of those needs room first.
+//! Erasing a shard takes a saved map, a synced log and a small new file, and each of those needs room first.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::time::Duration;
 
 use rand::RngCore;
+use trellis_replica::Status;
 use trellis_storage::DataFolder;
 
-use super::report::held_shards;
 use crate::node::Node;
+use crate::observe;
 
 const FILE: &str = "reserve";
 const BYTES: u64 = 4 << 20;
@@ -18,7 +19,7 @@ const BYTES: u64 = 4 << 20;
 const STEP_BYTES: u64 = 256 << 10;
 const TEND_EVERY: Duration = Duration::from_secs(1);
 
-/// Fills the reserve while there is room, and draws on it while a full node has a shard to erase.
+/// Fills the reserve while there is room, and draws on it while a full node needs room to let a shard go.
 pub async fn tend(node: &Node) {
     let folder = &node.membership.folder;
     // Opened once, so that nothing is written into a folder that has since taken this one's name.
@@ -28,11 +29,15 @@ pub async fn tend(node: &Node) {
             file = file
                 .or_else(|| OpenOptions::new().create(true).append(true).open(folder.path().join(FILE)).ok());
             let _ = file.as_ref().map(fill);
-        } else if held_shards(node).await.is_some_and(|held| held.iter().any(|it| it.handed_over)) {
+        } else if observe::reports(node).await.is_some_and(|all| all.iter().any(|it| needs_room(&it.host))) {
             draw_on(folder);
         }
         tokio::time::sleep(TEND_EVERY).await;
     }
+}
+
+fn needs_room(host: &Status) -> bool {
+    host.erasing > 0 || host.unsynced_bytes > 0 && host.shards.iter().any(|it| it.seat.is_none())
 }
 
 /// Frees one step, and says whether there was any left.

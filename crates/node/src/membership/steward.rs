@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -12,7 +13,7 @@ use trellis_api::Error;
 use trellis_map::{Change, Progress, Silences};
 use trellis_mesh::NodeId;
 
-use super::message::probe;
+use super::message::{Message, probe};
 use super::pace::Pace;
 use super::{current, gossip, lock, register};
 use crate::map::ClusterMap;
@@ -140,7 +141,12 @@ impl Steward<'_> {
             return self.catch_up(&map).await;
         }
         granted.iter().for_each(|change| log(&next, change));
-        gossip::adopt(node, next, encoded.into());
+        let (epoch, encoded) = (next.epoch, Bytes::from(encoded));
+        gossip::adopt(node, next, encoded.clone());
+        if current(node).epoch < epoch {
+            // This node could not save it, so the others must hand it on.
+            Message::Map(encoded).send_to_stewards(node);
+        }
         Ok(())
     }
 

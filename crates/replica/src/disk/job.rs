@@ -216,6 +216,12 @@ impl Job {
         }
     }
 
+    /// The shard that it erases, if it does. Such a job may overtake that shard's earlier writes, if the store then
+    /// drops them. Its result must still come after theirs.
+    pub fn erases(&self) -> Option<ShardId> {
+        matches!(self.work, Work::Erase(_)).then_some(self.shard)
+    }
+
     pub fn run<S: Store>(self, store: &S) -> Result<Done, S::Error> {
         let (shard, mut holes) = (self.shard, Vec::new());
         let result = match self.work {

@@ -504,6 +504,7 @@ impl<O: Object> Host<O> {
             unsynced_bytes: self.unsynced_bytes(),
             upload_bytes: self.cx.outbox.uploads.bytes(),
             download_bytes: self.cx.downloads.bytes_left(),
+            erasing: self.shards.iter().flatten().filter(|shard| shard.replica.tenancy.is_erasing()).count(),
             shards: shards().map(|shard| shard.status(&self.cx)).collect(),
         }
     }

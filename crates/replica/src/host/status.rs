@@ -165,6 +165,8 @@ pub struct Status {
     /// Of long messages: those kept for peers to take, and what has yet to come of theirs.
     pub upload_bytes: usize,
     pub download_bytes: u64,
+    /// How many shards it is erasing.
+    pub erasing: usize,
     /// The shards that this host holds, in a seat or as a guest.
     pub shards: Vec<ShardStatus>,
 }

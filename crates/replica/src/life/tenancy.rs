@@ -108,6 +108,10 @@ impl Tenancy {
         self.tenants[seat.index()].successor.is_some()
     }
 
+    pub fn is_erasing(&self) -> bool {
+        self.presence == Presence::Erasing
+    }
+
     pub fn is_gone(&self) -> bool {
         matches!(self.presence, Presence::Erasing | Presence::Gone)
     }
@@ -296,7 +300,8 @@ impl Replica {
 impl<O: Object> Shard<O> {
     pub fn tick_departure(&mut self, cx: &mut Context) {
         let replica = &mut self.replica;
-        let quiet = self.cache.pending() == 0 && !replica.checkpoints.is_writing();
+        // On a full disk, a checkpoint may be waiting for the room that this would free.
+        let quiet = self.cache.pending() == 0 && (cx.disk_full || !replica.checkpoints.is_writing());
         if replica.tenancy.seat.is_none()
             && !replica.tenancy.names(cx.settings.node)
             && quiet

@@ -30,11 +30,11 @@ mod run;
 mod shard;
 mod value;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -156,6 +156,8 @@ pub struct ObjectStore {
     /// takes its id for new, and runs the operation again.
     expired: Mutex<HashMap<u32, IdTimes>>,
     waits_for_room: AtomicBool,
+    /// The shards that drop writes, once [`Self::fence_resets`] has been called.
+    fenced: Mutex<Option<BTreeSet<u32>>>,
     defers_rewrites: AtomicBool,
     appended_bytes: AtomicU64,
     rewritten_bytes: AtomicU64,
@@ -200,6 +202,7 @@ impl ObjectStore {
             turns_to_write: Mutex::default(),
             expired: Mutex::default(),
             waits_for_room: AtomicBool::new(true),
+            fenced: Mutex::default(),
             defers_rewrites: AtomicBool::new(false),
             appended_bytes: AtomicU64::new(0),
             rewritten_bytes: AtomicU64::new(0),
@@ -214,6 +217,21 @@ impl ObjectStore {
     /// A write rewrites its shard as soon as that is due. From now on it leaves that to [`Self::tidy`], within limits.
     pub fn defer_rewrites(&self) {
         self.defers_rewrites.store(true, Relaxed);
+    }
+
+    /// From now on, a shard that is reset drops all writes until [`Self::lift_fence`]. So a reset may overtake earlier
+    /// writes, which on a full disk would otherwise wait for the very room that it frees.
+    pub fn fence_resets(&self) {
+        self.fenced().get_or_insert_default();
+    }
+
+    /// Every write that the shard's reset has overtaken has returned.
+    pub fn lift_fence(&self, number: u32) {
+        self.fenced().as_mut().map(|fenced| fenced.remove(&number));
+    }
+
+    fn fenced(&self) -> MutexGuard<'_, Option<BTreeSet<u32>>> {
+        self.fenced.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Frees the room that garbage and expired outcomes take in one shard. Returns how long to rest before the
@@ -482,14 +500,21 @@ impl Store for ObjectStore {
             }
             repeated
         });
-        self.when_there_is_room(number, || self.append(number, &rows))
+        self.when_there_is_room(number, || {
+            let is_overtaken = self.fenced().as_ref().is_some_and(|fenced| fenced.contains(&number));
+            if is_overtaken { Ok(()) } else { self.append(number, &rows) }
+        })
     }
 
     fn reset(&self, row: Row) -> Result<(), StoreError> {
         let (number, rows) = (shard_of(&row.key).ok_or(StoreError::MixedShards)?, [row]);
-        self.when_there_is_room(number, || match self.shard(number) {
-            Some(old) => self.replace(old, |_, next| next.with_rows(&self.cache, &rows)).map(drop),
-            None => self.append(number, &rows),
+        self.when_there_is_room(number, || {
+            match self.shard(number) {
+                Some(old) => self.replace(old, |_, next| next.with_rows(&self.cache, &rows)).map(drop)?,
+                None => self.append(number, &rows)?,
+            }
+            self.fenced().as_mut().map(|fenced| fenced.insert(number));
+            Ok(())
         })
     }
 
