@@ -17,7 +17,9 @@ node, in answers that were given after it left, the edit is lost.
 
 ## Test
 
-`tests/cases/audit-04-session-waits-for-a-node-that-has-left`.
+`tests/cases/audit-04-session-waits-for-a-node-that-has-left`, and the story
+`a_session_is_lost_though_its_node_has_left_and_is_switched_off`. The story `a_session_is_lost_though_its_node_comes_back_empty_to_no_seat`
+expected one more `behind` before `session_lost`, which now comes at once.
 
 ## Cost
 
