@@ -25,6 +25,9 @@ checkpoints were larger. A program that goes on taking every byte that is freed 
 `tests/cases/members-09-full-node-never-lets-go`, also with `BUSY=1`, and
 `a_write_that_a_reset_has_overtaken_is_dropped` in `crates/storage`.
 
+With the reserve alone, `BUSY=1` failed in two runs of three. `only_on_a_full_disk_is_a_copy_erased_while_its_checkpoint_is_unfinished`
+in `crates/replica` does not depend on timing.
+
 ## Cost
 
 4 MiB in each data folder, written once, and one more thread.

@@ -456,6 +456,16 @@ mod tests {
     }
 
     #[test]
+    fn only_on_a_full_disk_is_a_copy_erased_while_its_checkpoint_is_unfinished() {
+        let mut rig = departed();
+        rig.wait(1);
+        rig.shard.checkpoint(&mut rig.cx);
+        assert!(rig.replica().checkpoints.is_writing() && depart(&mut rig).is_none());
+        rig.cx.disk_full = true;
+        assert!(depart(&mut rig).is_some());
+    }
+
+    #[test]
     fn watches_outlast_the_erasure_of_their_shard() {
         let mut rig = departed();
         rig.replica().watch(key(), true);
