@@ -22,6 +22,6 @@ The backup is still taken, with all that is left, and exits with 3.
 
 ## Cost
 
-Such a backup waits in vain at each replica of that shard before it settles for less. The survey has a new field, so
+The survey has a new field, so
 `trellis backup` and the nodes must be of one build, as before. Lost edits of a list that is otherwise whole need no
 acceptance, and do not show in a backup's exit code.

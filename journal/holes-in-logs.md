@@ -118,7 +118,7 @@ fetched records and in stores too, and excuses an edit only when the last of the
 
 ## Still open
 
-Damage to the last frame that comes with a loss of power still passes for a torn write. A claim that was decided in one round trip, and that no Raft log had yet when all nodes crashed, is lost
+A claim that was decided in one round trip, and that no Raft log had yet when all nodes crashed, is lost
 without a word if its hold is in a hole on every witness.
 
 A replica keeps silent for at most 20 s while pieced entries await their commit. If a majority has lost its bases and takes longer to refill, a loss is reported meanwhile

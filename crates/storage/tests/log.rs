@@ -585,7 +585,11 @@ fn a_last_frame_that_can_be_read_again_is_not_replayed_behind_a_hole() {
 }
 
 fn place_of(disk: &mut SimulatedDisk, number: u64) -> (String, u64) {
-    let (wanted, files) = (batch(number), disk.list().unwrap());
+    place_of_bytes(disk, &batch(number))
+}
+
+fn place_of_bytes(disk: &mut SimulatedDisk, wanted: &[u8]) -> (String, u64) {
+    let files = disk.list().unwrap();
     let find = |(name, length): (String, u64)| {
         let mut bytes = vec![0; length as usize];
         disk.read(&name, 0, &mut bytes).unwrap();
@@ -623,5 +627,33 @@ fn a_frame_whose_sync_failed_is_durable_once_a_start_has_replayed_it() {
         assert_eq!(readings, replayed(1..=last));
         log.disk_mut().lose_power();
         assert_eq!(try_recover(log.into_disk(), options(1, has_parity)).unwrap().1, readings);
+    }
+}
+
+#[test]
+fn damage_to_a_synced_frame_is_mended_or_reported_though_the_power_goes_at_once() {
+    for (last, operations) in (1..50).flat_map(|last| (0..5).map(move |operations| (last, operations))) {
+        let (mut log, _) = recover_with_parity(SimulatedDisk::new(last * 5 + operations));
+        commit(&mut log, 0, 1..last);
+        log.append(0, last, &batch(last));
+        assert!(log.write().unwrap());
+        log.sync().unwrap();
+        // The next commit may be under way, and tear what it writes.
+        log.disk_mut().fail_after(operations);
+        log.append(0, 92, &batch(92));
+        let _ = log.write().and_then(|_| log.sync());
+        let mut disk = log.into_disk();
+        disk.lose_power();
+
+        let (name, at) = place_of_bytes(&mut disk, &last.to_le_bytes());
+        for spoilt in [at..at + 1, at..at + 20 * PAGE] {
+            let mut disk = disk.clone();
+            disk.garble(&name, spoilt, |_, byte| !byte);
+            let readings = recover_with_parity(disk).1;
+            assert!(
+                readings.contains(&(Reading::Replay, last)) || readings.contains(&DAMAGE),
+                "{last} {operations}"
+            );
+        }
     }
 }

@@ -94,7 +94,8 @@ pub async fn catch_up(node: &Node, order: CopyOrder) -> BTreeSet<NodeId> {
         let may_come = |from: NodeId| from == node.id || peers.link(from).health != Health::Down;
         // An object may have to be read from the store before it can be compared.
         round += 1;
-        let is_hopeless = round > 2 && !reaches.iter().any(|(from, _)| may_come(*from));
+        let is_hopeless =
+            round > 2 && !reaches.iter().any(|(from, reach)| may_come(*from) && !reach.is_hopeless());
         if reaches.is_empty() || is_hopeless || Instant::now() > give_up {
             return reaches.into_iter().map(|(from, _)| from).collect();
         }

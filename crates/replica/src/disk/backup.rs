@@ -40,6 +40,13 @@ pub struct Reach {
     knows_of_loss: bool,
 }
 
+impl Reach {
+    /// Whether it is no use to wait for a copy that includes it.
+    pub fn is_hopeless(&self) -> bool {
+        self.knows_of_loss
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Held {
     key: Key,

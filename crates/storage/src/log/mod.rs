@@ -111,7 +111,7 @@ pub struct Log<D> {
     queued: Group,
     /// It ends where the last segment does.
     open: OpenStripe,
-    is_tail_synced: bool,
+    next_tail_slot: usize,
     scrub: Scrub,
     last_batches: LastBatches,
     /// The newest batch of each host in the frame that is written but not synced.
@@ -141,7 +141,7 @@ impl<D: Disk> Log<D> {
             head_is_behind: false,
             queued: Group::default(),
             open,
-            is_tail_synced: true,
+            next_tail_slot: 0,
             scrub: Scrub::starting_at(head.reached),
             last_batches: LastBatches::new(options.hosts, head.reached),
             unsynced: Vec::new(),
@@ -151,6 +151,8 @@ impl<D: Disk> Log<D> {
             in_reserve: false,
             write_found_no_room: false,
         };
+        // Both slots, so that they have their room before the disk fills up.
+        log.write_tail()?;
         log.write_tail()?;
         log.measure_room()?;
         Ok(log)
@@ -232,12 +234,9 @@ impl<D: Disk> Log<D> {
         Ok(trimmed || grown.is_some())
     }
 
-    /// Notes how far the log has got, so that damage to the last frame cannot pass for a torn write, and makes
-    /// its parity durable. For a quiet moment; under load the next frames do the same.
+    /// Notes in two more files how far the log has got, in case the tail is lost together with the last frame.
+    /// For a quiet moment; under load the next frames do the same.
     pub fn seal(&mut self) -> Result<(), LogError> {
-        if !std::mem::replace(&mut self.is_tail_synced, true) {
-            self.disk.sync(TAIL)?;
-        }
         if self.unsynced.is_empty() {
             unless_out_of_room(self.last_batches.save(&mut self.disk, self.synced_end, self.options.salt))?;
         }
@@ -312,9 +311,12 @@ impl<D: Disk> Log<D> {
     }
 
     fn write_tail(&mut self) -> Result<(), LogError> {
-        if let Some(trailer) = self.open.trailer() {
-            let written = unless_out_of_room(self.disk.write(TAIL, 0, &trailer.encode(self.options.salt)))?;
-            self.is_tail_synced &= written.is_none();
+        let Some(tail) = self.open.tail() else { return Ok(()) };
+        let offset = self.options.stripes.tail_offset(self.next_tail_slot);
+        // A disk that had no room for the file at the start does without.
+        if unless_out_of_room(self.disk.write(TAIL, offset, &tail.encode(self.options.salt)))?.is_some() {
+            self.disk.sync(TAIL)?;
+            self.next_tail_slot ^= 1;
         }
         Ok(())
     }

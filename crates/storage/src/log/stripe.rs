@@ -18,7 +18,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::LAST_POSITION;
 use crate::disk::{Disk, read_or_zeros};
 
-/// It is written after each sync of the log, but is itself synced only in a pause. So it never covers a torn write.
+/// Without it, damage to the last frame would pass for a torn write. It is written and synced after each sync of the log,
+/// and before the frame counts as synced. So it covers all that was acknowledged, and never a torn write.
+///
+/// It has two slots that are written in turn, so that a loss of power can tear only the newer.
 pub(crate) const TAIL: &str = "tail";
 const HEADER_BYTES: usize = 24;
 
@@ -38,6 +41,11 @@ impl Stripes {
 
     fn trailer_bytes(self) -> usize {
         HEADER_BYTES + 4 * self.pages + self.page_bytes
+    }
+
+    /// Where [`TAIL`] has its slot number 0 or 1.
+    pub(super) fn tail_offset(self, slot: usize) -> u64 {
+        (slot * self.trailer_bytes().next_multiple_of(self.page_bytes)) as u64
     }
 
     /// No page has both data and a part of a trailer, or it would take both with it.
@@ -123,11 +131,14 @@ impl Trailer {
         stripes: Stripes,
         salt: u64,
     ) -> io::Result<Option<Self>> {
-        let mut bytes = vec![0; stripes.trailer_bytes()];
-        if files.iter().any(|(name, length)| name == TAIL && *length >= bytes.len() as u64) {
-            read_or_zeros(disk, TAIL, 0, &mut bytes)?;
+        let (mut bytes, mut intact) = (vec![0; stripes.trailer_bytes()], Vec::new());
+        for offset in [0, 1].map(|slot| stripes.tail_offset(slot)) {
+            if files.iter().any(|(name, length)| name == TAIL && *length >= offset + bytes.len() as u64) {
+                read_or_zeros(disk, TAIL, offset, &mut bytes)?;
+                intact.extend(Self::decode(&bytes, stripes, salt));
+            }
         }
-        Ok(Self::decode(&bytes, stripes, salt))
+        Ok(intact.into_iter().max_by_key(Self::end))
     }
 
     /// Holds the stripe's data against the checksums, and rebuilds a page if it alone is wrong.
@@ -169,6 +180,11 @@ impl OpenStripe {
     /// None while there is nothing to protect, or nothing to protect it with.
     pub(super) fn trailer(&self) -> Option<&Trailer> {
         (self.stripes.has_parity && self.trailer.covered > 0).then_some(&self.trailer)
+    }
+
+    /// What [`TAIL`] is to hold. Even with nothing to protect, it says where the log ends.
+    pub(super) fn tail(&self) -> Option<&Trailer> {
+        self.stripes.has_parity.then_some(&self.trailer)
     }
 
     /// Takes in the log's next bytes, and returns them as the file has them: with the trailer of each stripe that they fill.
