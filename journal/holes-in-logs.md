@@ -118,9 +118,6 @@ fetched records and in stores too, and excuses an edit only when the last of the
 
 ## Still open
 
-A claim that was decided in one round trip, and that no Raft log had yet when all nodes crashed, is lost
-without a word if its hold is in a hole on every witness.
-
 A replica keeps silent for at most 20 s while pieced entries await their commit. If a majority has lost its bases and takes longer to refill, a loss is reported meanwhile
 although there is none. It must not be accepted while the shard is catching up.
 

@@ -347,6 +347,7 @@ impl<O: Object> Shard<O> {
         cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, expired } });
         replica.log_bookmark_again(cx);
         replica.log_unspread_again(cx);
+        replica.log_lost_holds_again(cx);
     }
 
     pub fn checkpointed(&mut self, cx: &mut Context) {

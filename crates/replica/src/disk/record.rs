@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Seen};
 
+use super::lost_holds::HoldName;
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
 use crate::message::Confirmed;
@@ -55,4 +56,6 @@ pub enum Record<'a> {
     Bookmark(Option<Bookmark>),
     /// The objects that no peer is known to have, each with its first edit.
     Unspread(Vec<(Key, Dot)>),
+    /// Follows [`Self::Reached`] if anything is held, and is for the same start.
+    Holding(Vec<HoldName>),
 }

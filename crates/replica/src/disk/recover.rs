@@ -97,10 +97,7 @@ impl<O: Object> Shard<O> {
         let replica = &mut self.replica;
         replica.weigh_hole(Some(generation));
         replica.unspread.note_record(cx, &record);
-        if let Record::Reached(end) = record {
-            replica.note_reached(end);
-            return Ok(());
-        }
+        let Some(record) = replica.unless_landmark(generation, record) else { return Ok(()) };
         // The node has since run without this store, and counted its generations afresh.
         if replica.checkpoints.opened.is_some_and(|opened| generation < opened) {
             replica.checkpoints.chain = Chain::Broken;
@@ -180,7 +177,7 @@ impl<O: Object> Shard<O> {
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
             Record::Present(millis) => cx.expiry.corroborate(millis, false),
-            Record::Reached(_) | Record::Unspread(_) => {}
+            Record::Reached(_) | Record::Holding(_) | Record::Unspread(_) => {}
             Record::Disk(state) => replica.standing.disk = state,
         }
         Ok(())

@@ -23,6 +23,7 @@ use trellis_lattice::{
     Dot, EditName, Key, Malformed, Object, Point, Seen, changes_of_delta, shadow_of_change,
 };
 
+use super::lost_holds::HoldName;
 use super::record::Record;
 use crate::host::context::Context;
 use crate::object::task::Task;
@@ -94,6 +95,7 @@ pub struct Salvage {
     unbegun: Vec<Key>,
     /// Where in the Raft log each term began, as far as the salvaged records show.
     terms: Vec<LogEnd>,
+    pub(super) lost_holds: Vec<HoldName>,
 }
 
 impl Salvage {
@@ -137,18 +139,39 @@ impl Replica {
         }
     }
 
-    /// Lets a later start tell what a hole before this point has taken of the Raft log, if anything.
+    /// Lets a later start tell what a hole before this point has taken of the Raft log and the holds, if anything.
     pub fn write_reached(&self, cx: &mut Context) {
         if self.is_open() && self.tenancy.seat.is_some() && !self.standing.disk.is_open_ended {
             let end = self.group.log().end().max(self.fragments.end());
             cx.outbox.write(self.id, self.checkpoints.generation, &Record::Reached(end));
+            if let Some(names) = self.hold_names() {
+                cx.outbox.write(self.id, self.checkpoints.generation, &names);
+            }
         }
     }
 
+    /// Start-up: takes a record that [`Self::write_reached`] wrote, and gives any other back.
+    pub(super) fn unless_landmark<'r>(&mut self, generation: u64, record: Record<'r>) -> Option<Record<'r>> {
+        match record {
+            Record::Reached(end) => {
+                // Entries that follow a hole tell how far the log had come too, but not what was held.
+                self.standing.disk.is_open_ended &= !self.has_met_a_hole();
+                self.checkpoints.salvage.lost_holds.clear();
+                self.note_reached(end);
+            }
+            Record::Holding(names) => self.note_holding(generation, names),
+            other => return Some(other),
+        }
+        None
+    }
+
+    pub(super) fn has_met_a_hole(&self) -> bool {
+        self.standing.disk.forgot.is_some() || self.checkpoints.salvage.hole == Hole::Matters
+    }
+
     /// No hole before this record has hidden an entry beyond `end`.
-    pub fn note_reached(&mut self, end: LogEnd) {
-        if self.standing.disk.forgot.is_some() || self.checkpoints.salvage.hole == Hole::Matters {
-            self.standing.disk.is_open_ended = false;
+    fn note_reached(&mut self, end: LogEnd) {
+        if self.has_met_a_hole() {
             self.fragments.note_reached(end);
             self.note_term(end.term);
         }
@@ -215,9 +238,7 @@ impl Replica {
     /// With several damaged disks, the others may not know of an operation that was decided, and would give its turn
     /// away again. So holds and entries are kept, and no log that lacks a known commit gets a vote.
     pub fn salvage_record(&mut self, cx: &Context, generation: u64, record: Record) {
-        if let Record::Reached(end) = record {
-            return self.note_reached(end);
-        }
+        let Some(record) = self.unless_landmark(generation, record) else { return };
         if generation < self.checkpoints.stored || self.tenancy.is_gone() {
             return self.pass_over(cx, &record);
         }

@@ -168,7 +168,10 @@ impl<O: Object> Host<O> {
         // It cannot show a hole to be older than a checkpoint. One at the end of the log may reach further than is known.
         self.shards.iter_mut().flatten().for_each(|shard| shard.replica.weigh_hole(None));
         for (_, piece) in wire::split(batch).flatten() {
-            if matches!(wire::decode(wire::body(piece)), Ok((0u64.., Record::Reached(_)))) {
+            if matches!(
+                wire::decode(wire::body(piece)),
+                Ok((0u64.., Record::Reached(_) | Record::Holding(_)))
+            ) {
                 self.salvage(piece);
             }
         }

@@ -63,6 +63,13 @@ impl Link {
         Self::chain(LogEnd { term: log.term(index).unwrap_or_default(), index }, entries)
     }
 
+    fn entry(&self) -> Option<Entry> {
+        match wire::decode(&self.command) {
+            Ok(Command::Take(entry)) => Some(*entry),
+            _ => None,
+        }
+    }
+
     fn previous(&self) -> LogEnd {
         LogEnd { term: self.previous_term, index: self.at.index - 1 }
     }
@@ -168,11 +175,12 @@ impl Fragments {
                 links.push(link);
             }
         }
-        let entry = |link: &&Link| match wire::decode(&link.command) {
-            Ok(Command::Take(entry)) => Some(*entry),
-            _ => None,
-        };
-        links.iter().rev().filter_map(entry).collect()
+        links.into_iter().rev().filter_map(Link::entry).collect()
+    }
+
+    /// The entries in the log and behind its holes, in no order.
+    pub fn entries_beside(&self, log: &RaftLog) -> impl Iterator<Item = Entry> {
+        Link::of_log(log, 0).chain(self.links.values().cloned()).filter_map(|link| link.entry())
     }
 
     /// Drops the links that the log has committed, and those that a later leader has recovered or done without.

@@ -69,8 +69,12 @@ impl Holds {
         self.on(key).iter().find(|hold| (hold.offer.term, hold.offer.turn()) == (term, turn))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Offer> {
+        self.0.values().flatten().map(|hold| &hold.offer)
+    }
+
     pub fn to_vec(&self) -> Vec<Offer> {
-        self.0.values().flatten().map(|hold| hold.offer.clone()).collect()
+        self.iter().cloned().collect()
     }
 
     /// A hold is a promise to back no rival for this turn in this term, and to tell any later leader of it.

@@ -665,3 +665,64 @@ fn a_list_whose_only_edit_waits_behind_holes_is_named_to_a_rotten_store() {
 fn a_list_whose_only_edit_waits_behind_holes_is_no_orphan() {
     with_a_list_that_is_only_behind_holes("west");
 }
+
+/// Ann's claim is decided, and in no Raft log. Holes then take it from these logs.
+fn with_a_held_claim_in_holes(nodes: &str, millis: u32, then: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft.Append
+        drop Report to west    # so that the leader has yet to make its entry
+        annie@east claim milk  -> won 1
+        cat@east:1 add eggs 1  -> ok
+        wait {millis}
+        crash west central north south east
+        copy east
+        erase annie {nodes}
+        heal
+        wait 8000
+        {then}
+    "
+    ));
+}
+
+#[test]
+fn a_shard_stops_if_a_held_claim_is_in_a_hole_in_every_log() {
+    for (millis, meanwhile) in [
+        (250, ""),
+        (275, ""),
+        (325, ""),
+        (
+            300,
+            "checkpoint west central north south east\nwait 1000\ncrash west central north south east\nheal\nwait 5000",
+        ),
+    ] {
+        let then = format!(
+            "
+            {meanwhile}
+            eve@south claim milk  -> no_majority
+            expect south stalled
+            crash east
+            rollback east
+            heal
+            settle
+            fay@south claim milk  -> lost to annie
+            "
+        );
+        with_a_held_claim_in_holes("west central north south east", millis, &then);
+    }
+}
+
+#[test]
+fn a_held_claim_that_is_left_in_one_log_needs_no_operator() {
+    for millis in [250, 275, 300, 325] {
+        with_a_held_claim_in_holes(
+            "west central north south",
+            millis,
+            "eve@south claim milk -> lost to annie",
+        );
+    }
+}
