@@ -76,7 +76,12 @@ const TELLINGS: u64 = 8;
 
 /// Panics unless the story comes true, after printing the trace of the telling that did not.
 pub fn tell(story: &str) {
-    let tellings = std::env::var("TELLINGS").map_or(TELLINGS, |it| it.parse().expect("TELLINGS is a number"));
+    tell_times(TELLINGS, story)
+}
+
+/// The same for a story that is too long for the usual number of tellings.
+pub fn tell_times(times: u64, story: &str) {
+    let tellings = std::env::var("TELLINGS").map_or(times, |it| it.parse().expect("TELLINGS is a number"));
     for seed in 0..tellings {
         let told = catch_unwind(|| tell_once(story, seed, Detail::Silent));
         if !matches!(told, Ok(Ok(()))) {

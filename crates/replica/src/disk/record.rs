@@ -58,4 +58,6 @@ pub enum Record<'a> {
     Unspread(Vec<(Key, Dot)>),
     /// Follows [`Self::Reached`] if anything is held, and is for the same start.
     Holding(Vec<HoldName>),
+    /// Covers the first edits of more such objects than [`Self::Unspread`] has room for.
+    Unnamed(Seen),
 }

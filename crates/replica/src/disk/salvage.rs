@@ -342,7 +342,12 @@ impl Replica {
 
 impl<O: Object> Visit<'_, O> {
     fn is_salvaged(&self, change: &Change) -> bool {
-        self.can_show(change.dot) || self.has(change.dot.shadow()) || self.may_have_retired(change)
+        // A mere doubt is no reason to merge it: if it is retired, it would count twice.
+        let is_lost = self.replica.losses.includes(&self.slot.key, change.dot);
+        self.slot.seen().has(change.dot)
+            || self.has(change.dot) && !is_lost
+            || self.has(change.dot.shadow())
+            || self.may_have_retired(change)
     }
 
     /// An accepted loss may have taken every replica's note of what was retired. Merging such an edit again would

@@ -111,9 +111,9 @@ impl<O: Object> Visit<'_, O> {
                 && !self.replica.damage.is_provisional(&self.slot.key)
     }
 
-    /// For a dot in a token. One that is known to be lost must not pass for retired.
+    /// For a dot in a token. One that may be lost must not pass for retired.
     pub fn can_show(&self, dot: Dot) -> bool {
-        self.slot.seen().has(dot) || self.has(dot) && !self.replica.losses.includes(&self.slot.key, dot)
+        self.slot.seen().has(dot) || self.has(dot) && !self.replica.losses.may_include(&self.slot.key, dot)
     }
 
     pub fn covers_session(&self, session: &Frontier) -> bool {

@@ -19,7 +19,7 @@ use crate::object::visit::Visit;
 use crate::store::{Hole, Table, fingerprint};
 use crate::{Frontier, ShardId, wire};
 
-/// Beyond these the oldest are forgotten, since each checkpoint of the shard holds them all.
+/// Beyond these the oldest lose their objects' names, since each checkpoint of the shard holds them all.
 const MAX_NOTES: usize = 512;
 const MAX_ACCEPTED_ORPHANS: usize = 64;
 
@@ -48,6 +48,9 @@ enum Fate {
     Lost(Span),
     /// Some replica has this edit after all, and so its origin's earlier ones.
     Found(Dot),
+    /// Any object may lack its edits among these. It is what is left of the notes for which there was no room, and is
+    /// kept under no name.
+    Doubted(Span),
 }
 
 /// Objects of which no replica has anything, not even the names. Only the hole that they left tells which they were.
@@ -77,12 +80,16 @@ pub struct Losses {
     record: LossRecord,
     /// The notes once more, since each change of an object looks for its own.
     by_key: BTreeMap<Key, Vec<Fate>>,
+    /// The objects of which an edit was found, and the spans that are doubted.
+    turned_up: BTreeSet<Key>,
+    doubted: BTreeMap<Origin, Span>,
     digest: u64,
 }
 
 impl Losses {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, record: LossRecord::default(), by_key: BTreeMap::new(), digest: 0 }
+        let (record, by_key, turned_up, doubted) = Default::default();
+        Self { shard, record, by_key, turned_up, doubted, digest: 0 }
     }
 
     pub fn record(&self) -> &LossRecord {
@@ -101,7 +108,11 @@ impl Losses {
 
     /// Returns the objects of which there is news.
     pub fn merge(&mut self, theirs: LossRecord) -> BTreeSet<Key> {
-        let news = theirs.notes.difference(&self.record.notes).map(|(_, key, _)| key.clone()).collect();
+        let news = theirs.notes.difference(&self.record.notes);
+        let news = news
+            .filter(|(.., fate)| !matches!(fate, Fate::Doubted(_)))
+            .map(|(_, key, _)| key.clone())
+            .collect();
         self.record.notes.extend(theirs.notes);
         self.record.outcomes_before = self.record.outcomes_before.max(theirs.outcomes_before);
         for (id, orphans) in theirs.orphans {
@@ -142,8 +153,7 @@ impl Losses {
     /// Whether an edit has been found of each object that this hole hides.
     pub fn have_all_turned_up(&self, hole: &Hole) -> bool {
         let is_hidden = |key: &&Key| hole.matches(&object_key(self.shard, key.as_bytes()));
-        let is_found = |(_, fates): &(_, &Vec<Fate>)| fates.iter().any(|it| matches!(it, Fate::Found(_)));
-        let mut found = self.by_key.iter().filter(is_found).map(|(key, _)| key).filter(is_hidden);
+        let mut found = self.turned_up.iter().filter(is_hidden);
         match &hole.fingerprints {
             None => found.any(|key| self.hole_of(key).keys == hole.keys),
             Some(lost) => {
@@ -198,6 +208,11 @@ impl Losses {
             && !self.found(key).any(|found| found.origin == dot.origin && found.number >= dot.number)
     }
 
+    /// The same, but true too if the record no longer tells which objects lost edits like this one.
+    pub fn may_include(&self, key: &Key, dot: Dot) -> bool {
+        self.includes(key, dot) || self.doubted.get(&dot.origin).is_some_and(|span| span.has(dot))
+    }
+
     fn found(&self, key: &Key) -> impl Iterator<Item = Dot> {
         self.fates(key).filter_map(|fate| if let Fate::Found(dot) = fate { Some(dot) } else { None })
     }
@@ -211,18 +226,35 @@ impl Losses {
         self.record.orphans.values().filter(move |it| key.as_ref().is_some_and(|key| it.hole.matches(key)))
     }
 
-    fn reindex(&mut self) {
-        let LossRecord { notes, orphans, outcomes_before } = &mut self.record;
+    /// Keeps the record within its bounds. What it lets go of becomes one span for each origin.
+    fn trim(&mut self) {
+        let LossRecord { notes, orphans, .. } = &mut self.record;
+        let mut dropped = Vec::from_iter(notes.extract_if(.., |(.., fate)| matches!(fate, Fate::Doubted(_))));
         while notes.len() > MAX_NOTES {
-            notes.pop_first();
+            dropped.extend(notes.pop_first());
         }
+        let mut spans = Vec::from_iter(dropped.into_iter().filter_map(|(.., fate)| match fate {
+            Fate::Lost(span) | Fate::Doubted(span) => Some(span),
+            Fate::Found(_) => None,
+        }));
         let accepted = orphans.iter().filter(|(_, it)| it.is_accepted).map(|(id, it)| (it.millis, *id));
         for (_, id) in accepted.collect::<BTreeSet<_>>().into_iter().rev().skip(MAX_ACCEPTED_ORPHANS) {
-            orphans.remove(&id);
+            spans.extend(orphans.remove(&id).into_iter().flat_map(|it| it.spans));
         }
-        self.by_key.clear();
-        for (_, key, fate) in notes.iter() {
+        for span in spans {
+            let hull = self.doubted.entry(span.origin).or_insert(span);
+            (hull.after, hull.through) = (hull.after.min(span.after), hull.through.max(span.through));
+        }
+        notes.extend(self.doubted.values().map(|span| (0, Key::new('\0', ""), Fate::Doubted(*span))));
+    }
+
+    fn reindex(&mut self) {
+        self.trim();
+        let LossRecord { notes, orphans, outcomes_before } = &self.record;
+        (self.by_key, self.turned_up) = Default::default();
+        for (_, key, fate) in notes {
             self.by_key.entry(key.clone()).or_default().push(*fate);
+            self.turned_up.extend(matches!(fate, Fate::Found(_)).then(|| key.clone()));
         }
         let is_empty = notes.is_empty() && orphans.is_empty() && *outcomes_before == 0;
         let has_turned_up = |it: &Orphans| !it.is_accepted && self.have_all_turned_up(&it.hole);
@@ -286,6 +318,7 @@ mod tests {
             falling.note_lost(late, &key("a"), Span::between(late, dot(late + 1)).into_iter());
         }
         assert_eq!(rising.digest(), falling.digest());
+        assert!(rising.may_include(&key("b"), dot(1)) && !rising.may_include(&key("b"), dot(2)));
         assert!(!rising.includes(&key("a"), dot(1)) && rising.includes(&key("a"), dot(2)));
         assert!(
             !rising.includes(&key("b"), dot(2)) && !rising.includes(&key("a"), dot(MAX_NOTES as u64 + 2))

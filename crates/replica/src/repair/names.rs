@@ -321,6 +321,9 @@ impl<O: Object> Shard<O> {
         };
         let rests: Vec<_> = ids.into_iter().map(rest_of).collect();
         let is_same = rests.iter().flat_map(|(_, (rest, _))| rest).eq(&search.holes);
+        if !is_same && search.stored_by.is_none() {
+            self.replica.note_unnamed_orphans(cx);
+        }
         let is_stored = is_same || {
             let generation = search.stored_by.unwrap_or_else(|| self.replica.want_checkpoint(cx));
             search.stored_by = Some(generation);
@@ -338,6 +341,15 @@ impl<O: Object> Shard<O> {
                 self.replica.want_checkpoint(cx);
                 self.checkpoint(cx);
             } else if !is_same {
+                if self
+                    .replica
+                    .damage
+                    .holes_of(Table::Objects)
+                    .all(|hole| rests.iter().any(|(id, (rest, _))| *id == hole.id && rest.is_empty()))
+                {
+                    // Their loss is noted, and the others are about to spread.
+                    self.replica.unspread.forget_unnamed();
+                }
                 // Only the store's narrowed hole may be called orphaned, which the next round will do.
                 search.ended = Some((Retry::default(), false));
                 self.replica.narrow(cx, case, rests.into_iter().map(|(id, (rest, _))| (id, rest)).collect());

@@ -2,17 +2,19 @@
 //!
 //! Peers name the objects that a hole hid, but not one that never left this node. If rot took its name with its row,
 //! it would read as empty. So until a peer has its first edit, its name is kept in the log as well, and written again
-//! after each checkpoint. Only a replica that is cut off has many.
+//! after each checkpoint. Only a replica that is cut off has many. If it has too many to name, any empty object within a
+//! hole may be one of them.
 
 use std::collections::BTreeMap;
 
-use trellis_lattice::{Dot, Key};
+use trellis_lattice::{Dot, Key, Seen};
 
 use crate::Frontier;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
+use crate::store::Table;
 
 /// For each shard. Later ones have only the hash that the store keeps.
 const MAX_NAMES: usize = 1024;
@@ -21,6 +23,8 @@ const MAX_NAMES: usize = 1024;
 pub struct Unspread {
     /// Each object with its first edit.
     names: BTreeMap<Key, Dot>,
+    /// Covers the first edits of those for whose names there was no room.
+    unnamed: Seen,
     /// The log has been found damaged since there were last none. A record after each checkpoint would keep it from
     /// ever being empty, and the damaged file from being deleted.
     pub is_log_damaged: bool,
@@ -54,6 +58,7 @@ impl Unspread {
         match record {
             Record::Change(change) => self.note_change(cx, change),
             Record::Unspread(names) => names.iter().for_each(|(key, dot)| self.insert(key, *dot)),
+            Record::Unnamed(dots) => _ = self.unnamed.join(dots),
             _ => {}
         }
     }
@@ -61,7 +66,13 @@ impl Unspread {
     fn insert(&mut self, key: &Key, dot: Dot) {
         if self.names.len() < MAX_NAMES {
             self.names.entry(key.clone()).or_insert(dot);
+        } else if !self.names.contains_key(key) {
+            self.unnamed.add(dot);
         }
+    }
+
+    pub fn forget_unnamed(&mut self) {
+        self.unnamed = Seen::default();
     }
 
     pub fn forget(&mut self, key: &Key) {
@@ -77,6 +88,20 @@ impl Replica {
             let names = self.unspread.names.iter().map(|(key, dot)| (key.clone(), *dot)).collect();
             self.write(cx, &Record::Unspread(names));
         }
+        if !self.unspread.unnamed.is_empty() && cx.can_write() {
+            self.write(cx, &Record::Unnamed(self.unspread.unnamed.clone()));
+        }
+    }
+
+    /// Before holes are closed. One that has lost its fingerprints too may hide objects that nobody can name.
+    pub(super) fn note_unnamed_orphans(&mut self, cx: &Context) {
+        self.forget_spread_names();
+        if !self.unspread.unnamed.is_empty() && !self.damage.is_accepted {
+            for hole in self.damage.holes_of(Table::Objects).filter(|hole| hole.fingerprints.is_none()) {
+                self.losses.note_orphans(cx.clock.wall_micros / 1000, hole.clone(), Vec::new());
+            }
+            self.sources.speak_soon();
+        }
     }
 
     /// A replica without peers needs none: it takes every key within a hole for lost.
@@ -84,6 +109,7 @@ impl Replica {
         let has_spread = |dot: Dot| self.sources.known.iter().any(|it| it.progress.have.has(dot));
         let has_peers = self.tenancy.seats().len() > 1;
         self.unspread.names.retain(|_, dot| has_peers && !has_spread(*dot));
+        self.unspread.unnamed.retain(|dot| has_peers && !has_spread(dot));
         self.unspread.is_log_damaged &= !self.unspread.names.is_empty();
     }
 }

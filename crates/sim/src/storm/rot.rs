@@ -20,6 +20,7 @@ pub(super) const SECTOR: u64 = 64;
 const WAYS_TO_SPOIL: usize = 4;
 /// Of a store in a story without tiny limits.
 const STORY_PAGE_BYTES: u64 = 4096;
+const TINY_PAGE_BYTES: u64 = 64;
 
 impl Storm {
     /// A copy of a file that has a bad page must not get a second, which would be more than parity mends.
@@ -118,7 +119,7 @@ impl World {
             disk.read(&name, 0, &mut bytes).expect("a story's disk has no bad sectors");
             for at in (0..length).filter(|at| bytes[*at as usize..].starts_with(text.as_bytes())) {
                 // The same column of the next page, which is data or the parity itself.
-                let below = at + STORY_PAGE_BYTES;
+                let below = at + if self.shape.tiny_limits { TINY_PAGE_BYTES } else { STORY_PAGE_BYTES };
                 disk.garble(&name, at..at + 1, |_, byte| byte ^ 1);
                 disk.garble(&name, below..below + 1, |_, byte| byte ^ 2);
                 is_hit = true;

@@ -509,3 +509,46 @@ fn a_remove_in_a_hole_takes_all_that_its_replica_had_seen() {
     ",
     );
 }
+
+#[test]
+fn a_session_is_told_of_its_lost_edit_though_more_lists_lost_one_than_the_record_names() {
+    const LISTS: usize = 600;
+    let others = |node, item| -> String {
+        (1..LISTS).map(|n| format!("{node}{n}@{node}:{n} add {item} 1 -> ok\n")).collect()
+    };
+    let (spread, unspread) = (others("west", "tea"), others("south", "zebra"));
+    trellis_sim::tell_times(
+        1,
+        &format!(
+            "
+            with tiny limits       # so that even one ended incarnation is retired
+            with {LISTS} lists
+            with no cache
+            with checkpoints every 500
+            ann@north add eggs 6   -> ok
+            wait 1000
+            bob@west claim tea     -> absent
+            wait 70000
+            crash north
+            heal
+            settle
+            bob@west claim tea session  -> absent
+            wait 70000
+            bob@west claim tea session  -> absent
+            wait 5000
+            {spread}
+            wait 2000
+            cut south
+            wait 3000
+            cat@south add zebra 1  -> ok
+            {unspread}
+            wait 5000
+            crash south
+            rot-rows zebra south
+            heal
+            wait 400000
+            cat@west read          -> session_lost
+        "
+        ),
+    );
+}
