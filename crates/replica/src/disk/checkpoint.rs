@@ -348,6 +348,7 @@ impl<O: Object> Shard<O> {
         replica.log_bookmark_again(cx);
         replica.log_unspread_again(cx);
         replica.log_lost_holds_again(cx);
+        replica.log_former_have_again(cx);
     }
 
     pub fn checkpointed(&mut self, cx: &mut Context) {

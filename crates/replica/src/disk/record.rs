@@ -60,4 +60,6 @@ pub enum Record<'a> {
     Holding(Vec<HoldName>),
     /// Covers the first edits of more such objects than [`Self::Unspread`] has room for.
     Unnamed(Seen),
+    /// The shard's `have` at some time before its base was lost.
+    FormerHave(Seen),
 }

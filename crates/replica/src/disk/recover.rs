@@ -177,7 +177,11 @@ impl<O: Object> Shard<O> {
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
             Record::Present(millis) => cx.expiry.corroborate(millis, false),
-            Record::Reached(_) | Record::Holding(_) | Record::Unspread(_) | Record::Unnamed(_) => {}
+            Record::Reached(_)
+            | Record::Holding(_)
+            | Record::Unspread(_)
+            | Record::Unnamed(_)
+            | Record::FormerHave(_) => {}
             Record::Disk(state) => replica.standing.disk = state,
         }
         Ok(())

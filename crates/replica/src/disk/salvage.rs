@@ -150,7 +150,7 @@ impl Replica {
         }
     }
 
-    /// Start-up: takes a record that [`Self::write_reached`] wrote, and gives any other back.
+    /// Start-up: takes a record that holds whatever is lost before it, and gives any other back.
     pub(super) fn unless_landmark<'r>(&mut self, generation: u64, record: Record<'r>) -> Option<Record<'r>> {
         match record {
             Record::Reached(end) => {
@@ -160,6 +160,7 @@ impl Replica {
                 self.note_reached(end);
             }
             Record::Holding(names) => self.note_holding(generation, names),
+            Record::FormerHave(have) => self.damage.note_former_have(&have),
             other => return Some(other),
         }
         None
@@ -347,12 +348,12 @@ impl<O: Object> Visit<'_, O> {
         self.slot.seen().has(change.dot)
             || self.has(change.dot) && !is_lost
             || self.has(change.dot.shadow())
-            || self.may_have_retired(change)
+            || self.may_have_retired(change.dot, &change.author)
     }
 
     /// An accepted loss may have taken every replica's note of what was retired. Merging such an edit again would
     /// count it twice, or bring back what was removed.
-    fn may_have_retired(&self, Change { dot, author, .. }: &Change) -> bool {
+    fn may_have_retired(&self, dot: Dot, author: &Frontier) -> bool {
         lineage_of(author.turn) < lineage_of(self.slot.head.turn)
             && author.seen.retirements() < self.slot.seen().retirements()
             && self.slot.seen().get(dot.origin) == 0
@@ -507,9 +508,13 @@ impl<O: Object> Visit<'_, O> {
 
     /// The same for a peer's answer. It fits as it would if it had only now come.
     fn rescue_fetched(&mut self, fetched: &Fetched) -> bool {
-        let head = &self.slot.head;
+        let (head, sender) = (&self.slot.head, Frontier { turn: fetched.turn, seen: fetched.seen.clone() });
         let fits = match fetched.body {
             _ if head.turn >= fetched.turn && self.has_all(&fetched.seen) => return true,
+            // It would be merged as a whole. Its other edits wait one by one.
+            _ if sender.seen.iter().any(|dot| dot.is_edit() && self.may_have_retired(dot, &sender)) => {
+                return true;
+            }
             // The outcomes that were stored ahead of it may have been in the hole.
             Body::Whole { after, .. } => after <= head.position,
             _ => fetched.turn <= head.turn,
@@ -590,6 +595,7 @@ mod tests {
     use super::*;
     use crate::Tenant;
     use crate::rig::{ME, Rig, edits, key};
+    use crate::spread::fetch::Echo;
 
     #[test]
     fn a_log_that_was_all_hole_is_not_gone_once_a_later_run_has_made_a_checkpoint() {
@@ -620,6 +626,37 @@ mod tests {
 
         rig.replica().resume_streams(&retired);
         rig.replica().standing.verified = true;
+        rig.visit().begin_salvage();
+        assert!(rig.replica().checkpoints.salvage.is_done() && !rig.slot.seen().has(dot));
+    }
+
+    #[test]
+    fn an_edit_that_may_be_retired_is_not_salvaged_from_a_fetched_object_after_a_loss() {
+        let (mut rig, retired) = (Rig::new(Tenant::founder(ME)), edits(NodeId(1), 1));
+        let dot = retired.iter().next().unwrap();
+        let (object, mut delta) = (&mut rig.slot.object, Vec::new());
+        object.apply(dot, &Seen::NONE, &[]).unwrap();
+        object.unagreed(&mut delta);
+        object.agree(&delta).unwrap();
+        object.retire(&retired);
+        rig.slot.head.turn = 1 << 41;
+        rig.replica().standing.verified = true;
+
+        let fetched = Fetched {
+            key: key(),
+            echo: Echo { asker: dot.origin, sent: Duration::ZERO, bulk: false },
+            server: dot.origin,
+            seen: retired,
+            is_abridged: false,
+            baselines: Default::default(),
+            turn: 0,
+            index: 0,
+            horizon: Default::default(),
+            is_partial: false,
+            is_refilling: false,
+            body: Body::Delta(delta.into(), Seen::default()),
+        };
+        rig.replica().remains_of(&key()).fetched.push(fetched);
         rig.visit().begin_salvage();
         assert!(rig.replica().checkpoints.salvage.is_done() && !rig.slot.seen().has(dot));
     }

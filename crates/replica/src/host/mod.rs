@@ -108,8 +108,20 @@ impl<O: Object> Host<O> {
             ControlFlow::Continue(())
         });
         let mut holes = scanned.map(|()| Vec::new()).or_else(S::holes_behind)?;
+        let has_lost_bases = !holes.is_empty();
         holes.extend(store.holes());
         self.note_holes(holes);
+        if has_lost_bases {
+            store.scan_remains(Table::Bases, &[0; 4][..]..&[0xff; 4][..], &mut |_, row| {
+                if let Ok(Base { shard, state: Some(state), .. }) = wire::decode(row) {
+                    let known = state.baselines.iter().chain([&state.have]);
+                    self.with(shard, |shard, _| {
+                        known.for_each(|it| shard.replica.damage.note_former_have(it))
+                    });
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
         Ok(restored)
     }
 

@@ -45,6 +45,7 @@ use self::object::{Provisional, Testimony};
 use self::outcomes::{OutcomeSearch, Positions, Supplied};
 use self::remains::Remains;
 use crate::disk::job::{Job, Work, object_key};
+use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
 use crate::object::task::Task;
@@ -239,6 +240,8 @@ pub struct Damage {
     objects: BTreeMap<Key, Provisional>,
     /// Dots that were merged ahead of their streams when the damage was found.
     strays: Seen,
+    /// The shard's `have` in an older base, beneath a lost one. It covers what the rows of that time had retired.
+    former_have: Seen,
     /// With all that the lost rows can have held. None until the replica knows that.
     case: Option<(Case, Mark)>,
     /// Objects within holes that are being read in.
@@ -324,6 +327,10 @@ impl Damage {
         Ok(())
     }
 
+    pub fn note_former_have(&mut self, have: &Seen) {
+        self.former_have.join(have);
+    }
+
     pub fn is_accepted(&self) -> bool {
         self.is_accepted
     }
@@ -349,6 +356,13 @@ impl Replica {
         if self.damage.exists() {
             (self.damage.is_accepted, self.damage.case) = (true, None);
             self.damage.orphaned_holes.clear();
+        }
+    }
+
+    /// The next checkpoint replaces the older base, and does not keep this.
+    pub fn log_former_have_again(&mut self, cx: &mut Context) {
+        if self.damage.exists() && !self.damage.former_have.is_empty() && cx.can_write() {
+            self.write(cx, &Record::FormerHave(self.damage.former_have.clone()));
         }
     }
 

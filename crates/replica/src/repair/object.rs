@@ -487,10 +487,16 @@ impl<O: Object> Visit<'_, O> {
     /// A retired edit that is merged again brings back what was removed. Only the shard's `have` knew which edits those
     /// are, and it may be lost everywhere. So an edit passes for retired if a peer found it in a row from before a
     /// retirement, and the object no longer names its origin. Edits that the peer has taken since are merged as usual.
+    ///
+    /// A peer on a whole but old disk cannot tell those two kinds apart. Of its edits, those pass for retired that this
+    /// shard is known to have had before the damage.
     fn remember_retired_in_older_rows(&mut self) {
         let seen = self.slot.seen();
         let testimonies = self.replica.damage.objects[&self.slot.key].testimonies.iter().flatten();
-        let rows = testimonies.map(|it| &it.older_row).filter(|row| row.retirements() < seen.retirements());
+        let is_older = |copy: &&Seen| copy.retirements() < seen.retirements();
+        let copies = testimonies.clone().map(|it| &it.digest.frontier.seen).filter(is_older);
+        let known: Vec<Seen> = copies.map(|copy| copy.meet(&self.replica.damage.former_have)).collect();
+        let rows = testimonies.map(|it| &it.older_row).filter(is_older).chain(&known);
         let retired: Seen = rows.flat_map(Seen::iter).filter(|dot| seen.get(dot.origin) == 0).collect();
         self.slot.remember(self.replica, &retired, &[]);
     }

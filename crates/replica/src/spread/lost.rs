@@ -53,7 +53,10 @@ impl<O: Object> Visit<'_, O> {
         // The edit's last copy may wait behind a hole in any seat's log, not only in that of the node which took it.
         let may_be_salvaged =
             self.awaits_salvage() || self.slot.busy().fetching.has_heard_of_salvage(caller.arrived);
-        if may_be_salvaged || self.replica.have_all_forgotten(self.cx) {
+        if may_be_salvaged
+            || self.may_yet_take(caller.session.turn)
+            || self.replica.have_all_forgotten(self.cx)
+        {
             return Some(out_of_reach);
         }
         for Dot { origin, .. } in missing {
@@ -76,6 +79,14 @@ impl<O: Object> Visit<'_, O> {
     /// A node that has been taken back may be known here as a tenant before the map says so.
     fn had_departed(&self, node: NodeId, time: Duration) -> bool {
         self.cx.departed.get(&node).is_some_and(|since| *since < time) && !self.replica.tenancy.names(node)
+    }
+
+    /// Whether this turn may be in no replica's object yet, only among their holds or in their logs. It would bring
+    /// the edits that its session had seen.
+    fn may_yet_take(&self, turn: u64) -> bool {
+        let group = &self.replica.group;
+        let has_recovered = group.log().era == group.term() && group.has_applied_in_term();
+        turn > self.slot.head.turn && (!has_recovered || !self.replica.holds.on(&self.slot.key).is_empty())
     }
 
     /// Going by the operator, and by the lives in which the seats have answered since the request arrived.

@@ -552,3 +552,108 @@ fn a_session_is_told_of_its_lost_edit_though_more_lists_lost_one_than_the_record
         ),
     );
 }
+
+/// West's row has the removal and the retirement, but no replica has a current base that says what was retired.
+#[test]
+fn a_removed_item_does_not_come_back_from_a_whole_old_disk_when_a_loss_is_accepted() {
+    for meanwhile in ["", "crash east", "crash west"] {
+        tell(&format!(
+            "
+            with tiny limits                         # so that even one ended incarnation is retired
+            with checkpoints every 150
+            ann@north add eggs 6  -> ok
+            wait 1000
+            copy east
+            bob@west remove eggs  -> ok
+            bob@west claim tea    -> absent
+            wait 70000
+            bob@west claim tea    -> absent          # the eggs and their removal are collected
+            wait 5000
+            crash north
+            heal
+            settle
+            bob@west claim tea session  -> absent
+            wait 5000
+            rest
+            copy west
+            crash east                               # so that every store is written once more
+            heal
+            settle
+            wait 6000
+            crash west central north south east
+            rot west
+            ruin central north south
+            rollback east
+            heal
+            wait 3000
+            cat@east add milk 1   -> ok              # on top of the old copy, and it must stay
+            wait 3000
+            {meanwhile}
+            heal
+            wait 3000
+            accept-loss west central north south east
+            wait 8000
+            accept-loss west central north south east
+            wait 8000
+            dan@west read         -> milk 1
+            eve@east read         -> milk 1
+        "
+        ));
+    }
+}
+
+#[test]
+fn a_session_is_not_lost_while_a_held_claim_has_its_edit() {
+    tell(
+        "
+        drop Change Resend Listed Fetched from east
+        drop Raft.Append
+        drop Report to west
+        drop Confirmed Verdict Stale
+        ann@east add milk 1   -> ok
+        ann@east claim milk   -> won 1
+        crash west central north south east
+        wipe east
+        mend west central north south east
+        pass Fetched
+        wait 4000
+        ann@north read        -> behind
+        heal
+        settle
+        ann@north read        -> milk 1, ann has milk
+    ",
+    );
+}
+
+/// Central and north can catch up only from west, whose word counts for nothing while it has a hole.
+#[test]
+#[should_panic(expected = "bob@north claim milk")]
+fn known_issue_a_hole_in_one_list_keeps_a_bare_majority_from_ordering_the_others() {
+    let more_than_a_log_keeps = "ann@west claim tea session -> absent\n".repeat(2200);
+    trellis_sim::tell_times(
+        1,
+        &format!(
+            "
+            with 2 lists
+            with no cache
+            with checkpoints every 150
+            ann@west add milk 1     -> ok
+            cat@west:1 add honey 1  -> ok
+            wait 2000
+            cut central north
+            wait 3000
+            dora@west:1 claim honey session  -> won 1
+            {more_than_a_log_keeps}
+            wait 2000
+            cut south east
+            wait 3000
+            rot-rows honey west
+            await west damaged
+            reconnect
+            cut south east
+            wait 30000
+            bob@north claim milk    -> won 1, unheard south east
+        "
+        ),
+    );
+}
