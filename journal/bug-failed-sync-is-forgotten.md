@@ -28,8 +28,8 @@ none succeeds after one has failed, and a failure after the rename stops the nod
 `no_commit_succeeds_after_a_sync_of_the_catalog_has_failed`, and the log's random crashes, a fifth of which are now failed syncs.
 The failure after the rename and the sync of the data folder have no test of their own.
 
-The simulated disk used to garble a sector that a write had left unchanged. The `Disk` trait never allowed that, and no
-log that appends within a sector could survive it. It now garbles only sectors that changed.
+The simulated disk used to garble bytes that a write had left unchanged. The `Disk` trait never allowed that, and no
+log that appends within a sector could survive it. It now garbles a sector only from its first changed byte to its last.
 
 ## Cost
 

@@ -186,8 +186,11 @@ impl Contents {
                     overwrite(&mut self.durable, offset, sector);
                 } else if random.random_bool(0.2) {
                     let garbled: Vec<u8> = sector.iter().map(|_| random.random()).collect();
-                    if self.durable.get(offset..offset + sector.len()) != Some(sector) {
-                        overwrite(&mut self.durable, offset, &garbled);
+                    let has_changed = |at: &usize| self.durable.get(offset + at) != Some(&sector[*at]);
+                    let mut changed = (0..sector.len()).filter(has_changed);
+                    if let Some(first) = changed.next() {
+                        let last = changed.next_back().unwrap_or(first);
+                        overwrite(&mut self.durable, offset + first, &garbled[first..=last]);
                     }
                 }
                 offset += sector.len();
