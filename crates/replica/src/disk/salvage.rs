@@ -651,7 +651,7 @@ mod tests {
             baselines: Default::default(),
             turn: 0,
             index: 0,
-            horizon: Default::default(),
+            forgotten: Default::default(),
             is_partial: false,
             is_refilling: false,
             body: Body::Delta(delta.into(), Seen::default()),

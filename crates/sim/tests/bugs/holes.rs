@@ -657,3 +657,59 @@ fn known_issue_a_hole_in_one_list_keeps_a_bare_majority_from_ordering_the_others
         ),
     );
 }
+
+#[test]
+fn outcomes_that_expired_while_a_node_was_down_are_no_loss() {
+    tell(
+        "
+        with outcomes for 100000
+        with checkpoints every 500
+        bob@west add milk 1     -> ok
+        wait 110000
+        annie@west claim milk   -> won 1
+        cat@west checkout 0     -> won, milk 1
+        wait 110000
+        bob@west claim tea      -> absent
+        wait 2000
+        crash south
+        wait 70000
+        bob@west claim tea      -> absent, unheard south  # the others drop annie's outcome
+        wait 2000
+        bob@west claim tea      -> absent, unheard south
+        wait 2000
+        bob@west claim tea      -> absent, unheard south
+        wait 2000
+        rot-rows annie south
+        mend south
+        await south damaged
+        wait 30000
+        expect south not damaged
+    ",
+    );
+}
+
+#[test]
+fn expired_outcomes_are_no_loss_to_a_node_that_has_lost_every_checkpoint() {
+    tell(
+        "
+        with outcomes for 12000
+        with checkpoints every 500
+        annie@west add milk 1    -> ok
+        annie@west claim milk    -> won 1
+        annie@west release milk  -> released
+        wait 120000
+        bob@west claim milk      -> won 1
+        wait 5000
+        bob@west claim tea       -> absent
+        wait 5000
+        copy south
+        bob@west claim tea       -> absent
+        wait 2000
+        crash south
+        rot south
+        mend south
+        wait 12000
+        expect south not damaged
+    ",
+    );
+}
