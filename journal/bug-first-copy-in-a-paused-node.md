@@ -18,14 +18,22 @@ A worker refuses an edit with `overloaded` (`held_up`) if it has evidence of a d
   the sockets for a while, so this lasts as long as the stall did, up to 10 s.
 - The node that first took the request stamps it. That shows a delay in a relay or on a slow link. A stamp is made and read only
   while no region's clock is behind, so a wrong clock alone keeps no edit out.
+  A client may give an earlier stamp, the time of sending, which shows a delay in a gateway too. The three libraries do, by the clock that the node last showed them.
 
 A replica refuses too. When it wakes it may take the entry that forgets the id before it reads the request.
 
 ## Test
 
-The unit tests of `delays.rs`. On real processes, `edits-02-first-copy-in-a-paused-node` and `clocks-05-paused-node-passes-an-add-on`.
+The unit tests of `delays.rs`. On real processes, `edits-02-first-copy-in-a-paused-node` and `clocks-05-paused-node-passes-an-add-on`. `edits-10-first-copy-in-a-gateway` holds up the Python and TypeScript libraries' copies.
 
 ## Cost
 
-For up to 10 s after a pause, the node refuses edits whose ids are old or from a wrong clock. Each edit costs three more readings
+For up to 10 s after a pause, the node refuses edits whose ids are old or from a wrong clock. A library on a device whose clock is over 10 s slow
+has its first edit refused once, and sends it again. Each edit costs three more readings
 of the clocks (not measured). Calls that are passed on carry the stamp, so the version between nodes is now 5.
+
+## What remains
+
+A copy that is held up before it reaches a node, and does not say when it was sent, looks just like a new edit from a device whose clock is
+slow. That one must be taken, so this one counts again. `edits-10-first-copy-in-a-gateway:unstamped` shows it, and is expected to fail.
+The same holds for a stamped copy while some region's clock is behind, or has not been heard since the node started.

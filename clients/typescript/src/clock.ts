@@ -62,6 +62,12 @@ export class Clock {
     this.#readings.set(node, { leadMs, at: performance.now() });
   }
 
+  /** The time at that node, or at most nodes if it has not been heard yet. */
+  unixMsAt(node: string): number {
+    const reading = this.#readings.get(node);
+    return Math.max(0, Math.round(reading ? Date.now() + reading.leadMs : this.#now()));
+  }
+
   get isChecked(): boolean {
     return this.#readings.size > 0;
   }

@@ -105,7 +105,8 @@ export class Node {
 
   async #send(path: string, body: string | undefined, signal: AbortSignal) {
     const [label, asked] = [randomHex(8), new Moment()];
-    const headers = { ...this.#headers, "trellis-request": label };
+    const sent = `${this.#clock.unixMsAt(this.#url)}`;
+    const headers = { ...this.#headers, "trellis-request": label, "trellis-sent": sent };
     const request = body
       ? { method: "POST", headers: { ...headers, "content-type": "application/json" }, body }
       : { method: "GET", headers };

@@ -28,13 +28,14 @@ pub struct Call {
     pub awaits_change: bool,
     /// The nodes that have had it and could not serve it.
     pub tried: SmallVec<[NodeId; 4]>,
-    /// When the first node took it from the client, if the regions' clocks agreed there.
-    pub arrived_unix_millis: Option<u64>,
+    /// When the client says that it sent it, or else when the first node took it. None if the regions' clocks
+    /// disagreed there.
+    pub sent_unix_millis: Option<u64>,
 }
 
 impl Call {
     pub fn new(key: Key, session: Frontier, action: Action) -> Self {
-        Self { key, session, action, awaits_change: false, tried: SmallVec::new(), arrived_unix_millis: None }
+        Self { key, session, action, awaits_change: false, tried: SmallVec::new(), sent_unix_millis: None }
     }
 
     pub fn may_take_effect(&self) -> bool {
@@ -199,6 +200,20 @@ impl Rules<'_> {
         }
         parse_id(text)
     }
+}
+
+/// When an edit says that it was sent.
+pub fn sent_unix_millis(request: &request::Call) -> Option<u64> {
+    use request::Call::*;
+    let sent = match request {
+        Add(edit) => edit.sent_unix_millis,
+        Change(edit) => edit.sent_unix_millis,
+        Set(edit) => edit.sent_unix_millis,
+        Remove(edit) => edit.sent_unix_millis,
+        CounterAdd(edit) => edit.sent_unix_millis,
+        _ => 0,
+    };
+    (sent > 0).then_some(sent)
 }
 
 fn numbered(writer: &str, number: u64) -> Result<Option<Numbered>, Error> {

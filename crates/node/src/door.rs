@@ -14,7 +14,7 @@ use trellis_api::{Error, ErrorCode, Joined, Overload, Request, Responses, reques
 use trellis_security::Grant;
 
 use crate::admission::{Account, HouseholdId, cost};
-use crate::call::{Call, Rules};
+use crate::call::{Call, Rules, sent_unix_millis};
 use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
 use crate::worker::{Asker, Sorter, agreed_millis, uptime};
@@ -117,7 +117,8 @@ impl<'a> Door<'a> {
             guard::judge(self.grant, &call, self.rules.now_unix_millis)
                 .map_err(|error| self.refuse(error))?;
         }
-        Ok(Call { arrived_unix_millis: self.agreed_millis, ..call })
+        let sent = |now: u64| sent_unix_millis(request).map_or(now, |sent| sent.min(now));
+        Ok(Call { sent_unix_millis: self.agreed_millis.map(sent), ..call })
     }
 
     /// Counts an error that comes from no worker.

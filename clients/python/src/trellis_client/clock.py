@@ -63,6 +63,11 @@ class Clock:
         now = time.time()
         self._readings[node] = (seconds - min(max(seconds, now - asked.age()), now), time.monotonic())
 
+    def millis_at(self, node: str) -> int:
+        """The time at that node, or at most nodes if it has not been heard yet."""
+        reading = self._readings.get(node)
+        return max(0, int((time.time() + reading[0] if reading else self._now()) * 1000))
+
     def is_checked(self) -> bool:
         return bool(self._readings)
 

@@ -117,7 +117,7 @@ class Node:
         connection.response_class = cast(type[http.client.HTTPResponse], reader.response)
         payload = None if body is None else json.dumps(body).encode()
         label, asked = secrets.token_hex(8), Moment.now()
-        headers = {**self._headers, "Trellis-Request": label}
+        headers = {**self._headers, "Trellis-Request": label, "Trellis-Sent": str(self._clock.millis_at(self._address))}
         connection.request("GET" if body is None else "POST", self._root + path, payload, headers)
         response = connection.getresponse()
         echo, millis = response.getheader("Trellis-Request"), response.getheader("Trellis-Time", "")

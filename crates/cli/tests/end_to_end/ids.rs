@@ -125,6 +125,21 @@ fn an_id_from_far_ahead_serves_an_edit_but_no_ordered_operation() {
 }
 
 #[test]
+fn an_edit_under_an_old_id_is_refused_only_if_it_says_that_it_was_sent_long_ago() {
+    let cluster = Cluster::healthy();
+    let ago = |seconds| (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - seconds) * 1000;
+    let add = |sent: u64| {
+        let id = uuid::Builder::from_unix_timestamp_millis(ago(80), &[7; 10]).into_uuid();
+        let body = json!({"item": "milk", "id": id.to_string()}).to_string();
+        let headers = [("content-type", "application/json"), ("trellis-sent", &sent.to_string())];
+        reply(post_with(&cluster.list().url(WEST, "/add"), &headers, &body))
+    };
+    // A node judges this only once it has heard every region's clock.
+    eventually("the late copy is refused", || when(add(ago(80)), |reply| reply.code() == "overloaded"));
+    eventually("the prompt copy is taken", || when(add(ago(0)), Reply::is_ok));
+}
+
+#[test]
 fn an_edit_sent_again_counts_once_at_any_node_that_has_the_first_copy() {
     let cluster = Cluster::healthy();
     let list = cluster.list();

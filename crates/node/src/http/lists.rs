@@ -108,6 +108,11 @@ fn target<N, O>(names: Names<N>, options: Options<O>) -> Result<(N, O), Error> {
     Ok((names, options))
 }
 
+/// 0 if the client does not say.
+fn sent_unix_millis(headers: &HeaderMap) -> u64 {
+    headers.get(trellis_api::SENT_HEADER).and_then(|text| text.to_str().ok()?.parse().ok()).unwrap_or(0)
+}
+
 async fn read(caller: Caller, list: Names<String>, options: Options<ReadOptions>) -> impl IntoResponse {
     let request = target(list, options)
         .map(|(list, ReadOptions { token, ordered })| Call::Read(ReadRequest { list, token, ordered }));
@@ -128,10 +133,12 @@ async fn write(
     caller: Caller,
     names: Names<(String, String)>,
     options: Options<NoOptions>,
+    headers: HeaderMap,
     body: Body,
 ) -> impl IntoResponse {
     let body = receive(body, &caller.account).await;
-    let request = target(names, options).and_then(|((list, verb), _)| requests::request(list, &verb, &body?));
+    let request = target(names, options)
+        .and_then(|((list, verb), _)| requests::request(list, &verb, &body?, sent_unix_millis(&headers)));
     answer(&caller, request).await
 }
 
@@ -161,11 +168,13 @@ async fn write_counter(
     caller: Caller,
     names: Names<(String, String)>,
     options: Options<NoOptions>,
+    headers: HeaderMap,
     body: Body,
 ) -> impl IntoResponse {
     let body = receive(body, &caller.account).await;
-    let request = target(names, options)
-        .and_then(|((counter, verb), _)| requests::counter_request(counter, &verb, &body?));
+    let request = target(names, options).and_then(|((counter, verb), _)| {
+        requests::counter_request(counter, &verb, &body?, sent_unix_millis(&headers))
+    });
     answer(&caller, request).await
 }
 

@@ -53,23 +53,53 @@ macro_rules! read_edit {
 }
 
 /// The request of `POST /v1/lists/{list}/{verb}`.
-pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
+pub fn request(list: String, verb: &str, body: &[u8], sent_unix_millis: u64) -> Result<Call, Error> {
     Ok(match verb {
         "add" => {
             read_edit!(body => id, token, writer, number, only_seen, item: String, quantity: Option<i64>);
-            Call::Add(AddRequest { list, id, token, item, quantity, writer, number, only_seen })
+            Call::Add(AddRequest {
+                list,
+                id,
+                token,
+                item,
+                quantity,
+                writer,
+                number,
+                only_seen,
+                sent_unix_millis,
+            })
         }
         "change" => {
             read_edit!(body => id, token, writer, number, only_seen, item: String, by: i64);
-            Call::Change(ChangeRequest { list, id, token, item, by, writer, number, only_seen })
+            Call::Change(ChangeRequest {
+                list,
+                id,
+                token,
+                item,
+                by,
+                writer,
+                number,
+                only_seen,
+                sent_unix_millis,
+            })
         }
         "set" => {
             read_edit!(body => id, token, writer, number, only_seen, item: String, quantity: i64);
-            Call::Set(SetRequest { list, id, token, item, quantity, writer, number, only_seen })
+            Call::Set(SetRequest {
+                list,
+                id,
+                token,
+                item,
+                quantity,
+                writer,
+                number,
+                only_seen,
+                sent_unix_millis,
+            })
         }
         "remove" => {
             read_edit!(body => id, token, writer, number, only_seen, item: String);
-            Call::Remove(RemoveRequest { list, id, token, item, writer, number, only_seen })
+            Call::Remove(RemoveRequest { list, id, token, item, writer, number, only_seen, sent_unix_millis })
         }
         "claim" => {
             read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);
@@ -96,12 +126,25 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
 }
 
 /// The request of `POST /v1/counters/{counter}/{verb}`.
-pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
+pub fn counter_request(
+    counter: String,
+    verb: &str,
+    body: &[u8],
+    sent_unix_millis: u64,
+) -> Result<Call, Error> {
     Ok(match verb {
         "add" => {
             read_body!(body => id, token, amount: Option<i64>, writer: Option<String>, number: Option<u64>);
             let (writer, number) = numbered(writer, number)?;
-            Call::CounterAdd(CounterAddRequest { counter, id, token, amount, writer, number })
+            Call::CounterAdd(CounterAddRequest {
+                counter,
+                id,
+                token,
+                amount,
+                writer,
+                number,
+                sent_unix_millis,
+            })
         }
         "take" => {
             read_body!(body => id, token, amount: i64, sync: Option<Sync>);
@@ -148,7 +191,8 @@ mod tests {
 
     #[test]
     fn a_body_must_have_its_verbs_fields_and_no_others() {
-        let complaint = |verb, body: &str| request("home".into(), verb, body.as_bytes()).unwrap_err().message;
+        let complaint =
+            |verb, body: &str| request("home".into(), verb, body.as_bytes(), 0).unwrap_err().message;
         assert!(complaint("add", r#"{"item": "milk", "by": 1}"#).contains("unknown field `by`"));
         assert!(complaint("add", r#"{"item": "milk", "item": "tea"}"#).contains("duplicate field"));
         assert!(complaint("add", r#"{"item": "milk", "quantity": 1.5}"#).contains("invalid type"));

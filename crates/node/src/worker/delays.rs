@@ -4,7 +4,8 @@
 //! a copy elsewhere. If the first one is taken later still, an `add` is bought twice, or a `remove` takes a later `add`.
 //!
 //! The time in the id cannot settle this alone, since a device's clock may be wrong and its edits must still be taken.
-//! So an edit is refused only if this node has its own evidence of a delay, and the id is not plainly young.
+//! So an edit is refused only if there is other evidence of a delay, and the id is not plainly young. That is a stall of
+//! this worker, or the time of sending. A client that has that time wrong learns the right one from the refusal.
 
 use std::time::Duration;
 
@@ -53,7 +54,7 @@ impl Delays {
         let Action::Edit { id: Some(id), .. } = call.action else { return false };
         self.note_running(now);
         let (stall, until) = self.stall;
-        let on_its_way = call.arrived_unix_millis.zip(agreed_millis(clock));
+        let on_its_way = call.sent_unix_millis.zip(agreed_millis(clock));
         let delay = Duration::from_millis(on_its_way.map_or(0, |(then, now)| now.saturating_sub(then)))
             .max(if now < until { stall } else { Duration::ZERO });
         let age = Duration::from_millis(id.unix_millis().abs_diff(clock.wall_micros / 1000));
@@ -85,8 +86,8 @@ mod tests {
     fn edit(id_seconds: u64, arrived: Option<u64>) -> Call {
         let id = RequestId((u128::from((EPOCH + id_seconds) * 1000) << 80).to_be_bytes());
         let action = Action::edit(id, list::Edit::Remove { item: "milk" }.encode());
-        let arrived_unix_millis = arrived.map(|seconds| (EPOCH + seconds) * 1000);
-        Call { arrived_unix_millis, ..Call::new(Key::new(list::KIND, "home"), Default::default(), action) }
+        let sent_unix_millis = arrived.map(|seconds| (EPOCH + seconds) * 1000);
+        Call { sent_unix_millis, ..Call::new(Key::new(list::KIND, "home"), Default::default(), action) }
     }
 
     fn running_until(seconds: u64) -> Delays {
