@@ -1,5 +1,7 @@
 # Dead machines could not be given up
 
+Status: open in part
+
 ## How it showed
 
 Two of a shard's three machines were gone for good, with their addresses. `node remove --destroyed` refused until they
@@ -18,7 +20,7 @@ empty machines at the old addresses or a restore remain the only ways.
 
 ## Test
 
-`tests/cases/members-08-no-way-to-give-up-dead-machines`.
+`tests/cases/members-08-no-way-to-give-up-dead-machines`. With `MAP=1` it shows what is open, and is expected to fail.
 
 ## Cost
 
