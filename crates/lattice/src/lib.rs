@@ -20,7 +20,7 @@ mod wire;
 pub use any::AnyObject;
 pub use bag::{changes_of_delta, shadow_of_change};
 pub use key::Key;
-pub use name::{EditName, Numbered};
+pub use name::{EditName, Numbered, OwnEdits};
 pub use object::{Cut, Garbage, Malformed, Object, Point, Rejected, Submission};
 pub use prefetch::{Purpose, prefetch};
 pub use version::{Dot, Origin, Seen};

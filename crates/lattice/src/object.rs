@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dot, EditName, Key, Origin, Purpose, Seen};
+use crate::{Dot, EditName, Key, Origin, OwnEdits, Purpose, Seen};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
@@ -133,6 +133,8 @@ pub struct Submission<'a> {
     pub token: &'a Seen,
     /// The dots that the session has seen and the object has not.
     pub ahead: &'a Seen,
+    /// From the token.
+    pub own_edits: &'a OwnEdits,
     /// The later of the session's turn and the object's.
     pub turn: u64,
     /// The object has all that the session has seen, steps included.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_api::{Error, ErrorCode, Sync, request};
 use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{Key, MAX_AMOUNT, Numbered, counter};
+use trellis_lattice::{EditName, Key, MAX_AMOUNT, Numbered, OwnEdits, counter};
 use trellis_mesh::NodeId;
 use trellis_replica::{Action, EditBytes, Frontier, RequestId, SyncLevel};
 use uuid::{Uuid, Variant, Version};
@@ -22,6 +22,8 @@ const MAX_NUMBER: u64 = (1 << 53) - 1;
 pub struct Call {
     pub key: Key,
     pub session: Frontier,
+    /// The rest of the token, which goes on into the answer's.
+    pub own_edits: OwnEdits,
     pub action: Action,
     /// Of a read: if the object has nothing beyond `session`, wait for a change. Such a wait ends in an
     /// answer with nothing in it, which means "ask again".
@@ -35,7 +37,15 @@ pub struct Call {
 
 impl Call {
     pub fn new(key: Key, session: Frontier, action: Action) -> Self {
-        Self { key, session, action, awaits_change: false, tried: SmallVec::new(), sent_unix_millis: None }
+        Self {
+            key,
+            session,
+            own_edits: OwnEdits::NONE,
+            action,
+            awaits_change: false,
+            tried: SmallVec::new(),
+            sent_unix_millis: None,
+        }
     }
 
     pub fn may_take_effect(&self) -> bool {
@@ -156,8 +166,8 @@ impl Rules<'_> {
         self.call(Key::new(counter::KIND, name("counter", counter)?), token, action)
     }
 
-    fn call(&self, key: Key, token: &str, action: Action) -> Result<Call, Error> {
-        let session = self.seal.open(&key, token).map_err(|bad| match bad {
+    fn call(&self, key: Key, token: &str, mut action: Action) -> Result<Call, Error> {
+        let (session, mut own_edits) = self.seal.open(&key, token).map_err(|bad| match bad {
             BadToken::Invalid => invalid(
                 "the token is damaged, or about another list or cluster; send this list's latest, or none",
             ),
@@ -166,7 +176,14 @@ impl Rules<'_> {
                 "the token is from before a restore or a new secret; drop the token",
             ),
         })?;
-        Ok(Call::new(key, session, action))
+        if let Action::Edit { id, number, own_edits: before, .. } = &mut action {
+            before.clone_from(&own_edits);
+            // Nothing removes a counter's additions one by one.
+            if key.kind() == Some(list::KIND) {
+                own_edits.note(EditName::new(id.as_ref().map(|id| &id.0[..]), *number));
+            }
+        }
+        Ok(Call { own_edits, ..Call::new(key, session, action) })
     }
 
     fn edit(
@@ -179,7 +196,7 @@ impl Rules<'_> {
     ) -> Result<Action, Error> {
         let number = numbered(writer, number)?;
         let id = if id.is_empty() && number.is_some() { None } else { Some(self.id(id)?) };
-        Ok(Action::Edit { id, number, only_seen, edit })
+        Ok(Action::Edit { id, number, only_seen, own_edits: OwnEdits::NONE, edit })
     }
 
     fn order(&self, id: &str, operation: Vec<u8>, sync: i32, brief: bool) -> Result<Action, Error> {

@@ -1,6 +1,6 @@
 //! A token is a session's [`Frontier`] on one object, sealed so that no client can make one up.
 //!
-//! In URL-safe base64: a version byte, marks of the secret and the cluster, the frontier, a 64-bit SipHash of those and the object's name
+//! In URL-safe base64: a version byte, marks of the secret and the cluster, the frontier, the session's [`OwnEdits`], a 64-bit SipHash of those and the object's name
 //! under the key, and a short checksum. A forged frontier would name edits that never come, and an edit made under it
 //! would remove them in advance.
 //!
@@ -14,7 +14,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use siphasher::sip::SipHasher24;
 use smallvec::SmallVec;
-use trellis_lattice::Key;
+use trellis_lattice::{Key, OwnEdits};
 use trellis_map::{Charter, ClusterId};
 use trellis_replica::Frontier;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -62,31 +62,34 @@ impl Seal {
         Self { hasher, head: [VERSION, a, b, c, d], clusters }
     }
 
-    pub fn token(&self, key: &Key, frontier: &Frontier) -> Token {
+    pub fn token(&self, key: &Key, frontier: &Frontier, own_edits: &OwnEdits) -> Token {
         let mut bytes =
             Scratch::from_elem(0, HEAD_BYTES + MOST_BYTES_EACH * (1 + frontier.seen.iter().len()));
         bytes[..HEAD_BYTES].copy_from_slice(&self.head);
         let written = postcard::to_slice(frontier, &mut bytes[HEAD_BYTES..]).expect("there is room").len();
         bytes.truncate(HEAD_BYTES + written);
+        own_edits.ids().iter().for_each(|id| bytes.extend_from_slice(&id.to_le_bytes()));
         bytes.extend_from_slice(&self.mac(key, &bytes).to_le_bytes());
         bytes.extend_from_slice(&checksum(key, &bytes));
         Token(bytes)
     }
 
     /// The join of any number of tokens with commas between them, if all are ours and about this object.
-    pub fn open(&self, key: &Key, tokens: &str) -> Result<Frontier, BadToken> {
+    pub fn open(&self, key: &Key, tokens: &str) -> Result<(Frontier, OwnEdits), BadToken> {
         if tokens.is_empty() {
-            return Ok(Frontier::default());
+            return Ok(Default::default());
         }
-        let mut frontiers = tokens.split(',').map(|token| self.open_one(key, token));
-        let mut joined = frontiers.next().ok_or(BadToken::Invalid)??;
-        for frontier in frontiers {
-            joined.join(&frontier?);
+        let mut opened = tokens.split(',').map(|token| self.open_one(key, token));
+        let (mut frontier, mut own_edits) = opened.next().ok_or(BadToken::Invalid)??;
+        for next in opened {
+            let (its_frontier, its_edits) = next?;
+            frontier.join(&its_frontier);
+            own_edits.extend(its_edits.ids().iter().copied());
         }
-        Ok(joined)
+        Ok((frontier, own_edits))
     }
 
-    fn open_one(&self, key: &Key, token: &str) -> Result<Frontier, BadToken> {
+    fn open_one(&self, key: &Key, token: &str) -> Result<(Frontier, OwnEdits), BadToken> {
         let mut bytes = Scratch::from_elem(0, base64::decoded_len_estimate(token.len()));
         let length = URL_SAFE_NO_PAD.decode_slice(token, &mut bytes).map_err(|_| BadToken::Invalid)?;
         let whole = bytes[..length].split_last_chunk().filter(|(rest, sum)| **sum == checksum(key, rest));
@@ -100,7 +103,8 @@ impl Seal {
         if u64::from_le_bytes(*mac) != self.mac(key, sealed) {
             return Err(BadToken::Invalid);
         }
-        postcard::from_bytes(frontier).map_err(|_| BadToken::Invalid)
+        let (frontier, ids) = postcard::take_from_bytes(frontier).map_err(|_| BadToken::Invalid)?;
+        Ok((frontier, ids.as_chunks().0.iter().map(|id| u64::from_le_bytes(*id)).collect()))
     }
 
     fn mac(&self, key: &Key, sealed: &[u8]) -> u64 {
@@ -139,7 +143,7 @@ mod tests {
 
     fn text(seal: &Seal, key: &Key, frontier: &Frontier) -> String {
         let mut text = Vec::new();
-        seal.token(key, frontier).write_text(&mut text);
+        seal.token(key, frontier, &OwnEdits::NONE).write_text(&mut text);
         String::from_utf8(text).unwrap()
     }
 
@@ -160,6 +164,16 @@ mod tests {
         assert_eq!(seal_of(2, 2, Some(3)).open(&key, &token), Err(BadToken::Invalid));
     }
 
+    #[test]
+    fn a_token_keeps_the_last_of_its_sessions_own_edits() {
+        let (seal, key, mut tokens) = (seal_of(1, 1, None), Key::new('l', "home"), Vec::new());
+        seal.token(&key, &Frontier::default(), &(1..=6).collect()).write_text(&mut tokens);
+        tokens.push(b',');
+        seal.token(&key, &Frontier::default(), &(5..=10).collect()).write_text(&mut tokens);
+        let (_, own_edits) = seal.open(&key, str::from_utf8(&tokens).unwrap()).unwrap();
+        assert_eq!(own_edits.ids(), Vec::from_iter(3..=10));
+    }
+
     fn frontiers() -> impl Strategy<Value = Frontier> {
         let dot = (0..20u64, 1..u64::MAX).prop_map(|(origin, number)| Dot { origin: Origin(origin), number });
         (any::<u64>(), prop::collection::vec(dot, 0..20))
@@ -172,7 +186,7 @@ mod tests {
             let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
             let both = format!("{},{}", text(&seal, &key, &a), text(&seal, &key, &b));
             a.join(&b);
-            prop_assert_eq!(seal.open(&key, &both), Ok(a));
+            prop_assert_eq!(seal.open(&key, &both), Ok((a, OwnEdits::NONE)));
         }
 
         #[test]

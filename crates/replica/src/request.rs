@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_lattice::{Key, Numbered, Seen};
+use trellis_lattice::{Key, Numbered, OwnEdits, Seen};
 
 use crate::{Seats, ShardId};
 
@@ -79,6 +79,8 @@ pub enum Action {
         number: Option<Numbered>,
         /// It takes only from what the session has seen, and from its writer's lower numbers.
         only_seen: bool,
+        /// From the token. A removal takes every copy of these.
+        own_edits: OwnEdits,
         edit: EditBytes,
     },
     Read,
@@ -98,7 +100,7 @@ pub enum Action {
 impl Action {
     /// An edit with nothing but an id.
     pub fn edit(id: RequestId, edit: EditBytes) -> Self {
-        Self::Edit { id: Some(id), number: None, only_seen: false, edit }
+        Self::Edit { id: Some(id), number: None, only_seen: false, own_edits: OwnEdits::NONE, edit }
     }
 }
 

@@ -11,6 +11,7 @@
 //! Each segment keeps enough to rule those out. When it cannot, the pile takes that segment and all later ones back.
 //! None of this is part of the state: a pile has the same rows, quantities and stored bytes whatever is archived.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
@@ -32,7 +33,7 @@ pub(super) struct Segment {
     len: usize,
     /// How many of its rows are not agreed.
     fresh: usize,
-    /// The sorted [fingerprints](fingerprint) of its rows.
+    /// The sorted [fingerprints](fingerprint) of its rows, and of the ids that its removals name.
     fingerprints: Vec<u64>,
     /// Covers its rows.
     dots: Seen,
@@ -51,6 +52,10 @@ pub(super) struct Segment {
 /// Equal for twins.
 fn fingerprint(row: &Row) -> Option<u64> {
     row.twin_key().map(|key| FixedState::default().hash_one(key))
+}
+
+fn fingerprint_of_id(id: u64) -> u64 {
+    FixedState::default().hash_one(id)
 }
 
 fn dots_of<'a>(rows: impl Iterator<Item = &'a Row>) -> Seen {
@@ -72,6 +77,8 @@ impl Segment {
             dots: dots_of(rows.iter().copied()),
             ..Self::default()
         };
+        let named: BTreeSet<_> = rows.iter().flat_map(|row| row.named()).collect();
+        segment.fingerprints.extend(named.into_iter().map(|id| fingerprint_of_id(*id)));
         segment.fingerprints.sort_unstable();
         segment.fingerprints.shrink_to_fit();
         for removal in rows.iter().filter(|row| row.is_removal()) {
@@ -104,7 +111,8 @@ impl Segment {
     /// Whether the row may be a twin of one of these, or be known to one of these removals.
     pub fn may_spend(&self, row: &Row) -> bool {
         let can_be_removed = row.counts() || row.is_void;
-        can_be_removed && (self.removed.has(row.dot) || self.has_removal_after(row.name))
+        let is_named = || self.count_twins(fingerprint_of_id(row.name.id)) > 0;
+        can_be_removed && (self.removed.has(row.dot) || self.has_removal_after(row.name) || is_named())
             || fingerprint(row).is_some_and(|it| self.count_twins(it) > 0)
     }
 
@@ -252,7 +260,7 @@ mod tests {
     use super::super::tally::Tally;
     use super::super::{Bag, Kind};
     use super::*;
-    use crate::{Origin, Point, Rejected, Submission};
+    use crate::{Origin, OwnEdits, Point, Rejected, Submission};
 
     const ITEM: &[u8] = b"milk";
 
@@ -263,6 +271,7 @@ mod tests {
         name: EditName,
         token: (Seen, u64),
         only_seen: bool,
+        own_edits: OwnEdits,
     }
 
     /// Three replicas, of which the last is cut off at times. All take the same entries, each when it can.
@@ -293,7 +302,9 @@ mod tests {
             let numbered = Numbered { writer: session as u64, number: number * 1000 + count % 1000 + 1 };
             let name = EditName::new(Some(&count.to_le_bytes()), (session > 0).then_some(numbered));
             let (token, only_seen) = (self.tokens[session].clone(), self.rarely(oddity));
-            let request = Request { kind, amount, name, token, only_seen };
+            let mut own_edits = OwnEdits::NONE;
+            self.sent.iter().filter(|_| session == 0).for_each(|earlier| own_edits.note(earlier.name));
+            let request = Request { kind, amount, name, token, only_seen, own_edits };
             self.submit(at, &request);
             self.tokens[session].0.join(self.bags[at].0.seen(Point::Merged));
             self.tokens[session].1 = self.tokens[session].1.max(self.bags[at].1 as u64);
@@ -316,6 +327,7 @@ mod tests {
                 only_seen: request.only_seen,
                 token,
                 ahead: &ahead,
+                own_edits: &request.own_edits,
                 turn: *token_turn.max(&(*turn as u64)),
                 covers_session: ahead.is_empty() && *turn as u64 >= *token_turn,
                 lacks_object: false,

@@ -4,7 +4,7 @@
 //! within the [`Cut`] go, and each stays for as long as another row that stays needs it. Every edit that is not yet
 //! agreed was made after its replica had passed the cut, so none of those needs a row that goes.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::row::{Context, Detail, Kind, Row};
 use super::stale::note_outliving;
@@ -65,6 +65,7 @@ impl Pass<'_> {
             };
             has_effect
                 && !row.is_void
+                && row.named().is_empty()
                 && earlier.iter().all(follows)
                 && self.awaited(row).next().is_none()
                 && !cx.is_cleared(row, u64::MAX)
@@ -117,8 +118,14 @@ impl Pass<'_> {
             }
         }
         // Twins need their ids to count once.
+        // So do a row and the removal that took it by its id, or may yet.
+        let taken = rows.iter().zip(&stays).filter(|(row, stays)| **stays && tally.removals().name(row));
+        let taken: HashSet<_> = taken.map(|(row, _)| row.name.id).collect();
         for (at, row) in rows.iter_mut().enumerate() {
-            if self.is_settled(row) && tally.copies_of(row).len() <= 1 && !held.contains(&at) {
+            let needs_id = tally.copies_of(row).len() > 1
+                || taken.contains(&row.name.id)
+                || row.named().iter().any(|id| taken.contains(id) || self.awaited(row).next().is_some());
+            if self.is_settled(row) && !needs_id && !held.contains(&at) {
                 expect_no_copy(row);
             }
         }
@@ -252,5 +259,6 @@ impl Earliest {
             |it: crate::Numbered| self.numbers.get(&it.writer).is_some_and(|lowest| *lowest < it.number);
         self.dots.iter().any(|dot| cx.reach(&row.saw, dot.origin) >= dot.number)
             || row.name.numbered.is_some_and(follows)
+            || !row.named().is_empty() && !self.dots.is_empty()
     }
 }

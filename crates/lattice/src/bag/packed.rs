@@ -6,10 +6,10 @@
 
 use smallvec::SmallVec;
 
-use super::row::{Blind, Detail, Kind, Parts, Row, Run, Share, Span, Summed};
+use super::row::{AboutCopies, Blind, Detail, Kind, Parts, Row, Run, Share, Span, Summed};
 use super::shares::MAX_SHARES;
 use crate::wire::{Put, Reader};
-use crate::{Dot, EditName, Malformed, Numbered, Origin, Seen};
+use crate::{Dot, EditName, Malformed, Numbered, Origin, OwnEdits, Seen};
 
 const KINDS: [Kind; 6] = [Kind::Add, Kind::Change, Kind::Set, Kind::Remove, Kind::Count, Kind::Fold];
 const KIND: u8 = 7;
@@ -23,6 +23,7 @@ const SAME_WRITER: u8 = 1 << 6;
 const HAS_SAW: u8 = 1 << 7;
 /// Beside the count of a fold's shares: a run follows them for each of its origins.
 const HAS_RUNS: u64 = 1 << 8;
+const OWN_EDITS_BITS: u32 = OwnEdits::MAX.ilog2() + 1;
 /// A vector with more dots than this is written as its difference from the last such, if that is shorter.
 const LONG_SAW: usize = 4;
 
@@ -32,7 +33,7 @@ pub(super) struct Form(pub u8);
 
 impl Form {
     const NOT_VOID: u8 = 1 << 3;
-    const HAS_HAD: u8 = 1 << 4;
+    const ABOUT_COPIES: u8 = 1 << 4;
     const IS_SPARED: u8 = 1 << 5;
     const OUTLIVES: u8 = 1 << 6;
     const HAS_FOUND: u8 = 1 << 7;
@@ -42,7 +43,7 @@ impl Form {
         let flag = |is_set: bool, flag| if is_set { flag } else { 0 };
         let marks = flag(!row.is_void, Self::NOT_VOID) | flag(row.outlives_an_increase, Self::OUTLIVES);
         let trailer = flag(row.spared_through > 0, Self::IS_SPARED)
-            | flag(matches!(row.detail, Detail::Removal { had: Some(_), .. }), Self::HAS_HAD)
+            | flag(row.about_copies().is_some(), Self::ABOUT_COPIES)
             | flag(!row.found().is_empty(), Self::HAS_FOUND);
         Self(row.kind as u8 | marks | trailer)
     }
@@ -67,7 +68,7 @@ impl Form {
     /// Whether it says more than the kind, and whether the row is void.
     #[inline]
     pub fn has_flags(self) -> bool {
-        self.0 >= Self::HAS_HAD
+        self.0 >= Self::ABOUT_COPIES
     }
 
     /// Writes the details that come last in a row.
@@ -76,9 +77,11 @@ impl Form {
         if row.spared_through > 0 {
             out.put_number(row.spared_through);
         }
-        if let Detail::Removal { had: Some(had), .. } = &row.detail {
-            out.put_number(had.iter().len() as u64);
-            had.iter().for_each(|dot| put_dot(out, dot));
+        if let Some(AboutCopies { had, own_edits }) = row.about_copies() {
+            let count = had.as_ref().map_or(0, |had| had.iter().len() as u64 + 1);
+            out.put_number(count << OWN_EDITS_BITS | own_edits.ids().len() as u64);
+            had.iter().flat_map(Seen::iter).for_each(|dot| put_dot(out, dot));
+            own_edits.ids().iter().for_each(|id| out.put(&id.to_le_bytes()));
         }
         // The lowest bit of each total says whether another follows.
         for (at, (dot, total)) in row.found().iter().enumerate() {
@@ -98,12 +101,17 @@ impl Form {
             row.spared_through = reader.number()?;
         }
         row.outlives_an_increase = self.0 & Self::OUTLIVES != 0;
-        if self.0 & (Self::HAS_HAD | Self::HAS_FOUND) == 0 {
+        if self.0 & (Self::ABOUT_COPIES | Self::HAS_FOUND) == 0 {
             return Ok(());
         }
-        let (mut had, mut found, mut has_more) = (None, Parts::new(), self.0 & Self::HAS_FOUND != 0);
-        if self.0 & Self::HAS_HAD != 0 {
-            had = Some(Box::new((0..reader.number()?).map(|_| read_dot(reader)).collect::<Result<_, _>>()?));
+        let (mut copies, mut found, mut has_more) = (None, Parts::new(), self.0 & Self::HAS_FOUND != 0);
+        if self.0 & Self::ABOUT_COPIES != 0 {
+            let counts = reader.number()?;
+            let count = (counts >> OWN_EDITS_BITS).checked_sub(1);
+            let had = count.map(|count| (0..count).map(|_| read_dot(reader)).collect()).transpose()?;
+            let own_edits =
+                (0..counts % (1 << OWN_EDITS_BITS)).map(|_| reader.fixed()).collect::<Result<_, _>>()?;
+            copies = AboutCopies::boxed(had, own_edits);
         }
         while has_more {
             let (dot, total) = (read_dot(reader)?, reader.number()?);
@@ -111,8 +119,8 @@ impl Form {
             has_more = total & 1 == 1;
         }
         match (row.kind, &mut row.detail) {
-            (Kind::Set | Kind::Remove, detail) => *detail = Detail::Removal { found, had },
-            (_, Detail::Blind(blind)) if had.is_none() => blind.found = found,
+            (Kind::Set | Kind::Remove, detail) => *detail = Detail::Removal { found, copies },
+            (_, Detail::Blind(blind)) if copies.is_none() => blind.found = found,
             _ => return Err(Malformed),
         }
         Ok(())

@@ -210,8 +210,16 @@ impl Tall {
             stands
         };
         let (stands, stood) = (standing(&self.merged), standing(&Tally::of(Scene { rows, cx }, 0..older)));
+        // A fold is worth less while a removal that took a part of it is beside it.
+        let fold = (0..rows.len()).find(|at| rows[*at].kind == Kind::Fold && (stands[*at] || stood[*at]));
+        let takes_from_fold = |row: &Row| {
+            row.is_removal()
+                && fold.is_some_and(|at| row.found().iter().any(|(dot, _)| rows[at].may_sum(*dot)))
+        };
         // A blind decrease may shrink by an echo that no removal knows.
-        let goes = |at: usize| at < older && !stands[at] && !stood[at] && !rows[at].is_echo();
+        let goes = |at: usize| {
+            at < older && !stands[at] && !stood[at] && !rows[at].is_echo() && !takes_from_fold(&rows[at])
+        };
         let spent: Vec<_> = (0..older).filter(|at| goes(*at)).map(|at| &rows[at]).collect();
         if spent.len() < older / 4 {
             return false;

@@ -4,13 +4,13 @@ use super::collect::Collected;
 use super::names::{self, Found, NameIndex};
 use super::packed::Coder;
 use super::pile::{Extent, Pile, Summary};
-use super::row::{Blind, Detail, Kind, Parts, Row};
+use super::row::{AboutCopies, Blind, Detail, Kind, Parts, Row};
 use super::stale::{found_by_decrease, found_by_removal};
 use super::sum::Scene;
 use super::tally::Tally;
 use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_WRITERS};
 use crate::wire::Put;
-use crate::{Dot, EditName, Point, Rejected, Seen, Submission};
+use crate::{Dot, EditName, OwnEdits, Point, Rejected, Seen, Submission};
 
 impl Bag {
     pub fn prepare(
@@ -78,9 +78,12 @@ impl Bag {
         };
         if row.is_removal() {
             had.retain(|dot| !row.saw.has(dot));
-            let (found, had) = (find(&row, found_by_removal), submission.only_seen.then(|| Box::new(had)));
-            if !found.is_empty() || had.is_some() {
-                row.detail = Detail::Removal { found, had };
+            let own_edits =
+                if submission.ahead.is_empty() { OwnEdits::NONE } else { submission.own_edits.without(name) };
+            let copies = AboutCopies::boxed(submission.only_seen.then_some(had), own_edits);
+            let found = find(&row, found_by_removal);
+            if !found.is_empty() || copies.is_some() {
+                row.detail = Detail::Removal { found, copies };
             }
         } else if is_decrease {
             let has_gap = name.numbered.is_some_and(|it| found.has_gap_below(it.number));

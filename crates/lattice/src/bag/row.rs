@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::retired::Retired;
-use crate::{Dot, EditName, Numbered, Origin, Seen};
+use crate::{Dot, EditName, Numbered, Origin, OwnEdits, Seen};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -61,10 +61,26 @@ pub(super) enum Detail {
         /// For each origin, the first of the standing increases that it took at its replica, and their total.
         /// They tell its part of a [sum that it did not see](super::stale).
         found: Parts,
-        /// If its client said `only_seen`: the item's rows that its replica had beyond `saw`. They limit what a
-        /// [late copy](super::late) takes.
-        had: Option<Box<Seen>>,
+        /// Most have none.
+        copies: Option<Box<AboutCopies>>,
     },
+}
+
+/// What a removal needs to know of its own copies, and of those of the edits that it takes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct AboutCopies {
+    /// If its client said `only_seen`: the item's rows that its replica had beyond `saw`. They limit what a
+    /// [late copy](super::late) takes.
+    pub had: Option<Seen>,
+    /// If its replica was behind its session: the ids of that session's last edits. `saw` covers one copy of each, and
+    /// another may come first.
+    pub own_edits: OwnEdits,
+}
+
+impl AboutCopies {
+    pub fn boxed(had: Option<Seen>, own_edits: OwnEdits) -> Option<Box<Self>> {
+        (had.is_some() || !own_edits.ids().is_empty()).then(|| Box::new(Self { had, own_edits }))
+    }
 }
 
 /// What a fold still knows of the edits that it sums.
@@ -227,10 +243,18 @@ impl Row {
 
     /// Of a removal whose client said `only_seen`, as it does in every repeat.
     pub fn had_as_repeat(&self) -> Option<&Seen> {
-        match &self.detail {
-            Detail::Removal { had: Some(had), .. } if !self.is_echo() => Some(had),
-            _ => None,
-        }
+        self.about_copies().filter(|_| !self.is_echo())?.had.as_ref()
+    }
+
+    #[inline]
+    pub fn about_copies(&self) -> Option<&AboutCopies> {
+        if let Detail::Removal { copies, .. } = &self.detail { copies.as_deref() } else { None }
+    }
+
+    /// The ids of the edits that a removal takes, whichever copies of them it saw.
+    #[inline]
+    pub fn named(&self) -> &[u64] {
+        self.about_copies().map_or(&[], |it| it.own_edits.ids())
     }
 
     /// Equal for copies of one edit. Two requests that reuse a name at two replicas are both acknowledged,
@@ -294,7 +318,9 @@ impl<'c> Context<'c> {
     /// Whether `row` came after `other`. Among one writer's edits, the numbers alone decide.
     #[inline]
     pub fn knows(self, row: &Row, other: &Row) -> bool {
-        row.name.follows(other.name).unwrap_or_else(|| row.kind != Kind::Fold && self.covers(&row.saw, other))
+        row.name.follows(other.name).unwrap_or_else(|| {
+            row.kind != Kind::Fold && self.covers(&row.saw, other) || row.named().contains(&other.name.id)
+        })
     }
 
     /// How much of the increases in `other` a row knows, if any. Of a fold, that may be some shares.

@@ -32,6 +32,7 @@ pub(super) struct Removals {
     /// No removal takes its own writer's higher numbers, whatever it saw.
     reach: SmallVec<[(Origin, [Reach; 2]); 2]>,
     numbers: HashMap<u64, u64>,
+    named: HashSet<u64>,
     dots: Seen,
 }
 
@@ -60,6 +61,7 @@ impl Removals {
             let highest = self.numbers.entry(it.writer).or_default();
             *highest = it.number.max(*highest);
         }
+        self.named.extend(removal.named());
         self.dots.add(removal.dot);
     }
 
@@ -69,7 +71,12 @@ impl Removals {
                 dot.number <= if hand(row) != 0 && hand(row) == first.1 { second.0 } else { first.0 }
             })
         };
-        row.dots().all(by_another_hand) || self.follow(row.name)
+        row.dots().all(by_another_hand) || self.follow(row.name) || self.name(row)
+    }
+
+    /// Whether one of them has the row's id.
+    pub fn name(&self, row: &Row) -> bool {
+        !self.named.is_empty() && self.named.contains(&row.name.id)
     }
 
     /// Whether one of them has a higher number of the same writer.

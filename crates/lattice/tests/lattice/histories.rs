@@ -14,7 +14,7 @@ use trellis_lattice::list::{self, Edit, Operation, Outcome};
 use trellis_lattice::{Cut, Dot, EditName, Garbage, Numbered, Object, Origin, Point, Rejected, Seen};
 
 use crate::replica::{Manner, Replica, Token, items_of};
-use crate::specification::{Kind, Mask, Name, Row, allows, bought};
+use crate::specification::{FIRST_ID, Kind, Mask, Name, Row, allows, bought};
 
 const SESSIONS: [&str; 4] = ["ann", "bob", "library", "phone"];
 const LIBRARY: usize = 2;
@@ -91,6 +91,16 @@ fn places(replicas: &str) -> impl Iterator<Item = usize> {
 
 fn place(replica: &str) -> usize {
     places(replica).next().unwrap()
+}
+
+fn id_of(name: Name) -> [u8; 8] {
+    (name.0 * 1000 + name.1).to_le_bytes()
+}
+
+fn is_named(name: Name, token: &Token) -> bool {
+    let mut with_it = token.own_edits.clone();
+    with_it.note(EditName::new(Some(&id_of(name)), None));
+    with_it == token.own_edits
 }
 
 fn milk(replica: &Replica) -> i64 {
@@ -240,7 +250,7 @@ impl World {
     fn edit(&mut self, session: usize, body: &str, at: &str, flags: &[&str]) {
         let number = 1 + self.requests.iter().filter(|it| it.session == session).count() as u64;
         let name = if session < LIBRARY {
-            Name(100 + self.requests.len() as u64, 0)
+            Name(FIRST_ID + self.requests.len() as u64, 0)
         } else {
             Name(session as u64, number)
         };
@@ -330,8 +340,11 @@ impl World {
             Kind::Set => Edit::Set { item: "milk", quantity: amount },
             Kind::Remove => Edit::Remove { item: "milk" },
         };
-        let id = (name.0 * 1000 + name.1).to_le_bytes();
+        let id = id_of(name);
         let numbered = (session >= LIBRARY).then_some(Numbered { writer: name.0, number: name.1 });
+        let named = self.requests.iter().filter(|it| it.name != name && it.session < LIBRARY);
+        let named = named.filter(|it| is_named(it.name, &token.it));
+        let named = named.fold(0, |named, it| named | 1 << (it.name.0 - FIRST_ID));
         let manner = Manner {
             name: EditName::new((session != PHONE).then_some(&id), numbered),
             token: token.it,
@@ -352,6 +365,7 @@ impl World {
                     had,
                     saw: if only_seen { token.mask } else { had },
                     only_seen,
+                    named: if kind == Kind::Change { 0 } else { named },
                 });
                 let is_late_copy = (lacks_object || at == OLD_DISK) && self.copies(name) != dot;
                 self.counts.old_disk_copies += usize::from(is_late_copy && at == OLD_DISK);
@@ -375,6 +389,7 @@ impl World {
             Err(other) => panic!("{other:?}"),
         }
         self.read(session, at);
+        self.tokens[session].it.own_edits.note(manner.name);
     }
 
     /// An entry with the delta of one replica, which some then take.
@@ -398,7 +413,16 @@ impl World {
         let before = self.log.last().unwrap().join(&self.states[at]);
         let (name, had) = (Name(10_000 + round, 0), before.mask);
         let saw = bought(&Vec::from_iter(self.history.iter().filter(|row| row.dot & had != 0).copied()));
-        self.history.push(Row { dot, name, kind: Kind::Remove, amount: 0, had, saw, only_seen: false });
+        self.history.push(Row {
+            dot,
+            name,
+            kind: Kind::Remove,
+            amount: 0,
+            had,
+            saw,
+            only_seen: false,
+            named: 0,
+        });
         self.enter(at, ["a", "b", "c"][at], |state| {
             let mut outcome = Vec::new();
             state
@@ -570,6 +594,9 @@ const STORIES: &[(&str, &[i64])] = &[
         &[1, 2, 0],
     ),
     ("ann +5 a; heal; ann remove c only_seen; bob +2 a; checkout a; first 1 a; checkout a", &[7, 0, 0]),
+    // A removal saw one copy of its session's add, and a checkout has only the other.
+    ("ann +1 b; forget ann; again 0 c; ann remove a; sync b a; checkout a", &[0, 0]),
+    ("ann +1 b; forget ann; again 0 c; sync b a; ann =2 a only_seen; checkout a", &[2, 0]),
     // What the repeat's replica had is older than its answer, and stays removed.
     ("bob +5 a; heal; ann remove a; again 1 c", &[0]),
     // The token names a retirement that the replica has yet to take.
@@ -598,6 +625,14 @@ fn every_story_ends_as_promised() {
 fn known_issue_a_late_first_copy_hides_an_add_until_it_meets_its_repeat() {
     let results = tell("ann +5 a; heal; ann remove c only_seen; bob +2 a; first 1 a; checkout a");
     assert_eq!(results, [2, 0], "the receipt lacks the later add");
+}
+
+/// See journal/bug-removed-add-bought-through-its-twin.md.
+#[test]
+#[should_panic(expected = "the removed add was bought")]
+fn known_issue_an_add_that_a_session_only_read_is_bought_through_its_twin() {
+    let results = tell("ann +1 b; again 0 c; read bob c; bob remove a; sync b a; checkout a");
+    assert_eq!(results, [0, 0], "the removed add was bought");
 }
 
 /// Each word is one of its alternatives, and `_` is none.

@@ -252,7 +252,8 @@ fn items_at_zero_and_claims_are_bounded_in_bytes_and_removing_makes_room() {
 fn no_claim_or_fetch_carries_what_is_remembered_for_an_absent_region() {
     let mut list = list_of(20);
     let view = list.view(Point::Merged);
-    let stranded = Token { seen: [Dot { origin: Origin(77), number: 9 }].into_iter().collect(), turn: 0 };
+    let stranded =
+        Token { seen: [Dot { origin: Origin(77), number: 9 }].into_iter().collect(), ..Token::default() };
     for number in 20..5020 {
         let item = &name(number);
         list.edit(&Edit::Add { item, quantity: 1 }.encode());

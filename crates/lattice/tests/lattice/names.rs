@@ -375,3 +375,29 @@ fn a_name_that_two_replicas_took_with_different_bodies_is_refused_for_both() {
         assert_eq!(add(&mut west, "eggs", 6, &by_number(2)), Some(Rejected::Repeated));
     }
 }
+
+#[test]
+fn a_removal_takes_the_other_copy_of_its_sessions_add_however_many_rows_come_between() {
+    for others in [0, 500] {
+        let [mut west, mut north, mut east] = [1, 2, 3].map(|origin| Replica::new(list::KIND, origin));
+        let addition = Manner::under(7);
+        assert_eq!([&mut north, &mut east].map(|list| add(list, "milk", 5, &addition)), [None; 2]);
+        let mut token = east.token();
+        token.own_edits.note(addition.name);
+        assert_eq!(remove(&mut west, "milk", &Manner { token, ..Manner::under(8) }), None);
+        for _ in 0..others {
+            west.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
+            west.edit(&Edit::Remove { item: "milk" }.encode());
+        }
+        west.reload();
+        // East is given up, so the collections do not wait for it.
+        let mut collected = west.clone();
+        collected.collect(Replica::whole_cut);
+        for mut list in [west, collected] {
+            list = list.join(&north);
+            assert!(list.items().is_empty());
+            list.collect(Replica::whole_cut);
+            assert!(list.items().is_empty());
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trellis_lattice::{
-    AnyObject, Cut, Dot, EditName, Key, Object, Origin, Point, Rejected, Seen, Submission, list,
+    AnyObject, Cut, Dot, EditName, Key, Object, Origin, OwnEdits, Point, Rejected, Seen, Submission, list,
 };
 
 pub type Items = BTreeMap<String, i64>;
@@ -32,12 +32,14 @@ pub struct Sent {
 pub struct Token {
     pub seen: Seen,
     pub turn: u64,
+    pub own_edits: OwnEdits,
 }
 
 impl Token {
     pub fn join(&mut self, other: &Self) {
         self.seen.join(&other.seen);
         self.turn = self.turn.max(other.turn);
+        self.own_edits.extend(other.own_edits.ids().iter().copied());
     }
 }
 
@@ -93,7 +95,7 @@ impl Replica {
     }
 
     pub fn token(&self) -> Token {
-        Token { seen: self.seen().clone(), turn: self.turn }
+        Token { seen: self.seen().clone(), turn: self.turn, own_edits: OwnEdits::NONE }
     }
 
     pub fn try_edit(&mut self, edit: &[u8], manner: &Manner) -> Result<Sent, Rejected> {
@@ -105,6 +107,7 @@ impl Replica {
             only_seen,
             token: &token.seen,
             ahead: &ahead,
+            own_edits: &token.own_edits,
             turn: token.turn.max(self.turn),
             covers_session: ahead.is_empty() && self.turn >= token.turn,
             lacks_object,

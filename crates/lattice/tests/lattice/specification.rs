@@ -31,14 +31,23 @@ pub struct Row {
     /// The same, or with `only_seen` its token alone.
     pub saw: Mask,
     pub only_seen: bool,
+    /// Of a removal: its session's own edits, with a bit for each id from [`FIRST_ID`] on.
+    pub named: Mask,
 }
+
+pub const FIRST_ID: u64 = 100;
 
 /// All the copies of one edit.
 type Edit = Vec<Row>;
 
 fn knows(row: &Row, edit: &Edit) -> bool {
     let Name(writer, number) = edit[0].name;
-    if row.name.0 == writer { row.name.1 > number } else { edit.iter().any(|copy| row.saw & copy.dot != 0) }
+    let is_named = (FIRST_ID..FIRST_ID + 128).contains(&writer) && row.named >> (writer - FIRST_ID) & 1 == 1;
+    if row.name.0 == writer {
+        row.name.1 > number
+    } else {
+        is_named || edit.iter().any(|copy| row.saw & copy.dot != 0)
+    }
 }
 
 /// A removal without `only_seen` takes nothing that a copy with it did not have. That may have been added after the answer.
@@ -197,6 +206,7 @@ fn it_leaves_one_answer_for_concurrent_changes_and_for_an_overdraft() {
         had: saw,
         saw,
         only_seen: false,
+        named: 0,
     };
     let allowed = |history: &[Row]| (0..20).filter(|quantity| allows(history, *quantity)).collect::<Vec<_>>();
     assert_eq!(allowed(&[change(0, 5, 0), change(1, -3, 0), change(2, 7, 0b10)]), [9]);

@@ -50,6 +50,21 @@ fn a_removal_takes_its_part_of_a_sum() {
     }
 }
 
+/// Spent rows of a busy item are left out of its tallies.
+#[test]
+fn a_part_of_a_sum_stays_removed_while_many_spent_rows_pile_up() {
+    let mut list = Replica::new(list::KIND, 1);
+    change(&mut list, 1000, 1);
+    let mut away = list.copy(2);
+    change(&mut list, 1, 100);
+    list.collect(Replica::whole_cut);
+    for _ in 0..500 {
+        away.edit(&REMOVE.encode());
+        change(&mut away, 1, 1);
+    }
+    assert_eq!(after_return(&mut list, &away), 101);
+}
+
 #[test]
 fn a_decrease_dies_with_increases_that_are_forgotten() {
     // A decrease names few increases, and goes blind for many or behind its session.

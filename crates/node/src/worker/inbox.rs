@@ -39,6 +39,7 @@ pub fn uptime() -> Duration {
     START.elapsed()
 }
 
+#[allow(clippy::large_enum_variant, reason = "a box would cost an allocation for each job of the store")]
 pub enum Event {
     Frame {
         from: NodeId,
