@@ -12,8 +12,7 @@ groups:
           action: >-
             Run `trellis status`. If it says "cannot reach", bring back nodes or links until this node has a
             majority of the regions. If it says "rejoining", this node has restarted and must hear from three
-            others: bring back a fourth region, or, only if its disk is surely no old copy,
-            POST /v1/admin/vouch to it.
+            others that count, or from all: bring back the missing regions, or see `trellis vouch --help`.
 
       - alert: TrellisDiskFull
         expr: max_over_time(trellis_disk_full[1m]) == 1

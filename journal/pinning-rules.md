@@ -38,7 +38,7 @@ states was switched off, since that usually fails first.
 | A leader frees only what Raft has recorded | `release-before-raft` | two winners |
 | A child is held only on its unchanged parent | `hold-on-an-amended-parent`, `hold-without-the-parent` | the winner is told that he lost; two winners |
 | Nothing builds on an inherited hold | `build-on-an-inherited-hold` | "won 1", where the record says 6 |
-| Rivals of different lives need the fourth answer | `adopt-without-the-fourth-answer` | an answered claim is lost to its rival |
+| Of rivals that old disks bring together, the one of later lives stays | `adopt-over-later-lives` | an answered claim is lost to its rival |
 | Nothing is forgotten or folded until all have it, and what they made meanwhile is here | `collect-what-not-all-have`, `collect-before-what-the-reports-name` | removed eggs come back |
 | A witness holds only once it has rejoined | `hold-before-rejoining` | redundant; a unit test pins it |
 | A new leader drops an earlier life's answers | `keep-recalled-answers` | redundant; a story pins that it asks again |

@@ -11,6 +11,7 @@ mod status;
 mod target;
 mod verbs;
 mod verify;
+mod vouch;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -45,6 +46,8 @@ enum Command {
     Node(members::NodeCommand),
     /// Copy a running cluster into a folder
     Backup(backup::BackupArgs),
+    /// Give your word for the disks of restarted nodes that cannot hear from enough regions
+    Vouch(vouch::VouchArgs),
     /// Give up the lists whose every copy is damaged, so that they serve again
     AcceptLoss(loss::LossArgs),
     /// Fill the data folder of one node of a new cluster from a backup
@@ -69,6 +72,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verb(verb) => return verb.run(),
         Command::Status(args) => return status::run(args),
         Command::Node(command) => members::run(command)?,
+        Command::Vouch(args) => return vouch::run(args),
         Command::AcceptLoss(args) => return loss::run(args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => return backup::backup(args),
         Command::Restore(args) => backup::restore(*args)?,

@@ -15,6 +15,8 @@ use crate::target::Target;
 
 const ASKED_AT_ONCE: usize = 64;
 const STALL_WORTH_A_NOTE_S: f64 = 5.0;
+/// A node that has not rejoined by then is stuck, also if it reaches all its peers.
+const TIME_TO_REJOIN_S: f64 = 5.0;
 const HEADINGS: [&str; 9] = ["NODE", "REGION", "TAKES", "SHARDS", "LEADS", "BEHIND", "DISK", "UP", "NOTES"];
 
 #[derive(clap::Args)]
@@ -65,7 +67,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     } else {
         write_table(&mut out, &nodes)?;
         awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
-        let mut advice = nodes.iter().filter_map(cannot_rejoin).chain(advice_on_losses(&nodes));
+        let mut advice = advice_on_rejoining(&nodes).into_iter().chain(advice_on_losses(&nodes));
         advice.try_for_each(|advice| writeln!(out, "{advice}"))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
@@ -141,17 +143,26 @@ fn advice_on_losses(asked: &[Asked]) -> Option<String> {
     })
 }
 
-/// Only an operator can end this, if the regions that are missing stay away.
-fn cannot_rejoin(Asked { member, status, .. }: &Asked) -> Option<String> {
-    let status = status.as_ref().ok()?;
-    let is_stuck = status.rejoining > 0 && status.peers.iter().any(|peer| peer.health == "down");
-    (is_stuck && status.forgetful == 0).then(|| {
+/// Only an operator can end this, if the regions that are missing stay away or cannot write.
+fn advice_on_rejoining(asked: &[Asked]) -> Vec<String> {
+    let is_stuck = |status: &NodeStatus| {
+        status.awaiting_word > 0
+            && status.obstacle_to_vouching().is_none()
+            && (status.uptime_s >= TIME_TO_REJOIN_S || status.peers.iter().any(|peer| peer.health == "down"))
+    };
+    let line = |Asked { member, .. }: &Asked| {
         format!(
             "{} has restarted, and counts once it hears from enough other regions. If those cannot be brought back, \
              and it has surely run on no other folder since this one was last written, POST /v1/admin/vouch to {}.",
             member.name, member.http
         )
-    })
+    };
+    let mut lines: Vec<_> =
+        asked.iter().filter(|it| it.status.as_ref().is_ok_and(is_stuck)).map(line).collect();
+    if !lines.is_empty() {
+        lines.push("`trellis vouch` does that for every such node at once.".into());
+    }
+    lines
 }
 
 fn notes(status: &NodeStatus) -> Vec<String> {
@@ -204,4 +215,23 @@ fn a_majority_that_has_rejoined_without_its_stores_gets_advice_until_it_takes_cl
     };
     assert!(advice(false).is_some_and(|it| it.contains("accept-loss")));
     assert_eq!(advice(true), None);
+}
+
+#[test]
+fn vouching_is_advised_for_a_node_that_waits_and_never_for_a_disk_that_lacks_something() {
+    let is_advised = |change: fn(&mut NodeStatus)| {
+        let mut status = NodeStatus { awaiting_word: 1, uptime_s: 60.0, ..NodeStatus::default() };
+        change(&mut status);
+        !advice_on_rejoining(&[Asked { member: Member::default(), in_map: None, status: Ok(status) }])
+            .is_empty()
+    };
+    assert!(is_advised(|_| ()));
+    let changes: [fn(&mut NodeStatus); 5] = [
+        |it| it.awaiting_word = 0,
+        |it| it.uptime_s = 1.0,
+        |it| it.refilling = 1,
+        |it| it.forgetful = 1,
+        |it| it.damaged = 1,
+    ];
+    assert_eq!(changes.map(is_advised), [false; 5]);
 }

@@ -84,7 +84,7 @@ impl Rig {
         (progress.seated, progress.rejoined, progress.accounted_for) = (true, true, true);
         (progress.refilling, progress.damaged, progress.tenancies) = (false, false, Vec::new());
         change(&mut progress);
-        self.shard.replica.note_source(&self.cx, node, progress);
+        self.shard.replica.note_source(&mut self.cx, node, progress);
     }
 
     /// All that it wants done, once its log is synced.

@@ -357,7 +357,9 @@ impl<O: Object> Shard<O> {
             has_forgotten: replica.standing.disk.forgot.is_some()
                 || replica.is_outrun()
                 || replica.awaits_acceptance(cx),
-            is_in_doubt: replica.is_in_doubt(cx),
+            is_in_doubt: replica.standing.disk.provenance.is_in_doubt(cx.settings.files),
+            awaits_word: replica.awaits_word() && !(replica.is_rejoined() && replica.can_order(cx)),
+            awaits_answers: replica.awaits_answers(cx),
             tidying: replica.tidying(),
             untidy: replica.untidy.keys().len(),
             remembered_bytes,

@@ -41,7 +41,7 @@ pub enum Feature {
     TotalLoss,
     /// Logs get holes, on any number of disks at once. Only the last copy of an entry or a hold is spared.
     LogHoles,
-    /// Any minority of the regions gets old or empty disks at once, if each shows a sign of it.
+    /// Any minority of the regions gets old or empty disks at once, which may show no sign of it.
     OldDisks,
 }
 

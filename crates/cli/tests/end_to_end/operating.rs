@@ -60,6 +60,30 @@ fn a_node_that_is_vouched_for_counts_among_only_three_regions() {
 }
 
 #[test]
+fn one_command_vouches_for_every_restarted_node_but_the_one_with_an_empty_disk() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list().session();
+    list.add(WEST, "milk", 1);
+    list.claim(WEST, "milk", "ann");
+    cluster.kill_all();
+    cluster.wipe_disk(SOUTH).unwrap();
+    let started = [WEST, CENTRAL, NORTH, SOUTH];
+    started.into_iter().for_each(|node| cluster.start(node).unwrap());
+    started.into_iter().for_each(|node| cluster.wait_until_live(node).unwrap());
+    let run = |command: &str| trellis(cluster.dir(), &format!("{command} --nodes {}", cluster.grpc(WEST)));
+    let asked = eventually("three nodes wait, and the empty one is left out", || {
+        when(run("vouch"), |it| {
+            it.stdout.matches("shards wait").count() == 3 && it.stdout.contains("south-1: left out, since")
+        })
+    });
+    asked.fails_in_one_line(1, "add --yes");
+    list.post(WEST, "claim", json!({"item": "milk", "shopper": "bob"})).expect_error("no_majority");
+    run("vouch --yes").prints(0, "north-1: vouched for");
+    let claim = json!({"item": "milk", "shopper": "bob"});
+    assert_eq!(list.decide(SOUTH, "claim", claim)["outcome"]["holder"], "ann");
+}
+
+#[test]
 fn a_node_that_is_asked_to_stop_ends_its_watches_with_a_reason() {
     let cluster = Cluster::healthy();
     let list = cluster.list();

@@ -15,7 +15,7 @@ impl Node {
         if term > self.term {
             (self.term, self.vote) = (term, None);
         }
-        (self.role, self.tally) = (Role::Follower, Default::default());
+        (self.role, self.tally, self.commit) = (Role::Follower, Default::default(), 0);
     }
 
     fn allows(&self, log: LogEnd) -> bool {
@@ -52,6 +52,7 @@ impl State {
     }
 
     fn commit(&mut self, leader: u8, len: u8) -> Result<(), Broken> {
+        self.at_mut(leader).commit = self.at(leader).commit.max(len);
         let mut log = Log { len, ..self.at(leader).log };
         log.terms[usize::from(len)..].fill(0);
         if log.extends(&self.committed) {

@@ -1,6 +1,7 @@
 //! The routes for operators, load balancers and monitoring.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
@@ -17,6 +18,7 @@ use crate::observe::{self, ListStatus, NodeStatus, Summary};
 use crate::worker::Event;
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PEERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Shared = State<Arc<Node>>;
 
@@ -83,22 +85,20 @@ async fn list_status(State(node): Shared, Path(list): Path<String>) -> Result<Js
     Ok(Json(observe::list_status(&node, &list).await.ok_or_else(|| stuck(&node))?))
 }
 
-/// An operator's word that this disk is no old copy, so that it counts without hearing from three peers.
+/// An operator's word that this disk is no old copy, so that it counts without hearing from the regions that are away.
 async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
-    let NodeStatus { forgetful, refilling, damaged, .. } = summary(&node).await?.status;
-    let losses = [
-        (
-            forgetful,
-            "its log was damaged, or its store is older than its log, or the node has served on another disk since",
-        ),
-        (refilling, "it began empty or lost its store, and is not yet filled"),
-        (damaged, "it has lost rows that are not yet repaired"),
-    ];
-    if let Some((shards, why)) = losses.into_iter().find(|(shards, _)| *shards > 0) {
+    // Just after a start, the peers that would show the disk to be old have yet to answer. One shard's evidence must stop all.
+    let deadline = Instant::now() + PEERS_TIMEOUT;
+    let mut seen = summary(&node).await?;
+    while seen.awaits_answers() && Instant::now() < deadline {
+        seen = summary(&node).await?;
+    }
+    if let Some(why) = seen.status.obstacle_to_vouching() {
         return Err(errors::invalid(format!(
-            "nobody can vouch for this disk, since in {shards} shards {why}. It could give an item a second winner. \
-             Bring back more regions, so that it can rejoin by their word"
-        )).into());
+            "nobody can vouch for this disk, since {why}. It could give an item a second winner. \
+             Bring back more regions, or vouch for the other restarted nodes, so that it can rejoin by their answers"
+        ))
+        .into());
     }
     tracing::warn!("an operator vouches for this node's disk");
     node.inboxes.tell_all(|| Event::Vouch);

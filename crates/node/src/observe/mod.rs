@@ -56,6 +56,11 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// Whether some shard is rejoining, and has yet to hear from a peer in reach.
+    pub fn awaits_answers(&self) -> bool {
+        self.reports.iter().flat_map(|report| &report.host.shards).any(|shard| shard.awaits_answers)
+    }
+
     pub async fn metrics(self: Arc<Self>, node: &Arc<Node>) -> Bytes {
         let its_node = node.clone();
         let render = move || self.metrics.get_or_init(|| metrics(&its_node, &self.reports).into()).clone();

@@ -37,8 +37,10 @@ pub struct NodeStatus {
     pub catching_up: usize,
     /// Their log was damaged or is known to be an old one, or their store is older than their log. Nobody can vouch for this disk.
     pub forgetful: usize,
-    /// Their folder is a copy, or the node has run on another since. Two such nodes rejoin only if all regions answer.
+    /// Their folder is a copy, or the node has run on another since.
     pub in_doubt: usize,
+    /// They cannot order until more regions answer them, or an operator vouches for the disk.
+    pub awaiting_word: usize,
     /// They began on an empty disk, and have yet to get every object.
     pub refilling: usize,
     /// Shards, with a seat or without, of which the disk has lost something that is not yet repaired.
@@ -88,6 +90,20 @@ pub struct PeerStatus {
 }
 
 impl NodeStatus {
+    /// Why nobody can vouch for this node's disk, if so. What one shard has found out goes for all.
+    pub fn obstacle_to_vouching(&self) -> Option<String> {
+        let losses = [
+            (
+                self.forgetful,
+                "its log was damaged, or its store is older than its log, or the node has served on another disk since",
+            ),
+            (self.refilling, "it began empty or lost its store, and is not yet filled"),
+            (self.damaged, "it has lost rows that are not yet repaired"),
+        ];
+        let (shards, why) = losses.into_iter().find(|(shards, _)| *shards > 0)?;
+        Some(format!("in {shards} shards {why}"))
+    }
+
     pub(crate) fn of(node: &Node, reports: &[Report]) -> Self {
         let map = node.map.borrow().clone();
         let me = map.member(node.id);
@@ -120,6 +136,7 @@ impl NodeStatus {
             catching_up: seated(|shard| shard.catching_up),
             forgetful: seated(|shard| shard.has_forgotten),
             in_doubt: seated(|shard| shard.is_in_doubt),
+            awaiting_word: seated(|shard| shard.awaits_word),
             refilling: seated(|shard| shard.refilling),
             damaged: held()
                 .filter(|shard| shard.damage.holes + shard.damage.objects > 0 || shard.damage.is_lost)

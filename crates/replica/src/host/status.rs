@@ -214,8 +214,12 @@ pub struct ShardStatus {
     pub damage: DamageStatus,
     /// Its log was damaged or is known to be an old one, or its store is older than its log, and it has not yet made up for that.
     pub has_forgotten: bool,
-    /// Its disk shows a sign of being an old one, so its word helps no other replica to rejoin.
+    /// Its disk is a copy, or its node has run on another since.
     pub is_in_doubt: bool,
+    /// It cannot order until more peers answer it, or an operator vouches for its disk.
+    pub awaits_word: bool,
+    /// Some peer in reach has yet to answer it, and may show that its disk is an old one.
+    pub awaits_answers: bool,
     pub remembered_bytes: u64,
     /// That as a share of its limit.
     pub remembered_share: f64,

@@ -1,24 +1,21 @@
 //! Signs that a disk is an old one.
 //!
-//! Rejoining takes every disk for one that may have forgotten, and makes up for that from three peers. If one of those
-//! has forgotten too and the other two lag, a decided operation is lost without a trace. So the answer of a disk that is
-//! *in doubt* counts only if all have answered, or once it has rejoined itself. There are three signs:
+//! Rejoining does not depend on them, since a snapshot of a running machine may show none. They keep an operator from a mistake.
 //!
-//! - Its files are not those that it last ran on, so somebody has copied them.
-//! - Its seat has had a life that did not run on it (see [`Life::join`](super::lives::Life::join)).
-//! - A peer has an edit of its node that it lacks, though no edit is sent before it is on disk.
+//! A disk is *outrun* if its node has counted without it. Nobody can [vouch](super::vouch) for such a disk, and a majority of
+//! them has lost outcomes, as a majority of empty ones has. There are two proofs:
 //!
-//! None is proof, since a copy may be the latest. So doubt only makes a shard wait, and an operator may vouch.
+//! - A peer knows that a later life of the seat has rejoined.
+//! - A peer has an edit of the last run that counted, and the disk lacks it, though no edit is sent before it is on disk.
 //!
-//! It is proof if a peer knows that the seat has *rejoined* without this disk. Nobody can vouch for such an *outrun* disk,
-//! and a majority of them has lost outcomes, as a majority of empty ones has.
+//! It proves nothing that its files are a copy, or that its seat has had a life that did not run on it. The copy may be the
+//! latest, and the other life may have promised nothing. Such a disk is only shown to the operator as *in doubt*.
 
 use serde::{Deserialize, Serialize};
 use trellis_lattice::Origin;
 
 use super::lives::Life;
 use crate::Seat;
-use crate::replica::node_of;
 use crate::spread::progress::Progress;
 
 /// Tells a data folder's files from every copy of them.
@@ -30,12 +27,14 @@ pub enum Provenance {
     /// It has been neither a founder nor a full member, so it has no promises that it could have forgotten unawares.
     #[default]
     New,
-    /// It last had its whole log in these files.
+    /// As `Run`, in a folder of format 2.
     Files(FilesId),
     /// A peer has shown that the node ran on without it.
     Superseded,
-    /// The node has even rejoined without it, and so may have promised anything.
+    /// The node has even counted without it, and so may have promised anything.
     Outrun,
+    /// It last counted in these files, while it took edits under this origin.
+    Run(FilesId, Origin),
 }
 
 /// For each seat, the `since` and the count of the last life that is known to have rejoined.
@@ -57,16 +56,20 @@ impl LastRejoined {
 
 impl Provenance {
     pub fn is_in_doubt(self, files: FilesId) -> bool {
-        self != Self::New && self != Self::Files(files)
+        match self {
+            Self::New => false,
+            Self::Files(last) | Self::Run(last, _) => last != files,
+            Self::Superseded | Self::Outrun => true,
+        }
     }
-}
 
-/// Whether `peer` has an edit that an earlier run of a node made, and that the node's `own` disk lacks.
-pub fn lacks_own_edits(running_as: Origin, own: &Progress, peer: &Progress) -> bool {
-    let is_of_an_earlier_run = |origin: Origin| {
-        origin != running_as && !origin.is_shadow() && node_of(origin) == node_of(running_as)
-    };
-    !own.refilling
-        && !own.damaged
-        && peer.have.iter().any(|dot| is_of_an_earlier_run(dot.origin) && !own.have.has(dot))
+    /// Whether `peer` has an edit that this disk once had, and now lacks.
+    ///
+    /// Edits of the node's other runs prove nothing, since a copy of its folder may have taken them behind a cut.
+    pub fn lacks_own_edits(self, own: &Progress, peer: &Progress) -> bool {
+        let Self::Run(_, origin) = self else { return false };
+        !own.refilling
+            && !own.damaged
+            && peer.have.iter().any(|dot| dot.origin == origin && !own.have.has(dot))
+    }
 }

@@ -55,9 +55,9 @@ impl Life {
     /// a life after both, which no process has. The node that learns of it knows its disk to be in doubt.
     pub fn join(self, other: Self) -> Self {
         let (lesser, greater) = (self.min(other), self.max(other));
-        let are_rivals = lesser.since == greater.since
-            && lesser.branch != greater.branch
-            && lesser.count >= greater.branch.count;
+        let have_parted = lesser.branch != greater.branch && lesser.count >= greater.branch.count;
+        let are_twins = lesser.count == greater.count && lesser != greater;
+        let are_rivals = lesser.since == greater.since && (have_parted || are_twins);
         if are_rivals { Self::first(greater.since, greater.count + 1, greater.origin) } else { greater }
     }
 
@@ -68,6 +68,13 @@ impl Life {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest(#[serde(with = "postcard::fixint::le")] u64);
+
+/// Rises whenever a replica learns of a life. Digests only tell lives apart, and this tells which came later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank {
+    since: u64,
+    count: u64,
+}
 
 pub struct Lives {
     all: Vec<Life>,
@@ -98,6 +105,11 @@ impl Lives {
 
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    pub fn rank(&self) -> Rank {
+        let sum = |part: fn(&Life) -> u64| self.all.iter().map(part).fold(0, u64::saturating_add);
+        Rank { since: sum(|life| life.since), count: sum(|life| life.count) }
     }
 
     pub fn set(&mut self, seat: Seat, life: Life) {
@@ -196,6 +208,18 @@ mod tests {
         let unheard_again = Life { branch: unheard.branch, ..life(6, 7) };
         for (earlier, later) in [(rejoined, unheard), (rejoined, unheard_again), (unheard, unheard_again)] {
             assert_eq!((earlier.join(later), later.join(earlier)), (later, later));
+        }
+    }
+
+    #[test]
+    fn every_life_that_is_learnt_raises_the_rank() {
+        let twin = Life { origin: Origin(2), ..life(5, 1) };
+        for later in [life(6, 0), life(5, 2), twin, Life::first(1, 1, Origin(0))] {
+            let mut lives = Lives::new(5);
+            lives.set(Seat(3), life(5, 1));
+            let before = lives.rank();
+            lives.set(Seat(3), later.join(life(5, 1)));
+            assert!(lives.rank() > before, "{later:?}");
         }
     }
 

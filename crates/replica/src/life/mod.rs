@@ -3,7 +3,8 @@
 //! A node cannot tell an old disk from a good one, so every start begins a new life. Peers keep track of
 //! each other's [`lives`], and a new one must [`rejoin`] before it counts towards anything. A node that
 //! takes a seat over from another is only one more new life; [`tenancy`] has the rest of a move, and
-//! [`succession`] keeps one from costing the shard its majority. A disk in [`doubt`] helps no other to rejoin.
+//! [`succession`] keeps one from costing the shard its majority. Where too few peers can answer, an operator may
+//! [`vouch`] for a disk, unless it is [known](doubt) to be an old one.
 
 pub mod adoption;
 pub mod doubt;
@@ -11,3 +12,4 @@ pub mod lives;
 pub mod rejoin;
 pub mod succession;
 pub mod tenancy;
+pub mod vouch;

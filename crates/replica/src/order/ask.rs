@@ -157,8 +157,8 @@ impl<O: Object> Visit<'_, O> {
         if self.replica.tenancy.seat.is_none() {
             return refuse(Refusal::NotHere);
         }
-        let too_late =
-            if self.replica.has_majority(self.cx) { Refusal::TimedOut } else { Refusal::NoMajority };
+        // Those who count may be a majority and still elect nobody, while one of them bars every log in reach.
+        let too_late = if self.replica.can_order(self.cx) { Refusal::TimedOut } else { Refusal::NoMajority };
         if self.cx.now() >= ask.caller.deadline() {
             return refuse(too_late);
         }
@@ -346,7 +346,7 @@ impl<O: Object> Visit<'_, O> {
             return lose(&mut self.cx.counters.slow_large);
         }
         self.cx.counters.ordered_chained += u64::from(parent.is_some());
-        Some((Bid { turn, parent, depth, delta, cut }, inherited))
+        Some((Bid { turn, parent, depth, delta, cut, lives: self.replica.lives.rank() }, inherited))
     }
 
     pub fn tally_at_asker(&mut self, witness: Seat, report: &Report) {

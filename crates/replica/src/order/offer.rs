@@ -6,7 +6,7 @@ use smallvec::smallvec;
 use trellis_lattice::{Cut, Key, Seen};
 
 use super::entry::{Entry, Operation};
-use crate::life::lives::Digest;
+use crate::life::lives::{Digest, Rank};
 use crate::{Frontier, Outcome, RequestId, Seat, Seats, View};
 
 /// One offer of a request. Drawn at random, and sent to each witness once.
@@ -33,6 +33,7 @@ pub struct Offer {
     /// All that the asker has merged.
     pub seen: Seen,
     /// Without a bid, the offer is only a request to the leader.
+    #[serde(with = "ranked_bid")]
     pub bid: Option<Bid>,
 }
 
@@ -46,6 +47,35 @@ pub struct Bid {
     pub depth: u8,
     pub delta: Bytes,
     pub cut: Option<Box<Cut>>,
+    /// Of the offer's lives. It decides between rivals that old disks have brought together.
+    #[serde(skip)]
+    pub lives: Rank,
+}
+
+/// Folders of format 2 have bids without a rank, as an `Option`. Those are read as earlier than any that has one.
+mod ranked_bid {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Bid, Rank};
+
+    #[derive(Serialize, Deserialize)]
+    enum Form<B> {
+        None,
+        Unranked(B),
+        Ranked(B, Rank),
+    }
+
+    pub fn serialize<S: Serializer>(bid: &Option<Bid>, out: S) -> Result<S::Ok, S::Error> {
+        bid.as_ref().map_or(Form::None, |bid| Form::Ranked(bid, bid.lives)).serialize(out)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Bid>, D::Error> {
+        Ok(match Form::deserialize(from)? {
+            Form::None => None,
+            Form::Unranked(bid) => Some(bid),
+            Form::Ranked(bid, lives) => Some(Bid { lives, ..bid }),
+        })
+    }
 }
 
 impl Offer {
@@ -60,13 +90,6 @@ impl Offer {
 
     pub fn parent(&self) -> Option<Attempt> {
         self.bid.as_ref()?.parent
-    }
-
-    /// Whether this is the one to keep, of two offers that one life has held for the same term and turn.
-    /// The first was let go because Raft broke its chain, so the second began from a later turn.
-    pub fn outlasts(&self, rival: &Offer) -> bool {
-        let depth = |offer: &Offer| offer.bid.as_ref().map(|bid| bid.depth);
-        depth(self) < depth(rival)
     }
 
     pub fn is_well_formed(&self, seats: Seats) -> bool {
@@ -124,6 +147,19 @@ pub struct Verdict {
     /// The view is the one right after the step, not a later one.
     pub exact: bool,
     pub agreed: Frontier,
+}
+
+#[test]
+fn a_bid_keeps_its_rank_and_one_that_was_stored_without_is_read_as_the_earliest() {
+    use crate::wire::{decode, encode};
+    let offer = super::samples::other_lives(super::samples::offer(1).for_turn(7));
+    let read = |bytes: &[u8]| decode::<Offer>(bytes).unwrap().bid.map(|bid| (bid.turn, bid.lives));
+    let rank = offer.bid.as_ref().unwrap().lives;
+    assert!(rank > Rank::default());
+    assert_eq!(read(&encode(&offer)), Some((7, rank)));
+    let Offer { key, operation, term, leader, lives, witnesses, gather, seen, bid } = offer;
+    let unranked = encode(&(key, operation, term, leader, lives, witnesses, gather, seen, bid));
+    assert_eq!(read(&unranked), Some((7, Rank::default())));
 }
 
 #[test]

@@ -35,7 +35,8 @@ pub fn offer(attempt: u64) -> Offer {
 pub fn other_lives(offer: Offer) -> Offer {
     let mut lives = Lives::new(5);
     lives.set(Seat(0), Life::first(0, 2, Origin(0)));
-    Offer { lives: lives.digest(), ..offer }
+    let bid = offer.bid.map(|bid| Bid { lives: lives.rank(), ..bid });
+    Offer { lives: lives.digest(), bid, ..offer }
 }
 
 impl Offer {

@@ -215,7 +215,8 @@ impl Replica {
         }
     }
 
-    pub fn note_source(&mut self, cx: &Context, node: NodeId, progress: Progress) {
+    pub fn note_source(&mut self, cx: &mut Context, node: NodeId, progress: Progress) {
+        self.look_for_own_edits(cx, &progress);
         self.stability.note_passed_edits(progress.passed_edits);
         // A hole may have taken the record of a commit too, and then only the fragments tell.
         self.sources.has_heard_of_damage |= progress.forgot_through > 0 || progress.has_fragments;

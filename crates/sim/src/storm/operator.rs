@@ -94,7 +94,7 @@ impl World {
         {
             self.remove(node, true);
             if self.map.destroyed.contains(&node) {
-                self.forgetful.entry(node).or_insert(true);
+                self.forgetful.insert(node);
                 self.note_disk_lost(node, Duration::ZERO);
             }
         } else if self.dice.chance(0.3) {

@@ -241,7 +241,6 @@ impl World {
         let retired = self.change_map(&Change::Retire(Member { name, ..intent.me.clone() }));
         demand!(retired.is_ok(), "a copy got no number", "{retired:?}");
         let image = self.machine_mut(original).image(now);
-        self.machine_mut(original).was_cloned = true;
         self.storm.copy_rot(original, twin);
         let machine = self.machine_mut(twin);
         machine.install(image);

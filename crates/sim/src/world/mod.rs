@@ -12,7 +12,7 @@ mod troubles;
 mod turn;
 mod uptime;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -41,7 +41,6 @@ use crate::agenda::Agenda;
 use crate::clients::{self, Clients};
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure};
-use crate::feature::Feature;
 use crate::intercept::Interceptor;
 use crate::shape::Shape;
 use crate::storm::{self, Storm};
@@ -87,8 +86,10 @@ pub struct World {
     pub map: Rc<ClusterMap>,
     /// The longest that a node may take to learn of a new map.
     pub map_delay: Duration,
-    /// The nodes with forgetful disks, until they are settled, and whether each shows a sign of it.
-    pub forgetful: BTreeMap<NodeId, bool>,
+    /// The nodes with forgetful disks, until they are settled.
+    pub forgetful: BTreeSet<NodeId>,
+    /// The shards in which a majority has been down or rejoining at once, until the rest are settled.
+    pub outages: BTreeSet<ShardId>,
     pub last_frame_at: Duration,
     /// Every shard has once been settled everywhere. Until then each founder is needed, with its number.
     pub is_founded: bool,
@@ -161,7 +162,8 @@ impl World {
             troubles: Troubles::default(),
             interceptor: Interceptor::default(),
             map_delay: ms(100),
-            forgetful: BTreeMap::new(),
+            forgetful: BTreeSet::new(),
+            outages: BTreeSet::new(),
             log_holes: Default::default(),
             last_frame_at: Duration::ZERO,
             is_founded: false,
@@ -239,6 +241,7 @@ impl World {
             Event::Map(node, map) => self.learn_map(node, map),
             Event::Review => {
                 self.review_disks();
+                self.review_outages();
                 self.compare_leaders()?;
                 self.review_calm();
                 self.review_heirs();
@@ -253,16 +256,9 @@ impl World {
     }
 
     fn review_disks(&mut self) {
-        let is_watched =
-            |node: &NodeId| self.shape.has(Feature::OldDisks) || self.forgetful.contains_key(node);
-        let settled = self.shape.nodes().filter(|node| is_watched(node) && self.is_settled_everywhere(*node));
-        for node in settled.collect::<Vec<_>>() {
-            self.forgetful.remove(&node);
-            let machine = self.machine_mut(node);
-            if machine.vouched_life != machine.life {
-                machine.settled_life = machine.life;
-            }
-        }
+        let mut forgetful = std::mem::take(&mut self.forgetful);
+        forgetful.retain(|node| !self.is_settled_everywhere(*node));
+        self.forgetful = forgetful;
     }
 
     fn review_calm(&mut self) {

@@ -11,3 +11,4 @@ mod holding;
 mod leaving;
 mod recovery;
 mod rejoining;
+mod restarting;

@@ -1,0 +1,73 @@
+//! Rejoining on an operator's word that the disk has forgotten nothing.
+//!
+//! A mistaken word can give an item a second winner, so it does as little as it can. It stands in only for the peers that
+//! are out of reach or do not answer: the bar and the holds of the others are taken as always. It is refused for a disk that
+//! is known to lack something. And it is used once and soon, or else it would excuse the next outage too.
+
+use std::time::Duration;
+
+use crate::Seats;
+use crate::host::context::Context;
+use crate::order::raft_log::LogEnd;
+use crate::replica::Replica;
+
+/// A peer whose disk is full or has stalled is in reach, and never answers.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+const LAPSES_AFTER: Duration = Duration::from_secs(10);
+
+/// A word that has yet to be used.
+#[derive(Clone, Copy)]
+pub struct Word {
+    given_at: Duration,
+    were_in_reach: Seats,
+}
+
+impl Replica {
+    pub fn vouch(&mut self, cx: &mut Context) {
+        if self.awaits_word() {
+            self.standing.word = Some(Word { given_at: cx.now(), were_in_reach: self.peers_in_reach(cx) });
+            self.weigh_answers(cx);
+        }
+    }
+
+    /// Whether it has yet to rejoin or to meet its bar, and would take an operator's word.
+    pub fn awaits_word(&self) -> bool {
+        self.standing.announced && self.wants_answers() && self.vouchable_promises().is_some()
+    }
+
+    /// Whether a peer that is in reach, or may yet prove to be, could still show that this disk is an old one.
+    pub fn awaits_answers(&self, cx: &Context) -> bool {
+        self.awaits_word() && !self.has_heard(cx, self.peers_in_reach(cx))
+    }
+
+    fn has_heard(&self, cx: &Context, seats: Seats) -> bool {
+        let heard: Seats = self.standing.answers.iter().map(|(seat, _)| *seat).collect();
+        !cx.is_greeting() && heard.covers(seats)
+    }
+
+    /// The term and the bar that the seat has promised beyond this disk, if the word is true. None if no word can be.
+    ///
+    /// A word says nothing of a seat in which this disk has never been a full member, such as one that it has just been given.
+    /// An heir takes it as a word for the last tenant's disk too, if that was a full member.
+    fn vouchable_promises(&self) -> Option<(u64, LogEnd)> {
+        let disk = self.standing.disk;
+        let promises =
+            if disk.founded { Some(Default::default()) } else { self.standing.unconfirmed_promises };
+        promises.filter(|_| disk.forgot.is_none() && !self.is_outrun())
+    }
+
+    /// The term and the bar to rejoin with, if there is a word and the peers in reach have had their say.
+    pub(super) fn use_word(&mut self, cx: &Context) -> Option<(u64, LogEnd)> {
+        let word = self.standing.word.filter(|it| cx.since(it.given_at) < LAPSES_AFTER)?;
+        let (term, own_bar) = self.vouchable_promises()?;
+        let in_reach = self.peers_in_reach(cx).or(word.were_in_reach);
+        if !self.has_heard(cx, in_reach) && cx.since(word.given_at) < ANSWER_TIMEOUT {
+            return None;
+        }
+        self.standing.word = None;
+        // A peer that has gone may have the only copy of its last entries, but not of those that are committed.
+        let answers = self.standing.answers.iter();
+        let logs = answers.map(|(seat, it)| if in_reach.has(*seat) { it.log } else { it.committed });
+        Some((term, logs.fold(own_bar, LogEnd::max)))
+    }
+}

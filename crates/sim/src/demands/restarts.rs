@@ -1,0 +1,97 @@
+//! When restarts may stop a shard from ordering, and the operator who then vouches for the disks.
+//!
+//! An operator who vouched at every delay would hide a replica that fails to rejoin by itself. So the world gives no word
+//! unless a majority has been down or rejoining at once, and some node that must answer never will.
+
+use trellis_mesh::NodeId;
+use trellis_replica::{ShardId, ShardStatus};
+
+use super::{LOOK_EVERY, TIME_TO_DECIDE, TIME_TO_NOTICE};
+use crate::dice::ms;
+use crate::failure::{Checked, demand};
+use crate::world::{Ailment, Trouble, World};
+
+impl World {
+    /// Notes the shards in which a majority does not count, until all that are left of them have settled.
+    pub fn review_outages(&mut self) {
+        for shard in self.map.shard_ids() {
+            let nodes = || self.map.tenants(shard).iter().map(|tenant| tenant.node);
+            let statuses: Vec<_> = nodes()
+                .filter(|node| !self.is_gone(*node))
+                .map(|node| self.shard_status(node, shard))
+                .collect();
+            let counting = statuses.iter().flatten().filter(|it| it.rejoined).count();
+            // Of three regions, a replica needs both of the others.
+            if counting <= self.shape.regions - self.shape.majority() {
+                self.outages.insert(shard);
+            } else if statuses.iter().all(|it| it.as_ref().is_some_and(|it| it.settled)) {
+                self.outages.remove(&shard);
+            }
+        }
+    }
+
+    /// As `trellis vouch` does it: for each node that waits, unless the node knows better.
+    pub(super) fn vouch_if_the_contract_asks_for_it(&mut self) {
+        if !self.outages.iter().any(|shard| self.lacks_an_answer_for_good(*shard)) {
+            return;
+        }
+        for node in self.shape.nodes() {
+            let shards: Vec<_> = self.statuses(node).flat_map(|it| it.shards).collect();
+            let is_obstacle = |it: &ShardStatus| {
+                it.seat.is_some() && (it.has_forgotten || it.refilling)
+                    || it.damage.holes + it.damage.objects > 0
+                    || it.damage.is_lost
+            };
+            if shards.iter().any(|it| it.awaits_word) && !shards.iter().any(is_obstacle) {
+                self.trace.counts.add("world: words that a shard needed", 1);
+                self.vouch_for(node);
+            }
+        }
+    }
+
+    /// Whether a tenant is gone, or the last tenant of a moving seat is, and has not been declared destroyed.
+    fn lacks_an_answer_for_good(&self, shard: ShardId) -> bool {
+        let is_undeclared =
+            |node: &NodeId| self.machine(*node).is_vacant && !self.map.destroyed.contains(node);
+        self.map.tenants(shard).iter().any(|tenant| {
+            self.is_gone(tenant.node)
+                || tenant.succession.is_some() && tenant.predecessors.last().is_some_and(is_undeclared)
+        })
+    }
+
+    /// One region is dead. Nodes of the others restart amid claims, each as soon as the one before counts again. That is never
+    /// three at once, so claims must resume with no word from anyone.
+    pub(super) fn demand_order_through_restarts(&mut self) -> Checked {
+        self.clients.expect_perfection = false;
+        let key = self.clients.keys[self.dice.within(0..=self.shape.lists - 1)].clone();
+        let (shard, mut live) = (self.shard_of(&key), self.dice.shuffled(self.replicas_of(&key)));
+        let mut tickets = Vec::new();
+        let mut claim_and_crash = |world: &mut World, asker: NodeId, node: NodeId| {
+            let (claim, pause) = (world.new_claim(&key), world.dice.up_to(ms(400)));
+            tickets.push(world.call(asker, &claim));
+            world.run_for(pause)?;
+            world.begin(Trouble::Node(node, Ailment::Down))
+        };
+        let dead = live.remove(0);
+        claim_and_crash(self, live[0], dead)?;
+        for _ in 0..self.dice.within(1..=3) {
+            let (asker, node) = (self.dice.one_of(&live), self.dice.one_of(&live));
+            let down = claim_and_crash(self, asker, node)?;
+            self.end(down)?;
+            let counts = |world: &World| world.shard_status(node, shard).is_some_and(|it| it.rejoined);
+            let in_time = self.run_until(LOOK_EVERY, TIME_TO_NOTICE + TIME_TO_DECIDE, counts)?;
+            demand!(in_time, "a node did not rejoin three that count", "{}", self.describe_nodes());
+        }
+        tickets.into_iter().try_for_each(|ticket| self.await_answer(ticket).map(drop))?;
+        self.trace.counts.add("demand: order after restarts beside a dead region", 1);
+        let undecided = self.claim_at(&key, &live, TIME_TO_DECIDE)?;
+        demand!(
+            undecided.is_empty(),
+            "four regions did not order after a restart",
+            "{undecided:?}\n{}",
+            self.describe_nodes()
+        );
+        self.heal()?;
+        self.demand_settling()
+    }
+}

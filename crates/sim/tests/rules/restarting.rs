@@ -1,0 +1,282 @@
+//! Several restarts at once: what must stay available, and what an operator's word may and may not do.
+
+use trellis_sim::tell;
+
+/// No disk is old, and the word is true. South has ann's decided hold and east has bob's rival, so among the two it is one
+/// against one. South must not give up its own.
+fn two_come_up_first(word: &str) {
+    tell(&format!(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        drop Raft from west
+        drop Confirmed Stale
+        drop Offer from east
+        bob@east claim milk session              # only east holds it
+        wait 100
+        ann@central claim milk session  -> won 1
+        crash west central north south east
+        pass Any
+        mend south east
+        wait 6000
+        {word}
+        wait 1000
+        mend west central north
+        wait 6000
+        cat@north claim milk session  -> lost to ann
+    "
+    ));
+}
+
+/// `give-up-a-hold-on-a-word`: cat is told that bob has won.
+#[test]
+fn a_true_word_costs_no_decided_hold() {
+    two_come_up_first("vouch south east");
+}
+
+#[test]
+fn nor_does_waiting() {
+    two_come_up_first("");
+}
+
+/// Only north's disk is ever old. The clocks are set back between the dead offer and the decided one.
+fn a_rival_comes_back(clocks: &str) {
+    tell(&format!(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        drop Raft from west
+        drop Confirmed Stale
+        drop Report to west
+        copy north
+        drop Offer from east to west south central
+        bob@east claim milk session              # only east and north hold it
+        await Report from north to east
+        drop Offer from east
+        {clocks}
+        crash north
+        rollback north
+        mend north
+        await north rejoined
+        wait 1500
+        ann@central claim milk session  -> won 1
+        crash west central north south east
+        rollforward north                        # bob's is on two disks, and ann's on three
+        pass Any
+        mend west central north south east
+        wait 6000
+        cat@south claim milk session  -> lost to ann
+    "
+    ));
+}
+
+/// `adopt-over-later-lives`: cat is told that bob has won.
+#[test]
+fn no_clock_decides_between_rival_holds() {
+    a_rival_comes_back("skew -3 west central north south east");
+}
+
+#[test]
+fn the_decided_hold_stays_under_right_clocks() {
+    a_rival_comes_back("");
+}
+
+/// East is in reach, and cannot answer.
+#[test]
+fn a_word_stands_in_for_a_region_whose_disk_is_full_or_has_stalled() {
+    for ailment in ["fill", "stall"] {
+        tell(&format!(
+            "
+            ann@west add milk 1  -> ok
+            wait 500
+            {ailment} east
+            cat@east add eggs 1
+            wait 1000
+            crash west central north
+            mend west central north
+            wait 20000
+            vouch west central north
+            wait 9000
+            bob@west claim milk session  -> won 1
+        "
+        ));
+    }
+}
+
+/// North rejoins while only west, the leader, has an entry that it never commits. West dies for good, and south returns.
+/// No three regions are ever down or rejoining at once.
+fn a_bar_and_an_empty_disk(south: &str) -> String {
+    format!(
+        "
+        ann@west add milk 1     -> ok
+        wait 2000
+        crash south north
+        {south}
+        drop Raft.Append Offer from west
+        cat@west claim eggs
+        wait 600
+        mend north
+        await north rejoined
+        crash west
+        mend south
+        wait 30000
+        bob@central claim milk  -> won 1, unheard west
+    "
+    )
+}
+
+/// `bar-by-the-leaders-log`: south takes north's bar, which no log meets, and the two never vote.
+#[test]
+fn four_regions_order_though_one_has_an_empty_disk_and_another_has_heard_the_dead_leader() {
+    tell(&a_bar_and_an_empty_disk("wipe south"));
+}
+
+#[test]
+fn no_bar_outlives_a_leader_that_had_not_committed_it() {
+    tell(&a_bar_and_an_empty_disk(""));
+}
+
+/// West, central and north decide ann's claim behind a cut. West is then rolled back, to a snapshot that `copy` takes.
+fn west_has_forgotten_a_claim(copy: &str, rest: &str) {
+    tell(&format!(
+        "
+        ann@east add milk 1  -> ok
+        wait 1500
+        {copy}
+        cut south east
+        wait 3500
+        ann@north claim milk session  -> won 1
+        wait 1000
+        crash west north
+        rollback west
+        {rest}
+        bob@south claim milk session  -> no_majority
+        heal
+        settle
+        wait 3000
+        bob@south claim milk session  -> lost to ann
+    "
+    ));
+}
+
+#[test]
+fn a_snapshot_and_an_empty_disk_wait_for_the_fifth_region() {
+    let rest = "crash central\n wipe central\n reconnect\n mend west central\n wait 5000";
+    west_has_forgotten_a_claim("copy west", rest);
+}
+
+/// `overrule-the-peers-on-a-word`: bob wins too.
+#[test]
+fn a_mistaken_word_does_not_overrule_a_peer_in_reach() {
+    let rest = "
+        drop Raft Listed Fetched to west
+        mend west
+        wait 3000
+        vouch west
+        await west rejoined
+        crash central
+        wait 2000
+        pass Any
+        reconnect
+        wait 12000
+    ";
+    west_has_forgotten_a_claim("copy west", rest);
+}
+
+/// `overlook-own-edits`: bob wins too.
+#[test]
+fn a_word_is_refused_for_a_disk_that_lacks_its_own_edits_also_once_it_has_them_back() {
+    let copy = "copy west\n cat@west add jam 1 -> ok\n wait 1000";
+    let rest = "
+        crash central
+        mend west                                # it meets nobody in this run
+        wait 1000
+        crash west
+        reconnect
+        mend west
+        wait 5000
+        vouch west
+        crash west
+        mend west
+        wait 3000
+        vouch west
+        wait 8000
+    ";
+    west_has_forgotten_a_claim(copy, rest);
+}
+
+/// Only a follower's log has the last entry, so nothing tells north that it was never committed.
+#[test]
+fn a_word_lowers_a_bar_that_has_outlived_the_only_log_that_met_it() {
+    tell(
+        "
+        ann@west add milk 1     -> ok
+        wait 2000
+        drop Raft.RequestPreVote Offer
+        drop Raft.Append from west to north south east
+        cat@west claim eggs
+        wait 600
+        crash west north
+        mend north
+        await north rejoined
+        crash central
+        pass Any
+        wait 5000
+        vouch north
+        wait 3000
+        bob@south claim milk    -> won 1, unheard west central
+    ",
+    );
+}
+
+/// `count-no-founder`: the four wait for the fifth.
+#[test]
+fn a_cluster_is_founded_though_a_node_dies_as_it_begins() {
+    tell(
+        "
+        with no head start
+        crash east
+        wait 6000
+        ann@west add milk 1  -> ok
+        ann@west claim milk  -> won 1, unheard east
+    ",
+    );
+}
+
+/// `count-restarted-peers`: west takes east's lack for proof that ann's claim was not decided, and bob wins too.
+#[test]
+fn a_log_with_a_hole_adopts_a_hold_that_one_restarted_peer_lacks() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        copy east                                # as when its last write is torn
+        drop Raft.Append Confirmed Stale
+        drop Fetched
+        annie@north claim milk  -> won 1
+        cat@west:1 add eggs 1  -> ok
+        wait 300
+        crash west central north south east
+        erase annie west
+        rollback east
+        drop Raft.RequestPreVote
+        drop Rejoined from east to central south
+        drop Rejoined to east
+        hold Rejoined from north to west
+        mend west central north south east
+        wait 2000
+        pass Rejoined from north to west
+        await west rejoined
+        pass Rejoined
+        await central rejoined
+        await south rejoined
+        crash north east
+        pass Raft Fetched
+        vouch west central south
+        wait 8000
+        bob@south claim milk session  -> lost to annie
+    ",
+    );
+}
