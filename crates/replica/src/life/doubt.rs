@@ -24,7 +24,7 @@ pub struct FilesId(pub u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Provenance {
-    /// It has been neither a founder nor a full member, so it has no promises that it could have forgotten unawares.
+    /// In this tenancy it has been neither a founder nor a full member, and has inherited no log.
     #[default]
     New,
     /// As `Run`, in a folder of format 2.
@@ -33,7 +33,7 @@ pub enum Provenance {
     Superseded,
     /// The node has even counted without it, and so may have promised anything.
     Outrun,
-    /// It last counted in these files, while it took edits under this origin.
+    /// It last counted, or inherited its seat's log, in these files, while it took edits under this origin.
     Run(FilesId, Origin),
 }
 

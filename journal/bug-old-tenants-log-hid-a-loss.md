@@ -1,0 +1,25 @@
+# A log from an earlier tenancy hid the loss of a majority
+
+## How it showed
+
+Of three regions, two lost the disks that had Ann's claims. One seat then went back to a node that had held it long before. The shards ordered again
+with no `accept-loss`, and 20 of 32 items got a second winner (`members-13`).
+
+## Cause
+
+A shard waits for the operator if a majority of its disks are empty, and any Raft log made a disk not empty. The returning node still had the log of its earlier tenancy.
+
+## Fix
+
+A log counts only if it was founded, restored or inherited in the present tenancy. An heir notes that on its disk, once it has the whole log of a last tenant that was a full member.
+
+A sibling: an empty disk that had rejoined counted as sound before it had its log. If the other two copies were then lost, it lowered its bar and the shard went on.
+It now counts as empty while no log meets its bar.
+
+## Test
+
+`a_log_from_an_earlier_tenancy_…` in `crates/sim/tests/bugs/moving.rs`, `an_empty_disk_that_has_rejoined_…` in `crates/sim/tests/rules/rejoining.rs`, and the case.
+
+## Cost
+
+Such shards now wait for `accept-loss`. An heir whose last tenant had a hole in its log counts as empty too, which matters only beside enough other empty disks to make a majority.
