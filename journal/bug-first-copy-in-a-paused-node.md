@@ -20,7 +20,8 @@ A worker refuses an edit with `overloaded` (`held_up`) if it has evidence of a d
   while no region's clock is behind, so a wrong clock alone keeps no edit out.
   A client may give an earlier stamp, the time of sending, which shows a delay in a gateway too. The three libraries do, by the clock that the node last showed them.
 
-A replica refuses too. When it wakes it may take the entry that forgets the id before it reads the request.
+A replica refuses too. When it wakes it may take the entry that forgets the id before it reads the request. For the same reason
+it refuses an edit that was waiting for its list when the pause began (`an_edit_that_waited_through_a_pause_is_not_taken`).
 
 ## Test
 

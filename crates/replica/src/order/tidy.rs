@@ -342,7 +342,8 @@ mod tests {
     fn edit(rig: &mut Rig, edit: Edit, seen: Seen) {
         let id = RequestId([rig.cx.counters.edits as u8; 16]);
         let session = Frontier { turn: 0, seen };
-        rig.visit().run(Task::request(Ticket(0), session, Action::edit(id, edit.encode()), Duration::ZERO));
+        let task = Task::request(Ticket(0), session, Action::edit(id, edit.encode()), rig.cx.now());
+        rig.visit().run(task);
     }
 
     /// What an entry may collect once all that is here has had the time to grow old.

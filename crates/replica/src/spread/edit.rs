@@ -62,6 +62,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn edit(&mut self, caller: &Caller, edit: &Edit) {
+        if self.cx.now() >= caller.deadline() {
+            // The node was paused while it waited here. A repeat may have been taken since, and its id forgotten.
+            return self.refuse(caller, Refusal::TimedOut);
+        }
         if self.unsalvaged().any(|(name, _)| name.is_some_and(|name| name.is_same(edit.name))) {
             // The first copy may yet be saved, or turn out to be lost.
             return self.answer(caller, Answer::Unknown);
@@ -160,4 +164,19 @@ impl<O: Object> Visit<'_, O> {
             }
         }
     }
+}
+
+#[test]
+fn an_edit_that_waited_through_a_pause_is_not_taken() {
+    use crate::object::task::Task;
+    use crate::rig::{ME, Rig};
+    use crate::{Action, RequestId, Tenant, Ticket};
+
+    let mut rig = Rig::new(Tenant::founder(ME));
+    let add = trellis_lattice::list::Edit::Add { item: "milk", quantity: 1 }.encode();
+    let task =
+        Task::request(Ticket(0), Frontier::default(), Action::edit(RequestId([0; 16]), add), Duration::ZERO);
+    rig.cx.clock.uptime = Duration::from_secs(80);
+    rig.visit().run(task);
+    assert_eq!(rig.output().answers, [(Ticket(0), Answer::Refused(Refusal::TimedOut))]);
 }
