@@ -14,6 +14,9 @@ use super::sum::{Knowledge, Scene, Standing};
 
 /// The bounds in a cycle mostly meet at once, but could also close in by one unit in each round.
 const MAX_ROUNDS: usize = 32;
+/// Each round looks at every edit for each of them. So with a cycle among more than this, an item counts as
+/// [long](super::long).
+const MAX_BESIDE_A_CYCLE: usize = 24;
 
 /// A part that one standing edit names of another, by their places.
 pub(super) struct Taking {
@@ -32,6 +35,8 @@ pub(super) struct Blinds {
     has_regained: bool,
     /// Twins and writers' numbers can make a cycle among them. They can then only be settled all at once.
     has_cycle: bool,
+    /// There is a cycle and they are many, so they were left unsettled.
+    is_tangled: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +76,10 @@ impl Blinds {
 
     pub fn has_cycle(&self) -> bool {
         self.has_cycle
+    }
+
+    pub fn is_tangled(&self) -> bool {
+        self.is_tangled
     }
 
     /// Whether this edit's arrival may change what they take.
@@ -120,6 +129,10 @@ impl Blinds {
         let mut pending = std::mem::take(&mut self.pending);
         pending.sort_unstable_by_key(|it| scene.rows[standing[it.at].row].place());
         let pending = self.in_causal_order(scene, standing, &pending);
+        self.is_tangled = self.has_cycle && pending.len() > MAX_BESIDE_A_CYCLE;
+        if self.is_tangled {
+            return;
+        }
         if self.has_cycle {
             return self.settle_cycle(scene, standing, &pending, takings);
         }

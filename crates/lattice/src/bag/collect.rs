@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::forget::Pass;
 use super::late::has_copies_of_a_removal;
+use super::long::LONG;
 use super::packed::Label;
 use super::pile::{Pile, Summary, TALL};
 use super::row::{Clear, Context, Row};
@@ -351,6 +352,14 @@ impl Sweep<'_> {
         (is_unchanged || is_young) && count <= cut.unfolded.map_or(TALL, |unfolded| unfolded as usize)
     }
 
+    /// A long item's fold is dear, and a busy list is collected often. So one that failed is tried again only once more
+    /// of its rows have aged, or under a new seal.
+    fn is_still_stuck(&self, rows: &[Row]) -> bool {
+        let is_as_old =
+            |last_cut: &Seen| rows.iter().all(|row| last_cut.has(row.dot) == self.pass.cut.seen.has(row.dot));
+        rows.len() > LONG && self.unchanged_within.is_some_and(is_as_old)
+    }
+
     fn fold(&mut self, item: &[u8], rows: &mut Vec<Row>) {
         // Whether an item without agreed rows is looked at depends on the replica.
         let mut seal = self.old_seals.remove(item).filter(|_| !rows.is_empty());
@@ -358,7 +367,9 @@ impl Sweep<'_> {
             None => self.left.owes_fold |= rows.len() > TALL,
             Some(_) if seal.as_ref().is_some_and(|seal| seal.turn > self.pass.cut.turn) => {}
             Some(unfolded) => {
-                let stuck = seal.take().filter(|seal| !self.pass.fold(rows, &seal.seen));
+                let is_futile = |seal: &Seal, rows: &[Row]| seal.is_stuck && self.is_still_stuck(rows);
+                let stuck =
+                    seal.take().filter(|seal| is_futile(seal, rows) || !self.pass.fold(rows, &seal.seen));
                 let next = (rows.len() > unfolded).then(|| self.pass.to_seal(rows, unfolded)).flatten();
                 seal = next.map(|seen| match stuck.filter(|stuck| stuck.seen == seen) {
                     Some(stuck) => Seal { is_stuck: true, ..stuck },

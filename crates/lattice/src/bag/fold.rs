@@ -10,8 +10,9 @@
 //! into [shares](super::shares).
 
 use super::forget::{Earliest, Pass};
-use super::row::{Detail, Kind, Parts, Row, Span, Summed};
-use super::shares::Split;
+use super::long::{LONG, LongSum};
+use super::row::{Context, Detail, Kind, Parts, Row, Span, Summed};
+use super::shares::{MAX_SHARES, Split};
 use super::stale::runs_of;
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use super::tally::Tally;
@@ -19,6 +20,10 @@ use crate::{Dot, EditName, Seen};
 
 /// If the sealed edits cannot be summed, fewer may be. Each try costs in proportion to the item's rows.
 const MAX_TRIES: usize = 8;
+/// A collection holds up its thread. So an item with many rows gets fewer tries, which together look at about so many.
+const MAX_ROWS_TRIED: usize = 100_000;
+/// A fold is left undone rather than compare more pairs of edits than this in one of its checks.
+pub(super) const MAX_PAIRS: usize = 1 << 20;
 
 impl Pass<'_> {
     /// The edits to seal, if they are enough to be worth it. At least `unfolded` others came after each, so a token
@@ -59,7 +64,7 @@ impl Pass<'_> {
             tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
         let pinned = self.pinned(scene, &tally);
         inside.retain(|edit| !pinned[edit.row]);
-        for tries in 0..MAX_TRIES {
+        for tries in 0..(MAX_ROWS_TRIED / rows.len().max(1)).clamp(1, MAX_TRIES) {
             disentangle(scene, &mut inside, &pinned);
             if count_rows(&inside) < 2 {
                 break;
@@ -113,7 +118,7 @@ impl Pass<'_> {
             return None;
         }
 
-        let sum = Sum::of(scene, inside.iter().copied());
+        let sum = Whole::of(scene, inside);
         let increases = inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(scene.increases_in(edit)));
         let detail = Summed {
             increases,
@@ -126,7 +131,7 @@ impl Pass<'_> {
             dot: newest.dot,
             depth: newest.depth,
             kind: Kind::Fold,
-            amount: sum.value().try_into().ok()?,
+            amount: sum.value.try_into().ok()?,
             name: EditName::default(),
             only_seen: false,
             is_void: false,
@@ -142,7 +147,7 @@ impl Pass<'_> {
                 && (has_use_for_parts && !cx.knows(row, &fold) || scene.copies(edit).any(is_earlier))
         };
         let observers: Vec<_> = outside.iter().copied().filter(is_observer).collect();
-        let put_in = |mut folded: Vec<Row>, shares| {
+        let with_fold = |mut folded: Vec<Row>, shares| {
             let mut is_inside = is_inside.iter();
             folded.retain(|_| is_inside.next() == Some(&false));
             folded.push(Row {
@@ -150,10 +155,15 @@ impl Pass<'_> {
                 ..fold.clone()
             });
             folded.sort_unstable_by_key(Row::place);
+            folded
+        };
+        let put_in = |rows, shares| {
+            let folded = with_fold(rows, shares);
             counts_the_same(Scene { rows: &folded, cx }, tally, &outside).then_some(folded)
         };
         let in_shares = || {
-            let is_final = have_final_worths(scene, tally, &is_inside, &observers, pinned);
+            let is_final = observers.len() <= MAX_SHARES
+                && have_final_worths(scene, tally, &is_inside, &observers, pinned);
             put_in(
                 rows.to_vec(),
                 is_final.then(|| Split { scene, observers: &observers }.shares(inside, &fold))??,
@@ -164,6 +174,11 @@ impl Pass<'_> {
         }
         // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared.
         let is_at_rest = rows.iter().zip(pinned).all(|(row, is_pinned)| *is_pinned || self.is_settled(row));
+        if is_at_rest && tally.is_long() && !pinned.contains(&true) {
+            let rows =
+                with_whole_sum_seen(scene, &fold, inside, &outside, rest).unwrap_or_else(|| rows.to_vec());
+            return showing_the_same(cx, with_fold(rows, Vec::new()), tally);
+        }
         let in_one = (is_at_rest || !could_forgive_otherwise(scene, &fold, &sum, &outside))
             .then(|| with_whole_sum_seen(scene, &fold, inside, &outside, rest))
             .flatten()
@@ -180,6 +195,28 @@ impl Pass<'_> {
     }
 }
 
+/// What some edits come to by themselves.
+struct Whole<'a> {
+    value: i128,
+    /// The decreases that the value leaves out.
+    forgiven: Vec<&'a Standing>,
+}
+
+impl<'a> Whole<'a> {
+    fn of(scene: Scene, edits: &[&'a Standing]) -> Self {
+        let (value, offer) = if edits.len() > LONG {
+            let sum = LongSum::of(scene, &Vec::from_iter(edits.iter().map(|edit| (*edit).clone())));
+            (sum.value(), sum.best_offer().map(|at| edits[at].clone()))
+        } else {
+            let sum = Sum::of(scene, edits.iter().copied());
+            (sum.value(), sum.best_offer().cloned())
+        };
+        let is_forgiven =
+            |edit: &&Standing| edit.worth < 0 && offer.as_ref().is_some_and(|it| scene.is_after(it, edit));
+        Self { value, forgiven: edits.iter().copied().filter(is_forgiven).collect() }
+    }
+}
+
 /// Removals that each left some of the edits, by their writers' numbers, would take the sum.
 fn counts_the_same(folded: Scene, before: &Tally, outside: &[&Standing]) -> bool {
     let after = Tally::of(folded, 0..folded.rows.len());
@@ -187,6 +224,22 @@ fn counts_the_same(folded: Scene, before: &Tally, outside: &[&Standing]) -> bool
         after.standing().iter().partition(|edit| folded.rows[edit.row].kind == Kind::Fold);
     let keeps_worths = kept.iter().map(|edit| edit.worth).eq(outside.iter().map(|edit| edit.worth));
     !sums.is_empty() && keeps_worths && after.value() == before.value()
+}
+
+/// A long item is [counted otherwise](super::long) than the few rows that are left of it, so they may differ a little for
+/// good. At rest only the quantity matters, and the fold makes up the difference.
+fn showing_the_same(cx: Context, mut rows: Vec<Row>, before: &Tally) -> Option<Vec<Row>> {
+    const MAX_CORRECTIONS: usize = 4;
+    let at = rows.iter().position(|row| row.kind == Kind::Fold)?;
+    for _ in 0..MAX_CORRECTIONS {
+        let after = Tally::of(Scene { rows: &rows, cx }, 0..rows.len());
+        after.standing().iter().find(|edit| edit.row == at)?;
+        if after.value().max(0) == before.value().max(0) {
+            return Some(rows);
+        }
+        rows[at].amount = (i128::from(rows[at].amount) + before.value() - after.value()).try_into().ok()?;
+    }
+    None
 }
 
 /// The rows, once each blind decrease that saw a part of the sum has seen all of it, so that it still ends with the sum.
@@ -197,13 +250,23 @@ fn with_whole_sum_seen<'a, Rest: Iterator<Item = &'a Row>>(
     outside: &[&Standing],
     rest: impl Fn() -> Rest,
 ) -> Option<Vec<Row>> {
+    let lacks_some = |edit: &&&Standing| {
+        let row = &scene.rows[edit.row];
+        row.blind().is_some() && !scene.cx.knows(row, fold)
+    };
+    if outside.iter().filter(lacks_some).count() * inside.len() > MAX_PAIRS {
+        return None;
+    }
+    let among_summed: Seen = rest().map(|row| row.dot).filter(|dot| fold.saw.has(*dot)).collect();
     let mut rows = scene.rows.to_vec();
-    for edit in outside.iter().filter(|edit| saw_a_part(scene, fold, inside, edit)) {
-        // Having seen the sum's dots, it would seem to have seen any removal among them.
+    for edit in outside.iter().filter(lacks_some) {
         let decrease = &scene.rows[edit.row];
-        if rest().any(|row| fold.saw.has(row.dot) && !decrease.saw.has(row.dot))
-            || increases_known(scene, inside, edit) < decrease.asked()
-        {
+        // One that saw only some of the summed edits shrinks by just those when they are removed.
+        if !inside.iter().any(|it| scene.knows(decrease, it)) {
+            continue;
+        }
+        // Having seen the sum's dots, it would seem to have seen any removal among them.
+        if !decrease.saw.covers(&among_summed) || increases_known(scene, inside, edit) < decrease.asked() {
             return None;
         }
         rows[edit.row].saw.join(&fold.saw);
@@ -270,12 +333,6 @@ fn disentangle(scene: Scene, inside: &mut Vec<&Standing>, pinned: &[bool]) {
     inside.reverse();
 }
 
-/// Whether it is a blind decrease that saw only some of the summed edits. It shrinks by just those when they are removed.
-fn saw_a_part(scene: Scene, fold: &Row, inside: &[&Standing], edit: &Standing) -> bool {
-    let row = &scene.rows[edit.row];
-    row.blind().is_some() && !scene.cx.knows(row, fold) && inside.iter().any(|it| scene.knows(row, it))
-}
-
 /// For how much of a blind decrease it saw increases `inside`. If for all, it may as well have seen the whole sum.
 fn increases_known(scene: Scene, inside: &[&Standing], decrease: &Standing) -> i64 {
     let row = &scene.rows[decrease.row];
@@ -307,7 +364,7 @@ fn parts_sets(scene: Scene, inside: &[&Standing], outside: &[&Standing]) -> bool
 }
 
 /// Whether a concurrent increase could forgive some of the summed decreases, or fail to forgive those that the sum does.
-fn could_forgive_otherwise(scene: Scene, fold: &Row, sum: &Sum, outside: &[&Standing]) -> bool {
+fn could_forgive_otherwise(scene: Scene, fold: &Row, sum: &Whole, outside: &[&Standing]) -> bool {
     let row = |edit: &Standing| &scene.rows[edit.row];
     let concurrent = || outside.iter().filter(|edit| !scene.cx.knows(row(edit), fold));
     let increases: Vec<_> =
@@ -317,8 +374,11 @@ fn could_forgive_otherwise(scene: Scene, fold: &Row, sum: &Sum, outside: &[&Stan
     let decreases =
         outside.iter().filter(|edit| row(edit).amount < 0 && scene.copies(edit).any(|it| known.may_know(it)));
     let at_stake: i128 = decreases.map(|edit| -i128::from(row(edit).amount)).sum();
-    let forgives_less = |increase: &&&Standing| sum.forgiven(scene).any(|it| !scene.is_after(increase, it));
-    !increases.is_empty() && (sum.value() < at_stake || increases.iter().any(forgives_less))
+    let forgives_less = |increase: &&&Standing| sum.forgiven.iter().any(|it| !scene.is_after(increase, it));
+    !increases.is_empty()
+        && (sum.value < at_stake
+            || increases.len() * sum.forgiven.len() > MAX_PAIRS
+            || increases.iter().any(forgives_less))
 }
 
 fn count_rows(edits: &[&Standing]) -> usize {

@@ -4,11 +4,14 @@
 //! within the [`Cut`] go, and each stays for as long as another row that stays needs it. Every edit that is not yet
 //! agreed was made after its replica had passed the cut, so none of those needs a row that goes.
 
+use std::cell::OnceCell;
+
 use foldhash::{HashMap, HashSet};
 
+use super::long::Totals;
 use super::row::{Context, Detail, Kind, Row};
 use super::stale::note_outliving;
-use super::sum::{Knowledge, Scene};
+use super::sum::{Knowledge, Scene, Standing};
 use super::tally::Tally;
 use super::writers::Writers;
 use crate::{Cut, Dot};
@@ -103,15 +106,20 @@ impl Pass<'_> {
         let is_gone = |dot: Dot| {
             !fates.get(&dot).copied().unwrap_or_else(|| folds.iter().any(|fold| fold.may_sum(dot)))
         };
-        let shrinks = |at: usize| {
-            if stands[at] && any_goes { tally.removed_since(scene, &rows[at], goes) } else { 0 }
-        };
-        let shrinks: Vec<_> = (0..rows.len()).map(shrinks).collect();
+        let may_shrink = |at: &usize| stands[*at] && any_goes && rows[*at].blind().is_some();
+        let blind = Vec::from_iter((0..rows.len()).filter(may_shrink).map(|at| &rows[at]));
+        let mut removed = tally.removed_since_each(scene, &blind, goes).into_iter();
+        let shrinks =
+            (0..rows.len()).map(|at| may_shrink(&at).then(|| removed.next()).flatten().unwrap_or(0));
+        let shrinks: Vec<_> = shrinks.collect();
         let is_worthless: Vec<_> =
             rows.iter_mut().zip(shrinks).map(|(row, by)| shrink(row, by, is_gone)).collect();
         let scene = Scene { rows, cx: self.cx };
-        let may_regain =
-            |row: &Row| row.blind().is_some() && scene.increases_known(row, tally.standing().iter(), 1) > 0;
+        let increases = OnceCell::new();
+        let may_regain = |row: &Row| {
+            row.blind().is_some()
+                && increases.get_or_init(|| Increases::of(scene, &tally)).has_any_known_to(scene, row)
+        };
         for edit in tally.standing().iter().filter(|edit| is_worthless[edit.row]) {
             if edit.copies().all(|at| self.is_settled(&rows[at])) && !may_regain(&rows[edit.row]) {
                 edit.copies().for_each(|at| stays[at] = false);
@@ -204,6 +212,28 @@ fn expect_no_copy(row: &mut Row) {
     }
 }
 
+/// The standing increases of one item.
+struct Increases<'a> {
+    plain: Totals,
+    folds: Vec<&'a Standing>,
+}
+
+impl<'a> Increases<'a> {
+    fn of(scene: Scene, tally: &'a Tally) -> Self {
+        let (folds, plain): (Vec<_>, Vec<_>) =
+            tally.standing().iter().partition(|edit| scene.rows[edit.row].kind == Kind::Fold);
+        Self {
+            plain: Totals::of(plain.into_iter().flat_map(Standing::copies).map(|at| &scene.rows[at])),
+            folds,
+        }
+    }
+
+    fn has_any_known_to(&self, scene: Scene, row: &Row) -> bool {
+        self.plain.known_to(scene.cx, row) > 0
+            || scene.increases_known(row, self.folds.iter().copied(), 1) > 0
+    }
+}
+
 /// Takes out of a decrease what it took from increases that are gone, and says whether nothing is left of it.
 fn shrink(row: &mut Row, by: i64, is_gone: impl Fn(Dot) -> bool) -> bool {
     let asked = row.asked();
@@ -231,18 +261,30 @@ pub(super) struct Earliest {
 impl Earliest {
     /// Says whether anything got lower.
     pub fn include(&mut self, row: &Row) -> bool {
-        let mut is_lower = false;
-        if !self.dots.iter().any(|dot| dot.origin == row.dot.origin && dot.number <= row.dot.number) {
-            self.dots.retain(|dot| dot.origin != row.dot.origin);
-            self.dots.push(row.dot);
-            is_lower = true;
-        }
+        let mut is_lower = self.include_dot(row.dot);
         if let Some(it) = row.name.numbered {
             let lowest = self.numbers.entry(it.writer).or_insert(u64::MAX);
             is_lower |= it.number < *lowest;
             *lowest = it.number.min(*lowest);
         }
         is_lower
+    }
+
+    pub fn include_dot(&mut self, dot: Dot) -> bool {
+        let is_lower = !self.may_include(dot);
+        if is_lower {
+            self.dots.retain(|low| low.origin != dot.origin);
+            self.dots.push(dot);
+        }
+        is_lower
+    }
+
+    pub fn dots(&self) -> impl Iterator<Item = Dot> {
+        self.dots.iter().copied()
+    }
+
+    pub fn numbers(&self) -> impl Iterator<Item = crate::Numbered> {
+        self.numbers.iter().map(|(writer, number)| crate::Numbered { writer: *writer, number: *number })
     }
 
     pub fn may_include(&self, dot: Dot) -> bool {

@@ -53,6 +53,8 @@ impl Bag {
             return Err(Rejected::TooLarge);
         }
 
+        let token_covers_all =
+            is_decrease && row.saw.iter().all(|dot| cx.reach(submission.token, dot.origin) >= dot.number);
         row.saw.join(submission.ahead);
         let mut had = Seen::default();
         if submission.only_seen && is_decrease
@@ -88,10 +90,11 @@ impl Bag {
         } else if is_decrease {
             let has_gap = name.numbered.is_some_and(|it| found.has_gap_below(it.number));
             let has_past = submission.covers_session && !submission.lacks_object && !has_gap;
-            let knows_all = !row.only_seen && name.numbered.is_none_or(|it| found.highest < it.number);
+            let is_latest = name.numbered.is_none_or(|it| found.highest < it.number);
+            let knows = (is_latest && !row.only_seen, is_latest && token_covers_all);
             // A lower number that was held back may still come, with the increase that is missing here.
             let may_have_gap = found.has_lapsed && !name.by_number;
-            let named = has_past.then(|| self.name_increases(pile, &row, knows_all, may_have_gap)).flatten();
+            let named = has_past.then(|| self.name_increases(pile, &row, knows, may_have_gap)).flatten();
             // With `only_seen` it never takes more than the increases that are left.
             let found = || if row.only_seen { Parts::new() } else { find(&row, found_by_decrease) };
             let blind = || Blind { had, turn: submission.turn, shrunk: 0, found: found() };
@@ -152,11 +155,11 @@ impl Bag {
         &self,
         pile: Pile,
         decrease: &Row,
-        knows_all: bool,
+        (knows_all, misses_nothing): (bool, bool),
         may_have_gap: bool,
     ) -> Option<Detail> {
         pile.tally(self.context(), Point::Merged, |scene, tally| {
-            let (parts, overdraft) = match knows_all {
+            let (parts, overdraft) = match knows_all || tally.is_long() && misses_nothing {
                 _ if !tally.allows_naming() => return None,
                 true => tally.parts_for(scene, -decrease.amount)?,
                 false => tally.parts_known_to(scene, decrease)?,

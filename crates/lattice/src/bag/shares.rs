@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::fold::MAX_PAIRS;
 use super::order::Order;
 use super::row::{Detail, Kind, Row, Share};
 use super::sum::{Scene, Standing, Sum};
@@ -22,8 +23,18 @@ type Mask = u128;
 /// With more observers or shares than this, the edits wait for the gap to be filled.
 pub(super) const MAX_SHARES: usize = Mask::BITS as usize;
 
-fn mask<T>(all: impl IntoIterator<Item = T>, is_in: impl Fn(T) -> bool) -> Mask {
+fn mask<T>(all: impl IntoIterator<Item = T>, mut is_in: impl FnMut(T) -> bool) -> Mask {
     all.into_iter().enumerate().fold(0, |mask, (at, it)| mask | Mask::from(is_in(it)) << at)
+}
+
+/// How many more pairs of edits may be compared.
+struct Budget(usize);
+
+impl Budget {
+    fn spend(&mut self, pairs: usize) -> Option<()> {
+        self.0 = self.0.checked_sub(pairs)?;
+        Some(())
+    }
 }
 
 /// How a summed edit stands to the observers.
@@ -45,13 +56,13 @@ impl Split<'_> {
     /// The shares of `fold`, which sums the edits `inside`.
     pub fn shares(self, inside: &[&Standing], fold: &Row) -> Option<Vec<Share>> {
         let scene = self.scene;
-        if self.observers.len() > MAX_SHARES {
-            return None;
-        }
+        let budget = &mut Budget(MAX_PAIRS);
+        budget.spend(inside.len() * self.observers.len()).filter(|_| self.observers.len() <= MAX_SHARES)?;
         let ties = |edit| self.ties(scene.face(edit), edit.worth, |row| scene.knows(row, edit));
         let edits = inside.iter().copied().filter(|edit| edit.worth != 0 || scene.increases_in(edit) > 0);
         let edits: Vec<_> = edits.map(|edit| (edit, ties(edit))).collect();
-        let offers = Some(self.best_offers(&edits)).filter(|offers| offers.len() <= MAX_SHARES)?;
+        let offers = self.best_offers(&edits, budget).filter(|offers| offers.len() <= MAX_SHARES)?;
+        budget.spend(edits.len() * offers.len())?;
 
         let mut decreases = BTreeMap::<_, Vec<_>>::new();
         for &(edit, ties) in edits.iter().filter(|(edit, _)| edit.worth < 0) {
@@ -67,9 +78,12 @@ impl Split<'_> {
             decreases.values().map(|all| (all, Order::of(scene, all.iter().copied()))).collect();
         let mut increases = BTreeMap::<_, Vec<_>>::new();
         for &(edit, ties) in edits.iter().filter(|(edit, _)| edit.worth >= 0) {
+            let mut pairs = ordered.len();
             let forgives = mask(&ordered, |(all, order)| {
-                all[order.in_doubt(scene, edit).start..].iter().all(|decrease| scene.is_after(edit, decrease))
+                let doubtful = all[order.in_doubt(scene, edit).start..].iter().inspect(|_| pairs += 1);
+                doubtful.into_iter().all(|decrease| scene.is_after(edit, decrease))
             });
+            budget.spend(pairs)?;
             increases.entry((ties, forgives)).or_default().push(edit);
         }
         if decreases.len() + increases.len() > MAX_SHARES {
@@ -101,25 +115,33 @@ impl Split<'_> {
     }
 
     /// The increases whose offers may count: in the whole sum, or in the quantity that a blind observer found.
-    fn best_offers<'e>(self, edits: &[(&'e Standing, Ties)]) -> Vec<&'e Standing> {
+    fn best_offers<'e>(
+        self,
+        edits: &[(&'e Standing, Ties)],
+        budget: &mut Budget,
+    ) -> Option<Vec<&'e Standing>> {
         let blind =
             (0..self.observers.len()).filter(|at| self.scene.rows[self.observers[*at].row].blind().is_some());
         let found_by = |at| Vec::from_iter(edits.iter().map(|(_, ties)| ties.seen_by >> at & 1 == 1));
         let pasts: BTreeSet<_> = blind.map(found_by).chain([vec![true; edits.len()]]).collect();
         let mut best = BTreeSet::new();
         for past in pasts {
-            best.extend(
-                self.best_offers_among(edits, &Vec::from_iter((0..edits.len()).filter(|at| past[*at]))),
-            );
+            let past = Vec::from_iter((0..edits.len()).filter(|at| past[*at]));
+            best.extend(self.best_offers_among(edits, &past, budget)?);
         }
-        best.into_iter().map(|at| edits[at].0).collect()
+        Some(best.into_iter().map(|at| edits[at].0).collect())
     }
 
     /// Two offers stay as far apart as they are, whatever comes, if they forgive the same observers and count the same.
     /// What they lose for forgiving an observer must be the same too, since that one may end or take nothing.
-    fn best_offers_among(self, edits: &[(&Standing, Ties)], past: &[usize]) -> Vec<usize> {
+    fn best_offers_among(
+        self,
+        edits: &[(&Standing, Ties)],
+        past: &[usize],
+        budget: &mut Budget,
+    ) -> Option<Vec<usize>> {
         let scene = self.scene;
-        let sum = Sum::with_every_offer(scene, past.iter().map(|at| edits[*at].0));
+        let sum = Sum::with_every_offer(scene, past.iter().map(|at| edits[*at].0), budget.0)?;
         let offers =
             Vec::from_iter(past.iter().filter(|at| edits[**at].0.worth > 0).zip(sum.every_offer(scene)));
         let mut by_forgiven = BTreeMap::<_, Vec<_>>::new();
@@ -135,16 +157,20 @@ impl Split<'_> {
             if last.replace((number, forgives)) == Some((number, forgives)) {
                 continue;
             }
-            let counted = mask(&observers, |it| it.edit().worth > 0 && sum.counts_for(scene, increase, it));
+            let counted = mask(&observers, |it| it.edit().worth > 0 && sum.counts_for(increase, it));
             let lost = by_forgiven.iter().filter(|(theirs, _)| forgives & !**theirs != 0).map(|(_, all)| {
                 let late_enough = &all[all.partition_point(|other| other.until() < increase.until())..];
-                let counted = late_enough.iter().filter(|other| sum.counts_for(scene, increase, other));
+                let counted = late_enough.iter().filter(|other| sum.counts_for(increase, other));
                 counted.map(|other| i128::from(other.edit().worth)).sum::<i128>()
             });
             let best = best.entry((forgives, counted, Vec::from_iter(lost))).or_insert((bonus, at));
             *best = (bonus, at).max(*best);
+            if sum.pairs() > budget.0 {
+                return None;
+            }
         }
-        best.into_values().map(|(_, at)| at).collect()
+        budget.spend(sum.pairs() + past.len())?;
+        Some(best.into_values().map(|(_, at)| at).collect())
     }
 
     /// It takes the dot, the number and the past of one of its edits, so that it has the same ties.

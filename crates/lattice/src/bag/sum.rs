@@ -8,6 +8,7 @@
 //! Taken literally that costs the square of the edits. Here each increase knows the stretch of decreases about which
 //! there is any doubt, so an edit costs in proportion to those that were concurrent with it.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -147,6 +148,8 @@ pub(super) struct Sum {
     known_to_increases: Knowledge,
     /// The increases whose bonus is above zero. Further edits can only lower a bonus.
     offers: Vec<Offer>,
+    /// How many pairs of edits it has compared.
+    pairs: Cell<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -155,6 +158,8 @@ pub(super) struct Increase {
     /// It came after every decrease before `from`, and after none from `until` on. Both are tight.
     from: usize,
     until: usize,
+    /// A bit for each decrease that it came after, from the word that has `from` on.
+    after: Vec<u64>,
     /// The largest `until`, and the total, of the increases up to it.
     reach: usize,
     total: i128,
@@ -168,6 +173,15 @@ impl Increase {
     /// It counts for no offer of an increase whose `until` is higher.
     pub fn until(&self) -> usize {
         self.until
+    }
+
+    /// A bit for each of 64 decreases, if it came after that one.
+    fn word(&self, word: usize) -> u64 {
+        match word.checked_sub(self.from / 64) {
+            None => u64::MAX,
+            Some(0) if self.after.is_empty() => (1 << (self.from % 64)) - 1,
+            Some(at) => self.after.get(at).copied().unwrap_or(0),
+        }
     }
 }
 
@@ -189,12 +203,26 @@ pub(super) struct Undo {
 impl Sum {
     /// It is fastest if the edits come roughly in the order in which they were made.
     pub fn of<'a>(scene: Scene, edits: impl Iterator<Item = &'a Standing> + Clone) -> Self {
-        Self::default().with(scene, edits)
+        Self::default().with(scene, edits, usize::MAX)
     }
 
     /// Only to compare offers. It keeps those that gain nothing too, and has no value.
-    pub fn with_every_offer<'a>(scene: Scene, edits: impl Iterator<Item = &'a Standing> + Clone) -> Self {
-        Self { handicap: i128::MAX / 2, ..Self::default() }.with(scene, edits)
+    /// It gives up once it has compared more than `max_pairs`.
+    pub fn with_every_offer<'a>(
+        scene: Scene,
+        edits: impl Iterator<Item = &'a Standing> + Clone,
+        max_pairs: usize,
+    ) -> Option<Self> {
+        let sum = Self { handicap: i128::MAX / 2, ..Self::default() }.with(scene, edits, max_pairs);
+        (sum.pairs() <= max_pairs).then_some(sum)
+    }
+
+    pub fn pairs(&self) -> usize {
+        self.pairs.get()
+    }
+
+    fn charge(&self, pairs: usize) {
+        self.pairs.set(self.pairs.get().saturating_add(pairs));
     }
 
     /// Each increase of such a sum in order, with the number and the bonus of its offer. Neighbours may make the same.
@@ -206,7 +234,12 @@ impl Sum {
         })
     }
 
-    fn with<'a>(mut self, scene: Scene, edits: impl Iterator<Item = &'a Standing> + Clone) -> Self {
+    fn with<'a>(
+        mut self,
+        scene: Scene,
+        edits: impl Iterator<Item = &'a Standing> + Clone,
+        max_pairs: usize,
+    ) -> Self {
         let is_set = |edit: &&Standing| scene.rows[edit.row].kind == Kind::Set;
         let largest_set =
             edits.clone().filter(is_set).max_by_key(|edit| (edit.worth, scene.rows[edit.row].dot));
@@ -215,6 +248,9 @@ impl Sum {
         for edit in counted.clone().filter(|edit| edit.worth < 0).chain(counted.filter(|edit| edit.worth > 0))
         {
             self.push(scene, edit);
+            if self.pairs() > max_pairs {
+                break;
+            }
         }
         self
     }
@@ -229,12 +265,10 @@ impl Sum {
         self.increases.iter().map(|increase| &increase.edit)
     }
 
-    /// The decreases that [`value`](Self::value) forgives.
-    pub fn forgiven<'a>(&'a self, scene: Scene<'a>) -> impl Iterator<Item = &'a Standing> {
+    /// The increase whose offer gives the [`value`](Self::value).
+    pub fn best_offer(&self) -> Option<&Standing> {
         let best = self.offers.iter().find(|offer| self.plain + offer.bonus == self.value());
-        let increase = best.map(|offer| &self.increases[offer.increase].edit);
-        let decreases = self.decreases.iter().map(|(decrease, _)| decrease);
-        decreases.filter(move |decrease| increase.is_some_and(|it| scene.is_after(it, decrease)))
+        best.map(|offer| &self.increases[offer.increase].edit)
     }
 
     /// Whether [`push`](Self::push) can take the edit. If not, the sum must be made anew.
@@ -277,14 +311,19 @@ impl Sum {
         let (from, until) = self.stretch(scene, edit);
         let (reach, total) = self.increases.last().map_or((0, 0), |last| (last.reach, last.total));
         let (reach, total) = (reach.max(until), total + i128::from(edit.worth));
-        Increase { edit: edit.clone(), from, until, reach, total }
+        let is_after = |at: usize| at < from || at < until && scene.is_after(edit, &self.decreases[at].0);
+        let word =
+            |word: usize| (0..64).fold(0, |bits, bit| bits | u64::from(is_after(word * 64 + bit)) << bit);
+        let after =
+            if from < until { (from / 64..until.div_ceil(64)).map(word).collect() } else { Vec::new() };
+        Increase { edit: edit.clone(), from, until, after, reach, total }
     }
 
     fn push_increase(&mut self, scene: Scene, edit: &Standing) -> Undo {
         let new = self.locate(scene, edit);
-        let undo = self.lower_offers(scene, &new);
+        let undo = self.lower_offers(&new);
         if scene.share(edit).is_none_or(|share| share.makes_offer)
-            && let Some(bonus) = self.bonus(scene, &new)
+            && let Some(bonus) = self.bonus(&new)
         {
             let best = self.offers.last().map_or(bonus, |last| last.best.max(bonus));
             self.offers.push(Offer { increase: self.increases.len(), bonus, best });
@@ -304,27 +343,30 @@ impl Sum {
             return (0, 0);
         }
         let Range { start: from, end: until } = self.order.in_doubt(scene, edit);
+        self.charge(until - from);
         let is_after = |at: usize| scene.is_after(edit, &self.decreases[at].0);
         let from = (from..until).find(|at| !is_after(*at)).unwrap_or(until);
         (from, (from..until).rfind(|at| is_after(*at)).map_or(from, |last| last + 1))
     }
 
     /// Whether `other` came after every decrease that `increase` came after.
-    pub fn counts_for(&self, scene: Scene, increase: &Increase, other: &Increase) -> bool {
-        let is_no_obstacle = |(decrease, _): &(Standing, i128)| {
-            !scene.is_after(&increase.edit, decrease) || scene.is_after(&other.edit, decrease)
+    pub fn counts_for(&self, increase: &Increase, other: &Increase) -> bool {
+        self.charge(1);
+        let is_no_obstacle = |word: usize| {
+            self.charge(1);
+            increase.word(word) & !other.word(word) == 0
         };
         increase.until <= other.from
             || increase.until <= other.until
                 && increase.from <= other.from
-                && self.decreases[other.from..increase.until].iter().rev().all(is_no_obstacle)
+                && (other.from / 64..increase.until.div_ceil(64)).rev().all(is_no_obstacle)
     }
 
-    fn lower_offers(&mut self, scene: Scene, new: &Increase) -> Undo {
+    fn lower_offers(&mut self, new: &Increase) -> Undo {
         let untouched = self.offers.partition_point(|offer| self.increases[offer.increase].reach <= new.from);
         let undo = Undo { from: untouched, offers: self.offers.split_off(untouched) };
         for &Offer { increase, mut bonus, .. } in &undo.offers {
-            if !self.counts_for(scene, &self.increases[increase], new) {
+            if !self.counts_for(&self.increases[increase], new) {
                 bonus -= i128::from(new.edit.worth);
             }
             if bonus > 0 {
@@ -336,21 +378,20 @@ impl Sum {
     }
 
     /// What it forgives, less the increases that then do not count, if that is above zero and a new offer.
-    fn bonus(&self, scene: Scene, new: &Increase) -> Option<i128> {
+    fn bonus(&self, new: &Increase) -> Option<i128> {
         let too_early = self.increases.partition_point(|other| other.reach < new.until);
         let lost = too_early.checked_sub(1).map_or(0, |last| self.increases[last].total);
         let mut bonus = self.decreased_before(new.until) - lost;
         let forgives_the_same = |offer: &Offer| {
             let other = &self.increases[offer.increase];
-            self.counts_for(scene, new, other) && self.counts_for(scene, other, new)
+            self.counts_for(new, other) && self.counts_for(other, new)
         };
         if bonus <= 0 || self.offers.last().is_some_and(forgives_the_same) {
             return None;
         }
-        let doubtful = self.decreases[new.from..new.until].iter().map(|(decrease, _)| decrease);
-        let unforgiven = doubtful.filter(|it| !scene.is_after(&new.edit, it)).map(|it| -i128::from(it.worth));
-        let uncounted =
-            self.increases[too_early..].iter().filter(|other| !self.counts_for(scene, new, other));
+        let unforgiven = (new.from..new.until).filter(|at| new.word(at / 64) >> (at % 64) & 1 == 0);
+        let unforgiven = unforgiven.map(|at| -i128::from(self.decreases[at].0.worth));
+        let uncounted = self.increases[too_early..].iter().filter(|other| !self.counts_for(new, other));
         for loss in unforgiven.chain(uncounted.map(|other| i128::from(other.edit.worth))) {
             bonus = Some(bonus - loss).filter(|bonus| *bonus > 0)?;
         }

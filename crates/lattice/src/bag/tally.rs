@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use super::blind::{Blinds, Taking};
 use super::forget::Earliest;
 use super::late::Overtaken;
+use super::long::{LONG, LongSum};
 use super::row::{Context, Detail, Kind, Parts, Row};
 use super::stale::PartTaken;
 use super::sum::{Knowledge, Scene, Standing, Sum};
@@ -21,6 +22,8 @@ use crate::{Dot, EditName, Origin, Seen};
 const MAX_PARTS: usize = 16;
 /// So does one that would have to work out what more blind decreases than this have used up.
 const MAX_BLIND: usize = 32;
+/// Beyond this many new edits, counting all anew is cheaper than counting each as it comes.
+const MAX_ONE_BY_ONE: usize = 8;
 
 /// The number of a dot, and the [`hand`] of a removal that saw it.
 type Reach = (u64, u64);
@@ -109,8 +112,12 @@ pub(super) struct Tally {
     spare: Vec<usize>,
     /// What the blind decreases know. Such a row's removal changes their worth.
     known_to_blind: Knowledge,
+    /// Where in `standing` they are.
+    blind: Vec<usize>,
+    /// Neither is used while the item is long.
     blinds: Blinds,
     sum: Sum,
+    long: Option<Box<LongSum>>,
 }
 
 impl Tally {
@@ -187,7 +194,11 @@ impl Tally {
     }
 
     pub fn value(&self) -> i128 {
-        self.sum.value()
+        self.long.as_ref().map_or_else(|| self.sum.value(), |long| long.value())
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.long.is_some()
     }
 
     pub fn removals(&self) -> &Removals {
@@ -237,7 +248,7 @@ impl Tally {
     /// proportion to the edits that stand, and a twin in proportion to all rows.
     pub fn extend(&mut self, scene: Scene, new: impl Iterator<Item = usize>) {
         let (mut is_stale, mut has_new_twin, mut has_removal) = (false, false, false);
-        let first = self.members.len();
+        let (first, first_standing) = (self.members.len(), self.standing.len());
         for at in new {
             self.enrol(scene, at);
             has_new_twin |= self.twins(scene, at).len() > 1 || scene.rows[at].is_echo();
@@ -247,15 +258,20 @@ impl Tally {
             if row.counts() && self.is_spent(scene, &edit) {
                 self.note_spent(scene, &edit);
                 is_stale |= self.known_to_blind.may_know(row);
+            } else if row.counts() && self.is_long() {
+                is_stale |= row.kind == Kind::Fold;
+                self.standing.push(edit);
             } else if row.counts() {
                 is_stale = is_stale || self.disturbs_blinds(scene, &edit);
                 self.standing.push(edit);
-                is_stale = is_stale || !self.count_last(scene);
+                let is_many = self.standing.len() > (first_standing + MAX_ONE_BY_ONE).min(LONG);
+                is_stale = is_stale || is_many || !self.count_last(scene);
             }
         }
+        is_stale = is_stale || self.is_long() && !self.extend_long(scene, first_standing);
         if has_new_twin {
             *self = Self::of(scene, std::mem::take(&mut self.members).into_iter());
-        } else if is_stale && (has_removal || self.blinds.has_cycle()) {
+        } else if is_stale && (has_removal || self.blinds.has_cycle() || self.is_long()) {
             self.refresh(scene);
         } else if is_stale {
             let mut news = Earliest::default();
@@ -264,6 +280,26 @@ impl Tally {
             if self.blinds.has_cycle() {
                 self.refresh(scene);
             }
+        }
+    }
+
+    /// Says whether the standing edits from `first` on could be counted without counting anew.
+    fn extend_long(&mut self, scene: Scene, first: usize) -> bool {
+        self.weigh_from(scene, first);
+        let is_counted = self.long.as_mut().is_some_and(|long| long.extend(scene, &mut self.standing));
+        if is_counted {
+            (first..self.standing.len()).for_each(|at| self.add_spare(scene, at));
+            self.trim_spare();
+        }
+        is_counted
+    }
+
+    fn add_spare(&mut self, scene: Scene, at: usize) {
+        if self.standing[at].worth > 0 {
+            let place = |at: usize| scene.rows[self.standing[at].row].place();
+            let is_newest = self.spare.last().is_none_or(|last| place(*last) < place(at));
+            let older = || self.spare.partition_point(|other| place(*other) < place(at));
+            self.spare.insert(if is_newest { self.spare.len() } else { older() }, at);
         }
     }
 
@@ -292,18 +328,13 @@ impl Tally {
     /// Says whether that could be done without counting anew.
     fn count_last(&mut self, scene: Scene) -> bool {
         let last = self.standing.len() - 1;
-        self.place(scene, last);
-        self.weigh(scene, last);
+        self.weigh_from(scene, last);
         self.settle_blinds(scene);
         let edit = &self.standing[last];
         let can_push = self.sum.can_push(scene, edit);
         if can_push {
             self.sum.push(scene, edit);
-            if edit.worth > 0 {
-                let place = |at: usize| scene.rows[self.standing[at].row].place();
-                let older = self.spare.iter().rposition(|at| place(*at) < place(last));
-                self.spare.insert(older.map_or(0, |at| at + 1), last);
-            }
+            self.add_spare(scene, last);
             self.trim_spare();
         }
         can_push
@@ -325,28 +356,46 @@ impl Tally {
 
     /// If only `news` have come since the last count, what does not depend on them is not worked out again.
     fn count(&mut self, scene: Scene, news: Option<Earliest>) {
-        (self.increases, self.fold, self.known_to_blind, self.blinds) = Default::default();
         let before = news.map(|news| (news, Vec::from_iter(self.standing.iter().map(|edit| edit.worth))));
-        self.left.clear();
-        self.unsummed.clear();
-        (0..self.standing.len()).for_each(|at| self.place(scene, at));
-        (0..self.standing.len()).for_each(|at| self.weigh(scene, at));
-        if let Some((news, worths)) = before {
-            self.blinds.keep_unaffected(scene, &mut self.standing, news, &worths);
+        if self.standing.len() <= LONG {
+            self.weigh_anew(scene, false);
+            if let Some((news, worths)) = before {
+                self.blinds.keep_unaffected(scene, &mut self.standing, news, &worths);
+            }
+            self.settle_blinds(scene);
         }
-        self.settle_blinds(scene);
-        self.sum = Sum::of(scene, self.standing.iter());
-        self.spare =
-            self.sum.increases().filter_map(|edit| self.increase(scene, scene.rows[edit.row].dot)).collect();
-        self.spare.sort_unstable_by_key(|at| scene.rows[self.standing[*at].row].place());
+        if self.standing.len() > LONG || self.blinds.is_tangled() {
+            self.weigh_anew(scene, true);
+            let long = LongSum::settling(scene, &mut self.standing);
+            let counted = (0..self.standing.len()).filter(|at| long.counts(scene, &self.standing, *at));
+            self.spare = self.places_of(scene, counted.map(|at| &self.standing[at]));
+            self.long = Some(Box::new(long));
+        } else {
+            self.sum = Sum::of(scene, self.standing.iter());
+            self.spare = self.places_of(scene, self.sum.increases());
+        }
+        self.spare.sort_by_key(|at| scene.rows[self.standing[*at].row].place());
         self.spare.dedup();
         self.trim_spare();
+    }
+
+    fn weigh_anew(&mut self, scene: Scene, is_long: bool) {
+        (self.increases, self.fold, self.known_to_blind, self.blind) = Default::default();
+        (self.blinds, self.sum, self.long) = (Blinds::default(), Sum::default(), is_long.then(Box::default));
+        self.left.clear();
+        self.unsummed.clear();
+        self.weigh_from(scene, 0);
+    }
+
+    /// A share gives the place of its fold.
+    fn places_of<'a>(&self, scene: Scene, increases: impl Iterator<Item = &'a Standing>) -> Vec<usize> {
+        increases.filter_map(|edit| self.increase(scene, scene.rows[edit.row].dot)).collect()
     }
 
     fn is_spent(&self, scene: Scene, edit: &Standing) -> bool {
         // A set sent again by another process has another writer, and may have seen its own first copy.
         let is_by_another_edit = |copy: &Row| {
-            let others = self.members.iter().filter(|at| edit.copies().all(|own| own != **at));
+            let others = self.removers.iter().filter(|at| edit.copies().all(|own| own != **at));
             others
                 .map(|at| &scene.rows[*at])
                 .any(|row| row.is_removal() && scene.cx.knows(&self.narrowed(scene, row), copy))
@@ -399,7 +448,18 @@ impl Tally {
         self.increases.get(&dot).copied().or(fold.filter(|_| !self.unsummed.contains(&dot)))
     }
 
-    fn weigh(&mut self, scene: Scene, at: usize) {
+    /// Gives the standing edits from `first` on their worths, as far as those do not depend on each other.
+    fn weigh_from(&mut self, scene: Scene, first: usize) {
+        let new = first..self.standing.len();
+        new.clone().for_each(|at| self.place(scene, at));
+        let rows = self.standing[first..].iter().map(|edit| &scene.rows[edit.row]);
+        let blind = Vec::from_iter(rows.filter(|row| row.blind().is_some()));
+        let mut removed = self.removed_since_each(scene, &blind, |_| true).into_iter();
+        new.for_each(|at| self.weigh(scene, at, &mut removed));
+    }
+
+    /// A blind decrease takes the next of `removed`.
+    fn weigh(&mut self, scene: Scene, at: usize, removed: &mut impl Iterator<Item = i64>) {
         let row = &scene.rows[self.standing[at].row];
         self.standing[at].worth = match &row.detail {
             Detail::Fold(summed) if !summed.shares.is_empty() && self.standing[at].share.is_none() => 0,
@@ -419,13 +479,16 @@ impl Tally {
             }
             Detail::Blind(blind) => {
                 self.known_to_blind.include(scene.cx, row);
-                let shrunk = blind.shrunk.saturating_add(self.removed_since(scene, row, |_| true));
+                self.blind.push(at);
+                let shrunk = blind.shrunk.saturating_add(removed.next().unwrap_or(0));
                 let mut rest = row.asked().saturating_sub(shrunk).max(0);
                 let has_shrunk = rest < row.asked();
-                if row.only_seen {
-                    rest = scene.increases_known(row, self.standing.iter(), rest);
+                if !self.is_long() {
+                    if row.only_seen {
+                        rest = scene.increases_known(row, self.standing.iter(), rest);
+                    }
+                    self.blinds.include(scene, at, row, has_shrunk, rest);
                 }
-                self.blinds.include(scene, at, row, has_shrunk, rest);
                 -rest
             }
         };
@@ -434,37 +497,69 @@ impl Tally {
     /// The sum of the increases `among` the members that stood when a blind decrease saw them, and are now spent.
     /// It stops at the decrease's amount.
     pub fn removed_since(&self, scene: Scene, decrease: &Row, among: impl Fn(usize) -> bool) -> i64 {
-        let (Scene { rows, cx }, Some(blind)) = (scene, decrease.blind()) else { return 0 };
-        let had = |dot: Dot| decrease.saw.has(dot) || blind.had.has(dot);
-        let had_all_clears = cx.clears.last().is_none_or(|clear| clear.turn <= blind.turn);
-        if had_all_clears && self.removals.dots.iter().all(had) && !self.has_twins {
+        if !self.may_have_shrunk(scene, decrease) {
             return 0;
         }
-        let is_spent = |row: &Row| match row.kind {
+        self.removed_among(scene, decrease, self.spent_increases(scene, among), &mut None)
+    }
+
+    pub fn may_have_shrunk(&self, scene: Scene, decrease: &Row) -> bool {
+        let Some(blind) = decrease.blind() else { return false };
+        let had = |dot: Dot| decrease.saw.has(dot) || blind.had.has(dot);
+        let had_all_clears = scene.cx.clears.last().is_none_or(|clear| clear.turn <= blind.turn);
+        !had_all_clears || !self.removals.dots.iter().all(had) || self.has_twins
+    }
+
+    /// Newest first.
+    pub fn spent_increases(
+        &self,
+        scene: Scene,
+        among: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = usize> {
+        let rows = scene.rows;
+        let is_spent = move |row: &Row| match row.kind {
             Kind::Fold => self.fold.is_none_or(|at| rows[self.standing[at].row].dot != row.dot),
             _ => !self.increases.contains_key(&row.dot),
         };
-        let spent = self
-            .spent
-            .iter()
-            .rev()
-            .filter(|at| among(**at) && rows[**at].increases() > 0 && is_spent(&rows[**at]));
+        let spent = self.spent.iter().rev().copied();
+        spent.filter(move |at| among(*at) && rows[*at].increases() > 0 && is_spent(&rows[*at]))
+    }
+
+    /// Whether no removal or checkout that a blind decrease came after had taken this copy. `earlier` keeps those removals.
+    pub fn stood_for(
+        &self,
+        scene: Scene,
+        decrease: &Row,
+        copy: &Row,
+        earlier: &mut Option<Removals>,
+    ) -> bool {
+        let (cx, turn) = (scene.cx, decrease.blind().map_or(0, |blind| blind.turn));
+        let earlier = earlier.get_or_insert_with(|| self.removals_among(scene, |row| cx.had(decrease, row)));
+        !earlier.know(copy) && !self.is_cleared(scene, copy, turn)
+    }
+
+    /// [`removed_since`](Self::removed_since), for some of the [spent increases](Self::spent_increases).
+    pub fn removed_among(
+        &self,
+        scene: Scene,
+        decrease: &Row,
+        spent: impl Iterator<Item = usize>,
+        earlier: &mut Option<Removals>,
+    ) -> i64 {
+        let Scene { rows, cx } = scene;
         // Every other replica had the removal of a first copy that is forgotten, or has shrunk the decrease for it.
         let saw = |at: usize| {
             let is_orphan = || rows[at].is_void && self.twins(scene, at).iter().all(|it| rows[*it].is_void);
             cx.increases_known(decrease, &rows[at]).is_some()
                 && (rows[at].dot.origin == decrease.dot.origin || !is_orphan())
         };
-        let (mut sum, mut earlier) = (0_i64, None);
-        for &at in spent.filter(|at| saw(**at)) {
-            let earlier =
-                earlier.get_or_insert_with(|| self.removals_among(scene, |row| cx.had(decrease, row)));
+        let mut sum = 0_i64;
+        for at in spent.filter(|at| saw(*at)) {
             let twins = self.twins(scene, at);
             let is_first = twins.iter().find(|twin| saw(**twin)).is_none_or(|it| *it == at);
             let mut copies =
                 twins.iter().map(|at| &rows[*at]).filter(|copy| cx.had(decrease, copy)).chain([&rows[at]]);
-            if is_first && !copies.any(|copy| earlier.know(copy) || self.is_cleared(scene, copy, blind.turn))
-            {
+            if is_first && copies.all(|copy| self.stood_for(scene, decrease, copy, earlier)) {
                 sum = sum.saturating_add(cx.increases_known(decrease, &rows[at]).unwrap_or(0));
                 if sum >= decrease.asked() {
                     return decrease.asked();
@@ -488,11 +583,15 @@ impl Tally {
     /// What a new decrease of `amount` takes from, newest first, and how much of it there is nothing for.
     pub fn parts_for(&self, scene: Scene, amount: i64) -> Option<(Parts, i64)> {
         let spare = self.spare.iter().rev().map(|at| (&self.standing[*at], self.left[*at]));
-        self.take_beside_blind(scene, spare, self.standing.iter(), self.value(), amount)
+        let blind = self.blind.iter().map(|at| &self.standing[*at]);
+        self.take_beside_blind(scene, spare, blind, self.value(), amount)
     }
 
-    /// The same for a decrease that knows only some of the edits.
+    /// The same for a decrease that knows only some of the edits. In a long item it goes blind, which is cheaper.
     pub fn parts_known_to(&self, scene: Scene, decrease: &Row) -> Option<(Parts, i64)> {
+        if self.is_long() {
+            return None;
+        }
         let known: Vec<_> = self.standing.iter().filter(|edit| scene.knows(decrease, edit)).collect();
         let mut left: Vec<_> = self.standing.iter().map(|edit| scene.rows[edit.row].amount).collect();
         for (dot, part) in known.iter().flat_map(|edit| scene.rows[edit.row].parts()) {
@@ -523,6 +622,9 @@ impl Tally {
         let mut named = taken.0.iter().filter_map(|(dot, _)| self.increase(scene, *dot));
         if !named.any(|at| scene.copies(&self.standing[at]).any(|copy| self.known_to_blind.may_know(copy))) {
             return Some(taken);
+        }
+        if self.is_long() && self.blind.len() > MAX_BLIND {
+            return None;
         }
         let blind = known.filter(|edit| edit.worth < 0 && row(edit).blind().is_some());
         let blind: Vec<_> = blind.take(MAX_BLIND + 1).collect();

@@ -185,6 +185,11 @@ impl World {
             ["ballast", at] => (0..33).for_each(|_| {
                 drop(self.states[place(at)].it.edit(&Edit::Change { item: "milk", by: 0 }.encode()))
             }),
+            // Changes that undo each other make it long.
+            ["padding", at] => (0..300).for_each(|count| {
+                let by = if count % 2 == 0 { 1 } else { -1 };
+                self.states[place(at)].it.edit(&Edit::Change { item: "milk", by }.encode());
+            }),
             _ => panic!("no such move: {words:?}"),
         }
     }
@@ -633,6 +638,14 @@ fn known_issue_a_late_first_copy_hides_an_add_until_it_meets_its_repeat() {
 fn known_issue_an_add_that_a_session_only_read_is_bought_through_its_twin() {
     let results = tell("ann +1 b; again 0 c; read bob c; bob remove a; sync b a; checkout a");
     assert_eq!(results, [0, 0], "the removed add was bought");
+}
+
+/// Summing the padding would refuse the tokens that lack it.
+#[test]
+fn so_does_every_story_without_a_collection_if_its_item_is_long() {
+    for (story, results) in STORIES.iter().filter(|(it, _)| !it.contains("tidy") && !it.contains("collect")) {
+        assert_eq!(tell(&format!("padding a; heal; {story}")), *results, "{story}");
+    }
 }
 
 /// Each word is one of its alternatives, and `_` is none.

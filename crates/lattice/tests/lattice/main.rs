@@ -8,6 +8,7 @@ mod histories;
 mod hostile;
 mod large;
 mod laws;
+mod long;
 mod names;
 mod oracle;
 mod replica;

@@ -1,0 +1,332 @@
+//! The quantity of a *long* item: one with more than [`LONG`] standing edits, or with a cycle among many blind
+//! decreases.
+//!
+//! A merge cannot refuse, and the rules of [`sum`](super::sum) and [`blind`](super::blind) cost up to the fourth power of
+//! an item's edits. So a long item follows the same rules only as far as prefix sums can, at a cost that is near linear
+//! whatever the edits are. Where it departs from them, it stays between the plain sum and what they would give:
+//!
+//! - An offer counts the later increases of its own writer, and of each [lane](index) those from where on all came after
+//!   its decreases. That is every one that should count, unless over three sessions at once are ahead of one replica.
+//! - A [`blind`] decrease tries only a few likely offers among the edits that it saw, and does not yield to later ones.
+//!
+//! The result must be a function of the standing edits alone, whatever the order or the batches in which they came.
+//! Every figure of an edit therefore depends only on the edits that it knows, and is worked out again when one arrives.
+
+mod blind;
+mod index;
+mod offer;
+mod run;
+
+use std::collections::BTreeSet;
+
+pub(super) use index::Totals;
+use index::{Index, Past, stop_before};
+use run::{Column, Figures};
+
+use super::forget::Earliest;
+use super::row::{Kind, Row};
+use super::sum::{Scene, Standing};
+use crate::Seen;
+
+/// Every replica must have the same value, since quantities can depend on it.
+pub(super) const LONG: usize = 256;
+/// So many edits with twins are compared one by one. Of any further ones, only the copy that counts can be known.
+const MAX_TWINNED: usize = 32;
+/// Of concurrent sets, a blind decrease finds only the largest so many.
+const MAX_SETS: usize = 8;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct LongSum {
+    increases: Index,
+    decreases: Index,
+    /// Folds and their shares, sets, and edits with twins. To know one is not just to have seen one dot.
+    odd_increases: Vec<OddIncrease>,
+    odd_decreases: Vec<usize>,
+    /// The fold's own row, if its increases are not counted by it.
+    folds: Vec<usize>,
+    /// Of the sets, only this one counts.
+    largest_set: Option<usize>,
+    /// Both have an entry for each standing edit.
+    notes: Vec<Note>,
+    figures: Vec<Figures>,
+    /// Whether what some decrease takes is worked out here.
+    has_blinds: bool,
+    /// Some edits saw each other's dots. What they take then depends on where the cycle is broken.
+    has_cycle: bool,
+    increased: i128,
+    plain: i128,
+    /// The increases whose bonus may be above zero, each under an upper bound. The highest bound is exact.
+    offers: BTreeSet<(i128, usize)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Note {
+    lane: Option<u32>,
+    /// Of a blind decrease that is settled here: what it asked for, less what it has shrunk by.
+    rest: Option<i64>,
+    /// Its bound among the offers.
+    bonus: i64,
+}
+
+#[derive(Clone, Debug)]
+struct OddIncrease {
+    at: usize,
+    /// It came after the filed decreases up to here, and after the odd ones that have a bit.
+    sure: Seen,
+    forgives: u128,
+}
+
+/// The standing edits, which all else refers to by their places.
+#[derive(Clone, Copy)]
+struct Edits<'a> {
+    scene: Scene<'a>,
+    all: &'a [Standing],
+}
+
+impl<'a> Edits<'a> {
+    fn face(self, at: usize) -> &'a Row {
+        self.scene.face(&self.all[at])
+    }
+
+    fn past(self, at: usize) -> Past {
+        Past::of(self.scene.cx, self.face(at))
+    }
+
+    fn is_after(self, at: usize, other: usize) -> bool {
+        self.scene.is_after(&self.all[at], &self.all[other])
+    }
+
+    fn is_set(self, at: usize) -> bool {
+        self.face(at).kind == Kind::Set
+    }
+
+    /// The same at every replica, as a place is not.
+    fn rank(self, at: usize) -> impl Ord + use<> {
+        (self.scene.rows[self.all[at].row].place(), self.all[at].share)
+    }
+}
+
+impl LongSum {
+    /// Each blind decrease comes with what it asked for, less what it has shrunk by. It leaves with what it takes.
+    pub fn settling(scene: Scene, standing: &mut [Standing]) -> Self {
+        let mut sum = Self::default();
+        let new = sum.note(Edits { scene, all: standing }, true);
+        sum.count(Edits { scene, all: standing }, &new, true)
+            .into_iter()
+            .for_each(|it| sum.write(standing, it));
+        sum
+    }
+
+    /// Of edits whose worths are settled.
+    pub fn of(scene: Scene, standing: &[Standing]) -> Self {
+        let (mut sum, edits) = (Self::default(), Edits { scene, all: standing });
+        let new = sum.note(edits, false);
+        sum.count(edits, &new, true);
+        sum
+    }
+
+    /// Takes in the edits at the end of `standing`, which must be plain adds or changes without twins.
+    /// If it says no, it must be made anew.
+    pub fn extend(&mut self, scene: Scene, standing: &mut [Standing]) -> bool {
+        let (edits, had_blinds) = (Edits { scene, all: standing }, self.has_blinds);
+        let new = self.note(edits, true);
+        let is_next = |at: &usize| self.index(standing[*at].worth > 0).is_next(edits.face(*at).dot);
+        if had_blinds != self.has_blinds || !new.iter().all(is_next) || self.unsettles_a_lane(edits, &new) {
+            return false;
+        }
+        self.count(edits, &new, false).into_iter().for_each(|at| self.write(standing, at));
+        !self.has_cycle
+    }
+
+    /// Below zero if decreases outweigh what they decreased.
+    pub fn value(&self) -> i128 {
+        self.plain + self.offers.last().map_or(0, |(bonus, _)| *bonus)
+    }
+
+    /// The increase whose offer gives the value.
+    pub fn best_offer(&self) -> Option<usize> {
+        self.offers.last().map(|(_, at)| *at)
+    }
+
+    /// Whether the edit is an increase that counts in the plain sum.
+    pub fn counts(&self, scene: Scene, standing: &[Standing], at: usize) -> bool {
+        let kind = scene.rows[standing[at].row].kind;
+        standing[at].worth > 0 && kind != Kind::Count && (kind != Kind::Set || self.largest_set == Some(at))
+    }
+
+    fn index(&self, of_increases: bool) -> &Index {
+        if of_increases { &self.increases } else { &self.decreases }
+    }
+
+    fn write(&self, standing: &mut [Standing], at: usize) {
+        standing[at].worth = -self.figures[at].amounts[Column::Taken as usize];
+    }
+
+    /// Gives each new edit its note and its figures, and returns those to be filed, in the order of their dots.
+    fn note(&mut self, edits: Edits, settles: bool) -> Vec<usize> {
+        let (mut filed, mut twinned, mut sets) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, edit) in edits.all.iter().enumerate().skip(self.notes.len()) {
+            let (row, amount) = (&edits.scene.rows[edit.row], edit.worth.saturating_abs());
+            let is_open = settles && row.blind().is_some() && (row.only_seen || amount < row.asked());
+            self.has_blinds |= is_open;
+            self.notes.push(Note { rest: is_open.then_some(amount), ..Note::default() });
+            self.figures.push(Figures { amounts: [amount; 2], debts: [0; 2] });
+            match row.kind {
+                Kind::Set => sets.push(at),
+                Kind::Count => self.plain += i128::from(edit.worth),
+                Kind::Fold => {
+                    self.folds.extend(edit.share.is_none().then_some(at));
+                    self.add_odd(edits, at);
+                }
+                _ if amount == 0 && !is_open => {}
+                _ if !edit.twins.is_empty() => twinned.push(at),
+                _ => filed.push(at),
+            }
+        }
+        sets.sort_unstable_by_key(|at| std::cmp::Reverse((edits.all[*at].worth, edits.face(*at).dot)));
+        self.largest_set = self.largest_set.or(sets.first().copied());
+        twinned.sort_unstable_by_key(|at| std::cmp::Reverse(edits.rank(*at)));
+        filed.extend(twinned.drain(MAX_TWINNED.min(twinned.len())..));
+        sets.into_iter().take(MAX_SETS).chain(twinned).for_each(|at| self.add_odd(edits, at));
+        filed.sort_unstable_by_key(|at| edits.face(*at).dot);
+        filed
+    }
+
+    fn add_odd(&mut self, edits: Edits, at: usize) {
+        let worth = edits.all[at].worth;
+        if worth > 0 {
+            self.odd_increases.push(OddIncrease { at, sure: Seen::NONE, forgives: 0 });
+        } else if worth < 0 || self.notes[at].rest.is_some() {
+            self.odd_decreases.push(at);
+        }
+        if !edits.is_set(at) || self.largest_set == Some(at) {
+            self.add_to_plain(worth);
+        }
+    }
+
+    fn add_to_plain(&mut self, worth: i64) {
+        self.plain += i128::from(worth);
+        self.increased += i128::from(worth.max(0));
+    }
+
+    /// Whether an increase saw one of these decreases before it arrived, and yet comes before it by their writer's
+    /// numbers. That increase was filed as if it had come after.
+    fn unsettles_a_lane(&self, edits: Edits, new: &[usize]) -> bool {
+        let (mut dots, mut highest) = (Earliest::default(), foldhash::HashMap::default());
+        for row in new.iter().filter(|at| edits.all[**at].worth <= 0).map(|at| edits.face(*at)) {
+            if let Some(it) = row.name.numbered {
+                dots.include_dot(row.dot);
+                let (number, own): &mut (u64, Earliest) = highest.entry(it.writer).or_default();
+                *number = it.number.max(*number);
+                own.include_dot(row.dot);
+            }
+        }
+        self.increases.may_know(&dots).map(|at| edits.face(at)).any(|row| {
+            let is_lower = |(number, own): &(u64, Earliest), it: crate::Numbered| {
+                it.number <= *number && own.may_be_known_to(edits.scene.cx, row)
+            };
+            row.name.numbered.is_some_and(|it| highest.get(&it.writer).is_some_and(|own| is_lower(own, it)))
+        })
+    }
+
+    /// Files the new edits, and works out again all that depends on them. Returns the decreases that it has settled.
+    fn count(&mut self, edits: Edits, new: &[usize], is_first: bool) -> Vec<usize> {
+        let (mut increases, mut decreases): (Vec<_>, Vec<_>) =
+            new.iter().partition(|at| edits.all[**at].worth > 0);
+        let mut news = Earliest::default();
+        decreases.iter().chain(&increases).for_each(|at| self.file(edits, *at, &mut news));
+        self.sum_up(edits);
+        if is_first {
+            increases.extend(self.odd_increases.iter().map(|odd| odd.at));
+            decreases.extend(&self.odd_decreases);
+        }
+        for odd in 0..self.odd_increases.len() {
+            let at = self.odd_increases[odd].at;
+            if is_first || news.may_be_known_to(edits.scene.cx, edits.face(at)) {
+                let (sure, forgives) =
+                    (self.sure_of(edits, &self.past_of_increase(edits, at)), self.forgiven_odd(edits, at));
+                self.odd_increases[odd] = OddIncrease { at, sure, forgives };
+            }
+        }
+        let settled =
+            if self.has_blinds { self.settle(edits, &increases, &decreases, &mut news) } else { vec![] };
+        let may_forgive_more = self.has_blinds || !decreases.is_empty();
+        for at in if may_forgive_more { self.affected(edits, true, &increases, &news) } else { increases } {
+            self.weigh_offer(edits, at);
+        }
+        // Further increases can only lower a bonus, so the other bounds still hold.
+        while let Some((bound, at)) = self.offers.last().copied()
+            && self.weigh_offer(edits, at) < bound
+        {}
+        settled
+    }
+
+    fn file(&mut self, edits: Edits, at: usize, news: &mut Earliest) {
+        let (row, past, worth) = (edits.face(at), edits.past(at), edits.all[at].worth);
+        let (lane, lowered) = match worth > 0 {
+            true => self.increases.push(at, row, &past.dots, &self.sure_of(edits, &past)),
+            false => self.decreases.push(at, row, &past.dots, &Seen::NONE),
+        };
+        self.notes[at].lane = Some(lane as u32);
+        self.add_to_plain(worth);
+        news.include(row);
+        lowered.inspect(|at| _ = news.include_dot(edits.face(*at).dot));
+    }
+
+    /// A decrease that saw another copy of an increase did not come before it, though the copy that counts may have seen it.
+    fn past_of_increase(&self, edits: Edits, at: usize) -> Past {
+        let (mut past, mut twins) = (edits.past(at), Earliest::default());
+        if !edits.all[at].twins.is_empty() && edits.all[at].share.is_none() {
+            edits.all[at].twins.iter().for_each(|twin| _ = twins.include_dot(edits.scene.rows[*twin].dot));
+            self.decreases
+                .first_to_see(&twins)
+                .for_each(|it| stop_before(&mut past.dots, edits.face(it).dot));
+        }
+        past
+    }
+
+    /// Dots up to which every decrease is in this past.
+    fn sure_of(&self, edits: Edits, past: &Past) -> Seen {
+        let mut sure = self.decreases.surely_in(past);
+        let odd = self.odd_decreases.iter().flat_map(|at| edits.scene.faces(&edits.all[*at]));
+        let is_later = |row: &&Row| {
+            row.name
+                .numbered
+                .zip(past.numbered)
+                .is_some_and(|(a, b)| a.writer == b.writer && a.number >= b.number)
+        };
+        odd.filter(is_later).for_each(|row| stop_before(&mut sure, row.dot));
+        sure
+    }
+
+    fn sum_up(&mut self, edits: Edits) {
+        for index in [&mut self.increases, &mut self.decreases] {
+            index.sum_up(&self.figures, |at| edits.face(at).dot);
+        }
+    }
+
+    /// The `new` edits, and those that know any of the `news`: all increases, or all decreases.
+    fn affected(&self, edits: Edits, of_increases: bool, new: &[usize], news: &Earliest) -> Vec<usize> {
+        let mut affected = new.to_vec();
+        let knows = |at: &usize| news.may_be_known_to(edits.scene.cx, edits.face(*at));
+        affected.extend(self.index(of_increases).may_know(news).filter(knows));
+        match of_increases {
+            true => affected.extend(self.odd_increases.iter().map(|odd| odd.at).filter(knows)),
+            false => affected.extend(self.odd_decreases.iter().copied().filter(knows)),
+        }
+        affected.sort_unstable();
+        affected.dedup();
+        affected
+    }
+
+    /// Gives an increase its exact place among the offers, and returns its bonus.
+    fn weigh_offer(&mut self, edits: Edits, at: usize) -> i128 {
+        let bonus = crate::wire::clamp(self.bonus(edits, at)).max(0);
+        let before = std::mem::replace(&mut self.notes[at].bonus, bonus);
+        if before != bonus {
+            self.offers.remove(&(before.into(), at));
+            self.offers.extend((bonus > 0).then_some((bonus.into(), at)));
+        }
+        bonus.into()
+    }
+}

@@ -1,0 +1,167 @@
+//! Prefix sums over edits, and the two monotonic stacks that say where in a sequence a number is reached.
+
+/// Which of a decrease's two amounts to add up. For an increase they are the same.
+#[derive(Clone, Copy)]
+pub(super) enum Column {
+    /// The most that it could take.
+    Most,
+    Taken,
+}
+
+/// What a [`Run`] must know of one edit.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Figures {
+    /// By [`Column`]. Neither is negative.
+    pub amounts: [i64; 2],
+    /// Of an increase: how far the plain sum of the edits that it saw is below zero. By [`Column`] too.
+    pub debts: [i64; 2],
+}
+
+/// Some standing edits in the order of a key, which is the number in their dots or their writer's number.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Run {
+    entries: Vec<Entry>,
+    /// So many entries are in order and have their totals. Beyond them, no total that has changed may be read.
+    summed: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    key: u64,
+    at: u32,
+    /// The edit with the largest debt, and the totals, up to and including this one.
+    deepest: u32,
+    totals: [i64; 2],
+}
+
+impl Run {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn key(&self, place: usize) -> u64 {
+        self.entries[place].key
+    }
+
+    /// Where among the standing edits the one at this place is.
+    pub fn edit(&self, place: usize) -> usize {
+        self.entries[place].at as usize
+    }
+
+    pub fn edits_from(&self, place: usize) -> impl Iterator<Item = usize> {
+        self.entries.iter().skip(place).map(|entry| entry.at as usize)
+    }
+
+    pub fn count_through(&self, key: u64) -> usize {
+        match self.entries.last() {
+            Some(last) if last.key > key => self.entries.partition_point(|entry| entry.key <= key),
+            _ => self.entries.len(),
+        }
+    }
+
+    pub fn count_below(&self, key: u64) -> usize {
+        key.checked_sub(1).map_or(0, |key| self.count_through(key))
+    }
+
+    /// Of the first `count` edits.
+    pub fn total(&self, count: usize, column: Column) -> i128 {
+        count.checked_sub(1).map_or(0, |last| self.entries[last].totals[column as usize].into())
+    }
+
+    pub fn total_through(&self, key: u64, column: Column) -> i128 {
+        self.total(self.count_through(key), column)
+    }
+
+    /// Among the first `count` edits, the last and the one with the largest debt.
+    pub fn last_and_deepest(&self, count: usize) -> impl Iterator<Item = usize> {
+        let last = count.checked_sub(1).map(|last| self.entries[last]);
+        last.into_iter().flat_map(|entry| [entry.at as usize, entry.deepest as usize])
+    }
+
+    /// Notes that the edit with this key has new figures, or is about to be pushed. Says whether all was summed so far.
+    pub fn touch(&mut self, key: u64) -> bool {
+        let was_summed = self.summed == self.entries.len();
+        if self.entries[..self.summed].last().is_some_and(|last| last.key >= key) {
+            self.summed = self.entries[..self.summed].partition_point(|entry| entry.key < key);
+        }
+        was_summed
+    }
+
+    pub fn push(&mut self, key: u64, at: usize) {
+        self.entries.push(Entry { key, at: at as u32, deepest: 0, totals: [0; 2] });
+    }
+
+    /// `rank` orders edits with one key, so that nothing depends on the order of their arrival.
+    pub fn sort<Rank: Ord>(&mut self, rank: impl Fn(usize) -> Rank) {
+        self.entries[self.summed..].sort_unstable_by(|a, b| {
+            a.key.cmp(&b.key).then_with(|| rank(a.at as usize).cmp(&rank(b.at as usize)))
+        });
+    }
+
+    /// Brings the totals up to date as far as a key. The largest debt goes by the column `debts`.
+    pub fn sum_through(&mut self, key: u64, figures: &[Figures], debts: Column) {
+        let debt = |at: u32| figures[at as usize].debts[debts as usize];
+        while let Some(entry) = self.entries.get(self.summed).copied().filter(|entry| entry.key <= key) {
+            let before = self.summed.checked_sub(1).map(|last| self.entries[last]);
+            let (totals, own) = (before.map_or([0; 2], |it| it.totals), figures[entry.at as usize].amounts);
+            let deeper = before.map(|it| it.deepest).filter(|at| debt(*at) > debt(entry.at));
+            self.entries[self.summed] = Entry {
+                deepest: deeper.unwrap_or(entry.at),
+                totals: [0, 1].map(|column| totals[column].saturating_add(own[column])),
+                ..entry
+            };
+            self.summed += 1;
+        }
+    }
+}
+
+/// The numbers of a sequence that are higher than all before them, with their places.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Highs(Vec<(u64, u32)>);
+
+impl Highs {
+    pub fn push(&mut self, number: u64, place: usize) {
+        if self.0.last().is_none_or(|(high, _)| *high < number) {
+            self.0.push((number, place as u32));
+        }
+    }
+
+    pub fn first_above(&self, number: u64) -> Option<usize> {
+        self.0.last().filter(|(high, _)| *high > number)?;
+        Some(self.0[self.0.partition_point(|(high, _)| *high <= number)].1 as usize)
+    }
+}
+
+/// For each number that a suffix of a sequence never falls below, the place where the longest such suffix begins.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lows(Vec<(u64, u32)>);
+
+impl Lows {
+    /// Returns the first place that had a higher number, and no lower one after it, or else `place`.
+    pub fn push(&mut self, number: u64, place: usize) -> usize {
+        let mut from = place as u32;
+        while let Some((_, start)) = self.0.pop_if(|(low, _)| *low > number) {
+            from = start;
+        }
+        if self.last() < number {
+            self.0.push((number, from));
+        }
+        from as usize
+    }
+
+    pub fn last(&self) -> u64 {
+        self.0.last().map_or(0, |(low, _)| *low)
+    }
+
+    /// The lowest number from this place on.
+    pub fn lowest_from(&self, place: usize) -> u64 {
+        self.0[..self.0.partition_point(|(_, from)| *from as usize <= place)]
+            .last()
+            .map_or(0, |(low, _)| *low)
+    }
+
+    /// The first place from which on every number is at least this one, which must not be 0.
+    pub fn first_at_least(&self, number: u64) -> Option<usize> {
+        (self.last() >= number).then(|| self.0[self.0.partition_point(|(low, _)| *low < number)].1 as usize)
+    }
+}

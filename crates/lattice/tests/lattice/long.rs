@@ -1,0 +1,302 @@
+//! Items with thousands of standing edits, most of them concurrent. Merging and collecting one must take time in
+//! proportion to its edits, and must give the same quantity at every replica.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use rand::prelude::*;
+use trellis_lattice::list::{self, Edit};
+use trellis_lattice::{EditName, Numbered, Point};
+
+use crate::replica::{Manner, Replica, Sent, Token};
+
+#[derive(Clone, Copy, Debug)]
+struct Load {
+    replicas: usize,
+    sessions: usize,
+    amounts: &'static [i64],
+    /// What the item starts with.
+    first: i64,
+    /// Each is the share of the edits that go to any replica, say `only_seen`, are sent twice, or are a remove or a set.
+    roams: f64,
+    only_seen: f64,
+    repeats: f64,
+    removes: f64,
+    /// Sessions number their edits, and shuffle the numbers in blocks of so many.
+    disorder: Option<usize>,
+    /// After how many further edits one reaches the other replicas. None during a cut.
+    lag: Option<usize>,
+}
+
+const CUT: Load = Load {
+    replicas: 2,
+    sessions: 4,
+    amounts: &[1, -2],
+    first: 1,
+    roams: 0.,
+    only_seen: 0.,
+    repeats: 0.,
+    removes: 0.,
+    disorder: None,
+    lag: None,
+};
+
+fn milk(replica: &Replica) -> i64 {
+    replica.items().get("milk").copied().unwrap_or(0)
+}
+
+fn change(by: i64) -> Vec<u8> {
+    Edit::Change { item: "milk", by }.encode().to_vec()
+}
+
+struct World {
+    load: Load,
+    random: SmallRng,
+    replicas: Vec<Replica>,
+    /// Each with the numbers that it uses next, last first, and the highest that it has drawn.
+    sessions: Vec<(Token, Vec<u64>, u64)>,
+    sent: Vec<Sent>,
+    delivered: usize,
+    /// The quantity, if the edits were made one after another.
+    in_turn: i64,
+    plain: i64,
+}
+
+impl World {
+    fn new(load: Load, seed: u64) -> Self {
+        let mut first = Replica::new(list::KIND, 9);
+        first.edit(&change(load.first));
+        Self {
+            load,
+            random: SmallRng::seed_from_u64(seed),
+            replicas: (1..=load.replicas as u64).map(|origin| first.copy(origin)).collect(),
+            sessions: vec![(first.token(), Vec::new(), 0); load.sessions],
+            sent: Vec::new(),
+            delivered: 0,
+            in_turn: load.first,
+            plain: load.first,
+        }
+    }
+
+    fn edit(&mut self) {
+        let Self { load, random, .. } = self;
+        let session = random.random_range(0..load.sessions);
+        let (token, numbers, highest) = &mut self.sessions[session];
+        let numbered = load.disorder.map(|block| {
+            if numbers.is_empty() {
+                numbers.extend(*highest + 1..=*highest + block as u64);
+                numbers.shuffle(random);
+                *highest += block as u64;
+            }
+            Numbered { writer: session as u64, number: numbers.pop().unwrap() }
+        });
+        let name = EditName::new(Some(&self.sent.len().to_le_bytes()), numbered);
+        let manner = Manner {
+            name,
+            token: token.clone(),
+            only_seen: random.random_bool(load.only_seen),
+            lacks_object: false,
+        };
+        let by = *load.amounts.choose(random).unwrap();
+        let edit = match random.random_bool(load.removes) {
+            true if by > 0 => Edit::Set { item: "milk", quantity: by }.encode().to_vec(),
+            true => Edit::Remove { item: "milk" }.encode().to_vec(),
+            false => change(by),
+        };
+        let at = if random.random_bool(load.roams) { random.random_range(0..load.replicas) } else { session };
+        for copy in 0..1 + usize::from(random.random_bool(load.repeats)) {
+            let replica = &mut self.replicas[(at + copy) % load.replicas];
+            self.sent.extend(replica.try_edit(&edit, &manner));
+            token.join(&replica.token());
+        }
+        (self.in_turn, self.plain) = ((self.in_turn + by).max(0), self.plain + by);
+        if let Some(lag) = load.lag {
+            self.deliver(self.sent.len().saturating_sub(lag));
+        }
+    }
+
+    fn run(mut self, edits: usize) -> Self {
+        (0..edits).for_each(|_| self.edit());
+        self
+    }
+
+    /// One by one.
+    fn deliver(&mut self, until: usize) {
+        for sent in self.sent.iter().take(until).skip(self.delivered) {
+            self.replicas.iter_mut().filter(|it| !it.seen().has(sent.dot)).for_each(|it| it.receive(sent));
+        }
+        self.delivered = self.delivered.max(until);
+    }
+
+    /// The first replica, once it has merged the others' deltas.
+    fn healed(&self) -> Replica {
+        let mut all = self.replicas[0].clone();
+        self.replicas[1..].iter().for_each(|other| all.merge(other));
+        all
+    }
+}
+
+/// What the rows give when they are all counted at once.
+fn counted_anew(replica: &Replica) -> i64 {
+    let mut fresh = Replica::new(list::KIND, 99);
+    fresh.merge(replica);
+    milk(&fresh)
+}
+
+fn random_load(random: &mut SmallRng) -> Load {
+    Load {
+        replicas: random.random_range(1..=4),
+        sessions: *[1, 2, 4, 12].choose(random).unwrap(),
+        amounts: [&[1, -2][..], &[1, -1], &[-9, -1, 1, 2, 5], &[1, 1, -1]].choose(random).unwrap(),
+        first: *[1, 30].choose(random).unwrap(),
+        roams: *[0., 0.05, 1.].choose(random).unwrap(),
+        only_seen: *[0., 0.2, 1.].choose(random).unwrap(),
+        repeats: *[0., 0., 0.01, 0.2].choose(random).unwrap(),
+        removes: *[0., 0., 0.002].choose(random).unwrap(),
+        disorder: *[None, Some(1), Some(4), Some(30)].choose(random).unwrap(),
+        lag: *[None, Some(3), Some(40)].choose(random).unwrap(),
+    }
+}
+
+#[test]
+fn the_order_and_the_batches_in_which_its_edits_arrive_make_no_difference() {
+    for seed in 0..std::env::var("HISTORIES").map_or(24, |count| count.parse().unwrap()) {
+        let load = random_load(&mut SmallRng::seed_from_u64(seed));
+        let mut world = World::new(load, seed).run(300);
+        for _ in 0..20 {
+            world = world.run(20);
+            assert_eq!(milk(&world.replicas[0]), counted_anew(&world.replicas[0]), "seed {seed}, {load:?}");
+        }
+        let healed = world.healed();
+        for until in (world.delivered..world.sent.len() + 25).step_by(25) {
+            world.deliver(until.min(world.sent.len()));
+            assert_eq!(milk(&world.replicas[0]), counted_anew(&world.replicas[0]), "seed {seed}, {load:?}");
+        }
+        for replica in &mut world.replicas {
+            assert_eq!(milk(replica), milk(&healed), "seed {seed}, {load:?}");
+            replica.settle();
+            assert_eq!(replica.view(Point::Agreed), healed.view(Point::Merged), "seed {seed}, {load:?}");
+        }
+    }
+}
+
+/// Each of these takes a few seconds at most. At a cost of the square of the edits, or more, it would take hours.
+fn within_minutes(work: impl FnOnce() + Send + 'static) {
+    let (sender, done) = mpsc::channel::<()>();
+    let worker = std::thread::spawn(move || {
+        work();
+        drop(sender);
+    });
+    assert_ne!(
+        done.recv_timeout(Duration::from_secs(240)),
+        Err(RecvTimeoutError::Timeout),
+        "it takes too long"
+    );
+    worker.join().unwrap();
+}
+
+/// Also says what the item showed. A few later edits, which saw all others, must do as they say and let it be summed.
+fn heal_and_collect(world: &World) -> i64 {
+    let mut all = world.healed();
+    let shown = milk(&all);
+    all.collect(Replica::whole_cut);
+    assert_eq!(milk(&all), shown, "a collection changed the quantity");
+    (0..40).for_each(|_| drop(all.edit(&change(1))));
+    all.collect(Replica::whole_cut);
+    assert_eq!(milk(&all), shown + 40);
+    assert!(all.bytes().len() < 2000, "{} bytes are left", all.bytes().len());
+    shown
+}
+
+#[test]
+fn one_that_fell_below_zero_on_both_sides_of_a_cut_heals_and_is_summed() {
+    within_minutes(|| {
+        for load in [CUT, Load { amounts: &[1, -3], replicas: 4, repeats: 0.002, ..CUT }] {
+            assert!(heal_and_collect(&World::new(load, 1).run(40_000)) <= 10);
+        }
+    });
+}
+
+#[test]
+fn one_session_that_roams_across_a_cut_gets_what_its_changes_give_in_turn() {
+    within_minutes(|| {
+        for (amounts, only_seen) in [(&[1, -1][..], 0.), (&[1, -1], 1.), (&[-9, -1, 1, 2, 5], 0.5)] {
+            let load = Load { sessions: 1, roams: 1., amounts, only_seen, disorder: Some(1), ..CUT };
+            let world = World::new(load, 2).run(20_000);
+            assert_eq!(heal_and_collect(&world), world.in_turn, "{load:?}");
+        }
+    });
+}
+
+#[test]
+fn changes_that_stay_above_zero_add_up_however_they_come() {
+    within_minutes(|| {
+        for seed in 0..8 {
+            let load = random_load(&mut SmallRng::seed_from_u64(seed));
+            let world = World::new(Load { first: 20_000, removes: 0., lag: None, ..load }, seed).run(2000);
+            assert_eq!(milk(&world.healed()), world.plain, "{load:?}");
+        }
+    });
+}
+
+/// Decreases that find nothing must not seem to have taken something, or later ones would leave a surplus for good.
+#[test]
+fn decreases_that_take_only_what_they_saw_keep_a_falling_item_down() {
+    let load = Load { replicas: 4, sessions: 12, roams: 0.05, only_seen: 1., lag: Some(40), ..CUT };
+    assert!(milk(&World::new(load, 3).run(2000).healed()) < 20);
+}
+
+fn numbered(writer: u64, number: u64) -> EditName {
+    EditName::new(None, Some(Numbered { writer, number }))
+}
+
+#[test]
+fn an_outbox_that_is_sent_newest_first_counts_in_the_order_of_its_numbers() {
+    within_minutes(|| {
+        let (mut list, random) = (Replica::new(list::KIND, 1), &mut SmallRng::seed_from_u64(4));
+        let amounts = Vec::from_iter((0..1500).map(|_| *[1, -1].choose(random).unwrap()));
+        for (at, by) in amounts.iter().enumerate().rev() {
+            let manner = Manner { name: numbered(1, at as u64 + 1), ..Manner::default() };
+            list.try_edit(&change(*by), &manner).unwrap();
+        }
+        assert_eq!(milk(&list), amounts.iter().fold(0, |sum, by| (sum + by).max(0)));
+    });
+}
+
+#[test]
+fn blind_decreases_in_cycles_are_no_dearer() {
+    within_minutes(|| {
+        let load = Load {
+            replicas: 1,
+            sessions: 2,
+            amounts: &[1, -1, -1],
+            only_seen: 1.,
+            disorder: Some(600),
+            ..CUT
+        };
+        let mut list = World::new(load, 5).run(1200).healed();
+        let shown = milk(&list);
+        list.collect(Replica::whole_cut);
+        assert_eq!((milk(&list), counted_anew(&World::new(load, 5).run(1200).healed())), (shown, shown));
+    });
+}
+
+#[test]
+fn nor_is_the_removal_of_what_thousands_of_them_saw() {
+    within_minutes(|| {
+        let mut list = Replica::new(list::KIND, 1);
+        list.edit(&change(1_000_000));
+        let first = |name| Manner { name, token: list.token(), only_seen: true, lacks_object: false };
+        let manners = Vec::from_iter((0..16_000).map(|at| first(numbered(at % 2, at + 2))));
+        let removal = first(Manner::under(u64::MAX).name);
+        for (manner, by) in manners.iter().zip([-3, -3, 2, 2].into_iter().cycle()) {
+            list.try_edit(&change(by), manner).unwrap();
+        }
+        assert_eq!(milk(&list), 1_000_000 - 8000);
+        list.try_edit(&Edit::Remove { item: "milk" }.encode(), &removal).unwrap();
+        // Each decrease is left with the one increase that its writer made just before.
+        assert_eq!(milk(&list), 4);
+        list.collect(Replica::whole_cut);
+        assert_eq!(milk(&list), 4);
+    });
+}

@@ -1,0 +1,51 @@
+# One item's concurrent changes froze every node
+
+## How it showed
+
+During a cut each side made 3,000 changes of +1 or -2 to one item. A minute after the heal most nodes stopped answering
+for any list, and did so again after a restart. So did one session that roamed across a cut, 600 changes whose numbers
+arrived out of order, and one `remove` of an addition that 5,000 `only_seen` decreases had seen.
+
+## Cause
+
+An item's quantity is the best of many *offers*, and a blind decrease takes what the edits that it saw came to. Both were
+worked out pair by pair. That costs the cube of the concurrent edits, and up to the fourth power with blind decreases.
+Every replica must take every merge and every collection, on the thread that serves its other lists.
+
+## Fix
+
+An item with over 256 standing edits is *long* (`bag/long`). So is one with a cycle among more than 24 blind decreases.
+A long item follows the same rules as far as prefix sums can. Counting it takes time near linear in its edits whatever
+they are, and one more edit costs in proportion to the edits that knew it before it arrived.
+
+- Each origin's increases lie in up to four *lanes*, in each of which a later one saw at least as much. The increases
+  that count for an offer are then a suffix of each lane, and the higher numbers of its own writer.
+- Blind decreases are settled in the order of the dots that they saw, which has no cycles. Each tries a few likely
+  offers in its past, not all.
+- Decreases that came after the same removals share one pass over the removed rows (`bag/shrink.rs`). That is exact.
+- A fold is left undone if one of its checks would compare over a million pairs. The count depends on the agreed rows
+  alone, so all replicas decide alike.
+
+| Set aside | Because |
+|---|---|
+| The exact rule with a budget of steps | A replica that counts edit by edit would run out elsewhere than one that counts all at once. |
+| Only the increases that saw an increase count for its offer | After `-1 ‖ -1`, two concurrent adds would show as one. |
+| Suppose that earlier blind decreases took all that they asked for | It was built. An item that kept falling rose to 828, since later decreases found nothing to take. |
+| The new rule for every item | Folds around gaps rely on the exact rule, and small items would lose exactness for nothing. |
+
+## Test
+
+`crates/lattice/tests/lattice/long.rs` has the loads above at up to 40,000 edits. It also requires one quantity whatever
+the order and the batches in which edits arrive. `histories.rs` tells its stories, the contract's table among them, on a
+long item too. On real processes: `tests/cases/run edits-01 edits-08 security-01`.
+
+## Cost
+
+No format changes. An item that is not long shows what it did. A long one shows the same where its edits came one after
+another, or where its changes never went below zero. It can differ from the exact rule if it went below zero while over
+three sessions were ahead of one replica, if blind decreases raced near zero, or if over 32 of its edits have twins. The
+quantity can then move by that difference at the edit that makes the item long or short, and a node of an earlier
+version shows another. A fold never changes the agreed quantity.
+
+On one core of a busy machine, an item with 100,000 plain changes on two sides merges in 0.1 to 0.2 s, and its two
+collections take 1.5 s together. With every decrease blind and `only_seen`, that is 1 s and 7 s.
