@@ -150,6 +150,8 @@ pub struct Submission<'a> {
 pub enum Rejected {
     Malformed,
     TooLarge,
+    /// A remove, which is never too large, would add to more than the object can keep for writers' numbers.
+    TooManyBehindGaps,
     /// The object has it already, so it is as good as taken.
     Repeated,
     /// Another edit has its name.

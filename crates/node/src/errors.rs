@@ -85,6 +85,8 @@ pub fn refused(refusal: Refusal) -> Error {
         }
         Refusal::Overloaded => return Overload::ListWaiters.into(),
         Refusal::ListMemory => return Overload::ListMemory.into(),
+        Refusal::ListTime => return Overload::ListTime.into(),
+        Refusal::ListGaps => return Overload::ListGaps.into(),
         Refusal::CacheFull => return Overload::CacheFull.into(),
         Refusal::StoreBehind => return Overload::StoreBehind.into(),
         Refusal::LogBehind => return Overload::LogBehind.into(),

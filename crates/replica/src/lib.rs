@@ -43,6 +43,7 @@ pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
+pub use host::time_share::ThreadTime;
 pub use id_times::IdTimes;
 pub use life::doubt::FilesId;
 pub use placement::{RunId, Seat, Seats, ShardId, Succession, Tenant};

@@ -194,4 +194,8 @@ pub enum Refusal {
     IdAhead,
     /// This object would take more than its share of the node's memory.
     ListMemory,
+    /// Or of its thread's time.
+    ListTime,
+    /// A removal that only its number names, in an object that is full of what it must keep for such numbers.
+    ListGaps,
 }

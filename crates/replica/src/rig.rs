@@ -38,6 +38,7 @@ impl Rig {
             cache_bytes: 1 << 24,
             checkpoint_every: Duration::from_secs(30),
             outcome_life: Duration::from_secs(3600),
+            thread_time: Default::default,
             limits: Limits::default(),
         };
         let mut cx = Context::new(settings, Clock::default());

@@ -68,11 +68,13 @@ pub const MAX_ITEMS: usize = 50_000;
 pub const MAX_ITEM_BYTES: usize = 16 << 20;
 /// What an item counts for beside its name. The rest of its rows is only kept for other replicas, or for late tokens.
 pub const ITEM_OVERHEAD: usize = 64;
-/// A bag that stores this many edits behind gaps in their writers' numbers takes no more such, except removes.
+/// A bag that stores this many edits behind gaps in their writers' numbers takes no more such.
 /// With the longest names they take about 5 MiB.
 pub const MAX_BEHIND_GAPS: usize = 16_384;
 /// Nor does one that remembers this many writers take another. They take about 1 MiB.
 pub const MAX_WRITERS: usize = 65_536;
+/// Removes may go this far beyond both, so that a bag which is full can still be emptied.
+pub const ROOM_FOR_REMOVES: usize = 1024;
 
 #[inline]
 pub(crate) fn is_name(bytes: &[u8]) -> bool {

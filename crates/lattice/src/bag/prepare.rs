@@ -8,7 +8,7 @@ use super::row::{AboutCopies, Blind, Detail, Kind, Parts, Row};
 use super::stale::{found_by_decrease, found_by_removal};
 use super::sum::Scene;
 use super::tally::Tally;
-use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_WRITERS};
+use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_WRITERS, ROOM_FOR_REMOVES};
 use crate::wire::Put;
 use crate::{Dot, EditName, OwnEdits, Point, Rejected, Seen, Submission};
 
@@ -49,8 +49,11 @@ impl Bag {
             return Err(Rejected::Repeated);
         }
         self.check_room(item, summary, amount)?;
-        if kind != Kind::Remove && !self.has_room_for_number(name, found) {
+        if kind != Kind::Remove && !self.has_room_for_number(name, found, 0) {
             return Err(Rejected::TooLarge);
+        }
+        if kind == Kind::Remove && !self.has_room_for_number(name, found, ROOM_FOR_REMOVES) {
+            return Err(Rejected::TooManyBehindGaps);
         }
 
         let token_covers_all =
@@ -122,12 +125,12 @@ impl Bag {
 
     /// A writer's number is kept for 30 days, and so is a row behind a gap, even one that does nothing. An edit that
     /// narrows a known writer's gap is always taken.
-    fn has_room_for_number(&self, name: EditName, found: Found) -> bool {
+    fn has_room_for_number(&self, name: EditName, found: Found, extra: usize) -> bool {
         let Some(it) = name.numbered.filter(|_| name.by_number) else { return true };
         let (writers, behind_gaps) =
             (self.collected().writers(), self.names.as_ref().map_or(0, |it| it.behind_gaps()));
-        (behind_gaps < MAX_BEHIND_GAPS || !found.has_gap_below(it.number))
-            && (writers.len() < MAX_WRITERS || writers.remembers(it.writer))
+        (behind_gaps < MAX_BEHIND_GAPS + extra || !found.has_gap_below(it.number))
+            && (writers.len() < MAX_WRITERS + extra || writers.remembers(it.writer))
     }
 
     fn check_room(&self, item: &[u8], before: Summary, amount: i64) -> Result<(), Rejected> {
@@ -147,7 +150,10 @@ impl Bag {
         let is_missed = |other: &Row| is_summed(other) && !cx.covers(&row.saw, other);
         (matches!(pile, Pile::Tall(_)) || pile.rows().iter().any(is_missed))
             && pile.tally(cx, Point::Merged, |scene, tally| {
-                tally.standing().iter().any(|edit| scene.copies(edit).any(is_missed))
+                let covers_seal =
+                    seal.is_none_or(|it| it.iter().all(|dot| cx.reach(&row.saw, dot.origin) >= dot.number));
+                let edits = if covers_seal { tally.fold() } else { tally.standing() };
+                edits.iter().any(|edit| scene.copies(edit).any(is_missed))
             })
     }
 

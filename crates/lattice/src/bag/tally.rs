@@ -213,6 +213,11 @@ impl Tally {
         &self.standing
     }
 
+    /// The standing fold, if there is one.
+    pub fn fold(&self) -> &[Standing] {
+        self.fold.map_or(&[], |at| &self.standing[at..=at])
+    }
+
     /// All the copies of a row's edit, itself included. A row that has lost its name has none.
     pub fn twins(&self, scene: Scene, at: usize) -> &[usize] {
         self.copies_of(&scene.rows[at])

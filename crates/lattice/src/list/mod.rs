@@ -13,7 +13,9 @@ pub use operation::{Operation, Outcome, Verdict};
 pub use view::{Claims, Items, View};
 
 use crate::bag::{Bag, Kind, is_name};
-pub use crate::bag::{ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS};
+pub use crate::bag::{
+    ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS, ROOM_FOR_REMOVES,
+};
 use crate::table::{self, Rows, Stamp, Table};
 use crate::wire::{Put, Reader, clamp, is_text};
 use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission};

@@ -133,6 +133,27 @@ fn only_so_many_edits_are_stored_behind_gaps_and_filling_one_makes_room() {
 }
 
 #[test]
+fn removes_have_a_little_more_room_behind_gaps_and_for_new_writers() {
+    let mut list = Replica::new(list::KIND, 1);
+    let last = (1 + list::MAX_BEHIND_GAPS + list::ROOM_FOR_REMOVES) as u64;
+    let remove_at = |list: &mut Replica, number: u64| remove(list, &number.to_string(), &by_number(number));
+    (2..=last).for_each(|number| assert_eq!(remove_at(&mut list, number), None));
+    assert_eq!(remove_at(&mut list, last + 1), Some(Rejected::TooManyBehindGaps));
+    assert_eq!(remove(&mut list, "milk", &Manner::under(7)), None);
+    assert_eq!([1, last + 1].map(|number| remove_at(&mut list, number)), [None; 2]);
+
+    let by_writer = |writer: usize| Manner {
+        name: EditName::new(None, Some(Numbered::new(&writer.to_string(), 1))),
+        ..Manner::default()
+    };
+    for writer in 1..list::MAX_WRITERS + list::ROOM_FOR_REMOVES {
+        assert_eq!(remove(&mut list, &writer.to_string(), &by_writer(writer)), None);
+    }
+    collect_on_day(&mut list, 100);
+    assert_eq!(remove(&mut list, "milk", &by_writer(0)), Some(Rejected::TooManyBehindGaps));
+}
+
+#[test]
 fn only_so_many_writers_are_remembered_at_a_time() {
     let mut list = Replica::new(list::KIND, 1);
     let change = |list: &mut Replica, writer: usize, number: u64| {

@@ -2,6 +2,7 @@
 //!
 //! Prices are fixed rather than measured. That saves two readings of the clock for each request, covers what a request
 //! costs the other replicas, and does not bill a household for a moment in which the machine was slow.
+//! The few edits that cost far more than their price are charged to their list, by the replica that does the work.
 
 use trellis_replica::Action;
 

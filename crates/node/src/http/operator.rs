@@ -53,6 +53,7 @@ fn obstacle_to_edits(node: &Node) -> Option<String> {
     let obstacle = match (node.disk.is_full(), node.is_removed()) {
         (true, _) => "the disk is full",
         (_, true) => "the node has been removed from the cluster; `trellis node add` takes it back",
+        _ if node.inboxes.has_stuck_worker() => "a worker thread has been stuck for seconds",
         _ => "the node is stopping",
     };
     (!node.takes_edits()).then(|| node.membership.why_closed().unwrap_or(obstacle).into())

@@ -289,6 +289,9 @@ impl Inbox {
     }
 }
 
+/// Well before its requests time out.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+
 /// One inbox for each worker.
 pub struct Inboxes {
     inboxes: Vec<Inbox>,
@@ -312,6 +315,11 @@ impl Inboxes {
 
     pub fn all(&self) -> &[Inbox] {
         &self.inboxes
+    }
+
+    /// The lists of such a worker get no answers, though the node's other threads seem well.
+    pub fn has_stuck_worker(&self) -> bool {
+        self.inboxes.iter().any(|inbox| inbox.stuck_for() > STUCK_AFTER)
     }
 
     /// The share of a stream's requests that are worth reading now.
@@ -413,6 +421,16 @@ mod tests {
     fn has_room_for(inboxes: &Inboxes, account: &Account, list: &str) -> bool {
         let call = Call::new(Key::new(list::KIND, list), Frontier::default(), Action::Read);
         inboxes.offer_one(call, account, oneshot::channel().0).is_ok()
+    }
+
+    #[test]
+    fn a_worker_counts_as_stuck_from_when_its_turn_has_lasted_seconds_until_it_ends() {
+        let inboxes = Inboxes::new(2, 8, QueueLimits::MAX);
+        inboxes.all()[1].begin_turn(uptime() + Duration::from_micros(1), &mut Vec::new());
+        std::thread::sleep(STUCK_AFTER + Duration::from_millis(10));
+        assert!(inboxes.has_stuck_worker());
+        inboxes.all()[1].end_turn(STUCK_AFTER);
+        assert!(!inboxes.has_stuck_worker());
     }
 
     #[test]

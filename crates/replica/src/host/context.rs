@@ -13,6 +13,7 @@ use super::long_objects::LongObjects;
 use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::queues::JAMMED;
+use super::time_share::TimeShare;
 use crate::object::grown_views::GrownViews;
 use crate::object::long_reads::LongReads;
 use crate::object::long_view::LongView;
@@ -60,6 +61,7 @@ pub struct Context {
     /// Those on which something waits, as counted within the last second.
     pub busy_objects: usize,
     pub scratch: Vec<u8>,
+    pub time_share: TimeShare,
     pub long_view: LongView,
     pub grown_views: GrownViews,
     pub long_reads: LongReads,
@@ -92,6 +94,7 @@ impl Context {
             parked_tasks: 0,
             busy_objects: 0,
             scratch: Vec::new(),
+            time_share: TimeShare::default(),
             long_view: LongView::default(),
             grown_views: GrownViews::default(),
             long_reads: LongReads::default(),

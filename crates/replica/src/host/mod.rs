@@ -14,6 +14,7 @@ pub mod prefetch;
 pub mod queues;
 pub mod settings;
 pub mod status;
+pub mod time_share;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trellis_mesh::NodeId;
 
-use crate::FilesId;
+use crate::{FilesId, ThreadTime};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -23,6 +23,8 @@ pub struct Settings {
     pub checkpoint_every: Duration,
     /// How long an ordered operation's id is remembered.
     pub outcome_life: Duration,
+    /// Reads the calling thread's clocks, to time single edits.
+    pub thread_time: fn() -> ThreadTime,
     pub limits: Limits,
 }
 

@@ -11,6 +11,7 @@ use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups, rank};
 use super::retired::Unspoken;
 use crate::host::context::Context;
 use crate::host::long_objects::LONG_OBJECT_BYTES;
+use crate::host::time_share::Excess;
 use crate::object::task::Caller;
 use crate::order::ask::Ask;
 use crate::order::entry::EarlyEntries;
@@ -111,6 +112,7 @@ pub struct Slot<O> {
     pub counted_bytes: u32,
     /// The generation of the checkpoint that will hold, or holds, its latest state.
     pub saved_by: u64,
+    pub excess_time: Excess,
     pub listed_dirty: bool,
     pub changed: bool,
     pub stirred: bool,
@@ -211,6 +213,7 @@ impl<O: Object> Slot<O> {
             used: false,
             counted_bytes: 0,
             saved_by: 0,
+            excess_time: Excess::default(),
             listed_dirty: false,
             changed: false,
             stirred: false,

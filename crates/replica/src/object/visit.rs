@@ -9,6 +9,7 @@ use super::slot::Slot;
 use super::task::{Caller, Task};
 use crate::disk::record::Record;
 use crate::host::context::Context;
+use crate::host::time_share::TIMED_FROM_BYTES;
 use crate::replica::Replica;
 use crate::spread::edit::Edit;
 use crate::spread::read::Wants;
@@ -40,6 +41,9 @@ impl<O: Object> Visit<'_, O> {
             Task::Survey(from, question) => self.on_survey(from, question),
             Task::Serve(to, fetch) => self.serve(to, fetch, None),
             Task::HistoryRead(to, run) => self.on_history_read(to, run),
+            Task::Fetched { from, fetched, caveats } if self.slot.excess_time.is_dear() => {
+                self.timed(|visit| visit.on_fetched(from, fetched, caveats))
+            }
             Task::Fetched { from, fetched, caveats } => self.on_fetched(from, fetched, caveats),
             Task::Staged(from, through) => self.on_staged(from, through),
             Task::Pull(id) => self.pull(id),
@@ -94,6 +98,23 @@ impl<O: Object> Visit<'_, O> {
             }
             Action::OrderedRead => self.ask(caller, None, SyncLevel::Reachable, false),
         }
+    }
+
+    /// Does a part of one edit, and charges the object for [the time that it takes](crate::host::time_share).
+    #[inline]
+    pub fn timed<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let is_timed = self.slot.counted_bytes >= TIMED_FROM_BYTES || self.slot.object.has_pile_to_fold();
+        let began = is_timed.then(self.cx.settings.thread_time);
+        let result = work(self);
+        if let Some(began) = began {
+            let (took, now) = ((self.cx.settings.thread_time)().since(began), self.cx.now());
+            self.cx.time_share.charge(&mut self.slot.excess_time, took, now);
+        }
+        result
+    }
+
+    pub fn is_out_of_time(&self) -> bool {
+        self.cx.time_share.holds_back(self.slot.excess_time, self.cx.now())
     }
 
     /// Looks again at everything that waits on the object.

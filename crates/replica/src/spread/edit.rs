@@ -84,6 +84,9 @@ impl<O: Object> Visit<'_, O> {
         if self.slot.is_long() && self.cx.long.grows_too_fast(&self.slot.key) {
             return Err(Refusal::ListMemory);
         }
+        if self.is_out_of_time() {
+            return Err(Refusal::ListTime);
+        }
         if self.replica.is_unannounced_heir() {
             return Err(Refusal::NotHere);
         }
@@ -111,12 +114,13 @@ impl<O: Object> Visit<'_, O> {
         };
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();
-        let taken = match self.slot.object.prepare(&submission, &mut change) {
+        let taken = match self.timed(|visit| visit.slot.object.prepare(&submission, &mut change)) {
             Ok(()) => Ok(&mut self.cx.counters.edits),
             // This replica now acknowledges the edit too, so an empty change in its own stream must stand for it.
             Err(Rejected::Repeated) => Ok(&mut self.cx.counters.repeated_edits),
             Err(Rejected::Malformed) => Err(Refusal::Invalid),
             Err(Rejected::TooLarge) => Err(Refusal::TooLarge),
+            Err(Rejected::TooManyBehindGaps) => Err(Refusal::ListGaps),
             Err(Rejected::NameReused) => Err(Refusal::IdReused),
             Err(Rejected::TokenTooOld) => Err(Refusal::TokenTooOld),
         };
@@ -179,4 +183,37 @@ fn an_edit_that_waited_through_a_pause_is_not_taken() {
     rig.cx.clock.uptime = Duration::from_secs(80);
     rig.visit().run(task);
     assert_eq!(rig.output().answers, [(Ticket(0), Answer::Refused(Refusal::TimedOut))]);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use trellis_lattice::list;
+
+    use super::*;
+    use crate::rig::{ME, Rig};
+    use crate::{Tenant, ThreadTime, Ticket};
+
+    fn add(rig: &mut Rig, id: u64) -> Result<(), Refusal> {
+        let caller =
+            Caller { ticket: Ticket(id), session: Frontier::default(), arrived: rig.cx.now(), view_bytes: 0 };
+        let bytes = list::Edit::Add { item: "milk", quantity: 1 }.encode()[..].into();
+        let name = EditName::new(Some(&id.to_le_bytes()), None);
+        rig.visit()
+            .take_edit(&caller, &Edit { bytes, name, only_seen: false, token: None, lacks_object: false })
+    }
+
+    #[test]
+    fn a_list_whose_edits_take_too_long_is_refused_until_the_time_is_made_up() {
+        thread_local!(static NOW: Cell<Duration> = Cell::default());
+        let mut rig = Rig::new(Tenant::founder(ME));
+        (0..1000).for_each(|id| assert_eq!(add(&mut rig, id), Ok(())));
+        rig.cx.settings.thread_time =
+            || ThreadTime::alone(NOW.replace(NOW.get() + Duration::from_millis(50)));
+        let refusal = (1000..1010).find_map(|id| add(&mut rig, id).err());
+        assert_eq!(refusal, Some(Refusal::ListTime));
+        rig.wait(1);
+        assert_eq!(add(&mut rig, 2000), Ok(()));
+    }
 }

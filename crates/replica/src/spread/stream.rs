@@ -261,7 +261,7 @@ impl<O: Object> Visit<'_, O> {
         if self.has(change.dot) {
             return false;
         }
-        if self.can_merge(&change.author) {
+        if self.can_merge_now(change) {
             self.cx.counters.changes_merged_ahead += 1;
             self.log(&Record::Change(change.clone()));
             self.merge_change(change);
@@ -298,8 +298,13 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// One that has come by a fetch meanwhile costs no time.
+    fn can_merge_now(&self, change: &Change) -> bool {
+        self.can_merge(&change.author) && (!self.is_out_of_time() || self.has(change.dot))
+    }
+
     pub fn on_change(&mut self, change: &Change) {
-        if self.can_merge(&change.author) {
+        if self.can_merge_now(change) {
             self.cx.counters.changes_merged += 1;
             self.log(&Record::Change(change.clone()));
             self.merge_change(change);
@@ -321,10 +326,10 @@ impl<O: Object> Visit<'_, O> {
     pub fn merge_change(&mut self, change: &Change) {
         // The stream already counts it, so only the slot can tell.
         if !self.has_merged(change.dot) {
-            let (object, author) = (&mut self.slot.object, &change.author.seen);
-            if object.apply(change.dot, author, change.payload).is_err() {
+            let author = &change.author.seen;
+            if self.timed(|visit| visit.slot.object.apply(change.dot, author, change.payload)).is_err() {
                 // It is as malformed at every other replica, so all count it as empty.
-                let _ = object.apply(change.dot, author, &[]);
+                let _ = self.slot.object.apply(change.dot, author, &[]);
             }
             self.slot.changed = true;
             if self.slot.is_long() && !change.payload.is_empty() {
@@ -339,7 +344,8 @@ impl<O: Object> Visit<'_, O> {
         let mut waiting = usize::MAX;
         while std::mem::replace(&mut waiting, delayed.len()) > delayed.len() && !delayed.is_empty() {
             delayed.retain(|change| {
-                let ready = self.can_merge(&change.author);
+                let ready = self.can_merge(&change.author)
+                    && self.can_merge_now(&Change::from_bytes(&change.encoded));
                 if ready {
                     self.on_parked_change(&change.encoded);
                 }

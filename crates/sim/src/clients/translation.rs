@@ -121,6 +121,8 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::Overloaded
         | Refusal::CacheFull
         | Refusal::ListMemory
+        | Refusal::ListTime
+        | Refusal::ListGaps
         | Refusal::StoreBehind
         | Refusal::LogBehind
         | Refusal::TimedOut => ErrorCode::Overloaded,
