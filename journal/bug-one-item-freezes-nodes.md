@@ -47,5 +47,5 @@ three sessions were ahead of one replica, if blind decreases raced near zero, or
 quantity can then move by that difference at the edit that makes the item long or short, and a node of an earlier
 version shows another. A fold never changes the agreed quantity.
 
-On one core of a busy machine, an item with 100,000 plain changes on two sides merges in 0.1 to 0.2 s, and its two
-collections take 1.5 s together. With every decrease blind and `only_seen`, that is 1 s and 7 s.
+On one core of a busy machine, an item with 100,000 plain changes on two sides merges in 0.2 s, and its two
+collections take 0.7 s together. With five origins, thirty roaming sessions and blind `only_seen` decreases, that is 3 s and 5 s.

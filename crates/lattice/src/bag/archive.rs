@@ -239,6 +239,15 @@ impl Archive {
         self.0.iter().any(|segment| segment.has_removal_after(name))
     }
 
+    /// False if [`may_have_taken`](Self::may_have_taken) is false for every edit.
+    pub fn may_have_taken_any(&self, cx: Context, decrease: &Row) -> bool {
+        let Some(it) = decrease.name.numbered else { return false };
+        self.0.iter().any(|segment| {
+            segment.removed_below.contains_key(&it.writer) && !segment.repeats.is_empty()
+                || !cx.merged.covers(&segment.named)
+        })
+    }
+
     /// Whether a copy of one of its removals that this replica lacks may have taken `edit`, which a decrease of the
     /// same writer relies on. It errs towards yes, which only makes that decrease blind.
     pub fn may_have_taken(&self, cx: Context, decrease: &Row, edit: &Row) -> bool {

@@ -20,8 +20,8 @@ use crate::{Dot, EditName, Seen};
 
 /// If the sealed edits cannot be summed, fewer may be. Each try costs in proportion to the item's rows.
 const MAX_TRIES: usize = 8;
-/// A collection holds up its thread. So an item with many rows gets fewer tries, which together look at about so many.
-const MAX_ROWS_TRIED: usize = 100_000;
+/// A collection holds up its thread. So an item with many rows gets fewer tries: none once so many have been added up.
+const MAX_ROWS_TRIED: usize = 30_000;
 /// A fold is left undone rather than compare more pairs of edits than this in one of its checks.
 pub(super) const MAX_PAIRS: usize = 1 << 20;
 
@@ -30,7 +30,7 @@ impl Pass<'_> {
     /// that lacks one lacks those too.
     pub fn to_seal(self, rows: &[Row], unfolded: usize) -> Option<Seen> {
         let scene = Scene { rows, cx: self.cx };
-        let tally = Tally::of(scene, 0..rows.len());
+        let tally = Tally::uncounted(scene, 0..rows.len());
         let edits =
             || tally.standing().iter().map(|edit| &rows[edit.row]).filter(|row| row.kind != Kind::Fold);
         let followed_enough = |origin| {
@@ -64,12 +64,13 @@ impl Pass<'_> {
             tally.standing().iter().filter(|edit| scene.copies(edit).all(is_sealed)).collect();
         let pinned = self.pinned(scene, &tally);
         inside.retain(|edit| !pinned[edit.row]);
-        for tries in 0..(MAX_ROWS_TRIED / rows.len().max(1)).clamp(1, MAX_TRIES) {
+        let mut rows_tried = 0;
+        for tries in 0..MAX_TRIES {
             disentangle(scene, &mut inside, &pinned);
-            if count_rows(&inside) < 2 {
+            if count_rows(&inside) < 2 || rows_tried > MAX_ROWS_TRIED {
                 break;
             }
-            if let Some(folded) = self.folded(scene, &tally, &inside, &pinned) {
+            if let Some(folded) = self.folded(scene, &tally, &inside, &pinned, &mut rows_tried) {
                 *rows = folded;
                 return true;
             }
@@ -95,7 +96,14 @@ impl Pass<'_> {
     }
 
     /// The rows with one in place of those `inside`, unless that could ever change a quantity.
-    fn folded(self, scene: Scene, tally: &Tally, inside: &[&Standing], pinned: &[bool]) -> Option<Vec<Row>> {
+    fn folded(
+        self,
+        scene: Scene,
+        tally: &Tally,
+        inside: &[&Standing],
+        pinned: &[bool],
+        rows_tried: &mut usize,
+    ) -> Option<Vec<Row>> {
         let (rows, cx, dots) = (scene.rows, self.cx, dots_of(scene, inside));
         let mut is_inside = vec![false; rows.len()];
         inside.iter().flat_map(|edit| edit.copies()).for_each(|at| is_inside[at] = true);
@@ -118,6 +126,7 @@ impl Pass<'_> {
             return None;
         }
 
+        *rows_tried += rows.len();
         let sum = Whole::of(scene, inside);
         let increases = inside.iter().fold(0, |sum: i64, edit| sum.saturating_add(scene.increases_in(edit)));
         let detail = Summed {

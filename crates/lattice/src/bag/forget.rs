@@ -87,7 +87,7 @@ impl Pass<'_> {
     /// `rows` are the item's agreed rows, in the order of their places.
     pub fn forget(self, rows: &mut Vec<Row>) {
         let scene = Scene { rows, cx: self.cx };
-        let tally = Tally::of(scene, 0..rows.len());
+        let tally = Tally::uncounted(scene, 0..rows.len());
         let mut stands = vec![false; rows.len()];
         tally.standing().iter().flat_map(|edit| edit.copies()).for_each(|at| stands[at] = true);
         // The removals that took a part of the fold stay until it can be made smaller by that.

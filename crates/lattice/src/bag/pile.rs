@@ -209,7 +209,8 @@ impl Tall {
             tally.standing().iter().flat_map(|edit| edit.copies()).for_each(|at| stands[at] = true);
             stands
         };
-        let (stands, stood) = (standing(&self.merged), standing(&Tally::of(Scene { rows, cx }, 0..older)));
+        let (stands, stood) =
+            (standing(&self.merged), standing(&Tally::uncounted(Scene { rows, cx }, 0..older)));
         // A fold is worth less while a removal that took a part of it is beside it.
         let fold = (0..rows.len()).find(|at| rows[*at].kind == Kind::Fold && (stands[*at] || stood[*at]));
         let takes_from_fold = |row: &Row| {

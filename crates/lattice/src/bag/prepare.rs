@@ -180,9 +180,9 @@ impl Bag {
             let named = parts.iter().filter_map(|(dot, _)| Some(&standing[tally.increase(scene, *dot)?]));
             let relied_on =
                 named.chain(owed_to.filter(|edit| edit.worth < 0)).map(|edit| &scene.rows[edit.row]);
-            let is_archived_doubt =
-                |edit| pile.archive().is_some_and(|it| it.may_have_taken(scene.cx, decrease, edit));
-            let is_sure = !relied_on.clone().any(is_archived_doubt)
+            let archive = pile.archive().filter(|it| it.may_have_taken_any(scene.cx, decrease));
+            let is_sure = !archive
+                .is_some_and(|it| relied_on.clone().any(|edit| it.may_have_taken(scene.cx, decrease, edit)))
                 && !tally
                     .removers(scene)
                     .any(|removal| self.may_have_taken(decrease, removal, relied_on.clone()));

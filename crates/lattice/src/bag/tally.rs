@@ -122,9 +122,25 @@ pub(super) struct Tally {
 
 impl Tally {
     pub fn of(scene: Scene, members: impl Iterator<Item = usize>) -> Self {
+        let mut tally = Self::of_all(scene, members);
+        tally.refresh(scene);
+        tally
+    }
+
+    /// Only says which edits stand. It has no worths and no value, which are most of the work.
+    pub fn uncounted(scene: Scene, members: impl Iterator<Item = usize>) -> Self {
+        let mut tally = Self::of_all(scene, members);
+        tally.drop_spent(scene);
+        (0..tally.standing.len()).for_each(|at| tally.place(scene, at));
+        tally
+    }
+
+    /// Every edit still stands in it.
+    fn of_all(scene: Scene, members: impl Iterator<Item = usize>) -> Self {
         let mut members: Vec<_> = members.collect();
         members.sort_unstable_by_key(|at| (scene.rows[*at].is_void, scene.rows[*at].place()));
         let mut tally = Self::default();
+        tally.copies.reserve(members.len());
         members.iter().for_each(|at| tally.enrol(scene, *at));
         tally.narrow_overtaken(scene);
         for row in members.into_iter().filter(|at| scene.rows[*at].counts()) {
@@ -139,7 +155,6 @@ impl Tally {
                 twins => tally.standing.push(Standing::new(row, twins.get(1..).unwrap_or(&[]).to_vec())),
             }
         }
-        tally.refresh(scene);
         tally
     }
 
@@ -347,6 +362,11 @@ impl Tally {
 
     /// Drops what has been removed, and counts the rest anew.
     pub fn refresh(&mut self, scene: Scene) {
+        self.drop_spent(scene);
+        self.count(scene, None);
+    }
+
+    fn drop_spent(&mut self, scene: Scene) {
         let mut standing = std::mem::take(&mut self.standing);
         standing.retain(|edit| {
             let is_spent = self.is_spent(scene, edit);
@@ -356,7 +376,6 @@ impl Tally {
             !is_spent
         });
         self.standing = standing;
-        self.count(scene, None);
     }
 
     /// If only `news` have come since the last count, what does not depend on them is not worked out again.

@@ -200,8 +200,17 @@ mod tests {
             Caller { ticket: Ticket(id), session: Frontier::default(), arrived: rig.cx.now(), view_bytes: 0 };
         let bytes = list::Edit::Add { item: "milk", quantity: 1 }.encode()[..].into();
         let name = EditName::new(Some(&id.to_le_bytes()), None);
-        rig.visit()
-            .take_edit(&caller, &Edit { bytes, name, only_seen: false, token: None, lacks_object: false })
+        rig.visit().take_edit(
+            &caller,
+            &Edit {
+                bytes,
+                name,
+                only_seen: false,
+                token: None,
+                lacks_object: false,
+                own_edits: Default::default(),
+            },
+        )
     }
 
     #[test]
