@@ -20,7 +20,8 @@ copy from before a retirement passes for retired if that progress covers it. An 
 A salvaged object with an edit that may be retired is no longer merged whole. Its edits are weighed one by one.
 
 **Still open:** if no base of the row's time is left either, nothing tells a retired edit on an old disk from one that has never spread.
-It is then kept, so a removed item can come back with `accept-loss`.
+It is then kept, so a removed item can come back with `accept-loss`. Dropping it instead would lose acknowledged edits that have a whole copy.
+`known_issue_a_removed_item_comes_back_from_an_old_disk_if_no_base_tells_what_was_retired` shows it.
 
 ## Test
 

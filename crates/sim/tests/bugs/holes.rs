@@ -554,52 +554,63 @@ fn a_session_is_told_of_its_lost_edit_though_more_lists_lost_one_than_the_record
 }
 
 /// West's row has the removal and the retirement, but no replica has a current base that says what was retired.
+fn with_a_removed_item_on_a_whole_old_disk(damage: &str, meanwhile: &str) {
+    tell(&format!(
+        "
+        with tiny limits                         # so that even one ended incarnation is retired
+        with checkpoints every 150
+        ann@north add eggs 6  -> ok
+        wait 1000
+        copy east
+        bob@west remove eggs  -> ok
+        bob@west claim tea    -> absent
+        wait 70000
+        bob@west claim tea    -> absent          # the eggs and their removal are collected
+        wait 5000
+        crash north
+        heal
+        settle
+        bob@west claim tea session  -> absent
+        wait 5000
+        rest
+        copy west
+        crash east                               # so that every store is written once more
+        heal
+        settle
+        wait 6000
+        crash west central north south east
+        {damage}
+        ruin central north south
+        rollback east
+        heal
+        wait 3000
+        cat@east add milk 1   -> ok              # on top of the old copy, and it must stay
+        wait 3000
+        {meanwhile}
+        heal
+        wait 3000
+        accept-loss west central north south east
+        wait 8000
+        accept-loss west central north south east
+        wait 8000
+        dan@west read         -> milk 1
+        eve@east read         -> milk 1
+    "
+    ));
+}
+
 #[test]
 fn a_removed_item_does_not_come_back_from_a_whole_old_disk_when_a_loss_is_accepted() {
     for meanwhile in ["", "crash east", "crash west"] {
-        tell(&format!(
-            "
-            with tiny limits                         # so that even one ended incarnation is retired
-            with checkpoints every 150
-            ann@north add eggs 6  -> ok
-            wait 1000
-            copy east
-            bob@west remove eggs  -> ok
-            bob@west claim tea    -> absent
-            wait 70000
-            bob@west claim tea    -> absent          # the eggs and their removal are collected
-            wait 5000
-            crash north
-            heal
-            settle
-            bob@west claim tea session  -> absent
-            wait 5000
-            rest
-            copy west
-            crash east                               # so that every store is written once more
-            heal
-            settle
-            wait 6000
-            crash west central north south east
-            rot west
-            ruin central north south
-            rollback east
-            heal
-            wait 3000
-            cat@east add milk 1   -> ok              # on top of the old copy, and it must stay
-            wait 3000
-            {meanwhile}
-            heal
-            wait 3000
-            accept-loss west central north south east
-            wait 8000
-            accept-loss west central north south east
-            wait 8000
-            dan@west read         -> milk 1
-            eve@east read         -> milk 1
-        "
-        ));
+        with_a_removed_item_on_a_whole_old_disk("rot west", meanwhile);
     }
+}
+
+/// The first start has replaced the older base, and the hole takes the log's copy of its progress.
+#[test]
+#[should_panic(expected = "but it was: eggs 6, milk 1")]
+fn known_issue_a_removed_item_comes_back_from_an_old_disk_if_no_base_tells_what_was_retired() {
+    with_a_removed_item_on_a_whole_old_disk("rot west", "crash west\nerase * west");
 }
 
 #[test]
