@@ -68,13 +68,15 @@ pub struct Fetched {
     pub body: Body,
 }
 
-/// What holes in logs may have kept out of an answer.
+/// What holes in logs, or an old disk, may have kept out of an answer.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Caveats {
     /// It has edits of this object from behind the damage, which are not in it yet. These are the ones that the asker lacks.
     pub salvaging: Option<Vec<Bytes>>,
     /// Its copy may lack turns that were shown before the damage.
     pub is_set_back: bool,
+    /// It has restarted and not yet caught up, so its disk may be an old one.
+    pub is_unverified: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,6 +116,8 @@ pub struct Fetching {
     pub whole_lives: [Option<Origin>; Seat::MOST],
     /// Those whose last answers said that they may be [set back](Caveats::is_set_back).
     pub set_back: Seats,
+    /// Those whose last answers were [unverified](Caveats::is_unverified).
+    pub unverified: Seats,
     wanted: Seats,
     /// An ordered operation or a session waits for one of those.
     is_urgent: bool,
@@ -254,7 +258,8 @@ impl<O: Object> Visit<'_, O> {
             body,
         };
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
-        let caveats = Caveats { salvaging, is_set_back: self.replica.may_be_set_back() };
+        let is_unverified = !self.replica.standing.verified || self.replica.is_refilling();
+        let caveats = Caveats { salvaging, is_set_back: self.replica.may_be_set_back(), is_unverified };
         self.replica.send(self.cx, to, fetch.lane, &Message::Fetched { fetched: Box::new(fetched), caveats });
     }
 
@@ -288,7 +293,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>, caveats: Caveats) {
-        let Caveats { salvaging, is_set_back } = caveats;
+        let Caveats { salvaging, is_set_back, is_unverified } = caveats;
         self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
         if let (true, Body::Whole { object, .. }) = (std::mem::take(&mut fetched.is_abridged), &fetched.body)
         {
@@ -334,6 +339,8 @@ impl<O: Object> Visit<'_, O> {
                 fetching.whole_lives[seat.index()] = salvaging.is_none().then_some(server);
                 let set_back = fetching.set_back.without(seat);
                 fetching.set_back = if is_set_back { set_back.with(seat) } else { set_back };
+                let unverified = fetching.unverified.without(seat);
+                fetching.unverified = if is_unverified { unverified.with(seat) } else { unverified };
             }
             self.note_for_retiring(seat, echo.sent, fetched.turn, &fetched.seen);
         }

@@ -135,6 +135,7 @@ impl<O: Object> Visit<'_, O> {
             .map_or(in_reach, |seat| Seats::NONE.with(seat));
         let heard = self.hear_from(awaited, caller.arrived);
         let has_it = !heard.and(filled).is_empty()
+            && (self.slot.verified.is_some() || self.includes_a_sound_disk(heard))
             || heard.minus(set_back).covers(others) && self.replica.can_do_without_a_filled_peer(self.cx);
         let is_told = has_it || known == in_reach;
         let may_yet_come = self.may_yet_meet_peers() && self.cx.since(caller.arrived) < GREETING_PATIENCE;
@@ -156,7 +157,14 @@ impl<O: Object> Visit<'_, O> {
         // Logs with holes may all have lost the same claim for now, so two of them cannot check each other.
         let no_check =
             if self.replica.may_be_set_back() { self.slot.busy().fetching.set_back } else { Seats::NONE };
-        is_over.then_some(!heard.minus(no_check).is_empty())
+        is_over.then_some(!heard.minus(no_check).is_empty() && self.includes_a_sound_disk(heard))
+    }
+
+    /// Two old disks would agree with each other. So one of these peers must have caught up since its start, or they must be so
+    /// many that they and this replica cannot all have old disks.
+    fn includes_a_sound_disk(&mut self, heard: Seats) -> bool {
+        heard.len() >= self.replica.minority()
+            || !heard.minus(self.slot.busy().fetching.unverified).is_empty()
     }
 
     /// Each peer that is ahead sends the whole object. After the nearest has, the others have little to add.
