@@ -12,25 +12,29 @@ Without any cut, one household's adds to one item took every node past its budge
 2. A list in constant use cannot be evicted, yet it counted towards the size at which the cache takes no other list.
 3. A full cache dropped fetches and the answers of a repair, and began no catch-up, even if what filled it was waiting for just those.
 4. Nothing limited how fast one list could grow.
+5. At the heal, one long list on its way to the log exceeded a worker's limit of unsynced bytes, and all edits got `log_behind`.
 
 ## Fix
 
 1. An item's spent edits are kept in their stored form, and left out of its tallies (`lattice/src/bag/archive.rs`). They are unpacked
    again when a row arrives that depends on them. The tally of the agreed edits is made only if somebody asks for it.
+   A checkpoint writes only an item's new edits anew, and copies the rest.
 2. Objects of a MiB or more are kept apart, on a budget that all workers share (`replica/src/host/long_objects.rs`).
 3. A full cache keeps 256 spare places for peers and 32 for clients. Any eviction frees one, so work goes on, and the cache stays bounded.
 4. A list's edits get `overloaded` (`list_memory`) once those of the last minute take an eighth of the memory for objects, 37 MiB by
    default and never under 32. So do the largest, if all such lists together take half. Older edits do not count, so an absence refuses nothing.
+   For one list each edit counts as at least 256 bytes, which bounds the time that its collection takes.
+5. Long records do not count towards that limit. They come in pages, which are held back instead (`host/outbox.rs`).
 
 ## Test
 
 `tests/cases/memory-01`, `memory-02` and `security-04`. `a_pile_counts_the_same_whatever_is_archived`,
-`removed_edits_take_little_memory_and_still_count_once_and_as_seen`, the tests of `long_objects.rs`, and the two stories
+`removed_edits_take_little_memory_and_still_count_once_and_as_seen`, `a_long_list_on_its_way_to_the_log_gets_no_edit_refused`, the tests of `long_objects.rs`, and the two stories
 `a_cache_that_busy_lists_keep_full_…`. The test of the cache's limits in `host/context.rs` now states the new ones.
 
 ## Cost
 
 - An item that is only ever added to, or changed, takes about 600 edits a second at the default memory, on all its replicas together.
-  With removes among them a list takes about ten times that. Raise `memory_mib` for more.
+  With removes among them a list takes about 2,400. Raise `memory_mib` for more.
 - Writing out or collecting a long list must first unpack its archived edits.
 - No format or protocol changed.

@@ -45,8 +45,20 @@ impl Dot {
 }
 
 /// For each origin, the last edit that is included along with all that origin's earlier ones.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize)]
+#[derive(Debug, Default, PartialEq, Eq, Hash, Serialize)]
 pub struct Seen(SmallVec<[Dot; 2]>);
+
+/// Every unpacked row has one. A derived clone would round its room up to a power of two.
+impl Clone for Seen {
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+
+    fn clone_from(&mut self, source: &Self) {
+        self.0.clear();
+        self.0.extend_from_slice(&source.0);
+    }
+}
 
 impl Seen {
     pub const NONE: Self = Self(SmallVec::new_const());
@@ -83,10 +95,11 @@ impl Seen {
 
     /// Makes `dot` its origin's last, whatever was. The number 0 takes the origin out.
     pub(crate) fn set(&mut self, dot: Dot) {
-        if let Ok(at) = self.0.binary_search_by_key(&dot.origin, |known| known.origin) {
-            self.0.remove(at);
+        match self.0.binary_search_by_key(&dot.origin, |known| known.origin) {
+            Ok(at) if dot.number == 0 => _ = self.0.remove(at),
+            Ok(at) => self.0[at] = dot,
+            Err(_) => _ = self.add(dot),
         }
-        self.add(dot);
     }
 
     /// What must be [`set`](Self::set) in `other` to make it this.

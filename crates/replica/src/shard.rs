@@ -330,7 +330,7 @@ impl<O: Object> Shard<O> {
 
     pub fn status(&self, cx: &Context) -> ShardStatus {
         let replica = &self.replica;
-        let remembered_bytes = replica.stability.remembered_bytes(&replica.own_mark());
+        let remembered_bytes = replica.remembered_bytes();
         // On this word an operator replaces the next disk, and the map lets the seat's last node go.
         let is_settled = replica.is_settled() && self.settled_by.is_some_and(|it| cx.outbox.is_synced(it));
         ShardStatus {

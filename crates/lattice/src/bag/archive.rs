@@ -27,8 +27,7 @@ pub(super) struct Archive(Vec<Segment>);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Segment {
-    /// Each is written by itself, so that segments are joined without reading them.
-    runs: Vec<Box<[u8]>>,
+    runs: Vec<Run>,
     run_bytes: usize,
     len: usize,
     /// How many of its rows are not agreed.
@@ -47,6 +46,20 @@ pub(super) struct Segment {
     /// What its removals saw by name, and the dots of those that say `only_seen`.
     named: Seen,
     repeats: Seen,
+}
+
+/// Rows that are written by themselves, so that segments are joined without reading them.
+#[derive(Clone, Debug)]
+struct Run {
+    bytes: Box<[u8]>,
+    /// Of its deepest row.
+    depth: u64,
+}
+
+impl Run {
+    fn rows(&self) -> Vec<Row> {
+        dense::read_rows(&self.bytes, &Seen::NONE).expect("a run reads what it wrote")
+    }
 }
 
 /// Equal for twins.
@@ -132,8 +145,7 @@ impl Segment {
     }
 
     fn rows(&self) -> impl Iterator<Item = Row> {
-        let read = |run: &[u8]| dense::read_rows(run, &Seen::NONE).expect("a segment reads what it wrote");
-        self.runs.iter().flat_map(move |run| read(run))
+        self.runs.iter().flat_map(Run::rows)
     }
 
     fn absorb(&mut self, later: Self) {
@@ -185,7 +197,8 @@ impl Archive {
             let mut run = Vec::new();
             dense::put_rows(&mut run, &Seen::NONE, rows.iter().copied());
             segment.run_bytes += run.len();
-            segment.runs.push(run[..].into());
+            let depth = rows.iter().map(|row| row.depth).max().unwrap_or(0);
+            segment.runs.push(Run { bytes: run[..].into(), depth });
         }
         self.0.push(segment);
         let (mut at, mut later) = (self.0.len() - 1, 0);
@@ -212,6 +225,15 @@ impl Archive {
     /// At least the rows that `since` lacks.
     pub fn beyond(&self, since: &Seen) -> impl Iterator<Item = Row> {
         self.0.iter().filter(|segment| !since.covers(&segment.dots)).flat_map(Segment::rows)
+    }
+
+    /// At least the rows of this depth or more.
+    pub fn rows_from_depth(&self, depth: u64) -> impl Iterator<Item = Row> {
+        self.0
+            .iter()
+            .flat_map(|segment| &segment.runs)
+            .filter(move |run| run.depth >= depth)
+            .flat_map(Run::rows)
     }
 
     /// Follows `agreed`, which has moved on from `before`.
@@ -383,6 +405,15 @@ mod tests {
                 let scene = Scene { rows: &rows, cx };
                 let whole = Tally::of(scene, (0..rows.len()).filter(|at| seen.has(rows[*at].dot)));
                 assert_eq!(pile.tally(cx, point, worths), worths(scene, &whole), "{point:?}");
+            }
+            if let super::super::pile::Pile::Tall(tall) = pile
+                && rows.len().is_multiple_of(4)
+            {
+                let (mut sorted, [mut stored, mut plain]) = (rows.to_vec(), [Vec::new(), Vec::new()]);
+                sorted.sort_unstable_by_key(Row::place);
+                dense::put_rows(&mut plain, cx.merged, &sorted);
+                tall.put_stored(&mut stored, cx.merged);
+                assert!(stored == plain, "what was written earlier is out of date");
             }
             assert_eq!(bag.unagreed_edits(), rows.iter().filter(|row| !cx.agreed.has(row.dot)).count());
             pile.archive().is_some_and(|archive| !archive.segments().is_empty())

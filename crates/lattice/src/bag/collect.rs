@@ -296,7 +296,12 @@ impl Sweep<'_> {
     fn item(&mut self, item: &[u8], summary: Summary, pile: Pile) -> Redo {
         let (Pass { cx, cut, writers }, has_seal) = (self.pass, self.old_seals.contains_key(item));
         self.labels.clear();
-        pile.for_each_label(|label| self.labels.push(label));
+        // An archive gives its labels no faster than its rows.
+        let unpacked = pile.archive().is_some().then(|| pile.rows());
+        match &unpacked {
+            Some(rows) => self.labels.extend(rows.iter().map(Label::of)),
+            None => pile.for_each_label(|label| self.labels.push(label)),
+        }
         let is_unchanged = !has_seal && self.is_unchanged();
         let fresh = || self.labels.iter().filter(|label| !cx.agreed.has(label.dot));
         let has_fresh = fresh().next().is_some();
@@ -306,7 +311,7 @@ impl Sweep<'_> {
             return Redo::Keep;
         }
 
-        let mut rows = pile.rows().into_owned();
+        let mut rows = unpacked.unwrap_or_else(|| pile.rows()).into_owned();
         let is_done = |row: &Row| {
             let is_bought_lately = cx.is_cleared(row, u64::MAX) && !cx.is_cleared(row, cut.turn);
             self.pass.is_settled(row) && self.pass.awaited(row).next().is_none() && !is_bought_lately
@@ -317,7 +322,7 @@ impl Sweep<'_> {
         let mut fresh: Vec<_> = rows.extract_if(.., |row| !cx.agreed.has(row.dot)).collect();
         let mut keeps_summary = false;
         if !is_unchanged {
-            rows.sort_unstable_by_key(Row::place);
+            rows.sort_by_cached_key(Row::place);
             let is_sequence = self.pass.forget_in_sequence(&mut rows);
             if !is_sequence {
                 self.pass.forget(&mut rows);

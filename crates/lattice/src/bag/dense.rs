@@ -40,6 +40,42 @@ pub(super) fn put_rows<'a>(out: &mut Vec<u8>, origins: &Seen, rows: impl IntoIte
     rows.into_iter().for_each(|row| coder.put(out, row));
 }
 
+/// The start of an item's stored form, from which the writing can go on.
+#[derive(Clone, Debug)]
+pub(super) struct Prefix {
+    origins: Seen,
+    coder: Coder,
+    bytes: Vec<u8>,
+}
+
+impl Prefix {
+    pub fn new(origins: &Seen) -> Self {
+        Self { origins: origins.clone(), coder: Coder::new(origins), bytes: vec![MARK] }
+    }
+
+    /// Whether it was written against the same origins.
+    pub fn is_for(&self, origins: &Seen) -> bool {
+        self.origins.iter().map(|dot| dot.origin).eq(origins.iter().map(|dot| dot.origin))
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        const WRITER_BYTES: usize = 48;
+        self.bytes.capacity() + self.coder.writers.known.len() * WRITER_BYTES
+    }
+
+    pub fn extend<'a>(&mut self, rows: impl Iterator<Item = &'a Row>) {
+        rows.for_each(|row| self.coder.put(&mut self.bytes, row));
+        self.bytes.shrink_to_fit();
+    }
+
+    /// What [`put_rows`] writes for its rows and these.
+    pub fn put_with<'a>(&self, out: &mut Vec<u8>, rest: impl Iterator<Item = &'a Row>) {
+        let mut coder = self.coder.clone();
+        out.put(&self.bytes);
+        rest.for_each(|row| coder.put(out, row));
+    }
+}
+
 pub(super) fn read_rows(bytes: &[u8], origins: &Seen) -> Result<Vec<Row>, Malformed> {
     let (mut reader, mut coder, mut rows) = (Reader(bytes), Coder::new(origins), Vec::new());
     reader.byte()?;
@@ -50,7 +86,7 @@ pub(super) fn read_rows(bytes: &[u8], origins: &Seen) -> Result<Vec<Row>, Malfor
 }
 
 /// Origins or writers, each with the last number that was written for it. One is spelt out when it first occurs.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 struct Counters {
     known: Vec<(u64, u64)>,
     places: HashMap<u64, usize>,
@@ -65,7 +101,8 @@ impl Counters {
     }
 
     fn put(&mut self, out: &mut Vec<u8>, key: u64, number: u64) {
-        let (is_new, place) = (!self.places.contains_key(&key), self.learn(key));
+        let (known, place) = (self.known.len(), self.learn(key));
+        let is_new = place == known;
         let step = number.wrapping_sub(std::mem::replace(&mut self.known[place].1, number));
         put_with_step(out, if is_new { 0 } else { place as u64 + 1 }, step);
         if is_new {
@@ -102,6 +139,7 @@ fn expected_had(saw: &Seen, only_seen: bool) -> Seen {
     if only_seen { saw.clone() } else { Seen::NONE }
 }
 
+#[derive(Clone, Debug)]
 struct Coder {
     origins: Counters,
     writers: Counters,
@@ -134,7 +172,9 @@ impl Coder {
     }
 
     fn remember(&mut self, row: &Row) {
-        self.pasts.insert(row.dot.origin, row.saw.iter().chain([row.dot]).collect());
+        let past = self.pasts.entry(row.dot.origin).or_default();
+        past.clone_from(&row.saw);
+        past.add(row.dot);
         self.depth = row.depth;
         self.recent.truncate(RECENT_ROWS - 1);
         self.recent.push_front(row.dot.origin);

@@ -496,6 +496,12 @@ pub(super) struct Label {
     pub is_fold: bool,
 }
 
+impl Label {
+    pub fn of(row: &Row) -> Self {
+        Self { dot: row.dot, name: row.name, is_fold: row.kind == Kind::Fold }
+    }
+}
+
 impl Iterator for Unpacker<'_> {
     type Item = Row;
 

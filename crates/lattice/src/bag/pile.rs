@@ -1,9 +1,10 @@
 //! The rows of one item, at both points at once: those whose dots `agreed` has seen are agreed.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 
 use super::archive::{Archive, Segment};
+use super::dense::Prefix;
 use super::packed::{Label, Packed, Unpacker};
 use super::row::{Context, Detail, Kind, Row};
 use super::sum::Scene;
@@ -15,6 +16,8 @@ use crate::{Dot, EditName, Point, Seen};
 pub(super) const TALL: usize = 32;
 /// So many of a tall pile's newest rows are never archived, since late rows mostly depend on those.
 const RECENT_ROWS: usize = 64;
+/// A row mostly arrives before its pile is this much deeper than it.
+const RECENT_DEPTH: u64 = 256;
 /// After a failure to archive, a pile waits until it has grown by one part in this many. That pays for the next try.
 const RETRY_SHARE: usize = 64;
 
@@ -94,6 +97,9 @@ pub(super) struct Tall {
     /// Most piles are never asked for it.
     agreed: OnceCell<Tally>,
     merged: Tally,
+    /// The stored form of all rows below this depth. Writing them again at each checkpoint would stall the thread for longer
+    /// and longer while a replica is absent.
+    stored: RefCell<Option<Box<(Prefix, u64)>>>,
     heap_bytes: usize,
 }
 
@@ -140,6 +146,7 @@ impl Tall {
     /// Takes rows into `merged`. Those that `agreed` has seen follow with [`agree`](Self::agree).
     pub fn extend(&mut self, cx: Context, new: &[Row]) {
         new.iter().for_each(|row| self.extent.include(row));
+        self.stored.get_mut().take_if(|stored| new.iter().any(|row| row.depth < stored.1));
         let is_needed = |segment: &Segment| new.iter().any(|row| self.depends_on(cx, row, segment));
         if let Some(first) = self.archive.segments().iter().position(is_needed) {
             let restored = self.archive.rows_from(first).chain(std::mem::take(&mut self.rows));
@@ -194,10 +201,11 @@ impl Tall {
         const TALLIED_ROW_BYTES: usize = 100;
         const STANDING_BYTES: usize = 280;
         let tally = self.rows.len() * TALLIED_ROW_BYTES + self.merged.standing().len() * STANDING_BYTES;
-        let row = size_of::<Row>() + size_of::<Dot>() * self.extent.dots.iter().len().next_power_of_two();
+        let row = size_of::<Row>() + size_of::<Dot>() * self.extent.dots.iter().len();
         self.heap_bytes = size_of::<Self>()
             + self.rows.len() * row
             + tally * (1 + usize::from(self.agreed.get().is_some()))
+            + self.stored.get_mut().as_ref().map_or(0, |stored| stored.0.heap_bytes())
             + self.archive.heap_bytes();
     }
 
@@ -255,6 +263,20 @@ impl Tall {
         };
         let rows: Vec<_> = self.archive.rows_from(first).chain(self.rows.iter().cloned()).collect();
         look(Scene { rows: &rows, cx }, &of_agreed(&rows))
+    }
+
+    /// Writes all its rows in their [dense](super::dense) form.
+    pub fn put_stored(&self, out: &mut Vec<u8>, origins: &Seen) {
+        let stored = self.stored.take().filter(|stored| stored.0.is_for(origins));
+        let (mut prefix, from) = stored.map_or_else(|| (Prefix::new(origins), 0), |stored| *stored);
+        let archived: Vec<_> = self.archive.rows_from_depth(from).collect();
+        let mut rows: Vec<_> = archived.iter().chain(&self.rows).filter(|row| row.depth >= from).collect();
+        rows.sort_by_cached_key(|row| row.place());
+        let until = self.extent.depth.saturating_sub(RECENT_DEPTH).max(from);
+        let (older, recent) = rows.split_at(rows.partition_point(|row| row.depth < until));
+        prefix.extend(older.iter().copied());
+        prefix.put_with(out, recent.iter().copied());
+        self.stored.replace((from > 0 || !older.is_empty()).then(|| Box::new((prefix, until))));
     }
 
     /// The rows that `since` lacks, in the order in which they are stored.
@@ -334,12 +356,11 @@ impl<'a> Pile<'a> {
 
     #[inline]
     pub fn for_each_label(self, visit: impl FnMut(Label)) {
-        let label = |row: &Row| Label { dot: row.dot, name: row.name, is_fold: row.kind == Kind::Fold };
         match self {
             Self::Packed(packed) => packed.labels().for_each(visit),
             Self::Tall(tall) => {
-                let archived = tall.archive.rows_from(0).map(|row| label(&row));
-                archived.chain(tall.rows.iter().map(label)).for_each(visit)
+                let archived = tall.archive.rows_from(0).map(|row| Label::of(&row));
+                archived.chain(tall.rows.iter().map(Label::of)).for_each(visit)
             }
         }
     }

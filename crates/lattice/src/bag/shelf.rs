@@ -318,8 +318,7 @@ impl Shelf {
                 for row in rows {
                     let mut body = row.body.to_vec();
                     if let (_, Pile::Tall(tall)) = self.ledger.open(row.name, row.body, is_shown, origins) {
-                        let rows = tall.beyond(origins, &Seen::default());
-                        dense::put_rows(&mut body, origins, rows.iter().map(AsRef::as_ref));
+                        tall.put_stored(&mut body, origins);
                     }
                     put_row(bytes, row.name, &body);
                 }

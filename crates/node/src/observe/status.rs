@@ -157,7 +157,8 @@ impl NodeStatus {
             upload_bytes: sum(|report| report.host.upload_bytes),
             download_bytes: reports.iter().map(|report| report.host.download_bytes).sum(),
             remembered_bytes: held().map(|shard| shard.remembered_bytes).sum(),
-            remembered_share: held().map(|shard| shard.remembered_share).fold(0.0, f64::max),
+            remembered_share: held().map(|shard| shard.remembered_share).sum::<f64>()
+                / held().count().max(1) as f64,
             given_up: seated(|shard| !shard.given_up.is_empty()),
             requests_under_way: sum(|report| report.queued + report.under_way),
             cached_objects: sum(|report| report.host.cached_objects),

@@ -256,7 +256,7 @@ impl Worker {
     fn take_frames(&mut self) {
         for frames in self.frames.chunks(PREFETCHED) {
             // Otherwise nothing can leave the host anyway, until the disk has caught up.
-            if self.host.unsynced_bytes() <= self.limits.bytes {
+            if self.host.backlog() <= self.limits.bytes {
                 for from in self.host.receive_all(frames.iter().map(|(from, frame)| (*from, &frame[..]))) {
                     self.node.malformed_frames.note(from);
                 }

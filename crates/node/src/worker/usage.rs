@@ -8,7 +8,7 @@ pub struct SharedUsage(Mutex<Vec<Usage>>);
 
 impl SharedUsage {
     pub fn new(workers: usize) -> Self {
-        Self(Mutex::new(vec![Usage::default(); workers]))
+        Self(Mutex::new(vec![Usage::UNKNOWN; workers]))
     }
 
     /// Notes one worker's, and gives that of all the others.

@@ -53,6 +53,8 @@ pub struct Context {
     pub long: LongObjects,
     /// The spare places that are taken: by objects that came in while the cache was full for peers, and for clients.
     spares_taken: (usize, usize),
+    /// [`Usage::room_to_remember`](crate::Usage::room_to_remember) of this host, as counted within the last second, and of the others.
+    pub room_to_remember: (i128, i128),
     /// Sent changes. They grow with the rate of edits, and only time frees them.
     pub pinned_bytes: usize,
     /// Kept behind gaps, by all shards together. Between counts it only rises.
@@ -66,7 +68,7 @@ pub struct Context {
     pub grown_views: GrownViews,
     pub long_reads: LongReads,
     passing: BytesMut,
-    started: Duration,
+    pub started: Duration,
 }
 
 impl Context {
@@ -89,6 +91,7 @@ impl Context {
             cached_bytes: 0,
             long: LongObjects::new(&settings, clock.uptime),
             spares_taken: (0, 0),
+            room_to_remember: (0, 0),
             pinned_bytes: 0,
             early_changes: 0,
             parked_tasks: 0,
@@ -157,8 +160,14 @@ impl Context {
         (self.busy_objects > FEW_OBJECTS).then(|| (PER_OBJECT * self.busy_objects as u32).min(MAX_INTERVAL))
     }
 
+    /// Beyond this a shard forgets without its absent replicas. A busy one may use the room that the others leave.
+    pub fn max_remembered_bytes(&self) -> u64 {
+        let (own, others) = self.room_to_remember;
+        if own + others > 0 { u64::MAX } else { self.settings.limits.remembered_bytes }
+    }
+
     pub fn is_backlogged(&self) -> bool {
-        self.outbox.unsynced_bytes() > self.settings.limits.unsynced_bytes
+        self.outbox.backlog() > self.settings.limits.unsynced_bytes
     }
 
     /// Whether the log can take work that could as well be dropped or refused.

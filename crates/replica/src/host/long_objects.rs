@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use trellis_lattice::Key;
 
-use crate::{Settings, ShardId};
+use crate::{Settings, ShardId, Usage};
 
 pub const LONG_OBJECT_BYTES: usize = 1 << 20;
 /// About what the fullest list takes. Even a small node has room for it.
@@ -19,27 +19,6 @@ const MAX_OBJECT_BYTES: usize = 32 << 20;
 const IN_USE_FOR: Duration = Duration::from_secs(2);
 /// One that was not used for this long gives way to small ones.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
-
-/// What some hosts of a node take of the budgets that all its hosts share.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    pub long_objects: usize,
-    pub long_bytes: usize,
-    /// The part of that in edits that are too recent to be forgotten, even with every replica present.
-    pub recent_bytes: usize,
-}
-
-impl std::ops::Add for Usage {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            long_objects: self.long_objects + other.long_objects,
-            long_bytes: self.long_bytes + other.long_bytes,
-            recent_bytes: self.recent_bytes + other.recent_bytes,
-        }
-    }
-}
 
 pub struct LongObjects {
     objects: BTreeMap<Key, Long>,
@@ -68,7 +47,12 @@ impl Long {
     }
 
     fn usage(&self) -> Usage {
-        Usage { long_objects: 1, long_bytes: self.bytes, recent_bytes: self.recent_bytes() }
+        Usage {
+            long_objects: 1,
+            long_bytes: self.bytes,
+            recent_bytes: self.recent_bytes(),
+            ..Usage::default()
+        }
     }
 }
 
@@ -143,10 +127,14 @@ impl LongObjects {
     /// Whether one more edit would give the object more than its share. What only an absent replica keeps it from
     /// forgetting is not recent, so that never counts.
     pub fn grows_too_fast(&self, key: &Key) -> bool {
-        let (recent, node) = (self.objects.get(key).map_or(0, Long::recent_bytes), self.on_node());
+        /// A collection unpacks every edit to about this size, and holds up the thread for as long as that takes.
+        const UNPACKED_EDIT_BYTES: usize = 256;
+        let Some(long) = self.objects.get(key) else { return false };
+        let (recent, node) = (long.recent_bytes(), self.on_node());
         let (for_one, for_all) =
             ((self.budget / 8).max(MAX_OBJECT_BYTES), (self.budget / 2).max(2 * MAX_OBJECT_BYTES));
-        recent > for_one || node.recent_bytes > for_all && recent > for_all / node.long_objects.max(1)
+        recent.max(long.recent_edits * UNPACKED_EDIT_BYTES) > for_one
+            || node.recent_bytes > for_all && recent > for_all / node.long_objects.max(1)
     }
 
     /// Whether a client may have an object of so many stored bytes read in.
@@ -237,6 +225,17 @@ mod tests {
     }
 
     #[test]
+    fn so_is_one_whose_edits_are_small() {
+        let Node { mut long, now, .. } = Node::new();
+        long.count(ShardId(0), &key(0), 2 * MIB, 100_000, now);
+        let taken = (0..).find(|_| {
+            long.note_edit(&key(0), now);
+            long.grows_too_fast(&key(0))
+        });
+        assert_eq!(taken, Some(152_576));
+    }
+
+    #[test]
     fn many_flooded_lists_share_one_budget() {
         let (mut node, mut rates) = (Node::new(), [1000; 20]);
         rates[0] = 100;
@@ -258,7 +257,7 @@ mod tests {
         assert_eq!(leaving(&long, 12, false), []);
         assert_eq!(leaving(&long, 12, true), [key(0), key(2)]);
 
-        long.elsewhere = Usage { long_objects: 1, long_bytes: 100 * MIB, recent_bytes: 0 };
+        long.elsewhere = Usage { long_objects: 1, long_bytes: 100 * MIB, ..Usage::default() };
         assert!(long.has_room_for(10 * MIB) && !long.has_room_for(80 * MIB));
     }
 }

@@ -15,6 +15,7 @@ pub mod queues;
 pub mod settings;
 pub mod status;
 pub mod time_share;
+pub mod usage;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -229,12 +230,14 @@ impl<O: Object> Host<O> {
 
     /// What this host takes of the budgets that it shares with the node's other hosts.
     pub fn usage(&self) -> Usage {
-        self.cx.long.own()
+        let has_counted = self.next_pinned_count > self.cx.started;
+        let usage = Usage { room_to_remember: self.cx.room_to_remember.0, ..self.cx.long.own() };
+        if has_counted { usage } else { Usage::UNKNOWN }
     }
 
     /// What those others take.
     pub fn set_usage_elsewhere(&mut self, usage: Usage) {
-        self.cx.long.elsewhere = usage;
+        (self.cx.long.elsewhere, self.cx.room_to_remember.1) = (usage, usage.room_to_remember);
     }
 
     /// Nodes whose disks are known to be gone for good.
@@ -469,8 +472,8 @@ impl<O: Object> Host<O> {
         if self.cx.downloads.is_idle() {
             return;
         }
-        // One that came now would be dropped, and have to cross again.
-        while !self.cx.is_backlogged()
+        // Each may put a long record in the log, and nothing else limits those.
+        while self.unsynced_bytes() <= self.cx.settings.limits.unsynced_bytes
             && let Some((from, message)) = self.cx.downloads.take_whole()
         {
             self.cx.counters.paged_messages += 1;
@@ -509,6 +512,11 @@ impl<O: Object> Host<O> {
 
     pub fn unsynced_bytes(&self) -> usize {
         self.cx.outbox.unsynced_bytes()
+    }
+
+    /// The part of that by which further work should be refused.
+    pub fn backlog(&self) -> usize {
+        self.cx.outbox.backlog()
     }
 
     pub fn status(&self) -> Status {
@@ -689,6 +697,9 @@ impl<O: Object> Host<O> {
             let shards = self.shards.iter().flatten();
             self.cx.early_changes = shards.clone().map(|it| it.replica.streams.early_changes()).sum();
             self.cx.busy_objects = shards.clone().map(|it| it.cache.lists.busy.len()).sum();
+            let replicas = shards.clone().map(|it| &it.replica).filter(|it| it.is_open());
+            let limit = i128::from(self.cx.settings.limits.remembered_bytes);
+            self.cx.room_to_remember.0 = replicas.map(|it| limit - i128::from(it.remembered_bytes())).sum();
             self.cx.pinned_bytes = shards.map(|it| it.replica.sent.heap_bytes()).sum();
         }
     }

@@ -47,6 +47,8 @@ struct Gated {
     answers: Vec<(Ticket, Answer, Duration)>,
     jobs: Vec<Job>,
     bytes: usize,
+    /// The part of that in long records.
+    long_bytes: usize,
 }
 
 pub struct Outbox {
@@ -61,6 +63,7 @@ pub struct Outbox {
     next_live: Duration,
     waiting: VecDeque<(BatchId, Gated)>,
     waiting_bytes: usize,
+    waiting_long_bytes: usize,
     ready: Output,
     piece: Vec<u8>,
 }
@@ -80,13 +83,16 @@ impl Outbox {
             next_live: Duration::ZERO,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
+            waiting_long_bytes: 0,
             ready: Output::default(),
             piece: Vec::new(),
         }
     }
 
     pub fn write(&mut self, shard: ShardId, generation: u64, record: &Record) {
-        wire::append_piece(&mut self.batch, shard, &(generation, record));
+        let start = wire::append_piece(&mut self.batch, shard, &(generation, record));
+        let bytes = self.batch.len() - start;
+        self.open.long_bytes += if bytes > self.limits.message_bytes { bytes } else { 0 };
     }
 
     /// The batch that holds the latest write.
@@ -202,6 +208,12 @@ impl Outbox {
         self.waiting_bytes + self.batch.len() + self.open.bytes
     }
 
+    /// The same without long records, one of which may exceed any limit, and would then get every edit refused.
+    /// Those come in pages, and are held back until all that is unsynced is within the limit.
+    pub fn backlog(&self) -> usize {
+        self.unsynced_bytes() - self.waiting_long_bytes - self.open.long_bytes
+    }
+
     /// Gives up on answers that a stalled disk has kept too long, and on long messages that nobody takes.
     pub fn expire(&mut self, now: Duration) {
         self.uploads.expire(now);
@@ -229,6 +241,7 @@ impl Outbox {
         }
         if gated.bytes > 0 || !gated.answers.is_empty() || !gated.jobs.is_empty() {
             self.waiting_bytes += gated.bytes;
+            self.waiting_long_bytes += gated.long_bytes;
             self.waiting.push_back((self.sealed, gated));
         }
         self.release(out);
@@ -238,6 +251,7 @@ impl Outbox {
         while self.waiting.front().is_some_and(|(after, _)| *after <= self.synced) {
             let (_, gated) = self.waiting.pop_front().expect("just seen");
             self.waiting_bytes -= gated.bytes;
+            self.waiting_long_bytes -= gated.long_bytes;
             gated
                 .frames
                 .iter()

@@ -94,7 +94,7 @@ pub struct Limits {
     pub salvage_timeout: Duration,
     /// Whether an entry collects an object that has only a few edits to forget, or a small share.
     pub collects_little: bool,
-    /// How much a shard remembers for absent replicas, before it forgets without them.
+    /// How much a node's shards remember for absent replicas on average, before those above that forget without them.
     pub remembered_bytes: u64,
 }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
+use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups, rank};
 use super::retired::Unspoken;
@@ -97,6 +97,9 @@ pub struct Slot<O> {
     pub object: O,
     /// Covers the dots that it has retired and the shard's `have` lacks. Few objects have any.
     pub unspoken: Option<Box<Unspoken>>,
+    /// This replica's origin when it last made an empty change for a repeated edit, and what the object had seen with
+    /// that. Its peers' empty changes have been added since.
+    pub last_repeat: Option<Box<(Origin, Seen)>>,
     pub history: History,
     trail: Trail,
     pub busy: Option<Box<Busy>>,
@@ -201,6 +204,7 @@ impl<O: Object> Slot<O> {
         };
         Ok(Self {
             unspoken,
+            last_repeat: None,
             key,
             history: History::stored(&head),
             heard_after: head.turn,

@@ -121,6 +121,10 @@ impl Replica {
         self.strays.len() == 0 && !self.checkpoints.is_salvaging() && self.checkpoints.replaying == 0
     }
 
+    pub fn remembered_bytes(&self) -> u64 {
+        self.stability.remembered_bytes(&self.own_mark())
+    }
+
     pub fn own_mark(&self) -> Mark {
         Mark { seen: self.streams.have(), index: self.copied() }
     }
@@ -157,7 +161,7 @@ impl Replica {
             reports: &reports,
             absent: if can_judge { self.absent_seats(cx) } else { self.tenancy.seats() },
         };
-        let max_bytes = if can_judge { cx.settings.limits.remembered_bytes } else { u64::MAX };
+        let max_bytes = if can_judge { cx.max_remembered_bytes() } else { u64::MAX };
         self.stability.advance(survey, max_bytes)
     }
 }
@@ -437,6 +441,16 @@ mod tests {
             assert_eq!(cut_in_time(&mut rig), None, "doubt {number}");
         }
         assert_eq!(cut_in_time(&mut beyond_the_limit()).map(|cut| cut.unfolded), Some(None));
+    }
+
+    #[test]
+    fn a_shard_gives_no_seat_up_while_the_nodes_other_shards_leave_it_room() {
+        for (room_elsewhere, gives_up) in [(1001, false), (1000, true)] {
+            let mut rig = member();
+            (rig.cx.settings.limits.remembered_bytes, rig.cx.room_to_remember) = (0, (-1000, room_elsewhere));
+            rig.set_health(PEER, Health::Down);
+            assert_eq!(cut_in_time(&mut rig).is_some(), gives_up);
+        }
     }
 
     #[test]

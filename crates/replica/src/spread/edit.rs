@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Dot, EditName, Object, OwnEdits, Point, Rejected, Seen, Submission};
+use trellis_lattice::{Dot, EditName, Object, Origin, OwnEdits, Point, Rejected, Seen, Submission};
 use trellis_mesh::Lane;
 
 use super::stream::Change;
@@ -116,7 +116,6 @@ impl<O: Object> Visit<'_, O> {
         change.clear();
         let taken = match self.timed(|visit| visit.slot.object.prepare(&submission, &mut change)) {
             Ok(()) => Ok(&mut self.cx.counters.edits),
-            // This replica now acknowledges the edit too, so an empty change in its own stream must stand for it.
             Err(Rejected::Repeated) => Ok(&mut self.cx.counters.repeated_edits),
             Err(Rejected::Malformed) => Err(Refusal::Invalid),
             Err(Rejected::TooLarge) => Err(Refusal::TooLarge),
@@ -124,9 +123,23 @@ impl<O: Object> Visit<'_, O> {
             Err(Rejected::NameReused) => Err(Refusal::IdReused),
             Err(Rejected::TokenTooOld) => Err(Refusal::TokenTooOld),
         };
-        let taken = taken.map(|count| *count += 1).map(|()| self.issue(&change));
+        let taken = taken.map(|count| *count += 1).map(|()| match change.is_empty() {
+            true => self.stand_for_repeat(),
+            false => self.issue(&change),
+        });
         self.cx.scratch = change;
         taken
+    }
+
+    /// This replica now acknowledges the edit too, so an empty change in its own stream must stand for it. One will do for
+    /// all repeats until the object gains an edit. Each dot counts as remembered for an absent replica, so a dot for each
+    /// would let a flood of repeats, which stores nothing, make the shard give that replica up.
+    fn stand_for_repeat(&mut self) {
+        let is_current = |it: &(Origin, Seen)| it.0 == self.replica.origin && it.1 == *self.slot.seen();
+        if !self.slot.last_repeat.as_deref().is_some_and(is_current) {
+            self.issue(&[]);
+            self.slot.last_repeat = Some(Box::new((self.replica.origin, self.slot.seen().clone())));
+        }
     }
 
     /// Whether the disk is empty or has lost the object, and no peer has supplied it.
@@ -192,7 +205,7 @@ mod tests {
     use trellis_lattice::list;
 
     use super::*;
-    use crate::rig::{ME, Rig};
+    use crate::rig::{ME, Rig, edits, key};
     use crate::{Tenant, ThreadTime, Ticket};
 
     fn add(rig: &mut Rig, id: u64) -> Result<(), Refusal> {
@@ -224,5 +237,34 @@ mod tests {
         assert_eq!(refusal, Some(Refusal::ListTime));
         rig.wait(1);
         assert_eq!(add(&mut rig, 2000), Ok(()));
+    }
+
+    #[test]
+    fn repeats_take_one_dot_between_them_until_the_list_gains_an_edit() {
+        let (rig, peer) = (&mut Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
+        let dots_after_repeats = |rig: &mut Rig| {
+            (0..10).for_each(|_| assert_eq!(add(rig, 1), Ok(())));
+            rig.slot.seen().get(rig.shard.replica.origin)
+        };
+        let hear = |rig: &mut Rig, number, payload: &[u8]| {
+            let dot = edits(peer, number).iter().next().unwrap();
+            rig.visit().merge_change(&Change { key: key(), dot, author: Frontier::default(), payload });
+        };
+        assert_eq!(dots_after_repeats(rig), 2);
+        hear(rig, 1, &[]);
+        assert_eq!(dots_after_repeats(rig), 2, "a peer's repeat is no edit");
+        hear(rig, 2, b"\x00\x01\x02jam");
+        assert_eq!(dots_after_repeats(rig), 3);
+        rig.shard.replica.draw_new_origin(&mut rig.cx);
+        assert_eq!(dots_after_repeats(rig), 1);
+    }
+
+    #[test]
+    fn a_long_list_on_its_way_to_the_log_gets_no_edit_refused() {
+        let rig = &mut Rig::new(Tenant::founder(ME));
+        rig.cx.settings.limits.unsynced_bytes = 1 << 20;
+        let (dot, payload) = (edits(ME, 1).iter().next().unwrap(), &vec![0; 2 << 20]);
+        rig.visit().log(&Record::Change(Change { key: key(), dot, author: Frontier::default(), payload }));
+        assert_eq!(add(rig, 1), Ok(()));
     }
 }

@@ -332,7 +332,9 @@ impl<O: Object> Visit<'_, O> {
                 let _ = self.slot.object.apply(change.dot, author, &[]);
             }
             self.slot.changed = true;
-            if self.slot.is_long() && !change.payload.is_empty() {
+            if change.payload.is_empty() {
+                self.slot.last_repeat.iter_mut().for_each(|last| _ = last.1.add(change.dot));
+            } else if self.slot.is_long() {
                 self.cx.long.note_edit(&self.slot.key, self.cx.clock.uptime);
             }
             self.consider_tidying();

@@ -1,0 +1,32 @@
+//! The budgets that a node's hosts share, since one list or shard may need more than its host's part.
+
+/// What some of a node's hosts take of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// See [`super::long_objects`].
+    pub long_objects: usize,
+    pub long_bytes: usize,
+    /// The part of that in edits that are too recent to be forgotten, even with every replica present.
+    pub recent_bytes: usize,
+    /// How much more their shards may remember for absent replicas. Below zero if they need others' room.
+    pub room_to_remember: i128,
+}
+
+impl Usage {
+    /// Of a host that has yet to count. No replica may be given up on a guess.
+    pub const UNKNOWN: Self =
+        Self { long_objects: 0, long_bytes: 0, recent_bytes: 0, room_to_remember: u64::MAX as i128 };
+}
+
+impl std::ops::Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            long_objects: self.long_objects + other.long_objects,
+            long_bytes: self.long_bytes + other.long_bytes,
+            recent_bytes: self.recent_bytes + other.recent_bytes,
+            room_to_remember: self.room_to_remember + other.room_to_remember,
+        }
+    }
+}
