@@ -240,8 +240,7 @@ impl Tall {
             segment.may_spend(row)
                 || stands[at] && segment.may_shrink(cx, row)
                 || at >= older && row.is_removal() && has_older_twin()
-                // A decrease that names such a row would seem to name the fold.
-                || row.kind == Kind::Fold && spent.iter().any(|it| row.saw.has(it.dot))
+                || row.kind == Kind::Fold && spent.iter().any(|it| bears_on_fold(it, row))
         };
         // What such a row knows grows with `agreed`.
         let is_ahead = |row: &&Row| row.is_ahead_of(cx.agreed);
@@ -290,6 +289,13 @@ impl Tall {
         rows.sort_by_cached_key(|row| row.place());
         rows
     }
+}
+
+/// Without a row among its dots, a decrease that names that row would seem to name the fold. And without a removal that
+/// took a part of it, it would be whole again.
+fn bears_on_fold(spent: &Row, fold: &Row) -> bool {
+    let found = if let Detail::Removal { found, .. } = &spent.detail { &found[..] } else { &[] };
+    fold.saw.has(spent.dot) || found.iter().any(|(first, _)| fold.may_sum(*first))
 }
 
 /// An item's rows, in whichever form they are kept.

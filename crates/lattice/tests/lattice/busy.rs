@@ -209,3 +209,17 @@ fn removed_edits_take_little_memory_and_still_count_once_and_as_seen() {
     there.reload();
     assert_eq!(there.items(), here.items());
 }
+
+#[test]
+fn a_removal_that_took_a_part_of_a_sum_holds_however_many_edits_follow() {
+    let (mut list, add) = (Replica::new(list::KIND, 1), Edit::Add { item: "milk", quantity: 1 }.encode());
+    (0..50).for_each(|_| drop(list.edit(&add)));
+    let removal = list.copy(2).edit(&Edit::Remove { item: "milk" }.encode());
+    (0..150).for_each(|_| drop(list.edit(&add)));
+    list.collect(Replica::whole_cut);
+    list.receive(&removal);
+    for _ in 0..500 {
+        assert_eq!(list.items()["milk"], 150);
+        list.edit(&Edit::Change { item: "milk", by: 0 }.encode());
+    }
+}
