@@ -18,7 +18,7 @@ Without any cut, one household's adds to one item took every node past its budge
 
 1. An item's spent edits are kept in their stored form, and left out of its tallies (`lattice/src/bag/archive.rs`). They are unpacked
    again when a row arrives that depends on them. The tally of the agreed edits is made only if somebody asks for it.
-   A checkpoint writes only an item's new edits anew, and copies the rest.
+   So are its older adds, while no decrease of it stands. A checkpoint writes only an item's new edits anew, and copies the rest.
 2. Objects of a MiB or more are kept apart, on a budget that all workers share (`replica/src/host/long_objects.rs`).
 3. A full cache keeps 256 spare places for peers and 32 for clients. Any eviction frees one, so work goes on, and the cache stays bounded.
 4. A list's edits get `overloaded` (`list_memory`) once those of the last minute take an eighth of the memory for objects, 37 MiB by
@@ -29,12 +29,13 @@ Without any cut, one household's adds to one item took every node past its budge
 ## Test
 
 `tests/cases/memory-01`, `memory-02` and `security-04`. `a_pile_counts_the_same_whatever_is_archived`,
+`adds_take_little_memory_too_and_can_still_be_decreased_and_bought`,
 `removed_edits_take_little_memory_and_still_count_once_and_as_seen`, `a_long_list_on_its_way_to_the_log_gets_no_edit_refused`, the tests of `long_objects.rs`, and the two stories
 `a_cache_that_busy_lists_keep_full_…`. The test of the cache's limits in `host/context.rs` now states the new ones.
 
 ## Cost
 
-- An item that is only ever added to, or changed, takes about 600 edits a second at the default memory, on all its replicas together.
-  With removes among them a list takes about 2,400. Raise `memory_mib` for more.
+- One list takes about 2,400 edits a second at the default memory, on all its replicas together, and 600 if its items are
+  decreased and never removed. Raise `memory_mib` for more.
 - Writing out or collecting a long list must first unpack its archived edits.
 - No format or protocol changed.

@@ -1,4 +1,4 @@
-//! The spent rows of a tall pile, as bytes.
+//! The older rows of a tall pile, as bytes.
 //!
 //! No row is forgotten while a replica is absent, and an unpacked one takes twenty times its stored size. So rows that
 //! no longer stand are put away here in their [dense](super::dense) form, and left out of the pile's tallies.
@@ -9,6 +9,10 @@
 //! - to be a blind decrease that did not have it and its removal, and so may shrink by it.
 //!
 //! Each segment keeps enough to rule those out. When it cannot, the pile takes that segment and all later ones back.
+//!
+//! While no decrease of an item stands, its quantity is a plain sum. Its older increases are then put away too, in segments
+//! that keep their total. Whatever is not another such increase depends on those, and so does a checkout.
+//!
 //! None of this is part of the state: a pile has the same rows, quantities and stored bytes whatever is archived.
 
 use std::collections::BTreeSet;
@@ -18,8 +22,8 @@ use foldhash::HashMap;
 use foldhash::quality::FixedState;
 
 use super::dense;
-use super::row::{Context, Row};
-use crate::{Dot, EditName, Numbered, Seen};
+use super::row::{Context, Kind, Row};
+use crate::{Dot, EditName, Numbered, Point, Seen};
 
 /// Oldest first. No row of a later segment, and none that counts outside them, depends on a row of an earlier one.
 #[derive(Clone, Debug, Default)]
@@ -30,6 +34,8 @@ pub(super) struct Segment {
     runs: Vec<Run>,
     run_bytes: usize,
     len: usize,
+    /// What its rows add to the quantity, if they are increases that stand. Such segments come last.
+    total: Option<i128>,
     /// How many of its rows are not agreed.
     fresh: usize,
     /// The sorted [fingerprints](fingerprint) of its rows, and of the ids that its removals name.
@@ -71,6 +77,12 @@ fn fingerprint_of_id(id: u64) -> u64 {
     FixedState::default().hash_one(id)
 }
 
+/// Whether it just adds its amount, as long as no decrease of its item stands. A counter's amount may be negative.
+pub(super) fn is_plain_increase(row: &Row) -> bool {
+    !row.is_void
+        && (row.kind == Kind::Count || matches!(row.kind, Kind::Add | Kind::Change) && row.amount >= 0)
+}
+
 fn dots_of<'a>(rows: impl Iterator<Item = &'a Row>) -> Seen {
     rows.flat_map(Row::dots).collect()
 }
@@ -103,6 +115,18 @@ impl Segment {
             }
         }
         segment
+    }
+
+    /// The `rows` stand in the pile of `all`, each is a [plain increase](is_plain_increase), and none has a twin.
+    pub fn of_increases(cx: Context, rows: &[&Row], all: &[Row]) -> Self {
+        Self {
+            total: Some(rows.iter().map(|row| i128::from(row.amount)).sum()),
+            ..Self::new(cx, rows, &[], all)
+        }
+    }
+
+    pub fn stands(&self) -> bool {
+        self.total.is_some()
     }
 
     fn note_number(&mut self, removal: Option<Numbered>) {
@@ -152,6 +176,7 @@ impl Segment {
         self.runs.extend(later.runs);
         self.run_bytes += later.run_bytes;
         self.len += later.len;
+        self.total = self.total.zip(later.total).map(|(own, later)| own + later);
         self.fresh += later.fresh;
         self.fingerprints.reserve_exact(later.fingerprints.len());
         self.fingerprints.extend(later.fingerprints);
@@ -189,6 +214,18 @@ impl Archive {
         self.0.iter().map(|segment| segment.fresh).sum()
     }
 
+    pub fn first_standing(&self) -> Option<usize> {
+        self.0.iter().position(Segment::stands)
+    }
+
+    /// What the standing rows add at one point, in the segments before `end`. None of those may be partly agreed.
+    pub fn total_before(&self, end: Option<usize>, point: Point) -> i128 {
+        let counted = self.0[..end.unwrap_or(self.0.len())]
+            .iter()
+            .filter(|segment| point == Point::Merged || segment.fresh == 0);
+        counted.filter_map(|segment| segment.total).sum()
+    }
+
     /// Two segments are joined once all later ones outweigh them. So there are few, and recent rows are in short ones.
     pub fn push(&mut self, mut segment: Segment, rows: &[&Row]) {
         /// Reading a run unpacks all its rows at once.
@@ -203,7 +240,8 @@ impl Archive {
         self.0.push(segment);
         let (mut at, mut later) = (self.0.len() - 1, 0);
         while at > 0 {
-            if self.0[at - 1].len + self.0[at].len <= later {
+            let (earlier, this) = (&self.0[at - 1], &self.0[at]);
+            if earlier.len + this.len <= later && earlier.stands() == this.stands() {
                 let absorbed = self.0.remove(at);
                 self.0[at - 1].absorb(absorbed);
             } else {
@@ -287,11 +325,12 @@ impl Archive {
 mod tests {
     use rand::prelude::*;
 
+    use super::super::Bag;
+    use super::super::pile::{Pile, Summary};
     use super::super::sum::Scene;
     use super::super::tally::Tally;
-    use super::super::{Bag, Kind};
     use super::*;
-    use crate::{Origin, OwnEdits, Point, Rejected, Submission};
+    use crate::{Origin, OwnEdits, Rejected, Submission};
 
     const ITEM: &[u8] = b"milk";
 
@@ -313,6 +352,7 @@ mod tests {
         entries: Vec<(Vec<u8>, bool)>,
         tokens: [(Seen, u64); 4],
         sent: Vec<Request>,
+        only_adds: bool,
     }
 
     impl Cluster {
@@ -326,7 +366,11 @@ mod tests {
             let at = if self.rarely(oddity) { self.random.random_range(0..3) } else { session % 3 };
             let kinds = [(Kind::Add, 2), (Kind::Change, 1), (Kind::Change, -1), (Kind::Change, -3)];
             let removals = [(Kind::Remove, 0), (Kind::Set, 3)];
-            let choices = if self.rarely(6) { &removals[..] } else { &kinds };
+            let choices = match () {
+                _ if self.only_adds && !self.rarely(400) => &kinds[..2],
+                _ if self.rarely(6) => &removals,
+                _ => &kinds,
+            };
             let (kind, amount) = *choices.choose(&mut self.random).unwrap();
             let count = self.sent.len() as u64;
             let number = if self.rarely(oddity) { self.random.random_range(0..=count) } else { count };
@@ -399,14 +443,16 @@ mod tests {
                 worths.sort_unstable();
                 (tally.value(), worths)
             };
-            let pile = bag.shelf.get(ITEM, cx.merged).1;
+            let (summary, pile) = bag.shelf.get(ITEM, cx.merged);
             let rows = pile.rows();
             for (point, seen) in [(Point::Agreed, cx.agreed), (Point::Merged, cx.merged)] {
                 let scene = Scene { rows: &rows, cx };
                 let whole = Tally::of(scene, (0..rows.len()).filter(|at| seen.has(rows[*at].dot)));
                 assert_eq!(pile.tally(cx, point, worths), worths(scene, &whole), "{point:?}");
+                assert_eq!(pile.value(cx, point), whole.value(), "{point:?}");
+                assert!(point == Point::Agreed || summary == Summary::of(&whole));
             }
-            if let super::super::pile::Pile::Tall(tall) = pile
+            if let Pile::Tall(tall) = pile
                 && rows.len().is_multiple_of(4)
             {
                 let (mut sorted, [mut stored, mut plain]) = (rows.to_vec(), [Vec::new(), Vec::new()]);
@@ -427,10 +473,18 @@ mod tests {
         let mut checks_with_archive = 0;
         for seed in 0..seeds {
             let (bags, entries, tokens, sent) = Default::default();
-            let mut cluster = Cluster { random: SmallRng::seed_from_u64(seed), bags, entries, tokens, sent };
+            let mut cluster = Cluster {
+                random: SmallRng::seed_from_u64(seed),
+                bags,
+                entries,
+                tokens,
+                sent,
+                only_adds: false,
+            };
             let mut is_cut = false;
             for _ in 0..STEPS {
                 cluster.edit([8, 40, 200][seed as usize % 3]);
+                cluster.only_adds ^= seed % 4 > 1 && cluster.rarely(if cluster.only_adds { 600 } else { 50 });
                 is_cut ^= cluster.rarely(200);
                 let connected = if is_cut { 2 } else { 3 };
                 let [at, from] = [(); 2].map(|()| cluster.random.random_range(0..connected));

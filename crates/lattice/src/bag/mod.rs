@@ -161,7 +161,7 @@ impl Bag {
         if is_as_merged && (summary.quantity > 0 || !summary.stands) {
             return summary.quantity.into();
         }
-        pile.tally(cx, point, |_, tally| tally.value())
+        pile.value(cx, point)
     }
 
     /// Writes the sized name and the quantity of each item that shows, with ASCII numbers.

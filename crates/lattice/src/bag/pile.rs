@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cell::{OnceCell, RefCell};
 
-use super::archive::{Archive, Segment};
+use super::archive::{Archive, Segment, is_plain_increase};
 use super::dense::Prefix;
 use super::packed::{Label, Packed, Unpacker};
 use super::row::{Context, Detail, Kind, Row};
@@ -140,7 +140,11 @@ impl Tall {
     }
 
     pub fn summary(&self) -> Summary {
-        Summary::of(&self.merged)
+        let quantity = clamp(self.merged.value() + self.archive.total_before(None, Point::Merged)).max(0);
+        Summary {
+            quantity,
+            stands: !self.merged.standing().is_empty() || self.archive.first_standing().is_some(),
+        }
     }
 
     /// Takes rows into `merged`. Those that `agreed` has seen follow with [`agree`](Self::agree).
@@ -149,10 +153,7 @@ impl Tall {
         self.stored.get_mut().take_if(|stored| new.iter().any(|row| row.depth < stored.1));
         let is_needed = |segment: &Segment| new.iter().any(|row| self.depends_on(cx, row, segment));
         if let Some(first) = self.archive.segments().iter().position(is_needed) {
-            let restored = self.archive.rows_from(first).chain(std::mem::take(&mut self.rows));
-            let rows = restored.chain(new.iter().cloned()).collect();
-            self.archive.truncate(first);
-            self.count_anew(cx, rows);
+            self.restore(cx, first, new);
         } else {
             let first = self.rows.len();
             if self.rows.capacity() < first + new.len() {
@@ -165,12 +166,27 @@ impl Tall {
         self.tidy(cx);
     }
 
+    /// Takes back the segments from `first` on.
+    fn restore(&mut self, cx: Context, first: usize, new: &[Row]) {
+        let restored = self.archive.rows_from(first).chain(std::mem::take(&mut self.rows));
+        let rows: Vec<_> = restored.chain(new.iter().cloned()).collect();
+        if self.archive.first_standing().is_some() {
+            // Nothing else keeps those from being archived at once, for the next such row to take back.
+            self.next_try = rows.len() + rows.len() / RETRY_SHARE;
+        }
+        self.archive.truncate(first);
+        self.count_anew(cx, rows);
+    }
+
     fn depends_on(&self, cx: Context, new: &Row, segment: &Segment) -> bool {
         // A second copy of a removal may change what the first takes.
         let mut twins = self.merged.copies_of(new).iter().map(|at| &self.rows[*at]);
         let mut is_relied_on =
             || twins.any(|twin| segment.relies_on(twin)) || self.archive.count_twins(new) > 0;
-        segment.may_spend(new) || segment.may_shrink(cx, new) || new.is_removal() && is_relied_on()
+        segment.stands() && !is_plain_increase(new)
+            || segment.may_spend(new)
+            || segment.may_shrink(cx, new)
+            || new.is_removal() && is_relied_on()
     }
 
     /// Follows `agreed`, which has seen more than it had `before`.
@@ -186,16 +202,22 @@ impl Tall {
 
     /// Follows a checkout.
     pub fn refresh(&mut self, cx: Context) {
+        if let Some(first) = self.archive.first_standing() {
+            self.restore(cx, first, &[]);
+        }
         let scene = Scene { rows: &self.rows, cx };
         self.agreed.get_mut().into_iter().chain([&mut self.merged]).for_each(|tally| tally.refresh(scene));
         self.tidy(cx);
     }
 
-    /// Archives once most rows are spent, so that each is counted anew only a few times.
+    /// Archives once that would take out about half of the rows, so that each is counted anew only a few times.
     fn tidy(&mut self, cx: Context) {
         let (len, standing) = (self.rows.len(), self.merged.standing().len());
-        if len >= self.next_try && len >= 2 * (standing + RECENT_ROWS) {
+        let is_mostly_spent = len >= 2 * (standing + RECENT_ROWS) && self.archive.first_standing().is_none();
+        if is_mostly_spent && len >= self.next_try {
             self.next_try = if self.archive_spent(cx) { 0 } else { len + 1 + len / RETRY_SHARE };
+        } else if standing >= 3 * RECENT_ROWS && len >= self.next_try {
+            self.next_try = if self.archive_increases(cx) { 0 } else { len + 1 + len / RETRY_SHARE };
         }
         // What a row and a standing edit add to a tally's tables, as measured.
         const TALLIED_ROW_BYTES: usize = 100;
@@ -253,15 +275,48 @@ impl Tall {
         true
     }
 
-    fn tally_agreed<T>(&self, cx: Context, look: impl FnOnce(Scene, &Tally) -> T) -> T {
-        let of_agreed = |rows: &[Row]| {
-            Tally::of(Scene { rows, cx }, (0..rows.len()).filter(|at| cx.agreed.has(rows[*at].dot)))
-        };
-        let Some(first) = self.archive.first_partly_agreed(cx.agreed) else {
-            return look(Scene { rows: &self.rows, cx }, self.agreed.get_or_init(|| of_agreed(&self.rows)));
+    /// Archives the older increases, unless a decrease stands. Says whether it did.
+    fn archive_increases(&mut self, cx: Context) -> bool {
+        let (rows, standing) = (&self.rows, self.merged.standing());
+        let decreases = |row: &Row| row.amount < 0 && row.kind != Kind::Count || !row.shares().is_empty();
+        if standing.iter().any(|edit| decreases(&rows[edit.row])) {
+            return false;
+        }
+        let mut goes = vec![false; rows.len()];
+        for edit in standing.iter().filter(|edit| edit.twins.is_empty()) {
+            goes[edit.row] = edit.row + RECENT_ROWS < rows.len() && is_plain_increase(&rows[edit.row]);
+        }
+        let going: Vec<_> = (0..rows.len()).filter(|at| goes[*at]).map(|at| &rows[at]).collect();
+        if going.len() < rows.len() / 4 {
+            return false;
+        }
+        self.archive.push(Segment::of_increases(cx, &going, rows), &going);
+        let rest = (0..rows.len()).filter(|at| !goes[*at]).map(|at| rows[at].clone()).collect();
+        self.count_anew(cx, rest);
+        true
+    }
+
+    /// Shows `look` the tally of the unarchived rows, and of the archived ones from the `first` segment on.
+    fn tally<T>(
+        &self,
+        cx: Context,
+        point: Point,
+        first: Option<usize>,
+        look: impl FnOnce(Scene, &Tally) -> T,
+    ) -> T {
+        let Some(first) = first else {
+            let scene = Scene { rows: &self.rows, cx };
+            return match point {
+                Point::Merged => look(scene, &self.merged),
+                Point::Agreed => look(scene, self.agreed.get_or_init(|| tally_at(scene, point))),
+            };
         };
         let rows: Vec<_> = self.archive.rows_from(first).chain(self.rows.iter().cloned()).collect();
-        look(Scene { rows: &rows, cx }, &of_agreed(&rows))
+        look(Scene { rows: &rows, cx }, &tally_at(Scene { rows: &rows, cx }, point))
+    }
+
+    fn first_partly_counted(&self, cx: Context, point: Point) -> Option<usize> {
+        (point == Point::Agreed).then(|| self.archive.first_partly_agreed(cx.agreed)).flatten()
     }
 
     /// Writes all its rows in their [dense](super::dense) form.
@@ -291,6 +346,11 @@ impl Tall {
     }
 }
 
+fn tally_at(scene: Scene, point: Point) -> Tally {
+    let counts = |at: &usize| point == Point::Merged || scene.cx.agreed.has(scene.rows[*at].dot);
+    Tally::of(scene, (0..scene.rows.len()).filter(counts))
+}
+
 /// Without a row among its dots, a decrease that names that row would seem to name the fold. And without a removal that
 /// took a part of it, it would be whole again.
 fn bears_on_fold(spent: &Row, fold: &Row) -> bool {
@@ -317,16 +377,27 @@ impl<'a> Pile<'a> {
 
     /// Shows `look` the tally at one point, with its rows. Spent rows on which nothing depends may be left out.
     pub fn tally<T>(self, cx: Context, point: Point, look: impl FnOnce(Scene, &Tally) -> T) -> T {
-        match (self, point) {
-            (Self::Tall(tall), Point::Agreed) => tall.tally_agreed(cx, look),
-            (Self::Tall(tall), Point::Merged) => look(Scene { rows: &tall.rows, cx }, &tall.merged),
-            (Self::Packed(packed), _) => {
-                let rows: Vec<_> = packed.rows().collect();
-                let scene = Scene { rows: &rows, cx };
-                let members =
-                    (0..rows.len()).filter(|at| point == Point::Merged || cx.agreed.has(rows[*at].dot));
-                look(scene, &Tally::of(scene, members))
+        match self {
+            Self::Tall(tall) => {
+                let needed = [tall.first_partly_counted(cx, point), tall.archive.first_standing()];
+                tall.tally(cx, point, needed.into_iter().flatten().min(), look)
             }
+            Self::Packed(packed) => {
+                let rows: Vec<_> = packed.rows().collect();
+                look(Scene { rows: &rows, cx }, &tally_at(Scene { rows: &rows, cx }, point))
+            }
+        }
+    }
+
+    /// That of its tally, without unpacking archived increases.
+    pub fn value(self, cx: Context, point: Point) -> i128 {
+        match self {
+            Self::Tall(tall) => {
+                let first = tall.first_partly_counted(cx, point);
+                tall.tally(cx, point, first, |_, tally| tally.value())
+                    + tall.archive.total_before(first, point)
+            }
+            Self::Packed(_) => self.tally(cx, point, |_, tally| tally.value()),
         }
     }
 

@@ -158,7 +158,7 @@ impl Shelf {
         let mut differing = Vec::new();
         self.visit(cx.merged, Some(cx.agreed), |item, pile| {
             if pile.count_fresh(cx.agreed) > 0 {
-                differing.push((item, pile.tally(cx, Point::Agreed, |_, tally| clamp(tally.value()))));
+                differing.push((item, clamp(pile.value(cx, Point::Agreed))));
             }
         });
         differing.sort_unstable();

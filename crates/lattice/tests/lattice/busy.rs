@@ -223,3 +223,17 @@ fn a_removal_that_took_a_part_of_a_sum_holds_however_many_edits_follow() {
         list.edit(&Edit::Change { item: "milk", by: 0 }.encode());
     }
 }
+
+#[test]
+fn adds_take_little_memory_too_and_can_still_be_decreased_and_bought() {
+    const EDITS: i64 = 20_000;
+    let (mut list, add) = (Replica::new(list::KIND, 1), Edit::Add { item: "milk", quantity: 1 }.encode());
+    (0..EDITS).for_each(|_| drop(list.edit(&add)));
+    assert!(list.object.heap_bytes() < 80 * EDITS as usize, "{} bytes", list.object.heap_bytes());
+    let mut other = list.copy(2);
+    other.edit(&Edit::Change { item: "milk", by: -10 }.encode());
+    assert_eq!(other.items()["milk"], EDITS - 10);
+    list.order(&list::Operation::Checkout { shopper: "ann", round: 0 }.encode());
+    list.edit(&add);
+    assert_eq!(list.join(&other).items()["milk"], 1);
+}
