@@ -22,8 +22,8 @@ Without any cut, one household's adds to one item took every node past its budge
 2. Objects of a MiB or more are kept apart, on a budget that all workers share (`replica/src/host/long_objects.rs`).
 3. A full cache keeps 256 spare places for peers and 32 for clients. Any eviction frees one, so work goes on, and the cache stays bounded.
 4. A list's edits get `overloaded` (`list_memory`) once those of the last minute take an eighth of the memory for objects, 37 MiB by
-   default and never under 32. So do the largest, if all such lists together take half. Older edits do not count, so an absence refuses nothing.
-   For one list each edit counts as at least 256 bytes, which bounds the time that its collection takes.
+   default and never under 16. So do the largest, if all such lists together take half. Older edits do not count, so an absence refuses nothing.
+   An edit counts as 128 bytes, or a KiB while it stands in a much-edited item. That also bounds the time that a collection takes.
 5. Long records do not count towards that limit. They come in pages, which are held back instead (`host/outbox.rs`).
 
 ## Test
@@ -35,7 +35,8 @@ Without any cut, one household's adds to one item took every node past its budge
 
 ## Cost
 
-- One list takes about 2,400 edits a second at the default memory, on all its replicas together, and 600 if its items are
-  decreased and never removed. Raise `memory_mib` for more.
+- One list takes about 4,900 edits a second at the default memory, on all its replicas together, and 600 if its few items are
+  never removed, set or bought. Raise `memory_mib` for more.
+- A backlog of over 65,536 edits is remembered up to 21 s longer, so that the shards do not all collect theirs at once.
 - Writing out or collecting a long list must first unpack its archived edits.
 - No format or protocol changed.

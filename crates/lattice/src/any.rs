@@ -52,8 +52,8 @@ impl Object for AnyObject {
         dispatch!(self, object => object.heap_bytes(), Self::Unknown(_) => 0)
     }
 
-    fn young_edits(&self) -> usize {
-        dispatch!(self, object => object.young_edits(), Self::Unknown(_) => 0)
+    fn bytes_per_young_edit(&self) -> usize {
+        dispatch!(self, object => object.bytes_per_young_edit(), Self::Unknown(_) => 0)
     }
 
     fn prefetch(&self, purpose: Purpose) {

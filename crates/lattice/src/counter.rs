@@ -46,8 +46,8 @@ impl Object for Counter {
         self.additions.heap_bytes()
     }
 
-    fn young_edits(&self) -> usize {
-        self.additions.young_edits()
+    fn bytes_per_young_edit(&self) -> usize {
+        self.additions.bytes_per_young_edit()
     }
 
     fn seen(&self, point: Point) -> &Seen {

@@ -21,8 +21,8 @@ pub trait Object: Sized + Send + 'static {
     fn encode(&self, out: &mut Vec<u8>);
     /// Roughly how much memory it takes. Costs the same however large it is.
     fn heap_bytes(&self) -> usize;
-    /// About how many of its edits no collection has yet looked at as old.
-    fn young_edits(&self) -> usize {
+    /// About the most memory that each edit takes until a collection has passed over it. That also says how long the pass is.
+    fn bytes_per_young_edit(&self) -> usize {
         0
     }
 

@@ -109,7 +109,10 @@ impl Replica {
             election: Election::default(),
             office: Office::default(),
             holds: Holds::new(cx),
-            stability: Stability::new(cx.settings.limits.edit_id_life + cx.settings.limits.max_clock_step()),
+            stability: Stability::new(
+                cx.settings.limits.edit_id_life + cx.settings.limits.max_clock_step(),
+                id,
+            ),
             untidy: Untidy::default(),
             crowded: BTreeSet::new(),
             checkpoints: Checkpoints::new(cx),

@@ -214,6 +214,10 @@ impl Archive {
         self.0.iter().map(|segment| segment.fresh).sum()
     }
 
+    pub fn standing(&self) -> usize {
+        self.0.iter().filter(|segment| segment.stands()).map(|segment| segment.len).sum()
+    }
+
     pub fn first_standing(&self) -> Option<usize> {
         self.0.iter().position(Segment::stands)
     }

@@ -173,8 +173,12 @@ impl Bag {
         self.shelf.view_bytes()
     }
 
-    pub fn young_edits(&self) -> usize {
-        self.young as usize
+    /// A collection unpacks one pile at a time, and tallies the standing rows of a tall one several times over.
+    pub fn bytes_per_young_edit(&self) -> usize {
+        const PACKED_BYTES: usize = 128;
+        const TALLIED_BYTES: usize = 1024;
+        let standing = self.shelf.tall_size().standing;
+        (standing * TALLIED_BYTES / self.young.max(1) as usize).clamp(PACKED_BYTES, TALLIED_BYTES)
     }
 
     pub fn unagreed_edits(&self) -> usize {

@@ -100,7 +100,23 @@ pub(super) struct Tall {
     /// The stored form of all rows below this depth. Writing them again at each checkpoint would stall the thread for longer
     /// and longer while a replica is absent.
     stored: RefCell<Option<Box<(Prefix, u64)>>>,
-    heap_bytes: usize,
+    size: Size,
+}
+
+/// Of some tall piles.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Size {
+    pub heap_bytes: usize,
+    /// Archived ones too.
+    pub standing: usize,
+}
+
+impl Size {
+    /// Follows one of them.
+    pub fn change(&mut self, before: Self, after: Self) {
+        self.heap_bytes = self.heap_bytes + after.heap_bytes - before.heap_bytes;
+        self.standing = self.standing + after.standing - before.standing;
+    }
 }
 
 /// How far an item's rows go.
@@ -135,8 +151,8 @@ impl Tall {
     }
 
     /// As of its last change.
-    pub fn heap_bytes(&self) -> usize {
-        self.heap_bytes
+    pub fn size(&self) -> Size {
+        self.size
     }
 
     pub fn summary(&self) -> Summary {
@@ -224,7 +240,8 @@ impl Tall {
         const STANDING_BYTES: usize = 280;
         let tally = self.rows.len() * TALLIED_ROW_BYTES + self.merged.standing().len() * STANDING_BYTES;
         let row = size_of::<Row>() + size_of::<Dot>() * self.extent.dots.iter().len();
-        self.heap_bytes = size_of::<Self>()
+        self.size.standing = self.merged.standing().len() + self.archive.standing();
+        self.size.heap_bytes = size_of::<Self>()
             + self.rows.len() * row
             + tally * (1 + usize::from(self.agreed.get().is_some()))
             + self.stored.get_mut().as_ref().map_or(0, |stored| stored.0.heap_bytes())
@@ -262,7 +279,8 @@ impl Tall {
             segment.may_spend(row)
                 || stands[at] && segment.may_shrink(cx, row)
                 || at >= older && row.is_removal() && has_older_twin()
-                || row.kind == Kind::Fold && spent.iter().any(|it| bears_on_fold(it, row))
+                // A decrease that names such a row would seem to name the fold.
+                || row.kind == Kind::Fold && spent.iter().any(|it| row.saw.has(it.dot))
         };
         // What such a row knows grows with `agreed`.
         let is_ahead = |row: &&Row| row.is_ahead_of(cx.agreed);
@@ -349,13 +367,6 @@ impl Tall {
 fn tally_at(scene: Scene, point: Point) -> Tally {
     let counts = |at: &usize| point == Point::Merged || scene.cx.agreed.has(scene.rows[*at].dot);
     Tally::of(scene, (0..scene.rows.len()).filter(counts))
-}
-
-/// Without a row among its dots, a decrease that names that row would seem to name the fold. And without a removal that
-/// took a part of it, it would be whole again.
-fn bears_on_fold(spent: &Row, fold: &Row) -> bool {
-    let found = if let Detail::Removal { found, .. } = &spent.detail { &found[..] } else { &[] };
-    fold.saw.has(spent.dot) || found.iter().any(|(first, _)| fold.may_sum(*first))
 }
 
 /// An item's rows, in whichever form they are kept.

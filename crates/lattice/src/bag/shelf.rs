@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::packed::{Coder, Packed, check_dot, put_rows};
-use super::pile::{Pile, Summary, TALL, Tall};
+use super::pile::{Pile, Size, Summary, TALL, Tall};
 use super::row::{Context, Row};
 use super::sum::Scene;
 use super::tally::Tally;
@@ -36,13 +36,16 @@ struct Ledger {
 #[derive(Clone, Debug, Default)]
 struct TallPiles {
     piles: BTreeMap<Name, Box<Tall>>,
-    heap_bytes: usize,
+    size: Size,
 }
 
 impl TallPiles {
     fn change_each(&mut self, mut change: impl FnMut(&mut Tall)) {
-        self.piles.values_mut().for_each(|pile| change(pile));
-        self.heap_bytes = self.piles.values().map(|pile| pile.heap_bytes()).sum();
+        for pile in self.piles.values_mut() {
+            let before = pile.size();
+            change(pile);
+            self.size.change(before, pile.size());
+        }
     }
 }
 
@@ -104,8 +107,11 @@ impl Shelf {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let tall = self.ledger.tall.as_ref().map_or(0, |tall| tall.heap_bytes);
-        self.shown.heap_bytes() + self.hidden.heap_bytes() + tall
+        self.shown.heap_bytes() + self.hidden.heap_bytes() + self.tall_size().heap_bytes
+    }
+
+    pub fn tall_size(&self) -> Size {
+        self.ledger.tall.as_ref().map_or(Size::default(), |tall| tall.size)
     }
 
     pub fn prefetch(&self, purpose: Purpose) {
@@ -387,13 +393,12 @@ impl Ledger {
         new: &[Row],
         body: &mut Body,
     ) -> Summary {
-        if let Some(TallPiles { piles, heap_bytes }) =
-            self.tall.as_deref_mut().filter(|_| packed.bytes.is_empty())
+        if let Some(TallPiles { piles, size }) = self.tall.as_deref_mut().filter(|_| packed.bytes.is_empty())
             && let Some(tall) = piles.get_mut(item)
         {
-            *heap_bytes -= tall.heap_bytes();
+            let before = tall.size();
             tall.extend(cx, new);
-            *heap_bytes += tall.heap_bytes();
+            size.change(before, tall.size());
             put_summary(body, tall.summary());
             return tall.summary();
         }
@@ -437,14 +442,15 @@ impl Ledger {
     fn keep_tall(&mut self, cx: Context, item: &[u8], rows: Vec<Row>) -> Summary {
         let (pile, tall) = (Box::new(Tall::new(cx, rows)), self.tall.get_or_insert_default());
         let summary = pile.summary();
-        tall.heap_bytes += pile.heap_bytes();
+        tall.size.change(Size::default(), pile.size());
         tall.piles.insert(Name::from_slice(item), pile);
         summary
     }
 
     fn drop_tall(&mut self, item: &[u8]) {
         if let Some(tall) = &mut self.tall {
-            tall.heap_bytes -= tall.piles.remove(item).map_or(0, |pile| pile.heap_bytes());
+            let dropped = tall.piles.remove(item).map_or(Size::default(), |pile| pile.size());
+            tall.size.change(dropped, Size::default());
         }
         self.tall.take_if(|tall| tall.piles.is_empty());
     }

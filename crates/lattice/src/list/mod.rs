@@ -115,8 +115,8 @@ impl Object for List {
         self.items.heap_bytes() + self.claims.heap_bytes()
     }
 
-    fn young_edits(&self) -> usize {
-        self.items.young_edits()
+    fn bytes_per_young_edit(&self) -> usize {
+        self.items.bytes_per_young_edit()
     }
 
     fn prefetch(&self, purpose: Purpose) {

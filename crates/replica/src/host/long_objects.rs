@@ -33,7 +33,7 @@ pub struct LongObjects {
 struct Long {
     shard: ShardId,
     bytes: usize,
-    /// What it takes for each edit that it has yet to forget.
+    /// See [`Object::bytes_per_young_edit`](trellis_lattice::Object::bytes_per_young_edit).
     edit_bytes: usize,
     /// The edits that have come one by one, each fading over the life of an id. A backlog comes by a fetch.
     recent_edits: usize,
@@ -43,7 +43,7 @@ struct Long {
 
 impl Long {
     fn recent_bytes(&self) -> usize {
-        self.recent_edits * self.edit_bytes
+        (self.recent_edits * self.edit_bytes).min(self.bytes)
     }
 
     fn usage(&self) -> Usage {
@@ -76,10 +76,8 @@ impl LongObjects {
         self.own + self.elsewhere
     }
 
-    /// The object now takes `bytes`, and is to forget `young_edits`. With few bytes, it is no longer among these.
-    pub fn count(&mut self, shard: ShardId, key: &Key, bytes: usize, young_edits: usize, now: Duration) {
-        /// The dearest edit takes about this much. The rest of a large quotient is items that are there to stay.
-        const MAX_EDIT_BYTES: usize = 1 << 10;
+    /// The object now takes `bytes`. With few, it is no longer among these.
+    pub fn count(&mut self, shard: ShardId, key: &Key, bytes: usize, edit_bytes: usize, now: Duration) {
         if bytes < LONG_OBJECT_BYTES {
             self.change(key, |long| (long.bytes, long.recent_edits) = (0, 0));
             self.objects.remove(key);
@@ -88,7 +86,6 @@ impl LongObjects {
                 let long = Long { shard, bytes: 0, edit_bytes: 0, recent_edits: 0, used: now, edited: None };
                 self.objects.insert(key.clone(), long);
             }
-            let edit_bytes = (bytes / young_edits.max(1)).min(MAX_EDIT_BYTES);
             self.change(key, |long| (long.bytes, long.edit_bytes) = (bytes, edit_bytes));
         }
         self.own.long_objects = self.objects.len();
@@ -127,14 +124,12 @@ impl LongObjects {
     /// Whether one more edit would give the object more than its share. What only an absent replica keeps it from
     /// forgetting is not recent, so that never counts.
     pub fn grows_too_fast(&self, key: &Key) -> bool {
-        /// A collection unpacks every edit to about this size, and holds up the thread for as long as that takes.
-        const UNPACKED_EDIT_BYTES: usize = 256;
-        let Some(long) = self.objects.get(key) else { return false };
-        let (recent, node) = (long.recent_bytes(), self.on_node());
-        let (for_one, for_all) =
-            ((self.budget / 8).max(MAX_OBJECT_BYTES), (self.budget / 2).max(2 * MAX_OBJECT_BYTES));
-        recent.max(long.recent_edits * UNPACKED_EDIT_BYTES) > for_one
-            || node.recent_bytes > for_all && recent > for_all / node.long_objects.max(1)
+        let (Some(long), node) = (self.objects.get(key), self.on_node()) else { return false };
+        // Its collection holds up the thread for as long as it takes to unpack those edits.
+        let for_one = (self.budget / 8).max(MAX_OBJECT_BYTES / 2);
+        let for_all = (self.budget / 2).max(2 * MAX_OBJECT_BYTES);
+        long.recent_edits * long.edit_bytes > for_one
+            || node.recent_bytes > for_all && long.recent_bytes() > for_all / node.long_objects.max(1)
     }
 
     /// Whether a client may have an object of so many stored bytes read in.
@@ -203,7 +198,7 @@ mod tests {
                         *edits += 1;
                         self.long.note_edit(&key, self.now);
                     }
-                    self.long.count(ShardId(0), &key, *edits << 10, *edits, self.now);
+                    self.long.count(ShardId(0), &key, *edits << 10, 1 << 10, self.now);
                 }
             }
             refused.into_iter().collect()
@@ -227,12 +222,12 @@ mod tests {
     #[test]
     fn so_is_one_whose_edits_are_small() {
         let Node { mut long, now, .. } = Node::new();
-        long.count(ShardId(0), &key(0), 2 * MIB, 100_000, now);
+        long.count(ShardId(0), &key(0), 2 * MIB, 128, now);
         let taken = (0..).find(|_| {
             long.note_edit(&key(0), now);
             long.grows_too_fast(&key(0))
         });
-        assert_eq!(taken, Some(152_576));
+        assert_eq!(taken, Some(305_152));
     }
 
     #[test]

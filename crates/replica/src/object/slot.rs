@@ -264,7 +264,7 @@ impl<O: Object> Slot<O> {
         cx.cached_bytes = cx.cached_bytes + bytes - self.counted_bytes as usize;
         self.counted_bytes = bytes as u32;
         if was_long || self.is_long() {
-            cx.long.count(shard, &self.key, bytes, self.object.young_edits(), cx.clock.uptime);
+            cx.long.count(shard, &self.key, bytes, self.object.bytes_per_young_edit(), cx.clock.uptime);
         }
     }
 

@@ -12,13 +12,16 @@ use std::time::Duration;
 
 use trellis_lattice::Seen;
 
-use crate::Seats;
 use crate::life::lives::Digest;
+use crate::{Seats, ShardId};
 
 /// What an object stores for an edit that it may not forget, a little more than at the peak's mix (journal/edit-names.md).
 const BYTES_PER_EDIT: u64 = 32;
 /// How many marks wait to come of age. An edit is remembered for up to this fraction longer than it must be.
 const MARKS_PER_LIFE: u32 = 8;
+
+/// A mark that is more edits than this ahead of the cut is a backlog.
+const BACKLOG_EDITS: u64 = 1 << 16;
 
 /// How far a replica has come with a shard: its edits, and its Raft log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,6 +56,8 @@ pub struct Survey<'a> {
 pub struct Stability {
     /// For how long a client may send an edit again after all have it.
     life: Duration,
+    /// A backlog waits this much longer. After a heal, every shard's would otherwise be collected in the same second.
+    stagger: Duration,
     /// The mark of the round under way, and what the reports named once all had passed it.
     round: Option<(Mark, Option<Seen>)>,
     /// The mark of the last round that ended.
@@ -71,11 +76,14 @@ pub struct Stability {
 }
 
 impl Stability {
-    pub fn new(life: Duration) -> Self {
+    pub fn new(life: Duration, shard: ShardId) -> Self {
+        // The golden ratio keeps neighbouring numbers apart, and also those of one host.
+        let stagger = (life / 3).mul_f64((f64::from(shard.0) * 0.618_034).fract());
         let (passed, passed_at, aged, ageing) = Default::default();
         let (holds_for, lives) = (None, None);
         Self {
             life,
+            stagger,
             round: None,
             passed,
             passed_at,
@@ -155,7 +163,10 @@ impl Stability {
         {
             self.ageing.push_back((self.passed.clone(), self.passed_at));
         }
-        while let Some((mark, _)) = self.ageing.pop_front_if(|it| is_due(it, self.life)) {
+        let aged_edits = self.aged.edits();
+        let is_backlog = |mark: &Mark| mark.edits().saturating_sub(aged_edits) > BACKLOG_EDITS;
+        let wait = |mark: &Mark| if is_backlog(mark) { self.life + self.stagger } else { self.life };
+        while let Some((mark, _)) = self.ageing.pop_front_if(|it| is_due(it, wait(&it.0))) {
             self.aged = mark;
         }
         before != (self.holds_for, self.passed.index, self.aged.clone())
@@ -199,7 +210,7 @@ mod tests {
 
     impl Watch {
         fn new() -> Self {
-            Self(Stability::new(Duration::from_secs(LIFE)), 0)
+            Self(Stability::new(Duration::from_secs(LIFE), ShardId(1)), 0)
         }
 
         /// Lets seconds pass. Gives the aged edits and the passed index.
@@ -223,6 +234,13 @@ mod tests {
         assert_eq!(watch.after(1, mark(5, 3), Some(mark(5, 9))), Some((0, 5)));
         assert_eq!(watch.after(LIFE - 1, mark(5, 3), Some(mark(5, 9))), Some((0, 5)));
         assert_eq!(watch.after(1, mark(5, 3), Some(mark(5, 9))), Some((5, 5)));
+    }
+
+    #[test]
+    fn a_backlog_ages_a_little_longer() {
+        let (mut watch, backlog) = (Watch::new(), || mark(2 * BACKLOG_EDITS, 0));
+        let mut aged_after = |seconds| watch.after(seconds, backlog(), Some(backlog())).map(|(aged, _)| aged);
+        assert_eq!([1, LIFE, LIFE / 3].map(&mut aged_after), [Some(0), Some(0), Some(2 * BACKLOG_EDITS)]);
     }
 
     #[test]

@@ -324,6 +324,9 @@ impl<O: Object> Visit<'_, O> {
 
     /// Joins a change whose author's state is covered. It may have come already, by a fetch or an entry.
     pub fn merge_change(&mut self, change: &Change) {
+        if self.slot.is_long() && !change.payload.is_empty() {
+            self.cx.long.note_edit(&self.slot.key, self.cx.clock.uptime);
+        }
         // The stream already counts it, so only the slot can tell.
         if !self.has_merged(change.dot) {
             let author = &change.author.seen;
@@ -334,8 +337,6 @@ impl<O: Object> Visit<'_, O> {
             self.slot.changed = true;
             if change.payload.is_empty() {
                 self.slot.last_repeat.iter_mut().for_each(|last| _ = last.1.add(change.dot));
-            } else if self.slot.is_long() {
-                self.cx.long.note_edit(&self.slot.key, self.cx.clock.uptime);
             }
             self.consider_tidying();
         }
