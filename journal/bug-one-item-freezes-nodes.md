@@ -23,7 +23,7 @@ they are, and one more edit costs in proportion to the edits that knew it before
 - Blind decreases are settled in the order of the dots that they saw, which has no cycles. Each tries a few likely
   offers in its past, not all.
 - Decreases that came after the same removals share one pass over the removed rows (`bag/shrink.rs`). That is exact.
-- A fold is left undone if one of its checks would compare over a million pairs. The count depends on the agreed rows
+- A fold is left undone if one of its checks would compare over a million pairs, and a few for each edit. The count depends on the agreed rows
   alone, so all replicas decide alike.
 
 | Set aside | Because |

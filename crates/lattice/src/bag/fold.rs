@@ -9,6 +9,8 @@
 //! take it. All that saw it would have to wait too, for up to 30 days. So those are summed *around* it,
 //! into [shares](super::shares).
 
+use std::cell::Cell;
+
 use super::forget::{Earliest, Pass};
 use super::long::{LONG, LongSum};
 use super::row::{Context, Detail, Kind, Parts, Row, Span, Summed};
@@ -178,7 +180,8 @@ impl Pass<'_> {
                 is_final.then(|| Split { scene, observers: &observers }.shares(inside, &fold))??,
             )
         };
-        if observers.iter().any(|edit| pinned[edit.row] || self.needs_shares(scene, edit, inside)) {
+        let last_split = inside.iter().find(|edit| edit.share.is_some()).map(|edit| &rows[edit.row]);
+        if observers.iter().any(|edit| pinned[edit.row] || self.needs_shares(scene, edit, last_split)) {
             return in_shares();
         }
         // At rest, every later edit comes after all of these. It can then tell only the quantity, which is compared.
@@ -197,10 +200,10 @@ impl Pass<'_> {
     }
 
     /// Whether a lower number of the observer's writer may yet come, or the last fold kept shares for it.
-    fn needs_shares(self, scene: Scene, observer: &Standing, inside: &[&Standing]) -> bool {
+    fn needs_shares(self, scene: Scene, observer: &Standing, last_split: Option<&Row>) -> bool {
         let row = &scene.rows[observer.row];
         row.name.by_number && !self.writers.stands_for(row.name)
-            || inside.iter().any(|edit| edit.share.is_some() && !scene.cx.knows(row, &scene.rows[edit.row]))
+            || last_split.is_some_and(|fold| !scene.cx.knows(row, fold))
     }
 }
 
@@ -263,19 +266,23 @@ fn with_whole_sum_seen<'a, Rest: Iterator<Item = &'a Row>>(
         let row = &scene.rows[edit.row];
         row.blind().is_some() && !scene.cx.knows(row, fold)
     };
-    if outside.iter().filter(lacks_some).count() * inside.len() > MAX_PAIRS {
-        return None;
-    }
+    let pairs = Cell::new(0);
+    let inside = || inside.iter().copied().inspect(|_| pairs.set(pairs.get() + 1));
     let among_summed: Seen = rest().map(|row| row.dot).filter(|dot| fold.saw.has(*dot)).collect();
     let mut rows = scene.rows.to_vec();
     for edit in outside.iter().filter(lacks_some) {
         let decrease = &scene.rows[edit.row];
         // One that saw only some of the summed edits shrinks by just those when they are removed.
-        if !inside.iter().any(|it| scene.knows(decrease, it)) {
+        let saw_a_part = inside().any(|it| scene.knows(decrease, it));
+        if pairs.get() > MAX_PAIRS {
+            return None;
+        } else if !saw_a_part {
             continue;
         }
+        // If it saw enough increases there for all that it takes, it may as well have seen the whole sum.
+        let is_backed = scene.increases_known(decrease, inside(), decrease.asked()) >= decrease.asked();
         // Having seen the sum's dots, it would seem to have seen any removal among them.
-        if !decrease.saw.covers(&among_summed) || increases_known(scene, inside, edit) < decrease.asked() {
+        if !decrease.saw.covers(&among_summed) || !is_backed {
             return None;
         }
         rows[edit.row].saw.join(&fold.saw);
@@ -342,12 +349,6 @@ fn disentangle(scene: Scene, inside: &mut Vec<&Standing>, pinned: &[bool]) {
     inside.reverse();
 }
 
-/// For how much of a blind decrease it saw increases `inside`. If for all, it may as well have seen the whole sum.
-fn increases_known(scene: Scene, inside: &[&Standing], decrease: &Standing) -> i64 {
-    let row = &scene.rows[decrease.row];
-    scene.increases_known(row, inside.iter().copied(), row.asked())
-}
-
 fn spans_of<'a>(rows: impl Iterator<Item = &'a Row>) -> Vec<Span> {
     let mut spans = Vec::new();
     for row in rows {
@@ -375,7 +376,7 @@ fn parts_sets(scene: Scene, inside: &[&Standing], outside: &[&Standing]) -> bool
 /// Whether a concurrent increase could forgive some of the summed decreases, or fail to forgive those that the sum does.
 fn could_forgive_otherwise(scene: Scene, fold: &Row, sum: &Whole, outside: &[&Standing]) -> bool {
     let row = |edit: &Standing| &scene.rows[edit.row];
-    let concurrent = || outside.iter().filter(|edit| !scene.cx.knows(row(edit), fold));
+    let concurrent = || outside.iter().copied().filter(|edit| !scene.cx.knows(row(edit), fold));
     let increases: Vec<_> =
         concurrent().filter(|edit| row(edit).amount > 0 && row(edit).kind != Kind::Count).collect();
     let mut known = Knowledge::default();
@@ -383,11 +384,21 @@ fn could_forgive_otherwise(scene: Scene, fold: &Row, sum: &Whole, outside: &[&St
     let decreases =
         outside.iter().filter(|edit| row(edit).amount < 0 && scene.copies(edit).any(|it| known.may_know(it)));
     let at_stake: i128 = decreases.map(|edit| -i128::from(row(edit).amount)).sum();
-    let forgives_less = |increase: &&&Standing| sum.forgiven.iter().any(|it| !scene.is_after(increase, it));
-    !increases.is_empty()
-        && (sum.value < at_stake
-            || increases.len() * sum.forgiven.len() > MAX_PAIRS
-            || increases.iter().any(forgives_less))
+    !increases.is_empty() && (sum.value < at_stake || !all_forgive(scene, &increases, &sum.forgiven))
+}
+
+/// Whether each of the increases came after each of the decreases. It says no if that is too dear to find out.
+fn all_forgive(scene: Scene, increases: &[&Standing], decreases: &[&Standing]) -> bool {
+    let (dots, mut known) = (dots_of(scene, decreases), Knowledge::default());
+    decreases.iter().flat_map(|edit| scene.faces(edit)).for_each(|row| known.include(scene.cx, row));
+    let is_in_doubt = |increase: &&&Standing| {
+        let face = scene.face(increase);
+        let is_seen = |dot: Dot| scene.cx.reach(&face.saw, dot.origin) >= dot.number;
+        !dots.iter().all(is_seen) || scene.faces(increase).any(|copy| known.may_know(copy))
+    };
+    let doubtful = Vec::from_iter(increases.iter().filter(is_in_doubt));
+    doubtful.len() * decreases.len() <= MAX_PAIRS
+        && doubtful.iter().all(|increase| decreases.iter().all(|it| scene.is_after(increase, it)))
 }
 
 fn count_rows(edits: &[&Standing]) -> usize {

@@ -23,6 +23,9 @@ type Mask = u128;
 /// With more observers or shares than this, the edits wait for the gap to be filled.
 pub(super) const MAX_SHARES: usize = Mask::BITS as usize;
 
+/// So that no item is too large to be summed around a gap, if little else makes that dear.
+const PAIRS_FOR_EACH_EDIT: usize = 32;
+
 fn mask<T>(all: impl IntoIterator<Item = T>, mut is_in: impl FnMut(T) -> bool) -> Mask {
     all.into_iter().enumerate().fold(0, |mask, (at, it)| mask | Mask::from(is_in(it)) << at)
 }
@@ -56,7 +59,7 @@ impl Split<'_> {
     /// The shares of `fold`, which sums the edits `inside`.
     pub fn shares(self, inside: &[&Standing], fold: &Row) -> Option<Vec<Share>> {
         let scene = self.scene;
-        let budget = &mut Budget(MAX_PAIRS);
+        let budget = &mut Budget(MAX_PAIRS + PAIRS_FOR_EACH_EDIT * inside.len());
         budget.spend(inside.len() * self.observers.len()).filter(|_| self.observers.len() <= MAX_SHARES)?;
         let ties = |edit| self.ties(scene.face(edit), edit.worth, |row| scene.knows(row, edit));
         let edits = inside.iter().copied().filter(|edit| edit.worth != 0 || scene.increases_in(edit) > 0);

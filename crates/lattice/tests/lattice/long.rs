@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit};
-use trellis_lattice::{EditName, Numbered, Point};
+use trellis_lattice::{Cut, EditName, Numbered, Point};
 
 use crate::replica::{Manner, Replica, Sent, Token};
 
@@ -298,5 +298,25 @@ fn nor_is_the_removal_of_what_thousands_of_them_saw() {
         assert_eq!(milk(&list), 4);
         list.collect(Replica::whole_cut);
         assert_eq!(milk(&list), 4);
+    });
+}
+
+#[test]
+fn one_that_is_still_being_changed_after_the_heal_is_summed_too() {
+    within_minutes(|| {
+        let mut world = World::new(CUT, 7).run(100_000);
+        let mut all = world.healed();
+        all.edit(&change(1000));
+        world.replicas = vec![all.copy(1), all.copy(2)];
+        world.sessions.iter_mut().for_each(|(token, ..)| *token = all.token());
+        (world.delivered, world.load) =
+            (world.sent.len(), Load { amounts: &[1, -1], roams: 1., lag: Some(100), ..CUT });
+        world = world.run(400);
+        let seen = world.replicas[0].ever_seen();
+        let mut all = world.run(400).healed();
+        let shown = milk(&all);
+        all.collect(|all| Cut { seen: seen.clone(), ..all.whole_cut() });
+        assert_eq!(milk(&all), shown);
+        assert!(all.bytes().len() < 50_000, "{} bytes are left", all.bytes().len());
     });
 }
