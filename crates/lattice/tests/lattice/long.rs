@@ -2,11 +2,11 @@
 //! proportion to its edits, and must give the same quantity at every replica.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit};
-use trellis_lattice::{Cut, EditName, Numbered, Point};
+use trellis_lattice::{Cut, EditName, Numbered, Object, Point};
 
 use crate::replica::{Manner, Replica, Sent, Token};
 
@@ -319,4 +319,34 @@ fn one_that_is_still_being_changed_after_the_heal_is_summed_too() {
         assert_eq!(milk(&all), shown);
         assert!(all.bytes().len() < 50_000, "{} bytes are left", all.bytes().len());
     });
+}
+
+/// See journal/bug-one-item-freezes-nodes.md.
+#[test]
+#[should_panic(expected = "an add of 1 moved the quantity")]
+fn known_issue_the_edit_that_makes_an_item_long_can_move_its_quantity() {
+    let load = Load { replicas: 4, sessions: 12, roams: 1., only_seen: 1., ..CUT };
+    for seed in 0..20 {
+        let mut all = World::new(load, seed).run(240).healed();
+        for _ in 0..30 {
+            let before = milk(&all);
+            all.edit(&change(1));
+            assert_eq!(milk(&all), before + 1, "an add of 1 moved the quantity by more or less");
+        }
+    }
+}
+
+/// The same journal entry has this one too.
+#[test]
+#[should_panic(expected = "one collection takes longer")]
+fn known_issue_a_collection_holds_its_thread_for_as_long_as_its_item_has_edits() {
+    let first_collection = |edits| {
+        let mut all = World::new(CUT, 1).run(edits).healed();
+        all.settle();
+        let (cut, began) = (all.whole_cut(), Instant::now());
+        all.object.collect(all.turn, &cut);
+        began.elapsed()
+    };
+    let small = (0..5).map(|_| first_collection(500)).min().unwrap();
+    assert!(first_collection(50_000) < 5 * small, "one collection takes longer the more edits its item has");
 }

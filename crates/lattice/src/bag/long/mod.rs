@@ -3,7 +3,8 @@
 //!
 //! A merge cannot refuse, and the rules of [`sum`](super::sum) and [`blind`](super::blind) cost up to the fourth power of
 //! an item's edits. So a long item follows the same rules only as far as prefix sums can, at a cost that is near linear
-//! whatever the edits are. Where it departs from them, it stays between the plain sum and what they would give:
+//! whatever the edits are. It departs from them in two ways, which matter only near zero. The first can make it show less,
+//! and the second more:
 //!
 //! - An offer counts the later increases of its own writer, and of each [lane](index) those from where on all came after
 //!   its decreases. That is every one that should count, unless over three sessions at once are ahead of one replica.
