@@ -16,14 +16,17 @@ shard. A folder that returns erases its copies of just those shards, before it s
 serves the rest. A running node that learns of such a loss starts itself again to do that. A folder that holds nothing
 else is still refused.
 
+That first judged whole nodes. But a node that takes a destroyed one's seats is stuck in those alone, and its sound
+shards were voided with them. So a node's status now names its sound shards, and `accept-loss` does not count it there.
+
 ## Test
 
-`tests/cases/members-12-a-loss-elsewhere-voids-a-sound-disk`,
+`tests/cases/members-12-a-loss-elsewhere-voids-a-sound-disk`, `tests/cases/members-14-a-loss-voids-the-heirs-other-shards`,
 `a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest`, and
 `a_loss_voids_only_its_own_shards_but_one_in_an_older_map_voids_all` in `crates/map`.
 
 ## Cost
 
 The map and the folder's note of a loss each gain a list of shards. Older ones are read as voiding every shard. The body
-of `POST /v1/admin/accept-loss` has changed. Edits that only the returning folder had in a shard that was given up are
+of `POST /v1/admin/accept-loss` has changed, and `GET /v1/status` may have `sound_shards`. Edits that only the returning folder had in a shard that was given up are
 lost as before, and are now erased too.

@@ -66,11 +66,16 @@ pub fn run(args: LossArgs) -> Result<()> {
         bail!("nothing has been changed; add --yes to give up what has no copy left");
     }
     // An empty disk counts as forgetful only once every peer has answered it, which may be before it is told.
-    let has_forgotten = |at: &&u32| {
-        statuses[**at as usize].as_ref().is_none_or(|it| is_stuck(it, |it| it.forgetful + it.refilling))
+    // A node that has taken a destroyed one's seats is stuck in those alone.
+    let has_forgotten = |at: u32, shard: &ShardId| {
+        statuses[at as usize].as_ref().is_none_or(|it| {
+            is_stuck(it, |it| it.forgetful + it.refilling) && !it.sound_shards.contains(shard)
+        })
     };
-    let is_given_up = |it: &Shard| 2 * it.replicas.iter().filter(has_forgotten).count() > it.replicas.len();
-    let shards = (0..).map(ShardId).zip(&admin.map.shards).filter(|(_, shard)| is_given_up(shard));
+    let is_given_up = |(id, shard): &(ShardId, &Shard)| {
+        2 * shard.replicas.iter().filter(|at| has_forgotten(**at, id)).count() > shard.replicas.len()
+    };
+    let shards = (0..).map(ShardId).zip(&admin.map.shards).filter(is_given_up);
     let epoch = statuses.iter().flatten().map(|it| it.epoch + 1).max().unwrap_or_default();
     let loss =
         Some(Loss { epoch, shards: shards.map(|(id, _)| id).collect() }).filter(|it| !it.shards.is_empty());

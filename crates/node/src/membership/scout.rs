@@ -128,6 +128,11 @@ fn is_lost(node: &Node, other: NodeId) -> bool {
     node.transport.peers().link(other).health == Health::Down
 }
 
+fn is_lost_neighbour(node: &Node, other: &Introduction) -> bool {
+    matches!(other.role, Role::Member { node: other, .. }
+        if current(node).neighbours(node.id).contains(&other) && is_lost(node, other))
+}
+
 /// In a large cluster, nodes that a restore has forgotten may lose no neighbour, and go on ordering among themselves.
 /// So each round asks at one configured address and at one landmark. Says whether both are of this cluster.
 async fn spot_check(node: &Node, map: &ClusterMap, strangers: &mut Strangers) -> bool {
@@ -177,8 +182,9 @@ async fn look_around(
             if map.last_loss <= current(node).last_loss.max(accepted) {
                 let encoded = map.encode().into();
                 gossip::adopt(node, map, encoded);
-            } else if is_mostly_alone {
+            } else if is_mostly_alone || is_lost_neighbour(node, &answer.from) {
                 // With that map it would pass the handshake. One that was there at the time has its links, and gets it by those.
+                // Folders that return together have links too, but only to each other.
                 tracing::warn!(
                     "shards were given up in this node's absence; starting again, to drop its copies"
                 );

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trellis_mesh::Health;
-use trellis_replica::{Counters, ShardStatus};
+use trellis_replica::{Counters, ShardId, ShardStatus};
 
 use crate::node::{Node, Phase};
 use crate::worker::{Report, uptime};
@@ -43,6 +43,9 @@ pub struct NodeStatus {
     pub awaiting_word: usize,
     /// They began on an empty disk, and have yet to get every object.
     pub refilling: usize,
+    /// While any are forgetful or refilling: the settled ones that are neither. An accepted loss must spare those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sound_shards: Vec<ShardId>,
     /// Shards, with a seat or without, of which the disk has lost something that is not yet repaired.
     pub damaged: usize,
     /// Those in which some of that has no copy left anywhere.
@@ -114,6 +117,8 @@ impl NodeStatus {
         let sum = |part: fn(&Report) -> usize| reports.iter().map(part).sum();
         let (log, stopping) = (node.disk.log.stats(), *node.phase.borrow() != Phase::Serving);
         let (shards, ordering) = (seated(|_| true), seated(|shard| shard.ordering));
+        let has_forgotten = |shard: &ShardStatus| shard.has_forgotten || shard.refilling;
+        let sound = held().filter(|shard| shard.seat.is_some() && shard.settled && !has_forgotten(shard));
         Self {
             name: me.map(|me| me.name.clone()).unwrap_or_default(),
             region: me.map(|me| me.region.clone()).unwrap_or_default(),
@@ -138,6 +143,7 @@ impl NodeStatus {
             in_doubt: seated(|shard| shard.is_in_doubt),
             awaiting_word: seated(|shard| shard.awaits_word),
             refilling: seated(|shard| shard.refilling),
+            sound_shards: if seated(has_forgotten) > 0 { sound.map(|it| it.shard).collect() } else { Vec::new() },
             damaged: held()
                 .filter(|shard| shard.damage.holes + shard.damage.objects > 0 || shard.damage.is_lost)
                 .count(),
