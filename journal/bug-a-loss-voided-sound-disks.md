@@ -19,10 +19,14 @@ else is still refused.
 That first judged whole nodes. But a node that takes a destroyed one's seats is stuck in those alone, and its sound
 shards were voided with them. So a node's status now names its sound shards, and `accept-loss` does not count it there.
 
+The erased copy's records stay in the log for a while. A second start salvaged their edits if the new copy had a checkpoint
+by then, and waited ten minutes for the turns that they built on, while `sync: all` was refused. A start now skips them.
+
 ## Test
 
 `tests/cases/members-12-a-loss-elsewhere-voids-a-sound-disk`, `tests/cases/members-14-a-loss-voids-the-heirs-other-shards`,
-`a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest`, and
+`a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest`,
+`an_edit_of_a_discarded_copy_is_not_salvaged_beside_a_checkpoint_of_the_next` in `crates/replica`, and
 `a_loss_voids_only_its_own_shards_but_one_in_an_older_map_voids_all` in `crates/map`.
 
 ## Cost

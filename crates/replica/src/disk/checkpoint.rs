@@ -30,6 +30,8 @@ use crate::{BatchId, IdTimes, PREFETCHED, ShardId, wire};
 const LEAST_INTERVAL: Duration = Duration::from_millis(500);
 /// How many times sooner a shard is stored while it needs the log of an earlier run.
 const HASTE_AFTER_START: u32 = 8;
+/// By [`discard_shard`]. The log has not been read, and may be some generations ahead of the store, but never this many.
+const GENERATIONS_SKIPPED: u64 = 1 << 32;
 
 /// A shard's state apart from its objects. The log's records of this generation and later come on top.
 #[derive(Serialize, Deserialize)]
@@ -74,8 +76,6 @@ impl Base {
 
 /// Before a start: erases a shard from the store, and hides its records in the log, as if it had moved away.
 pub fn discard_shard<S: Store>(store: &S, shard: ShardId) -> Result<(), S::Error> {
-    /// The log has not been read, and may be some generations ahead of the store, but never this many.
-    const GENERATIONS_SKIPPED: u64 = 1 << 32;
     let row = store.get(Table::Bases, &object_key(shard, &[]))?;
     let base = row.and_then(|row| wire::decode(&row).ok());
     let base = base.unwrap_or_else(|| Base::tombstone(shard, 0, Default::default()));
@@ -156,6 +156,12 @@ impl Checkpoints {
 
     pub fn start_at(&mut self, generation: u64) {
         (self.generation, self.stored) = (generation, generation);
+    }
+
+    /// Start-up: whether a record is of a copy that [`discard_shard`] has erased. Salvage must leave it alone, since it
+    /// builds on turns that were given up. One that follows records of the present copy is of a run without this store.
+    pub fn has_discarded(&self, generation: u64) -> bool {
+        generation / GENERATIONS_SKIPPED < self.stored / GENERATIONS_SKIPPED && self.opened.is_none()
     }
 
     pub fn note_write(&mut self, batch: BatchId) {

@@ -96,6 +96,9 @@ impl<O: Object> Shard<O> {
     pub fn replay(&mut self, cx: &mut Context, generation: u64, record: Record) -> Result<(), Malformed> {
         let replica = &mut self.replica;
         replica.weigh_hole(Some(generation));
+        if replica.checkpoints.has_discarded(generation) {
+            return Ok(());
+        }
         replica.unspread.note_record(cx, &record);
         let Some(record) = replica.unless_landmark(generation, record) else { return Ok(()) };
         // The node has since run without this store, and counted its generations afresh.

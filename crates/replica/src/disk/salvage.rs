@@ -121,7 +121,8 @@ impl<O: Object> Shard<O> {
     /// Takes a record from a stretch of the log that has holes.
     pub fn salvage(&mut self, cx: &mut Context, generation: u64, record: Record) {
         self.replica.weigh_hole(Some(generation));
-        if self.replica.checkpoints.salvage.hole == Hole::Matters {
+        let checkpoints = &self.replica.checkpoints;
+        if checkpoints.salvage.hole == Hole::Matters && !checkpoints.has_discarded(generation) {
             self.replica.unspread.note_record(cx, &record);
             self.replica.salvage_record(cx, generation, record);
         } else if self.replay(cx, generation, record).is_err() {
@@ -607,6 +608,20 @@ mod tests {
             replica.note_log_gone();
             replica.weigh_hole(next_record);
             assert_eq!(replica.standing.disk.founded, is_founded, "{next_record:?}");
+        }
+    }
+
+    #[test]
+    fn an_edit_of_a_discarded_copy_is_not_salvaged_beside_a_checkpoint_of_the_next() {
+        for hole in [Hole::None, Hole::Matters] {
+            for (stored, is_salvaged) in [(5, true), ((1 << 32) + 5, false)] {
+                let (mut rig, dot) = (Rig::new(Tenant::founder(ME)), edits(ME, 1).iter().next().unwrap());
+                rig.replica().checkpoints.start_at(stored);
+                (rig.replica().checkpoints.opened, rig.replica().checkpoints.salvage.hole) = (None, hole);
+                let change = Change { key: key(), dot, author: Frontier::default(), payload: &[] };
+                rig.shard.salvage(&mut rig.cx, 4, Record::Change(change));
+                assert_eq!(rig.replica().checkpoints.is_salvaging(), is_salvaged, "at generation {stored}");
+            }
         }
     }
 
