@@ -18,10 +18,14 @@ repeats that id on the terms of the first copy. All three libraries write and re
 A sibling: a session that had settled *another* session's add could miss that add in its own repeated `remove`, since neither its
 last list nor its writer covered it. After such an edit, the lists shown earlier no longer count as the last.
 
+Another: a repeat that failed before it left, as in a new process that reaches no node, dropped that part from its own error's token.
+It now hands it on.
+
 ## Test
 
 `tests/cases/libraries-01-repeat-elsewhere-misses-own-add`. In `clients/conformance/suite.py`:
-`test_a_set_made_again_at_another_client_replaces_its_sessions_add` and `test_a_repeated_remove_takes_an_add_that_its_session_settled_for_another`.
+`test_a_set_made_again_at_another_client_replaces_its_sessions_add` and `test_a_repeated_remove_takes_an_add_that_its_session_settled_for_another`,
+and `test_a_repeat_that_reaches_no_node_hands_the_terms_of_the_first_copy_on`.
 
 ## Cost
 

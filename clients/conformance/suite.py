@@ -507,6 +507,21 @@ class Conformance:
         later.set("milk", 3, id=doubt.id)
         self.shows(later, {"milk": 103})
 
+    def test_a_repeat_that_reaches_no_node_hands_the_terms_of_the_first_copy_on(self):
+        gateway = self.gateway(["west"])
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.read(), ann.add("milk", 5)
+        gateway.script("pass", "dropped", "forbidden")
+        doubt = self.unknown("forbidden", lambda: ann.set("milk", 3))
+        ahead = made_earlier(doubt.id, -600)
+        early = self.open_at(gateway.nodes, token=(token := doubt.token.replace(doubt.id, ahead)), is_patient=True)
+        self.assertEqual(self.unknown("invalid", lambda: early.set("milk", 3, id=ahead)).token, token)
+        later = self.open_at(gateway.nodes, token=doubt.token, deadline=SHORT_DEADLINE)
+        gateway.stop()
+        with self.assertRaises(Unknown) as raised:
+            later.set("milk", 3, id=doubt.id)
+        self.assertEqual(raised.exception.token, doubt.token)
+
     def test_a_repeated_remove_takes_an_add_that_its_session_settled_for_another(self):
         gateway = self.gateway(["west"])
         ann = self.open_at(gateway.nodes, is_patient=True)

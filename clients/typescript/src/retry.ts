@@ -5,7 +5,7 @@
 import { Moment, plainId, type Clock } from "./clock.js";
 import { Failed, Refused, Unknown, type Code } from "./errors.js";
 import type { Answer, Body, Node } from "./node.js";
-import { FirstCopies, handoverText, isTooOldToRepeat, needsOnlySeen, type FirstCopy } from "./repeats.js";
+import { FirstCopies, handoverText, isTooOldToRepeat, needsOnlySeen, type FirstCopy, type Handover } from "./repeats.js";
 
 export type Kind = "read" | "watch" | "edit" | "ordered";
 
@@ -44,6 +44,8 @@ export class Call {
   readonly made = new Moment();
   /** Of an edit. */
   first?: FirstCopy;
+  /** The terms that another process gave it. They must be handed on even if it never leaves this one. */
+  handedOver: Handover | undefined;
   /** Of a new `remove` or `set`: a token for all that the session and a replica had when it was made. */
   found?: string;
   /** Some attempt may have taken effect, so only an answer can settle the call. */
@@ -79,7 +81,8 @@ export class Call {
     if (!(last instanceof Failed)) return last;
     // After `id_reused` the id is another request's, so this one can never have run under it.
     if (this.inDoubt || (this.isGiven && last.code !== "id_reused")) {
-      const token = [this.own, this.first && handoverText(this.id, this.first)].filter(Boolean).join(",");
+      const terms = this.first ?? this.handedOver;
+      const token = [this.own, terms && handoverText(this.id, terms)].filter(Boolean).join(",");
       return new Unknown(this.id, last.code, last.message, token);
     }
     return new Refused(leavesDoubt(last.code) ? "no_replica" : last.code, last.message);

@@ -77,8 +77,10 @@ export abstract class Subject {
   protected edit(verb: string, takes: Takes, fields: Body, { id }: EditOptions): Promise<Edited> {
     return this.#call("edit", id, fields, async (call) => {
       call.first = this.#cluster.firstCopies.get(this.#path, call.id);
+      call.handedOver = this.#handovers.get(call.id);
+      call.own = this.token;
       // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
-      const terms = call.first ?? this.#handovers.get(call.id) ?? this.#past.placeEdit();
+      const terms = call.first ?? call.handedOver ?? this.#past.placeEdit();
       const { token, sent } = await this.#tokenToSend(call);
       call.own = token;
       call.first ??= await this.#firstCopy(call, takes, terms, fields);

@@ -46,11 +46,16 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     let client = &session.client;
     let mut terms = Terms::new(&call, &client.clock, Instant::now(), client.deadline);
     let given = call.id().and_then(parse_id);
-    let not_sent = |error: Error| match given {
-        Some(id) => error.under_given_id(&id.to_string()),
-        None => error,
-    };
     let given_edit = given.filter(|_| call.is_edit());
+    let not_sent = |error: Error| {
+        let Some(id) = given else { return error };
+        let mut error = error.under_given_id(&id.to_string());
+        // The next process needs the terms as much as this one did.
+        if let (Error::Unknown { token, .. }, Some(handover)) = (&mut error, session.past.handover(id)) {
+            *token = format!("{},{handover}", session.token()).trim_start_matches(',').into();
+        }
+        error
+    };
     let mut first = given_edit.and_then(|id| client.first_copies().get(&session.list, id));
     if first.is_none() && given_edit.is_some_and(|id| client.clock.is_ahead(id)) {
         return Err(not_sent(Error::refused(ErrorCode::Invalid, ID_AHEAD)));

@@ -46,6 +46,8 @@ class Call:
     made: Moment = field(default_factory=Moment.now)
     first: FirstCopy | None = None
     """Of an edit."""
+    handed_over: Handover | None = None
+    """The terms that another process gave it. They must be handed on even if it never leaves this one."""
     found: str | None = None
     """Of a new `remove` or `set`: a token for all that the session and a replica had when it was made."""
     in_doubt: bool = False
@@ -64,7 +66,8 @@ class Call:
         # After `id_reused` the id is another request's, so this one can never have run under it.
         if self.in_doubt or (self.is_given and last.code != "id_reused"):
             handover = self.first and Handover(self.id, self.first.writer, self.first.number, self.first.seen)
-            return Unknown(self.id, last.code, last.message, f"{self.own},{handover or ''}".strip(","))
+            token = f"{self.own},{handover or self.handed_over or ''}".strip(",")
+            return Unknown(self.id, last.code, last.message, token)
         return Refused("no_replica" if last.code in DOUBTFUL else last.code, last.message)
 
 

@@ -58,8 +58,9 @@ class Subject:
     def _edit(self, verb: str, takes: Takes, id: str | None, **fields: object) -> Edited:
         with self._call("edit", id, fields) as call:
             call.first = self._cluster.first_copies.get().get(self._path, call.id)
+            call.handed_over, call.own = self._handovers.get(call.id), self.token
             # Edits are numbered in the order in which they were made, so this comes before any wait.
-            terms = call.first or self._handovers.get(call.id) or self._past.get().place_edit()
+            terms = call.first or call.handed_over or self._past.get().place_edit()
             call.own, sent = self._token_to_send(call)
             call.first = terms if isinstance(terms, FirstCopy) else self._first_copy(call, takes, terms, fields)
             try:

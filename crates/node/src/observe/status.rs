@@ -143,7 +143,11 @@ impl NodeStatus {
             in_doubt: seated(|shard| shard.is_in_doubt),
             awaiting_word: seated(|shard| shard.awaits_word),
             refilling: seated(|shard| shard.refilling),
-            sound_shards: if seated(has_forgotten) > 0 { sound.map(|it| it.shard).collect() } else { Vec::new() },
+            sound_shards: if seated(has_forgotten) > 0 {
+                sound.map(|it| it.shard).collect()
+            } else {
+                Vec::new()
+            },
             damaged: held()
                 .filter(|shard| shard.damage.holes + shard.damage.objects > 0 || shard.damage.is_lost)
                 .count(),
