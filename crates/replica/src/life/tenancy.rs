@@ -181,6 +181,11 @@ impl Replica {
                 let founded_in = self.standing.disk.intact_tenancy().filter(|_| !is_new);
                 self.set_disk_state(cx, DiskState { founded_in, ..DiskState::default() });
             }
+            // A disk that has lost its checkpoint knows no life. If the map says that the move is over, its log is of this tenancy.
+            Some(seat)
+                if self.lives.of(seat).node().is_none()
+                    && succession.is_none()
+                    && self.standing.disk.forgot.is_some() => {}
             Some(seat) if is_new && self.lives.of(seat).since != since => {
                 let filled = self.sources.has_copy && self.follows_streams();
                 self.set_disk_state(cx, DiskState { filled, ..DiskState::default() });
