@@ -30,6 +30,8 @@ The failure after the rename and the sync of the data folder have no test of the
 
 The simulated disk used to garble bytes that a write had left unchanged. The `Disk` trait never allowed that, and no
 log that appends within a sector could survive it. It now garbles a sector only from its first changed byte to its last.
+With parity, as on every real node, the log's random crashes still run on the harsher disk, since such a start writes no synced frame again.
+The store does write synced bytes again: the catalog, and a shard's last write if its slot is lost. It relies on the trait's promise there.
 
 ## Cost
 

@@ -18,6 +18,11 @@ hold is enough to go on without one.
 
 Raft entries behind a hole no longer stand in for that note, since they do not tell what was held.
 
+**Still open:** a witness on an old disk says that it never had the offer, and is believed. So if holes take the hold from all other
+witnesses, the item gets a second winner. The shard could also wait whenever a majority has lost the hold and no restarted witness has it.
+That has not been tried: every restarted replica would have to name all that it holds or has logged, and some offers that were never decided would stop the shard.
+`known_issue_a_held_claim_gets_a_second_winner_if_holes_and_an_old_disk_take_it_together` shows it.
+
 ## Test
 
 `a_shard_stops_if_a_held_claim_is_in_a_hole_in_every_log` and `a_held_claim_that_is_left_in_one_log_needs_no_operator` in

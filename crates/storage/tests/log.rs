@@ -167,6 +167,10 @@ proptest! {
     fn crashes_lose_nothing_that_was_synced_and_never_look_like_damage(seed: u64, has_parity: bool) {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut disk = SimulatedDisk::new(seed);
+        // The tail tells a start just where the synced frames end, so it has no reason to write any of them again.
+        if has_parity {
+            disk.garble_unchanged_bytes();
+        }
         let mut life = Life { owed: Vec::new(), next_number: 1 };
         for _ in 0..12 {
             while random.random_ratio(1, 3) {

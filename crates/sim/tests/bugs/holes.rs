@@ -724,3 +724,26 @@ fn expired_outcomes_are_no_loss_to_a_node_that_has_lost_every_checkpoint() {
     ",
     );
 }
+
+#[test]
+#[should_panic(expected = "the backup passes for whole")]
+fn known_issue_a_backup_passes_for_whole_over_a_lost_edit_of_a_list_that_survives() {
+    tell(
+        "
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1    -> ok
+        wait 2000
+        cut south
+        wait 3000
+        cat@south add zebra 1  -> ok
+        wait 5000
+        crash south
+        rot-rows zebra south
+        heal
+        wait 20000
+        cat@west read          -> session_lost
+        backup falls short
+    ",
+    );
+}

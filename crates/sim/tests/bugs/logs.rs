@@ -726,3 +726,29 @@ fn a_held_claim_that_is_left_in_one_log_needs_no_operator() {
         );
     }
 }
+
+/// Central's disk is from before the offer, and cannot be told from one that the offer never reached.
+#[test]
+#[should_panic(expected = "milk\\x03eve")]
+fn known_issue_a_held_claim_gets_a_second_winner_if_holes_and_an_old_disk_take_it_together() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        copy central
+        drop Raft.Append
+        drop Report to west
+        annie@east claim milk  -> won 1
+        cat@east:1 add eggs 1  -> ok
+        wait 300
+        crash west central north south east
+        rollback central
+        erase annie west north south east
+        heal
+        wait 15000
+        eve@north claim milk   -> no_majority
+    ",
+    );
+}

@@ -24,6 +24,7 @@ pub struct SimulatedDisk {
     next_file: FileId,
     capacity: u64,
     operations_left: Option<u64>,
+    garbles_unchanged_bytes: bool,
     random: SmallRng,
 }
 
@@ -48,6 +49,7 @@ impl SimulatedDisk {
             next_file: 0,
             capacity: 1 << 40,
             operations_left: None,
+            garbles_unchanged_bytes: false,
             random: SmallRng::seed_from_u64(seed),
         }
     }
@@ -55,6 +57,12 @@ impl SimulatedDisk {
     /// Files cannot grow once they hold this many bytes together.
     pub fn set_capacity(&mut self, bytes: u64) {
         self.capacity = bytes;
+    }
+
+    /// From now on a loss of power may also garble bytes that were written again unchanged, which is worse than a
+    /// [`Disk`] may be. It shows whether anything that was synced is written again.
+    pub fn garble_unchanged_bytes(&mut self) {
+        self.garbles_unchanged_bytes = true;
     }
 
     /// Lets this many more changes and syncs through, then fails them all until [`Self::mend`] or
@@ -84,7 +92,7 @@ impl SimulatedDisk {
         self.names = self.durable_names.clone();
         self.forget_unnamed();
         for contents in self.contents.values_mut() {
-            contents.lose_power(&mut self.random);
+            contents.lose_power(&mut self.random, self.garbles_unchanged_bytes);
         }
     }
 
@@ -177,7 +185,7 @@ impl SimulatedDisk {
 }
 
 impl Contents {
-    fn lose_power(&mut self, random: &mut SmallRng) {
+    fn lose_power(&mut self, random: &mut SmallRng, garbles_unchanged: bool) {
         for (mut offset, bytes) in std::mem::take(&mut self.unsynced) {
             let survival = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
             let (first, rest) = bytes.split_at(bytes.len().min(SECTOR - offset % SECTOR));
@@ -187,7 +195,7 @@ impl Contents {
                 } else if random.random_bool(0.2) {
                     let garbled: Vec<u8> = sector.iter().map(|_| random.random()).collect();
                     let has_changed = |at: &usize| self.durable.get(offset + at) != Some(&sector[*at]);
-                    let mut changed = (0..sector.len()).filter(has_changed);
+                    let mut changed = (0..sector.len()).filter(|at| garbles_unchanged || has_changed(at));
                     if let Some(first) = changed.next() {
                         let last = changed.next_back().unwrap_or(first);
                         overwrite(&mut self.durable, offset + first, &garbled[first..=last]);
