@@ -1,5 +1,7 @@
 # While a region was away, busy lists outgrew a node's memory and shut out every other list
 
+Status: fixed for lists whose items are removed now and then, or only added to. [Three parts are open](#what-is-open).
+
 ## How it showed
 
 With one region cut off, 110,000 edits to four lists of 24 items made a node refuse all other lists with `cache_full`. It then grew to
@@ -40,3 +42,19 @@ Without any cut, one household's adds to one item took every node past its budge
 - A backlog of over 65,536 edits is remembered up to 21 s longer, so that the shards do not all collect theirs at once.
 - Writing out or collecting a long list must first unpack its archived edits.
 - No format or protocol changed.
+
+## What is open
+
+`FULL=1 tests/cases/memory-02-busy-lists-through-a-cut` sends four lists 500 edits a second each through a ten-minute cut. It has not
+yet passed. It was run only on a machine with three to four times more work than cores. There no request failed during the cut, no node
+took more than 562 MiB of 1,024, and the replicas ended alike, 92 s and 140 s after the heal. But 33 requests failed in one run and over
+160 in the other, nearly all by timing out while the backlog was merged or collected.
+
+1. **A list's backlog is merged in one step, and collected in another.** For 300,000 edits each takes about a second of one thread.
+   Collecting a few items in each entry was considered and not built: every pass reads all rows, so it would not be much shorter.
+   `known_issue_a_backlog_is_collected_in_one_step_however_long`.
+2. **An item that is decreased and never removed still takes 700 bytes an edit.** What a decrease takes depends on single increases, so
+   those cannot be put away. With `MIX=changes` the nodes had taken 880 MiB after five and a half minutes, and were still growing.
+   `known_issue_an_item_that_is_decreased_and_never_removed_takes_much_memory`.
+3. **A list in use is in memory whole**, at about 75 bytes an edit. Those four lists would fill the default memory in an absence of
+   an hour or so (worked out). `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.

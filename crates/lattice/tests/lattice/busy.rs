@@ -237,3 +237,35 @@ fn adds_take_little_memory_too_and_can_still_be_decreased_and_bought() {
     list.edit(&add);
     assert_eq!(list.join(&other).items()["milk"], 1);
 }
+
+/// An item that takes these edits in turn while a replica is absent.
+fn after_an_absence(count: usize, edits: &[Edit]) -> Replica {
+    let mut list = Replica::new(list::KIND, 1);
+    edits.iter().cycle().take(count).for_each(|edit| drop(list.edit(&edit.encode())));
+    list
+}
+
+const ADD_AND_REMOVE: [Edit; 2] = [Edit::Add { item: "milk", quantity: 1 }, Edit::Remove { item: "milk" }];
+
+#[test]
+#[should_panic(expected = "bytes for each edit")]
+fn known_issue_an_item_that_is_decreased_and_never_removed_takes_much_memory() {
+    let list = after_an_absence(4000, &[2, -1].map(|by| Edit::Change { item: "milk", by }));
+    let each = list.object.heap_bytes() / 4000;
+    assert!(each < 200, "{each} bytes for each edit");
+}
+
+#[test]
+#[should_panic(expected = "grows with the absence")]
+fn known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory() {
+    let [short, long] =
+        [10_000, 40_000].map(|count| after_an_absence(count, &ADD_AND_REMOVE).object.heap_bytes());
+    assert!(long < 2 * short, "its memory grows with the absence, from {short} to {long} bytes");
+}
+
+#[test]
+#[should_panic(expected = "one entry collects the whole backlog")]
+fn known_issue_a_backlog_is_collected_in_one_step_however_long() {
+    let entries = after_an_absence(100_000, &ADD_AND_REMOVE).collect(Replica::whole_cut);
+    assert!(entries > 1, "one entry collects the whole backlog, and its thread does nothing else meanwhile");
+}
