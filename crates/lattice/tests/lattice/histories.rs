@@ -78,6 +78,8 @@ struct World {
     /// The copies that an empty or old disk took. Each may count in place of the first, until that has been collected.
     from_empty_disks: Mask,
     made_on_old_disks: Mask,
+    /// The rows that some collection was free to forget.
+    collected: Mask,
     shown: HashMap<Mask, i64>,
     /// The receipts, and then the quantity in the end.
     results: Vec<i64>,
@@ -121,6 +123,7 @@ impl World {
             history: Vec::new(),
             from_empty_disks: 0,
             made_on_old_disks: 0,
+            collected: 0,
             shown: HashMap::new(),
             results: Vec::new(),
             origins: 0,
@@ -206,10 +209,10 @@ impl World {
             let known: Vec<Row> =
                 self.history.iter().filter(|row| row.dot & state.mask != 0).copied().collect();
             // What a first copy took may be forgotten before such a repeat comes.
-            let too_late = |row: &Row| Row {
-                only_seen: row.only_seen
-                    && (row.kind == Kind::Change || row.dot & self.from_empty_disks == 0),
-                ..*row
+            let too_late = |row: &Row| {
+                let is_late =
+                    row.dot & self.from_empty_disks != 0 && self.copies(row.name) & self.collected != 0;
+                Row { only_seen: row.only_seen && (row.kind == Kind::Change || !is_late), ..*row }
             };
             let is_allowed =
                 allows(&known, shown) || allows(&Vec::from_iter(known.iter().map(too_late)), shown);
@@ -382,7 +385,9 @@ impl World {
                 }
                 if at == OLD_DISK {
                     // Otherwise its node refuses the read.
-                    if !state.it.object.may_show_what_was_taken() {
+                    let lacks_retirement =
+                        state.it.seen().retirements() < self.log.last().unwrap().it.seen().retirements();
+                    if !(lacks_retirement && state.it.object.may_show_what_was_taken()) {
                         self.check(&state);
                     }
                 } else {
@@ -454,6 +459,7 @@ impl World {
         let seen = self.reports.iter().map(|(_, aged)| aged.it.clone()).reduce(|a, b| a.meet(&b)).unwrap();
         let stable =
             Cut { seen, turn: states.iter().map(|it| it.it.turn).min().unwrap(), unfolded, ..Cut::default() };
+        self.collected |= self.reports.iter().fold(Mask::MAX, |all, (_, aged)| all & aged.mask);
         let mut has_folded = false;
         self.enter_with(&states, to, |State { it, .. }| {
             if let Some(cut) = it.object.cut(&stable, |dot| stable.seen.has(dot)) {
