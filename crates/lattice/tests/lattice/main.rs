@@ -9,6 +9,7 @@ mod hostile;
 mod large;
 mod laws;
 mod long;
+mod long_pasts;
 mod names;
 mod oracle;
 mod replica;

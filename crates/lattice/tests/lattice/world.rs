@@ -97,6 +97,8 @@ pub struct World {
     pub edits: Vec<Made>,
     pub deltas: Vec<Delta>,
     pub log: Vec<Entry>,
+    /// Whether tokens carry the ids of their sessions' last edits.
+    pub names_own_edits: bool,
     untouched: Replica,
     sessions: [(Token, u64); 3],
     disks: Vec<Member>,
@@ -128,6 +130,7 @@ impl World {
             edits: Vec::new(),
             deltas: Vec::new(),
             log: Vec::new(),
+            names_own_edits: false,
             untouched,
             sessions: Default::default(),
             disks: Vec::new(),
@@ -267,6 +270,9 @@ impl World {
         if let Ok(sent) = replica.try_edit(&edit, &manner) {
             self.edits.push(Made { edit, sent, manner, numbered, turn: replica.turn as usize });
             token.join(&replica.token());
+            if self.names_own_edits {
+                token.own_edits.note(name);
+            }
         }
     }
 

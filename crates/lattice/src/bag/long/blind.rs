@@ -12,6 +12,7 @@ use super::super::forget::Earliest;
 use super::index::Past;
 use super::offer::{Within, knows, same_writer};
 use super::run::Column;
+use super::twins::OtherCopies;
 use super::{Edits, LongSum};
 use crate::wire::clamp;
 use crate::{Dot, Numbered};
@@ -140,7 +141,8 @@ impl LongSum {
             if is_increase {
                 self.figures[at].debts[Column::Taken as usize] = clamp(-plain);
             } else {
-                let taken = self.taken_by(edits, at, &earlier, plain, decreased);
+                let [added, gone] = self.known_by_other_copies(edits, at);
+                let taken = self.taken_by(edits, at, &earlier, plain + added - gone, decreased);
                 self.plain += i128::from(self.figures[at].amounts[Column::Taken as usize] - taken);
                 self.figures[at].amounts[Column::Taken as usize] = taken;
             }
@@ -181,6 +183,20 @@ impl LongSum {
         self.increases.total_in(past, Column::Most) + odd.sum::<i128>()
     }
 
+    /// The filed increases and decreases that a blind decrease knows, though not by the copies that count.
+    fn known_by_other_copies(&self, edits: Edits, at: usize) -> [i128; 2] {
+        let of = |increases: bool| {
+            let filed = self.filed_with_twins.iter().filter(|at| (edits.face(**at).amount > 0) == increases);
+            let most = |at: usize| match self.notes[at].rest {
+                Some(_) => edits.face(at).asked(),
+                None => edits.all[at].worth.saturating_abs(),
+            };
+            OtherCopies::of(edits, filed.map(|at| (*at, most(*at))))
+        };
+        let copies = self.other_copies.get_or_init(|| [true, false].map(of));
+        copies.each_ref().map(|it| it.known_to(edits.scene.cx, edits.face(at)))
+    }
+
     /// A blind decrease takes at most the increases that it saw. Only without `only_seen` can it also be overdrawn.
     fn most_taken_by(&self, edits: Edits, at: usize) -> i64 {
         let row = edits.face(at);
@@ -188,6 +204,7 @@ impl LongSum {
         let odd = others.chain(self.folds.iter().copied()).map(|at| &edits.all[at]);
         let mut known = self.increases.total_in(&edits.past(at), Column::Most);
         if known < row.asked().into() {
+            known += self.known_by_other_copies(edits, at)[0];
             known += i128::from(edits.scene.increases_known(row, odd, row.asked()));
         }
         clamp(known).min(row.asked()).max(self.least_taken_by(edits, at))

@@ -305,16 +305,22 @@ pub(super) fn stop_before(dots: &mut Seen, dot: Dot) {
 }
 
 /// The amounts of some adds, sets or increases by a change.
+#[derive(Clone, Debug)]
 pub(in crate::bag) struct Totals(Index);
 
 impl Totals {
     pub fn of<'a>(rows: impl Iterator<Item = &'a Row>) -> Self {
+        Self::of_amounts(rows.map(|row| (row, row.increases())))
+    }
+
+    /// Of any rows, each with its amount.
+    pub(super) fn of_amounts<'a>(rows: impl Iterator<Item = (&'a Row, i64)>) -> Self {
         let (mut index, mut rows) = (Index::default(), Vec::from_iter(rows));
-        rows.sort_unstable_by_key(|row| row.dot);
-        rows.iter().enumerate().for_each(|(at, row)| _ = index.push(at, row, &Seen::NONE, &Seen::NONE));
+        rows.sort_unstable_by_key(|(row, _)| row.dot);
+        rows.iter().enumerate().for_each(|(at, (row, _))| _ = index.push(at, row, &Seen::NONE, &Seen::NONE));
         let figures =
-            Vec::from_iter(rows.iter().map(|row| Figures { amounts: [row.increases(); 2], debts: [0; 2] }));
-        index.sum_up(&figures, |at| rows[at].dot);
+            Vec::from_iter(rows.iter().map(|(_, amount)| Figures { amounts: [*amount; 2], debts: [0; 2] }));
+        index.sum_up(&figures, |at| rows[at].0.dot);
         Self(index)
     }
 

@@ -17,12 +17,15 @@ mod blind;
 mod index;
 mod offer;
 mod run;
+mod twins;
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 pub(super) use index::Totals;
 use index::{Index, Past, stop_before};
 use run::{Column, Figures};
+use twins::OtherCopies;
 
 use super::forget::Earliest;
 use super::row::{Kind, Row};
@@ -31,7 +34,8 @@ use crate::Seen;
 
 /// Every replica must have the same value, since quantities can depend on it.
 pub(super) const LONG: usize = 256;
-/// So many edits with twins are compared one by one. Of any further ones, only the copy that counts can be known.
+/// So many edits with twins are compared one by one. Of any further ones, only a blind decrease can know
+/// [another copy](twins) than the one that counts.
 const MAX_TWINNED: usize = 32;
 /// Of concurrent sets, a blind decrease finds only the largest so many.
 const MAX_SETS: usize = 8;
@@ -43,6 +47,9 @@ pub(super) struct LongSum {
     /// Folds and their shares, sets, and edits with twins. To know one is not just to have seen one dot.
     odd_increases: Vec<OddIncrease>,
     odd_decreases: Vec<usize>,
+    filed_with_twins: Vec<usize>,
+    /// Of the increases among those, and of the decreases. Worked out when a blind decrease first needs them.
+    other_copies: OnceCell<[OtherCopies; 2]>,
     /// The fold's own row, if its increases are not counted by it.
     folds: Vec<usize>,
     /// Of the sets, only this one counts.
@@ -187,6 +194,7 @@ impl LongSum {
         sets.sort_unstable_by_key(|at| std::cmp::Reverse((edits.all[*at].worth, edits.face(*at).dot)));
         self.largest_set = self.largest_set.or(sets.first().copied());
         twinned.sort_unstable_by_key(|at| std::cmp::Reverse(edits.rank(*at)));
+        self.filed_with_twins.extend(twinned.iter().skip(MAX_TWINNED));
         filed.extend(twinned.drain(MAX_TWINNED.min(twinned.len())..));
         sets.into_iter().take(MAX_SETS).chain(twinned).for_each(|at| self.add_odd(edits, at));
         filed.sort_unstable_by_key(|at| edits.face(*at).dot);
