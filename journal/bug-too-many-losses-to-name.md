@@ -18,6 +18,9 @@ for retired, on any list.
 The log notes that there were lists beyond the 1,024, until a peer has them. If a hole without fingerprints is found
 meanwhile, its whole range counts as lost: each list in it that is empty answers `behind` until the loss is accepted.
 
+**Still open:** the doubt covers edits that survived too, whose sessions then get a false `session_lost`. That is new with this fix, and
+less harmful than a read that silently lacks an edit. `known_issue_a_session_is_called_lost_over_a_surviving_edit_if_too_many_lists_lost_one` shows it.
+
 ## Test
 
 `tests/cases/disks-05-lost-list-reads-as-empty`, and

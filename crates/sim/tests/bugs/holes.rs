@@ -747,3 +747,46 @@ fn known_issue_a_backup_passes_for_whole_over_a_lost_edit_of_a_list_that_survive
     ",
     );
 }
+
+/// The lists whose names sort next to the first one's, or last, get bread, so that the rot spares the first.
+#[test]
+#[should_panic(expected = "but it was: session_lost")]
+fn known_issue_a_session_is_called_lost_over_a_surviving_edit_if_too_many_lists_lost_one() {
+    const LISTS: usize = 700;
+    let (spared, hit): (Vec<_>, Vec<_>) =
+        (1..LISTS).partition(|n| *n < 10 || n.to_string().starts_with(['1', '9']));
+    let adds = |node, item, lists: &[usize]| -> String {
+        lists.iter().map(|n| format!("{node}{n}@{node}:{n} add {item} 1 -> ok\n")).collect()
+    };
+    let spread = adds("west", "tea", &Vec::from_iter(1..LISTS));
+    let (spared, hit) = (adds("south", "bread", &spared), adds("south", "zebra", &hit));
+    trellis_sim::tell_times(
+        1,
+        &format!(
+            "
+            with tiny limits       # so that even one ended incarnation is retired
+            with {LISTS} lists
+            with no cache
+            with checkpoints every 500
+            ann@west add milk 1    -> ok
+            {spread}
+            wait 2000
+            cut south
+            wait 3000
+            cat@south add eggs 1   -> ok
+            {spared}
+            wait 3000
+            {hit}
+            wait 3000
+            zed@south:1 add jam 1  -> ok
+            wait 5000
+            crash south
+            rot-rows zebra south
+            heal
+            wait 400000
+            dan@west read          -> eggs 1, milk 1
+            cat@south read         -> eggs 1, milk 1
+        "
+        ),
+    );
+}
