@@ -1,6 +1,6 @@
 # While a region was away, busy lists outgrew a node's memory and shut out every other list
 
-Status: fixed for lists whose items are removed now and then, or only added to. [Three parts are open](#what-is-open).
+Status: fixed for lists whose items are removed now and then, or only added to. [Four parts are open](#what-is-open).
 
 ## How it showed
 
@@ -58,3 +58,7 @@ took more than 562 MiB of 1,024, and the replicas ended alike, 92 s and 140 s af
    `known_issue_an_item_that_is_decreased_and_never_removed_takes_much_memory`.
 3. **A list in use is in memory whole**, at about 75 bytes an edit. Those four lists would fill the default memory in an absence of
    an hour or so (worked out). `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.
+4. **The limit on a list's time can refuse its usual edits during the heal.** Both runs above were made before that limit. In a later one
+   (`FULL=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS=50`), no other list's request failed, no node took more than 427 MiB, and the replicas were alike
+   after 90 s, but 5,237 of the busy lists' edits got `list_time` in the first 35 s. The likely cause, not traced: one slow step marks a list as dear,
+   and its catch-up's fetch is then charged too. `known_issue_a_backlog_gets_a_lists_usual_edits_refused`.

@@ -103,6 +103,15 @@ mod tests {
         assert!((now / 6..now / 3).contains(&spent), "{spent:?} of {now:?}");
     }
 
+    /// After a heal, one edit may have to index a list's whole backlog, and the fetch that follows is charged too.
+    #[test]
+    #[should_panic(expected = "one slow step gets edits refused")]
+    fn known_issue_a_backlog_gets_a_lists_usual_edits_refused() {
+        let (mut share, mut object) = (TimeShare::default(), Excess::default());
+        share.charge(&mut object, ThreadTime::alone(1000 * MS), Duration::ZERO);
+        assert!(!share.holds_back(object, 1000 * MS), "one slow step gets edits refused");
+    }
+
     #[test]
     fn one_dear_edit_holds_nothing_back_for_long() {
         let (mut share, mut object) = (TimeShare::default(), Excess::default());
