@@ -26,3 +26,12 @@ In `crates/sim/tests/bugs/ids.rs`: `a_winner_whose_id_has_just_grown_old_is_told
 
 An old id now costs up to two reads of the store, and a replica that lags must catch up on the list before it says `id_expired`.
 While a store has a hole where the outcome would be, the answer waits for the repair. Not measured. No format changed.
+
+## What remains
+
+A store drops an outcome by the time in its id alone, while a replica that still has it shows it until its stamp is old too. So a claim whose
+id was already old when it ran can get `id_expired` at one replica, and then its outcome at another. It does not run again.
+`known_issue_an_id_that_was_old_when_it_ran_stays_expired_at_replicas_that_still_have_its_outcome` shows it.
+
+Withholding the outcome by its id alone, once a barrier has expired that, was tried. A replica that lags then tells a winner `id_expired`
+a moment after the claim ran, which is worse, and `clocks-02-winner-told-expired` fails.

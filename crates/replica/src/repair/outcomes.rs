@@ -251,6 +251,8 @@ pub struct OutcomeSearch {
     /// The last round asked every seat.
     was_in_vain: bool,
     is_lost: bool,
+    /// The checkpoint that must be stored before the holes are closed.
+    closed_after: Option<u64>,
     retry: Retry,
     pace: Pace,
 }
@@ -318,6 +320,15 @@ impl Replica {
     pub(super) fn on_missing(&mut self, case: Case, missing: Vec<Positions>) {
         if self.damage.is_current(case) {
             (self.damage.outcome_search.wanted, self.damage.outcome_search.stage) = (missing, Stage::Asking);
+        }
+    }
+
+    fn end_outcome_search(&mut self, cx: &mut Context, case: Case) {
+        let search = &mut self.damage.outcome_search;
+        let closed: Vec<_> = search.holes.iter().map(|id| (*id, Vec::new())).collect();
+        search.restart();
+        if !closed.is_empty() {
+            self.narrow(cx, case, closed);
         }
     }
 
@@ -409,13 +420,18 @@ impl<O: Object> Shard<O> {
             Stage::Idle if !search.doubted.is_empty() => {
                 (search.stage, search.wanted) = (Stage::Asking, std::mem::take(&mut search.doubted));
             }
+            // A hole may have had outcomes that the peers have dropped. Until a base says that their ids are
+            // forgotten, only the hole keeps them from running again after a crash.
+            Stage::Asking if search.wanted.is_empty() && !holes.is_empty() && !search.holes.is_empty() => {
+                let generation = search.closed_after.unwrap_or_else(|| replica.want_checkpoint(cx));
+                replica.damage.outcome_search.closed_after = Some(generation);
+                if self.store_through(cx, generation) {
+                    self.replica.end_outcome_search(cx, case);
+                }
+            }
             // The second: they have expired in the meantime.
             Stage::Asking if search.wanted.is_empty() || holes.is_empty() && !search.holes.is_empty() => {
-                let closed: Vec<_> = search.holes.iter().map(|id| (*id, Vec::new())).collect();
-                search.restart();
-                if !closed.is_empty() {
-                    replica.narrow(cx, case, closed);
-                }
+                replica.end_outcome_search(cx, case);
             }
             Stage::Asking if search.retry.is_due(cx) => {
                 let useful = in_reach.minus(search.exhausted);

@@ -301,3 +301,64 @@ fn known_issue_many_ids_that_expired_ahead_of_their_time_hold_up_no_other() {
     "
     ));
 }
+
+/// A store drops expired outcomes after some of its writes, so this makes many.
+fn drop_outcomes(nodes: &str) -> String {
+    format!("bob@west add tea 1 -> ok \n wait 500 \n checkpoint {nodes} \n").repeat(25)
+}
+
+/// See journal/bug-winner-told-expired.md.
+#[test]
+#[should_panic(expected = "ann@north again")]
+fn known_issue_an_id_that_was_old_when_it_ran_stays_expired_at_replicas_that_still_have_its_outcome() {
+    let drop_outcomes = drop_outcomes("west");
+    tell(&format!(
+        "
+        with outcomes for 100000
+        with checkpoints every 3600000
+        ann@west add milk 1          -> ok
+        wait 110000
+        bob@west claim tea           -> absent
+        wait 100000
+        ann@west claim milk aged 95  -> won 1
+        checkpoint west
+        wait 70000
+        {drop_outcomes}
+        ann@west again               -> id_expired
+        wait 1000
+        ann@north again              -> id_expired
+    "
+    ));
+}
+
+#[test]
+fn a_claim_does_not_run_again_at_a_node_that_crashed_just_after_it_repaired_its_outcomes() {
+    let drop_outcomes = drop_outcomes("west central north east");
+    tell(&format!(
+        "
+        with outcomes for 100000
+        with checkpoints every 3600000
+        bob@west add milk 1       -> ok
+        wait 110000
+        annie@west claim milk     -> won 1
+        annie@west release milk   -> released
+        cathy@west claim milk     -> won 1
+        dan@west checkout 0       -> won, milk 1
+        wait 2000
+        checkpoint {EVERYONE}
+        wait 2000
+        crash south
+        wait 170000
+        {drop_outcomes}
+        rot-rows cathy south
+        mend south
+        await south damaged
+        wait 10000
+        expect south not damaged
+        crash south east
+        mend south                               # without east's clock, it refuses only what it has forgotten
+        wait 5000
+        cathy@south again         -> id_expired
+    "
+    ));
+}
