@@ -1,6 +1,6 @@
 # A removed add was bought through its twin
 
-Status: fixed for a session's own last eight edits. It is open for edits that the session only read, and for its earlier ones.
+Status: fixed for a session's own last eight edits. It is open for edits that the session only read, for its earlier ones, and for those with a `writer` that the removal does not give.
 
 ## How it showed
 
@@ -35,6 +35,8 @@ So the add stays, which is the safe side, and goes when the copies meet.
 
 `tests/cases/edits-04-removed-edit-is-bought-through-its-twin`. In `crates/lattice/tests/lattice/histories.rs`, the sessions without a
 writer now carry these ids, and `known_issue_an_add_that_a_session_only_read_is_bought_through_its_twin` shows the open part.
+`known_issue_a_numbered_add_that_is_removed_without_its_writer_is_bought_through_its_twin` shows a session that numbers only some of its edits,
+as the audit found. Tokens could carry those names too, but every library's token would grow for it. That has not been tried.
 
 ## Cost
 

@@ -158,6 +158,9 @@ impl World {
             ["again", index, at, ref flags @ ..] => self.again(index.parse().unwrap(), place(at), flags),
             ["first", index, at] => self.first(index.parse().unwrap(), place(at)),
             ["read", who, at] => self.read(session(who).unwrap(), place(at)),
+            ["hand", from, to] => {
+                self.tokens[session(to).unwrap()] = self.tokens[session(from).unwrap()].clone()
+            }
             ["forget", who] => self.tokens[session(who).unwrap()] = Known::default(),
             ["checkout", at] => self.checkout(place(at)),
             ["sync", from, to] => places(to).for_each(|to| self.hear(to, &self.states[place(from)].clone())),
@@ -643,6 +646,14 @@ fn known_issue_a_late_first_copy_hides_an_add_until_it_meets_its_repeat() {
 #[should_panic(expected = "the removed add was bought")]
 fn known_issue_an_add_that_a_session_only_read_is_bought_through_its_twin() {
     let results = tell("ann +1 b; again 0 c; read bob c; bob remove a; sync b a; checkout a");
+    assert_eq!(results, [0, 0], "the removed add was bought");
+}
+
+/// The token names no edit that has a writer, and a removal without that writer cannot go by its number.
+#[test]
+#[should_panic(expected = "the removed add was bought")]
+fn known_issue_a_numbered_add_that_is_removed_without_its_writer_is_bought_through_its_twin() {
+    let results = tell("phone +1 b; hand phone ann; again 0 c; ann remove a; sync c a; checkout a");
     assert_eq!(results, [0, 0], "the removed add was bought");
 }
 
