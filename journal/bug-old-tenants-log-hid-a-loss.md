@@ -16,13 +16,14 @@ A log counts only if it was founded, restored or inherited in the present tenanc
 A sibling: an empty disk that had rejoined counted as sound before it had its log. If the other two copies were then lost, it lowered its bar and the shard went on.
 It now counts as empty while no log meets its bar.
 
-That first made a new bug. A tenant that had lost its checkpoint took its tenancy for a new one, so its own log counted for nothing, and three of them stopped the shard.
-It now keeps what it knows of its damage, if the map says that its move is over.
+That first made two new bugs. A tenant that had lost its checkpoint took its tenancy for a new one, so its own log counted for nothing, and three of them stopped the shard.
+It now keeps what it knows of its damage, if the map says that its move is over. And a tenant that had left and then restarted could not say
+whose log it had, so its heir counted as empty. It now notes that when it leaves.
 
 ## Test
 
-`a_log_from_an_earlier_tenancy_…` and `three_new_tenants_…` in `crates/sim/tests/bugs/moving.rs`, `an_empty_disk_that_has_rejoined_…` in `crates/sim/tests/rules/rejoining.rs`, and the case.
+`a_log_from_an_earlier_tenancy_…`, `three_new_tenants_…` and `an_heir_counts_by_the_log_…` in `crates/sim/tests/bugs/moving.rs`, `an_empty_disk_that_has_rejoined_…` in `crates/sim/tests/rules/rejoining.rs`, and the case.
 
 ## Cost
 
-Such shards now wait for `accept-loss`. An heir whose last tenant had a hole in its log counts as empty too, which matters only beside enough other empty disks to make a majority.
+Such shards now wait for `accept-loss`. An heir whose last tenant had itself not settled counts as empty too, which matters only beside enough other empty disks to make a majority.

@@ -35,6 +35,8 @@ pub enum Provenance {
     Outrun,
     /// It last counted, or inherited its seat's log, in these files, while it took edits under this origin.
     Run(FilesId, Origin),
+    /// It has no seat any more, and has the log of the tenancy with this `since`.
+    Left(u64),
 }
 
 /// For each seat, the `since` and the count of the last life that is known to have rejoined.
@@ -57,7 +59,7 @@ impl LastRejoined {
 impl Provenance {
     pub fn is_in_doubt(self, files: FilesId) -> bool {
         match self {
-            Self::New => false,
+            Self::New | Self::Left(_) => false,
             Self::Files(last) | Self::Run(last, _) => last != files,
             Self::Superseded | Self::Outrun => true,
         }

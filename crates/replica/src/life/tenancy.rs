@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use trellis_lattice::Object;
 use trellis_mesh::NodeId;
 
+use super::doubt::Provenance;
 use super::rejoin::DiskState;
 use super::succession::Promises;
 use crate::disk::checkpoint::Base;
@@ -179,7 +180,9 @@ impl Replica {
             None => {
                 // A node that leaves its seat while running hands its holds on from memory, and drops them from the log.
                 let founded_in = self.standing.disk.intact_tenancy().filter(|_| !is_new);
-                self.set_disk_state(cx, DiskState { founded_in, ..DiskState::default() });
+                let provenance =
+                    self.standing.disk.tenancy_of_log().map_or(Provenance::New, Provenance::Left);
+                self.set_disk_state(cx, DiskState { founded_in, provenance, ..DiskState::default() });
             }
             // A disk that has lost its checkpoint knows no life. If the map says that the move is over, its log is of this tenancy.
             Some(seat)
