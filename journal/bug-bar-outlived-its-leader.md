@@ -1,5 +1,7 @@
 # Four healthy regions never ordered
 
+Status: open in part, when no leader answers. No fix exists for that: the three that are left cannot tell it from an old disk that had helped to commit the entry.
+
 ## How it showed
 
 North rejoined while only the leader had an entry that it never committed. The leader died for good, and south came back empty. All four had rejoined, and no claim was ever decided again.

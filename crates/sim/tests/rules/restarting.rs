@@ -206,9 +206,8 @@ fn a_word_is_refused_for_a_disk_that_lacks_its_own_edits_also_once_it_has_them_b
 }
 
 /// Only a follower's log has the last entry, so nothing tells north that it was never committed.
-#[test]
-fn a_word_lowers_a_bar_that_has_outlived_the_only_log_that_met_it() {
-    tell(
+fn a_bar_outlives_the_only_log_that_met_it(word: &str) {
+    tell(&format!(
         "
         ann@west add milk 1     -> ok
         wait 2000
@@ -222,11 +221,23 @@ fn a_word_lowers_a_bar_that_has_outlived_the_only_log_that_met_it() {
         crash central
         pass Any
         wait 5000
-        vouch north
+        {word}
         wait 3000
         bob@south claim milk    -> won 1, unheard west central
-    ",
-    );
+    "
+    ));
+}
+
+#[test]
+fn a_word_lowers_a_bar_that_has_outlived_the_only_log_that_met_it() {
+    a_bar_outlives_the_only_log_that_met_it("vouch north");
+}
+
+/// No three regions are down or rejoining at once. But north's disk might be an old one that had helped to commit the entry.
+#[test]
+#[should_panic(expected = "but it was: no_majority")]
+fn known_issue_three_regions_that_count_order_though_one_awaits_an_entry_that_has_died() {
+    a_bar_outlives_the_only_log_that_met_it("");
 }
 
 /// `count-no-founder`: the four wait for the fifth.
