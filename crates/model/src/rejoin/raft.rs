@@ -92,7 +92,8 @@ impl Rejoin {
         };
         let current = message.lives == node.lives || self.errs(unguarded) || self.errs(Mistake::NoDigest);
         let barred = matches!(message.body, Body::RequestVote { log, .. } if !node.allows(log));
-        if !node.rejoined || !current || barred && !self.errs(Mistake::VoteBelowBar) {
+        let may_promise = node.rejoined && !node.is_little_known;
+        if !may_promise || !current || barred && !self.errs(Mistake::VoteBelowBar) {
             return Ok(None);
         }
         if term > node.term {

@@ -30,6 +30,15 @@ impl Replica {
         }
     }
 
+    /// Whether it may vote, acknowledge entries and hold offers.
+    ///
+    /// Its disk may later be replaced by an old one. If the next life then met nobody who knew of this one, it could take a lower
+    /// number, and this one's acknowledgements would go on counting. So a life that a word has let in first makes itself known to a
+    /// majority, without which nothing is decided anyway.
+    pub fn may_promise(&self) -> bool {
+        self.is_rejoined() && !self.standing.is_little_known
+    }
+
     /// Whether it has yet to rejoin or to meet its bar, and would take an operator's word.
     pub fn awaits_word(&self) -> bool {
         self.standing.announced && self.wants_answers() && self.vouchable_promises().is_some()

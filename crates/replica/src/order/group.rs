@@ -342,7 +342,7 @@ impl Replica {
     }
 
     fn step_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
-        let Some(seat) = self.current_seat(cx, from, lives).filter(|_| self.is_rejoined()) else { return };
+        let Some(seat) = self.current_seat(cx, from, lives).filter(|_| self.may_promise()) else { return };
         let Some(&kind) = KINDS.get(usize::from(message.kind)).filter(|kind| message.is_possible(**kind))
         else {
             return cx.counters.messages_rejected += 1;

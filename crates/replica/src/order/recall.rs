@@ -147,7 +147,7 @@ impl Replica {
     }
 
     pub fn on_recall(&mut self, cx: &mut Context, from: NodeId, term: u64, lives: Digest) {
-        if self.current_seat(cx, from, lives).is_some() && self.is_rejoined() && self.group.term() == term {
+        if self.current_seat(cx, from, lives).is_some() && self.may_promise() && self.group.term() == term {
             self.send(cx, from, Lane::Order, &Message::Recalled { term, lives, holds: self.holds.to_vec() });
         }
     }

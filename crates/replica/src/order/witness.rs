@@ -69,7 +69,7 @@ impl<O: Object> Visit<'_, O> {
     fn can_hold(&self, offer: &Offer) -> bool {
         let replica = &*self.replica;
         let view = WitnessView {
-            rejoined: replica.is_rejoined(),
+            rejoined: replica.may_promise(),
             term: replica.group.term(),
             lives: replica.lives.digest(),
         };

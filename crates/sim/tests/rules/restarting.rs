@@ -291,3 +291,65 @@ fn a_log_with_a_hole_adopts_a_hold_that_one_restarted_peer_lacks() {
     ",
     );
 }
+
+/// Central restarts twice while only west, the leader, hears it, and the last word for it is true. It is then rolled back,
+/// and rejoins through the other three under a lower number than the life that west knows.
+fn a_life_that_only_the_leader_knows(before_the_restarts: &str, between_them: &str) {
+    tell(&format!(
+        "
+        ann@west add milk 1  -> ok
+        wait 500
+        drop Raft.RequestPreVote
+        drop Offer Raft from west
+        drop Any from west central to north south east
+        drop Any from north south east to west central
+        {before_the_restarts}
+        copy central
+        crash central
+        mend central
+        wait 1000
+        {between_them}
+        crash central
+        mend central
+        wait 1000
+        vouch central
+        await central rejoined
+        wait 500
+        pass Raft from west to central
+        ann@west claim milk session
+        wait 500                                 # central must not acknowledge it
+        crash central
+        rollback central
+        drop Any from west to central
+        drop Any from central to west
+        pass Any from central to north south east
+        pass Any from north south east to central
+        drop Raft.RequestPreVote
+        mend central
+        await central rejoined
+        wait 200
+        drop Any from north to central south east
+        drop Any from central south east to north
+        pass Any from west to north
+        pass Any from north to west
+        wait 1500                                # west must not count north as the third
+        crash west north
+        pass Any
+        wait 1000
+        elect south
+        bob@south claim milk session  -> won 1
+        ann -> unknown
+    "
+    ));
+}
+
+/// `promise-while-little-known`: ann and bob both win.
+#[test]
+fn two_true_words_and_then_an_old_disk_cost_no_outcome() {
+    a_life_that_only_the_leader_knows("", "vouch central\n await central rejoined\n wait 500");
+}
+
+#[test]
+fn nor_does_one_word_and_a_snapshot_of_a_life_that_never_rejoined() {
+    a_life_that_only_the_leader_knows("crash central\n mend central\n wait 1000", "");
+}
