@@ -358,7 +358,8 @@ impl<O: Object> Shard<O> {
                 || replica.is_outrun()
                 || replica.awaits_acceptance(cx),
             is_in_doubt: replica.standing.disk.provenance.is_in_doubt(cx.settings.files),
-            awaits_word: replica.awaits_word() && !(replica.is_rejoined() && replica.can_order(cx)),
+            awaits_word: replica.awaits_word() && !(replica.is_rejoined() && replica.can_order(cx))
+                || replica.awaits_word_for_its_heir(cx),
             awaits_answers: replica.awaits_answers(cx),
             tidying: replica.tidying(),
             untidy: replica.untidy.keys().len(),

@@ -141,7 +141,7 @@ impl NodeStatus {
             catching_up: seated(|shard| shard.catching_up),
             forgetful: seated(|shard| shard.has_forgotten),
             in_doubt: seated(|shard| shard.is_in_doubt),
-            awaiting_word: seated(|shard| shard.awaits_word),
+            awaiting_word: held().filter(|shard| shard.awaits_word).count(),
             refilling: seated(|shard| shard.refilling),
             sound_shards: if seated(has_forgotten) > 0 {
                 sound.map(|it| it.shard).collect()

@@ -216,7 +216,7 @@ pub struct ShardStatus {
     pub has_forgotten: bool,
     /// Its disk is a copy, or its node has run on another since.
     pub is_in_doubt: bool,
-    /// It cannot order until more peers answer it, or an operator vouches for its disk.
+    /// It cannot order, or the heir of its seat cannot, until more peers answer or an operator vouches for its disk.
     pub awaits_word: bool,
     /// Some peer in reach has yet to answer it, and may show that its disk is an old one.
     pub awaits_answers: bool,

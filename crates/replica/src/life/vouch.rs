@@ -14,6 +14,8 @@ use crate::replica::Replica;
 /// A peer whose disk is full or has stalled is in reach, and never answers.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const LAPSES_AFTER: Duration = Duration::from_secs(10);
+/// An heir that waits asks far more often than this.
+const HEIR_WAITS_FOR: Duration = Duration::from_secs(3);
 
 /// A word that has yet to be used.
 #[derive(Clone, Copy)]
@@ -22,8 +24,19 @@ pub struct Word {
     were_in_reach: Seats,
 }
 
+/// An heir knows no more than the disk of its seat's last tenant. If that one had restarted, it needs a word of its own.
+#[derive(Clone, Copy, Default)]
+pub struct LastTenantsWord {
+    /// At the last tenant: when the heir last asked for its promises, and whether an operator has vouched for this disk.
+    pub asked_at: Option<Duration>,
+    pub is_given: bool,
+    /// At the heir: the promises that it has are from a disk which lacks that word.
+    pub is_lacking: bool,
+}
+
 impl Replica {
     pub fn vouch(&mut self, cx: &mut Context) {
+        self.standing.last_tenants_word.is_given |= self.needs_word_as_last_tenant();
         if self.awaits_word() {
             self.standing.word = Some(Word { given_at: cx.now(), were_in_reach: self.peers_in_reach(cx) });
             self.weigh_answers(cx);
@@ -44,6 +57,14 @@ impl Replica {
         self.standing.announced && self.wants_answers() && self.vouchable_promises().is_some()
     }
 
+    /// Whether it has left its seat, and the heir cannot take a word until this disk has had one.
+    pub fn awaits_word_for_its_heir(&self, cx: &Context) -> bool {
+        let LastTenantsWord { asked_at, is_given, .. } = self.standing.last_tenants_word;
+        asked_at.is_some_and(|at| cx.since(at) < HEIR_WAITS_FOR)
+            && !is_given
+            && self.needs_word_as_last_tenant()
+    }
+
     /// Whether a peer that is in reach, or may yet prove to be, could still show that this disk is an old one.
     pub fn awaits_answers(&self, cx: &Context) -> bool {
         self.awaits_word() && !self.has_heard(cx, self.peers_in_reach(cx))
@@ -57,7 +78,7 @@ impl Replica {
     /// The term and the bar that the seat has promised beyond this disk, if the word is true. None if no word can be.
     ///
     /// A word says nothing of a seat in which this disk has never been a full member, such as one that it has just been given.
-    /// An heir takes it as a word for the last tenant's disk too, if that was a full member.
+    /// An heir takes one all the same, if it has the promises of a last tenant that was a full member.
     fn vouchable_promises(&self) -> Option<(u64, LogEnd)> {
         let disk = self.standing.disk;
         let promises =
@@ -65,10 +86,17 @@ impl Replica {
         promises.filter(|_| disk.forgot.is_none() && !self.is_outrun())
     }
 
+    pub(super) fn lacks_last_tenants_word(&self) -> bool {
+        self.standing.last_tenants_word.is_lacking && !self.standing.disk.founded
+    }
+
     /// The term and the bar to rejoin with, if there is a word and the peers in reach have had their say.
     pub(super) fn use_word(&mut self, cx: &Context) -> Option<(u64, LogEnd)> {
         let word = self.standing.word.filter(|it| cx.since(it.given_at) < LAPSES_AFTER)?;
         let (term, own_bar) = self.vouchable_promises()?;
+        if self.lacks_last_tenants_word() {
+            return None;
+        }
         let in_reach = self.peers_in_reach(cx).or(word.were_in_reach);
         if !self.has_heard(cx, in_reach) && cx.since(word.given_at) < ANSWER_TIMEOUT {
             return None;

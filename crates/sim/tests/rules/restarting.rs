@@ -353,3 +353,31 @@ fn two_true_words_and_then_an_old_disk_cost_no_outcome() {
 fn nor_does_one_word_and_a_snapshot_of_a_life_that_never_rejoined() {
     a_life_that_only_the_leader_knows("crash central\n mend central\n wait 1000", "");
 }
+
+/// `take-one-word-for-two-disks`: bob wins too. The word is true of north-2's disk, and nobody gives one for north-1's.
+#[test]
+fn a_word_for_an_heir_is_none_for_the_old_disk_of_the_last_tenant() {
+    tell(
+        "
+        with two nodes a region
+        ann@east add milk 1  -> ok
+        wait 1500
+        copy north-1
+        drop Raft Offer Confirmed Fetched Listed Report to south-1 east-1 north-2
+        ann@west claim milk session  -> won 1
+        wait 500
+        crash north-1
+        rollback north-1
+        drop Rejoined to north-2
+        replace north-1
+        wait 4000
+        crash west-1 central-1
+        pass Any
+        mend north-1
+        wait 5000
+        vouch north-2
+        wait 8000
+        bob@south claim milk session  -> no_majority
+    ",
+    );
+}
