@@ -62,3 +62,86 @@ Start with the first two.
 | [cpu](cpu.md) | Fewer wake-ups and fewer looks at cold memory, and what saved nothing |
 | [cpu-of-forgetting](cpu-of-forgetting.md) | Where named edits spent CPU, and collecting only when it pays |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
+
+## Bugs
+
+One file for each bug that has been found since `861fd06`: how it showed, its cause, the fix, its test and its cost. Where a file
+above says otherwise, these are the later word. [The README](../README.md#known-issues) has what is still open, in a user's words.
+
+### Fixed in part
+
+Each says what is left, and whether a fix for that was tried and failed, cannot exist, or has not been tried.
+
+- [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
+- [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
+- [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
+- [`sync: all` missed the edits of a second copy of a node](bug-copied-folder-took-unseen-edits.md)
+- [Dead machines could not be given up](bug-dead-machines-could-not-be-given-up.md)
+- [A decrease was lost among hundreds of repeated adds](bug-decrease-lost-among-repeats.md)
+- [Edits from a restored or returning disk were undone, or swallowed later adds](bug-edits-from-a-returning-disk.md)
+- [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
+- [A held claim that was in a hole on every disk got a second winner](bug-held-claim-in-every-hole.md)
+- [The first copy of a remove came last, and took later adds for good](bug-late-first-copy.md)
+- [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md)
+- [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
+- [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
+- [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
+- [Losses were forgotten when there were too many to name](bug-too-many-losses-to-name.md)
+- [A winner's repeat was told `id_expired`](bug-winner-told-expired.md)
+
+### Not tried yet
+
+- [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
+- Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and have not been reproduced.
+- The limits that the guarantees and the older files here admit, but that no test shows yet.
+
+### Fixed
+
+- [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
+- [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
+- [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)
+- [Every user of the machine could read a node's data](bug-data-folder-readable-by-all.md)
+- [Edits that took milliseconds were priced at 80 µs](bug-dear-edits-at-a-flat-price.md)
+- [Emptied founders entered the cluster that a restore was to replace](bug-emptied-founders-entered-the-old-cluster.md)
+- [Expired outcomes were reported as lost](bug-expired-outcomes-pass-for-lost.md)
+- [A start trusted what a failed sync had left in memory](bug-failed-sync-is-forgotten.md)
+- [A device whose clock is fast resent an edit after nodes had forgotten it](bug-fast-device-resends-too-long.md)
+- [Nodes that a restore forgot never looked around](bug-forgotten-nodes-never-looked.md)
+- [A lost list that turned up was still reported as lost](bug-found-list-stays-lost.md)
+- [A full node never erased the shards that had left it](bug-full-node-never-let-go.md)
+- [A full node handed over on a map that it could not save](bug-handed-over-on-an-unsaved-map.md)
+- [A new tenant forgot the lives that the last one knew](bug-heir-forgot-lives.md)
+- [A new leader skipped a claim that was held on a lost list](bug-held-claim-on-a-lost-list.md)
+- [Ids from ahead: edits were refused for them, and outcomes kept for a day](bug-ids-from-ahead.md)
+- [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
+- [A late scrub closed a hole that was not repaired](bug-late-scrub-closes-a-hole.md)
+- [Libraries sent removes that could take later adds, or nothing](bug-library-remove-without-only-seen.md)
+- [A batch of lookups loaded every receipt at once](bug-lookups-load-every-receipt.md)
+- [Moved folders gave up their seats to empty machines](bug-moved-folders-gave-up-their-seats.md)
+- [A new gap in a writer's numbers was given up with an old one](bug-new-gap-given-up-with-an-old-one.md)
+- [Rust's bare calls counted a numbered edit once for each resend](bug-numbered-edit-gets-a-new-id.md)
+- [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)
+- [Two old disks verified each other's reads](bug-old-disks-verified-each-other.md)
+- [Folders from before an accepted loss served on together](bug-old-folders-returned-together.md)
+- [A log from an earlier tenancy hid the loss of a majority](bug-old-tenants-log-hid-a-loss.md)
+- [A claim ran twice under one id](bug-one-horizon-for-all-shards.md)
+- [One word was taken for two disks](bug-one-word-for-two-disks.md)
+- [A Python call outlived its deadline](bug-python-outlives-its-deadline.md)
+- [A restore on a removed machine closed a healthy node](bug-rehearsal-closed-a-healthy-node.md)
+- [A remove in a store's hole took nothing](bug-remove-in-a-hole.md)
+- [Removes behind a gap had no bound](bug-removes-behind-a-gap.md)
+- [A `set` repeated in another process left its own session's add](bug-repeat-elsewhere-misses-own-add.md)
+- [One household's repeats made a shard give up on an absent replica](bug-repeats-make-a-shard-forget.md)
+- [An answered checkout was lost, though three disks held it](bug-restarted-peer-refuted-a-hold.md)
+- [A Rust watch that was cancelled often never showed a list](bug-rust-watch-cancelled-often.md)
+- [A Rust watch stayed on a dead connection](bug-rust-watch-on-a-dead-connection.md)
+- [A session was called lost while a held claim had its edit](bug-session-lost-while-its-edit-is-held.md)
+- [A session waited for ever for a node that had left](bug-session-waited-for-a-node-that-had-left.md)
+- [A graceful stop panicked while clients were connected](bug-sigterm-panicked.md)
+- [Small HTTP/2 frames pinned read buffers](bug-small-frames-pin-buffers.md)
+- [Two households could shut everybody out of a node](bug-two-households-shut-out-all.md)
+- [Two old disks forked every list](bug-two-old-disks-forked-lists.md)
+- [An operator's word overruled what peers knew](bug-vouch-overruled-the-peers.md)
+- [A vouched life outlived its disk](bug-vouched-life-outlived-its-disk.md)
+- [A joiner that waited took connections and answered nothing](bug-waiting-joiner-answered-nothing.md)
+- [A watch went silent when its shard left and came back](bug-watch-deaf-after-a-reversed-move.md)
