@@ -381,3 +381,36 @@ fn a_word_for_an_heir_is_none_for_the_old_disk_of_the_last_tenant() {
     ",
     );
 }
+
+/// Two seats have heirs that are not yet full members, and nobody counts. Each heir has its last tenant's promises, yet
+/// `bar_by_everyone` has it wait for the other to rejoin. Only an operator's word for the other three ends that.
+#[test]
+#[should_panic(expected = "west rejoined: false")]
+fn known_issue_all_five_rejoin_though_two_seats_are_changing_hands() {
+    tell(
+        "
+        with two nodes a region
+        bob@west add eggs 1  -> ok
+        bob@west claim eggs  -> won 1
+        wait 1000
+        drop Promises Rejoined to north-2 south-1 south-2
+        move north
+        await Rejoin from north-2 to west-1
+        destroy south-1
+        await Rejoin from south-2 to west-1
+        drop Promises Rejoined
+        join south
+        wait 2000
+        crash south-2
+        lose south-2
+        wait 3000
+        mend south-2
+        wait 6000
+        crash west-1 central-1 east-1 north-1 south-2
+        pass Any
+        mend west-1 central-1 east-1 north-1 south-2
+        wait 15000
+        expect west rejoined
+    ",
+    );
+}
