@@ -4,7 +4,10 @@
 //! after the repeat was answered. Once the two copies meet, the first takes only what the repeat's replica had too, since
 //! that is surely older than the answer. The rest stands again, also if a checkout has passed over it meanwhile.
 
-use super::row::{Context, Row};
+use foldhash::HashMap;
+
+use super::row::{Context, Kind, Row};
+use super::tally::{Removals, hand};
 use crate::{Dot, Seen};
 
 /// A copy of a removal without `only_seen`, and those with it.
@@ -27,12 +30,9 @@ impl<'a> Overtaken<'a> {
         self.narrowed_by(cx, |_| true)
     }
 
-    /// Whether the first copy kept an edit off the receipt of a checkout that had `seen` so much.
-    pub fn hid<'b>(&self, cx: Context, seen: &Seen, mut copies: impl Iterator<Item = &'b Row>) -> bool {
-        seen.has(self.first.dot) && {
-            let then = self.narrowed_by(cx, |repeat| seen.has(repeat.dot));
-            copies.any(|copy| seen.has(copy.dot) && !copy.name.is_same(then.name) && cx.knows(&then, copy))
-        }
+    /// The first copy as it counted for a checkout that had `seen` so much.
+    fn as_seen(&self, cx: Context, seen: &Seen) -> Option<Row> {
+        seen.has(self.first.dot).then(|| self.narrowed_by(cx, |repeat| seen.has(repeat.dot)))
     }
 
     fn narrowed_by(&self, cx: Context, counts: impl Fn(&Row) -> bool) -> Row {
@@ -45,6 +45,46 @@ impl<'a> Overtaken<'a> {
             Dot { number: reaches.fold(dot.number, u64::min), ..dot }
         };
         Row { saw: cx.saw(self.first).filter(Dot::is_edit).map(narrow).collect(), ..self.first.clone() }
+    }
+}
+
+/// What the first copies kept off the receipt of one checkout. Asking each of them about each edit would take minutes
+/// once both are many.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Hidden {
+    removals: Removals,
+    /// For the name of each first copy, its [`hand`], or 0 if copies differ in that.
+    hands: HashMap<u64, u64>,
+}
+
+impl Hidden {
+    pub fn of<'a>(cx: Context, seen: &Seen, overtaken: impl Iterator<Item = Overtaken<'a>>) -> Self {
+        let mut hidden = Self::default();
+        for first in overtaken.filter_map(|it| it.as_seen(cx, seen)) {
+            hidden.removals.include(cx, &first);
+            let known = hidden.hands.entry(first.name.key().unwrap_or(0)).or_insert(hand(&first));
+            *known = if *known == hand(&first) { *known } else { 0 };
+        }
+        hidden
+    }
+
+    /// The arguments are those that it was made [of](Self::of).
+    pub fn has<'a>(
+        &self,
+        cx: Context,
+        seen: &Seen,
+        overtaken: impl Iterator<Item = Overtaken<'a>>,
+        copy: &Row,
+    ) -> bool {
+        // No removal hides a sum that it saw only a part of, nor itself as another writer sent it again.
+        let is_doubtful = || {
+            copy.kind == Kind::Fold
+                || copy.name.key().and_then(|key| self.hands.get(&key)).is_some_and(|it| *it != hand(copy))
+        };
+        let hides = |first: Row| !copy.name.is_same(first.name) && cx.knows(&first, copy);
+        seen.has(copy.dot)
+            && self.removals.know(copy)
+            && (!is_doubtful() || overtaken.filter_map(|it| it.as_seen(cx, seen)).any(hides))
     }
 }
 

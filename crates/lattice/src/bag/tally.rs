@@ -5,15 +5,16 @@
 //! because a twin of it, or something that it removes, may still be on its way.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::blind::{Blinds, Taking};
 use super::forget::Earliest;
-use super::late::Overtaken;
+use super::late::{Hidden, Overtaken};
 use super::long::{LONG, LongSum};
-use super::row::{Context, Detail, Kind, Parts, Row};
+use super::row::{Clear, Context, Detail, Kind, Parts, Row};
 use super::stale::PartTaken;
 use super::sum::{Knowledge, Scene, Standing, Sum};
 use crate::{Dot, EditName, Origin, Seen};
@@ -40,12 +41,12 @@ pub(super) struct Removals {
 }
 
 /// Equal for the rows of one writer, and for twins. It is 0 for a row with neither.
-fn hand(row: &Row) -> u64 {
+pub(super) fn hand(row: &Row) -> u64 {
     row.name.numbered.map_or(row.name.id, |it| it.writer)
 }
 
 impl Removals {
-    fn include(&mut self, cx: Context, removal: &Row) {
+    pub fn include(&mut self, cx: Context, removal: &Row) {
         for Dot { origin, number } in cx.saw(removal) {
             let at = self.reach.iter().position(|(known, _)| *known == origin).unwrap_or_else(|| {
                 self.reach.push((origin, [(0, 0); 2]));
@@ -99,6 +100,8 @@ pub(super) struct Tally {
     removers: SmallVec<[usize; 4]>,
     /// Those of the removals that a repeat has [overtaken](super::late).
     overtaken: Vec<usize>,
+    /// What they hid from the checkout of each turn, once that has been asked.
+    hidden: RefCell<HashMap<u64, Hidden>>,
     spent: SmallVec<[usize; 4]>,
     standing: Vec<Standing>,
     /// Where in `standing` the increase with each dot is, and the fold.
@@ -192,9 +195,12 @@ impl Tally {
         let overtaken = || self.overtaken.iter().filter_map(|at| self.as_overtaken(scene, &scene.rows[*at]));
         let mut clears = (scene.cx.clears.iter().rev().filter(|clear| clear.turn <= turn))
             .take_while(|clear| clear.seen.has(copy.dot) && clear.turn > copy.spared_through);
-        scene.cx.is_cleared(copy, turn)
-            && (self.overtaken.is_empty()
-                || clears.any(|clear| !overtaken().any(|it| it.hid(scene.cx, &clear.seen, copies()))))
+        let was_hidden = |Clear { turn, seen }: &Clear| {
+            let mut all = self.hidden.borrow_mut();
+            let hidden = all.entry(*turn).or_insert_with(|| Hidden::of(scene.cx, seen, overtaken()));
+            copies().any(|copy| hidden.has(scene.cx, seen, overtaken(), copy))
+        };
+        scene.cx.is_cleared(copy, turn) && (self.overtaken.is_empty() || !clears.all(was_hidden))
     }
 
     /// The echoes whose first copies a fold has summed. To have seen one is not enough to remove the sum.

@@ -350,3 +350,24 @@ fn known_issue_a_collection_holds_its_thread_for_as_long_as_its_item_has_edits()
     let small = (0..5).map(|_| first_collection(500)).min().unwrap();
     assert!(first_collection(50_000) < 5 * small, "one collection takes longer the more edits its item has");
 }
+
+/// Each remove was sent to both sides of a cut, so a checkout must ask whether it hid an add.
+#[test]
+fn nor_is_a_checkout_after_thousands_of_repeated_removes() {
+    within_minutes(|| {
+        const EDITS: u64 = 30_000;
+        let [mut west, mut east] = [1, 2].map(|origin| Replica::new(list::KIND, origin));
+        let remove = Edit::Remove { item: "milk" }.encode();
+        for id in 0..EDITS {
+            west.try_edit(&remove, &Manner::under(id)).unwrap();
+            east.try_edit(&remove, &Manner { only_seen: true, ..Manner::under(id) }).unwrap();
+        }
+        (0..EDITS).for_each(|_| drop(west.edit(&change(1))));
+        let mut all = west.join(&east);
+        assert_eq!(milk(&all), EDITS as i64);
+        all.order(&list::Operation::Checkout { shopper: "ann", round: 0 }.encode());
+        all.reload();
+        all.collect(Replica::whole_cut);
+        assert_eq!(milk(&all), 0);
+    });
+}
