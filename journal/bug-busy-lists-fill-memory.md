@@ -60,5 +60,7 @@ took more than 562 MiB of 1,024, and the replicas ended alike, 92 s and 140 s af
    an hour or so (worked out). `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.
 4. **The limit on a list's time can refuse its usual edits during the heal.** Both runs above were made before that limit. In a later one
    (`FULL=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS=50`), no other list's request failed, no node took more than 427 MiB, and the replicas were alike
-   after 90 s, but 5,237 of the busy lists' edits got `list_time` in the first 35 s. The likely cause, not traced: one slow step marks a list as dear,
-   and its catch-up's fetch is then charged too. `known_issue_a_backlog_gets_a_lists_usual_edits_refused`.
+   after 90 s, but 5,237 of the busy lists' edits got `list_time` in the first 35 s. A trace on four cores showed why. One merge of a peer's edit takes some 50 ms,
+   which marks the list as dear. Its peers' edits then wait and are fetched. Each such fetch takes tens or hundreds of milliseconds and is charged,
+   so the debt stays high, and clients are refused for time that they did not take. Indexing names and the catch-up's own fetches are a small part.
+   `known_issue_a_backlog_gets_a_lists_usual_edits_refused`.
