@@ -92,12 +92,14 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 ### Not tried yet
 
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
+- [Two new tenants of one shard wait for each other after a power cut](bug-two-heirs-wait-for-each-other.md)
 - Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and have not been reproduced.
 - The limits that the guarantees and the older files here admit, but that no test shows yet.
 
 ### Fixed
 
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
+- [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
 - [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)
 - [Every user of the machine could read a node's data](bug-data-folder-readable-by-all.md)
