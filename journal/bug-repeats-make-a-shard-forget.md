@@ -15,6 +15,9 @@ replica that acknowledges it. And each shard had a fixed 1,024th of `remember_mi
 One empty change stands for all the repeats that a replica takes until the list gains an edit (`replica/src/spread/edit.rs`).
 And a shard gives nobody up while its node's shards together are within their limits. `trellis_remembered_share` is now the node's share.
 
+That first made a new bug. A peer's empty change was taken to cover that peer's edits before it, so a repeat of one of those was
+acknowledged with no change of this replica's to stand for it. An empty change now counts only if nothing else has come since the last.
+
 ## Test
 
 `tests/cases/security-07-repeats-make-a-shard-forget`, `repeats_take_one_dot_between_them_until_the_list_gains_an_edit`, and

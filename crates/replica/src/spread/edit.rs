@@ -255,6 +255,9 @@ mod tests {
         assert_eq!(dots_after_repeats(rig), 2, "a peer's repeat is no edit");
         hear(rig, 2, b"\x00\x01\x02jam");
         assert_eq!(dots_after_repeats(rig), 3);
+        hear(rig, 3, b"\x00\x01\x02tea");
+        hear(rig, 4, &[]);
+        assert_eq!(dots_after_repeats(rig), 4, "a peer's repeat does not hide the edit before it");
         rig.shard.replica.draw_new_origin(&mut rig.cx);
         assert_eq!(dots_after_repeats(rig), 1);
     }

@@ -329,6 +329,10 @@ impl<O: Object> Visit<'_, O> {
         }
         // The stream already counts it, so only the slot can tell.
         if !self.has_merged(change.dot) {
+            // Adding an empty change's dot to it would also cover the edits that came before that.
+            if self.slot.last_repeat.as_ref().is_some_and(|last| last.1 != *self.slot.seen()) {
+                self.slot.last_repeat = None;
+            }
             let author = &change.author.seen;
             if self.timed(|visit| visit.slot.object.apply(change.dot, author, change.payload)).is_err() {
                 // It is as malformed at every other replica, so all count it as empty.
