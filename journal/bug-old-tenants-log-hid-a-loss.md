@@ -20,10 +20,14 @@ That first made two new bugs. A tenant that had lost its checkpoint took its ten
 It now keeps what it knows of its damage, if the map says that its move is over. And a tenant that had left and then restarted could not say
 whose log it had, so its heir counted as empty. It now notes that when it leaves.
 
+Those let a log with a hole pass for sound once an heir had it, since the heir knew nothing of the hole. Beside two empty disks, the claim
+in the hole got a second winner. Such a log now counts for the heir only if its fragments include the last entry that it ever had.
+
 ## Test
 
 `a_log_from_an_earlier_tenancy_…`, `three_new_tenants_…` and `an_heir_counts_by_the_log_…` in `crates/sim/tests/bugs/moving.rs`, `an_empty_disk_that_has_rejoined_…` in `crates/sim/tests/rules/rejoining.rs`, and the case.
+For holes, `a_log_that_has_lost_its_last_claim_…` and the story after it in `moving.rs`.
 
 ## Cost
 
-Such shards now wait for `accept-loss`. An heir whose last tenant had itself not settled counts as empty too, which matters only beside enough other empty disks to make a majority.
+Such shards now wait for `accept-loss`. An heir whose last tenant had itself not settled, or had a hole in its log with no fragment of its last entry, counts as empty too, which matters only beside enough other empty disks to make a majority.

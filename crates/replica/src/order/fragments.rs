@@ -117,6 +117,11 @@ impl Fragments {
         self.reached = self.reached.max(end);
     }
 
+    /// Whether there are any, and no later entry is known to have been in a hole.
+    pub fn reach_the_end(&self) -> bool {
+        self.links.keys().next_back().is_some_and(|last| *last >= self.reached)
+    }
+
     pub fn to_vec(&self) -> Vec<Link> {
         self.links.values().cloned().collect()
     }
