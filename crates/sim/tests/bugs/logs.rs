@@ -752,3 +752,31 @@ fn known_issue_a_held_claim_gets_a_second_winner_if_holes_and_an_old_disk_take_i
     ",
     );
 }
+
+/// Annie's claim is in three logs. Two of those disks are emptied, and rot takes it from the third, which knows of the
+/// damage. The shard should wait for an operator.
+#[test]
+#[should_panic(expected = "two replicas agreed on different states")]
+fn known_issue_a_claim_gets_a_second_winner_if_two_empty_disks_and_a_hole_take_it_together() {
+    tell(
+        "
+        with two nodes a region
+        with log holes
+        bob@east add milk 1  -> ok
+        bob@east add tea 1  -> ok
+        bob@east claim tea  -> won 1
+        wait 1500
+        drop Raft Offer Confirmed Fetched Listed Report to south-1 east-1 north-2 west-2 central-2 south-2 east-2
+        annie@west claim milk session  -> won 1
+        wait 0
+        crash west-1 central-1 north-1
+        wipe west-1 central-1
+        erase annie north-1
+        pass Any
+        mend north-1
+        mend west-1 central-1
+        wait 15000
+        bob@south claim milk session  -> no_majority
+    ",
+    );
+}
