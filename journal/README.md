@@ -91,6 +91,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Not tried yet
 
+- [A shard waits for an operator after its logs rotted in mid-move](bug-heir-of-a-rotten-log-counts-as-empty.md)
 - [Two empty disks and a hole in a third give a second winner](bug-two-empty-disks-and-a-hole.md)
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
 - [Two new tenants of one shard wait for each other after a power cut](bug-two-heirs-wait-for-each-other.md)
