@@ -18,4 +18,4 @@ None yet. It may be that the nodes cannot tell this from a real loss. Then the t
 
 ## Test
 
-`known_issue_a_shard_whose_seats_moved_as_its_logs_rotted_goes_on_by_itself`, in `crates/sim/tests/seeds.rs`. It names a seed, and is still to be told as a story.
+`known_issue_a_shard_whose_seats_moved_as_its_logs_rotted_goes_on_by_itself`, in `crates/sim/tests/bugs/moving.rs`.

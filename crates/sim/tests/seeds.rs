@@ -2,21 +2,11 @@
 
 use std::num::NonZeroUsize;
 
-use trellis_sim::{Detail, Feature, run, sweep};
+use trellis_sim::{Detail, run, sweep};
 
 #[test]
 fn the_first_seeds_are_clean() {
     let sweep = sweep(0..400, &[], std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
-    assert!(sweep.failures.is_empty(), "{sweep}");
-}
-
-/// Two logs have holes that nothing follows, and a third seat has just passed on from such a log. The shard then waits for
-/// `accept-loss`, though every entry has a whole copy. Any change to the store draws this seed anew, so first replay it on
-/// `fd61b69`, and mend the fault or tell it as a story.
-#[test]
-#[should_panic(expected = "a healthy cluster did not settle")]
-fn known_issue_a_shard_whose_seats_moved_as_its_logs_rotted_goes_on_by_itself() {
-    let sweep = sweep(111..112, &[Feature::Ageing, Feature::LogHoles, Feature::Moves], 1);
     assert!(sweep.failures.is_empty(), "{sweep}");
 }
 
