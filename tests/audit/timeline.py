@@ -20,6 +20,8 @@ CHANGES = {
     "reset",
     "disk",
     "page",
+    "full",
+    "room",
     "clock",
     "time",
     "add",
@@ -29,6 +31,11 @@ CHANGES = {
 
 def region(node):
     return node.split("-")[0]
+
+
+def rotten(harm):
+    """The nodes whose disks rotted in this harm. Its others got old or empty ones."""
+    return harm["nodes"] if harm["kind"].startswith("rot") else harm.get("rotten", [])
 
 
 @dataclasses.dataclass(frozen=True)
@@ -43,6 +50,7 @@ class State:
     paused: frozenset = frozenset()
     blocked: frozenset = frozenset()
     wrong_clocks: frozenset = frozenset()
+    full: frozenset = frozenset()
 
     def after(self, event):
         what, nodes = event["what"], frozenset(event["nodes"])
@@ -60,13 +68,15 @@ class State:
             return {"paused": self.paused | nodes if what == "pause" else self.paused - nodes}
         if what in ("cut", "heal"):
             return {"blocked": frozenset(map(tuple, event["links"]))}
+        if what in ("full", "room"):
+            return {"full": self.full | nodes if what == "full" else self.full - nodes}
         if what == "clock":
             return {"wrong_clocks": self.wrong_clocks | nodes if event["wrong_s"] else self.wrong_clocks - nodes}
         return {}
 
     @functools.cached_property
     def is_healthy(self):
-        return self.members <= self.serving and not self.paused and not self.blocked
+        return self.members <= self.serving and not self.paused and not self.blocked and not self.full
 
     @functools.cached_property
     def is_cut_by_regions(self):
@@ -88,7 +98,7 @@ class State:
         return {other for other in self.reached_from(node) if node in self.reached_from(other)}
 
     def are_linked(self, a, b):
-        return {a, b} <= self.serving - self.paused and (a, b) not in self.blocked and (b, a) not in self.blocked
+        return {a, b} <= self.serving - self.paused - self.full and (a, b) not in self.blocked and (b, a) not in self.blocked
 
     @functools.cache
     def surely_talks_to(self, node):
@@ -104,7 +114,7 @@ class Timeline:
                 self.states.append(dataclasses.replace(last, start=event["done"], end=NEVER, **last.after(event)))
         self.starts, self.is_moving = [state.start for state in self.states], bool(self.of("moving"))
         self.rests, self.harms = self.of("rest"), self.of("disk")
-        self.rotted = {node for harm in self.harms if harm["kind"].startswith("rot") for node in harm["nodes"]}
+        self.rotted = {node for harm in self.harms for node in rotten(harm)}
         self.rested = [rest["done"] for rest in self.rests]
         self.rejoining = dict(zip(self.starts, self.follow_restarts()))
         self.copied_until = [{node: self.last_copied(node, harm) for node in harm["nodes"]} for harm in self.harms]
@@ -169,7 +179,7 @@ class Timeline:
 
     def is_refilling(self, attempt):
         """At such a node a remove or set may count as `only_seen`."""
-        return any(harm["since"].get(attempt.node) == 0 and not harm["kind"].startswith("rot") for harm in self.since_rest(attempt.ended, "disk"))
+        return any(harm["since"].get(attempt.node) == 0 and attempt.node not in rotten(harm) for harm in self.since_rest(attempt.ended, "disk"))
 
     def everywhere_before(self, time):
         """What was acknowledged before the moment that this gives had, by `time`, had seconds of calm to reach every node."""

@@ -23,6 +23,18 @@ RACES = [
     (5, [[("change", -1)], [("remove", 0)]], 2, 2),
 ]
 
+# The same for items with over 256 edits that stand, which are counted in another way. First several sessions build the item up to 321, in one of two ways.
+BUILDS = [[[("add", 1)] * 80] * 4, [[("add", 3), ("change", -1)] * 40] * 4]
+LONG_RACES = [
+    (1, [[("remove", 0)], [("add", 1)] * 270], 0, 270),
+    (1, [[("set", 7)], [("set", 4)], [("change", 2)] * 130, [("change", 1)] * 130], 0, 397),
+    (1, [[("change", -1)] * 160, [("change", -1)] * 161], 1, 1),
+    (1, [[("change", -1)], [("remove", 0), ("add", 1)]], 0, 1),
+    (1, [[("change", -300)], [("change", -300)]], 1, 1),
+    (1, [[("change", -2)] * 100, [("remove", 0)]], 2, 2),
+    (1, [[("change", -1)] * 100, [("change", 5), ("change", -4)] * 60, [("add", 1)] * 50], 0, 331),
+]
+
 
 class Over(Exception):
     """The session cannot go on."""
@@ -117,8 +129,8 @@ class Session:
 class Shop:
     """All the sessions of one process. The lists `hot`, `shop-N`, `ledger-N` and `counter-N` are shared with the other processes."""
 
-    def __init__(self, client, late_plain_copies):
-        self.client, self.random, self.late_plain_copies = client, client.random, late_plain_copies
+    def __init__(self, client, late_plain_copies=False, busy_items=False):
+        self.client, self.random, self.late_plain_copies, self.busy_items = client, client.random, late_plain_copies, busy_items
         self.is_closed, self.closing, self.asides, self.tallies, self.sums = False, asyncio.Event(), set(), {}, {}
 
     def skewed(self, count):
@@ -203,12 +215,14 @@ class Shop:
             return "change", {"item": item, "by": -amount}, True
         return "add", {"item": item, "quantity": amount}, False
 
-    async def follow_script(self):
+    async def follow_script(self, is_long=False):
         session, item, removals = Session(self, self.ledger()), f"s{self.client.unique()}", self.random.choice([0.005, 0.02, 0.1])
-        async for draw in session.steps(5, self.random.choice([20, 100, 400])):
+        if is_long:
+            session, removals = Session(self, f"ledger-long-{self.client.unique()}"), self.random.choice([0, 0.002])
+        async for draw in session.steps(500, 1200, 0.03) if is_long else session.steps(5, self.random.choice([20, 100, 400])):
             if draw < 0.25:
                 await session.read()
-            elif draw < 0.3:
+            elif draw < (0.255 if is_long else 0.3):
                 await self.claim(session, item)
             else:
                 await session.edit(*self.scripted(item, removals), plain_first="writer" in session.style and session.chance(0.6))
@@ -233,11 +247,11 @@ class Shop:
                 session.aside(self.random.uniform(0, 150), verb, body, [])
             await asyncio.sleep(self.random.random() * 0.5)
 
-    async def race(self):
-        first, branches, last, due = self.random.choice(RACES)
+    async def race(self, is_long=False):
+        (first, branches, last, due), build = self.random.choice(LONG_RACES if is_long else RACES), self.random.choice(BUILDS) if is_long else []
         session, item = (
-            Session(self, f"ledger-races-{self.client.name}-{int(self.client.now() // 15)}"),
-            f"r{1 + sum(map(len, branches)) + bool(last)}:{due}:{self.client.unique()}",
+            Session(self, f"ledger-long-{self.client.unique()}" if is_long else f"ledger-races-{self.client.name}-{int(self.client.now() // 15)}"),
+            f"r{1 + sum(map(len, build + branches)) + bool(last)}:{due}:{self.client.unique()}",
         )
         await session.edit("add", {"item": item, "quantity": first})
         await asyncio.sleep(self.random.random() ** 2)
@@ -246,30 +260,38 @@ class Shop:
             rival = Session(self, session.name)
             rival.tokens = list(session.tokens)
             for verb, amount in branch:
+                if is_long:
+                    await self.pause(rival)
                 body = {"item": item} | {"add": {"quantity": amount}, "set": {"quantity": amount}, "change": {"by": amount}, "remove": {}}[verb]
                 await rival.edit(verb, body, takes=verb in ("remove", "set") or amount < 0)
             return rival.tokens
 
-        ends = await asyncio.gather(*(self.survive(follow(branch)) for branch in branches))
-        if None in ends:
-            return
-        session.tokens = sum(ends, [])
+        for rivals in filter(None, (build, branches)):
+            ends = await asyncio.gather(*(self.survive(follow(branch)) for branch in rivals))
+            if None in ends:
+                return
+            session.tokens = sum(ends, [])
         if last:
             await session.edit("add", {"item": item, "quantity": last})
         if session.chance(0.3):
             await self.claim(session, item)
 
-    async def change_a_sum(self):
-        session = Session(self, f"ledger-sums-{self.skewed(8)}")
-        if session.name not in self.sums or session.chance(0.15):
+    async def pause(self, session):
+        if self.is_closed:
+            raise Over
+        await asyncio.sleep(0.04 * self.random.random())
+
+    async def change_a_sum(self, is_long=False):
+        session = Session(self, f"ledger-long-sums-{int(self.client.now() // 100)}" if is_long else f"ledger-sums-{self.skewed(8)}")
+        if session.name not in self.sums or session.chance(0 if is_long else 0.15):
             await session.edit("add", {"item": (item := f"m{self.client.unique()}"), "quantity": 10**9})
             self.sums[session.name] = item
         item = self.sums[session.name]
-        async for draw in session.steps(8, 40):
+        async for draw in session.steps(8, 40, 0.08 if is_long else 0.25):
             by = self.random.randint(1, 10**6) * self.random.choice([1, -1])
             if draw < 0.2:
                 await session.read()
-            elif draw < 0.26:
+            elif draw < (0.205 if is_long else 0.26):
                 await self.claim(session, item)
             else:
                 await session.edit(
@@ -293,6 +315,13 @@ class Shop:
         name = f"cold-{self.client.unique()}"
         await asyncio.gather(*(self.survive(self.shop(name, think_s=0.4)) for _ in range(self.random.randint(1, 2))))
 
+    async def intrude(self):
+        """An edit or a checkout with a wrong credential. The other rules see to it that it has no effect."""
+        verb, body = self.random.choice([("add", {"item": f"t{self.client.unique()}", "quantity": 1}), ("checkout", {"shopper": "thief", "round": 0})])
+        stranger = self.random.choice(["nobody", "foreigner", "reader", "neighbour"])
+        await self.client.send(self.client.any_node(), f"shop-{self.skewed(60)}", verb, body | {"id": self.client.new_id()}, stranger=stranger)
+        await asyncio.sleep(0.2)
+
     async def survive(self, session):
         try:
             return await session
@@ -306,6 +335,9 @@ class Shop:
 
         kinds = [lambda: self.shop("hot", claims=0.55, think_s=0.1)] * 8 + [lambda: self.shop(f"shop-{self.skewed(60)}")] * 20 + [self.visit_once] * 8
         kinds += [self.follow_script] * 10 + [self.come_back_online] * 3 + [self.change_a_sum] * 5 + [self.count] * 3 + [self.race] * 3
+        kinds += [self.intrude] * bool(self.client.credentials)
+        if self.busy_items:
+            kinds += [lambda: self.follow_script(True)] * 2 + [lambda: self.race(True)] * 2 + [lambda: self.change_a_sum(True)] * 4
         parent, keeping_time, sessions = os.getppid(), asyncio.create_task(self.client.keep_time()), asyncio.gather(*map(repeat, kinds))
         while not stop.is_set() and not sessions.done() and os.getppid() == parent:
             await asyncio.sleep(0.1)
@@ -317,8 +349,8 @@ class Shop:
         self.client.record.close()
 
 
-def run_shop(folder, name, began, seed, late_plain_copies, stop):
+def run_shop(folder, name, began, seed, options, stop):
     async def main():
-        await Shop(Client(folder, name, began, seed), late_plain_copies).run(stop)
+        await Shop(Client(folder, name, began, seed), **options).run(stop)
 
     asyncio.run(main())
