@@ -31,7 +31,7 @@ class Volume:
     def __init__(self, path):
         self.path, self.ballast = path, f"{path}/ballast"
         os.mkdir(path)
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=384m", "none", path], check=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "none", path], check=True)
 
     def fill(self, but_bytes):
         with open(self.ballast, "ab", buffering=0) as file:

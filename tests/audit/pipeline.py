@@ -3,7 +3,8 @@
 import asyncio, itertools, os, re, struct
 
 DATA, HEADERS, RESET, SETTINGS, PING, GO_AWAY, WINDOW_UPDATE = 0, 1, 3, 4, 6, 7, 8
-WINDOW = 1 << 30
+WINDOW, BALLAST = 1 << 30, 1 << 40
+NO_REPLICA = bytes.fromhex("a8f1585ae83107")  # That code in a header, as HPACK's Huffman table spells it.
 
 with open(f"{os.path.dirname(os.path.abspath(__file__))}/../../crates/api/proto/trellis.proto") as file:
     PROTO = re.sub(r"//.*", "", file.read())
@@ -90,6 +91,11 @@ class Pipeline:
         self.flush()
         return await self.waiting[tag]
 
+    def pour(self, call, fields):
+        """Sends a request whose answer nobody waits for."""
+        data = encode("Requests", {"requests": {"tag": BALLAST, call: fields}})
+        self.unsent += struct.pack(">BI", 0, len(data)) + data
+
     def frame(self, kind, flags, stream, payload):
         self.writer.write(len(payload).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + payload)
 
@@ -113,13 +119,16 @@ class Pipeline:
 
     def deliver(self, body):
         while len(body) >= (end := 5 + int.from_bytes(body[1:5], "big")):
-            for response in decode("Responses", bytes(body[5:end]))["responses"]:
+            for _, data in raw_fields(bytes(body[5:end])):
+                if next(raw_fields(data)) == (1, BALLAST):
+                    continue
+                response = decode("Response", data)
                 if not (waiter := self.waiting.pop(response["tag"])).done():
                     waiter.set_result(next({key: value} if key == "error" else value for key, value in response.items() if isinstance(value, dict)))
             del body[:end]
 
     async def run(self, address, tls, credential):
-        (host, port), body, failure = address.split(":"), bytearray(), EOFError
+        (host, port), body, failure, has_begun = address.split(":"), bytearray(), EOFError, False
         try:
             reader, self.writer = await asyncio.open_connection(host, port, ssl=tls)
             self.greet(host, credential)
@@ -135,8 +144,13 @@ class Pipeline:
                     self.room[1] += dict(struct.iter_unpack(">HI", payload)).get(4, 65535) - 65535 if kind == SETTINGS else 0
                 elif kind == WINDOW_UPDATE:
                     self.room[stream] += int.from_bytes(payload, "big")
+                elif kind == HEADERS and flags & 1 and not has_begun and NO_REPLICA in payload:
+                    for waiter in [waiter for waiter in self.waiting.values() if not waiter.done()]:
+                        waiter.set_result({"error": {"code": "no_replica"}})  # The whole stream was refused.
+                    return
                 elif kind == RESET or kind == HEADERS and flags & 1:
                     return
+                has_begun |= kind == HEADERS
         except ConnectionRefusedError:
             failure = ConnectionRefusedError
         except (OSError, EOFError):

@@ -4,6 +4,7 @@ t  a tally. Its increases are distinct powers of three, so a quantity tells whic
 s  a script. One writer edits it in every way, so its quantity after each edit is known. Nobody buys it.
 r  a race from the table of concurrent edits. Its name says how many edits it gets, and how it must end.
 m  a sum. Many change it at once, far above zero, so in the end it is the sum of the changes. So is a counter, less what was taken.
+x  ballast, which only makes a list's past large. It is left out of the record, and `status --verify` alone compares it.
 """
 
 import asyncio, os
@@ -129,8 +130,9 @@ class Session:
 class Shop:
     """All the sessions of one process. The lists `hot`, `shop-N`, `ledger-N` and `counter-N` are shared with the other processes."""
 
-    def __init__(self, client, late_plain_copies=False, busy_items=False):
+    def __init__(self, client, late_plain_copies=False, busy_items=False, ballast=False):
         self.client, self.random, self.late_plain_copies, self.busy_items = client, client.random, late_plain_copies, busy_items
+        self.ballast = ballast
         self.is_closed, self.closing, self.asides, self.tallies, self.sums = False, asyncio.Event(), set(), {}, {}
 
     def skewed(self, count):
@@ -215,8 +217,8 @@ class Shop:
             return "change", {"item": item, "by": -amount}, True
         return "add", {"item": item, "quantity": amount}, False
 
-    async def follow_script(self, is_long=False):
-        session, item, removals = Session(self, self.ledger()), f"s{self.client.unique()}", self.random.choice([0.005, 0.02, 0.1])
+    async def follow_script(self, is_long=False, name=None):
+        session, item, removals = Session(self, name or self.ledger()), f"s{self.client.unique()}", self.random.choice([0.005, 0.02, 0.1])
         if is_long:
             session, removals = Session(self, f"ledger-long-{self.client.unique()}"), self.random.choice([0, 0.002])
         async for draw in session.steps(500, 1200, 0.03) if is_long else session.steps(5, self.random.choice([20, 100, 400])):
@@ -315,6 +317,16 @@ class Shop:
         name = f"cold-{self.client.unique()}"
         await asyncio.gather(*(self.survive(self.shop(name, think_s=0.4)) for _ in range(self.random.randint(1, 2))))
 
+    async def pour(self):
+        """250 edits a second to each of two lists. Half of the items are never removed."""
+        pipeline = self.client.pipeline(self.client.any_node())
+        for name in ("shop-heavy", "ledger-heavy") * 25 * (len(pipeline.unsent) < 100_000):
+            number, draw = self.random.randrange(24), self.random.random()
+            verb, body = ("remove", {}) if draw < 0.1 and number % 2 else ("change", {"by": -1}) if draw < 0.3 else ("add", {"quantity": 2})
+            pipeline.pour(verb, body | {"list": name, "item": f"x{number}"})
+        pipeline.flush()
+        await asyncio.sleep(0.1)
+
     async def intrude(self):
         """An edit or a checkout with a wrong credential. The other rules see to it that it has no effect."""
         verb, body = self.random.choice([("add", {"item": f"t{self.client.unique()}", "quantity": 1}), ("checkout", {"shopper": "thief", "round": 0})])
@@ -336,6 +348,8 @@ class Shop:
         kinds = [lambda: self.shop("hot", claims=0.55, think_s=0.1)] * 8 + [lambda: self.shop(f"shop-{self.skewed(60)}")] * 20 + [self.visit_once] * 8
         kinds += [self.follow_script] * 10 + [self.come_back_online] * 3 + [self.change_a_sum] * 5 + [self.count] * 3 + [self.race] * 3
         kinds += [self.intrude] * bool(self.client.credentials)
+        if self.ballast:
+            kinds += [self.pour] + [lambda: self.shop("shop-heavy", claims=0.05)] * 5 + [lambda: self.follow_script(name="ledger-heavy")] * 5
         if self.busy_items:
             kinds += [lambda: self.follow_script(True)] * 2 + [lambda: self.race(True)] * 2 + [lambda: self.change_a_sum(True)] * 4
         parent, keeping_time, sessions = os.getppid(), asyncio.create_task(self.client.keep_time()), asyncio.gather(*map(repeat, kinds))
