@@ -50,9 +50,8 @@ yet passed. It was run only on a machine with three to four times more work than
 took more than 562 MiB of 1,024, and the replicas ended alike, 92 s and 140 s after the heal. But 33 requests failed in one run and over
 160 in the other, nearly all by timing out while the backlog was merged or collected.
 
-1. **A list's backlog is merged in one step, and collected in another.** For 300,000 edits each takes about a second of one thread.
-   Collecting a few items in each entry was considered and not built: every pass reads all rows, so it would not be much shorter.
-   `known_issue_a_backlog_is_collected_in_one_step_however_long`.
+1. **A list's backlog is merged in one step.** For 300,000 edits that takes about a second of one thread.
+   Its collection runs [on another thread](bug-collection-held-up-other-lists.md).
 2. **An item that is decreased and never removed still takes 700 bytes an edit.** What a decrease takes depends on single increases, so
    those cannot be put away. With `MIX=changes` the nodes had taken 880 MiB after five and a half minutes, and were still growing.
    `known_issue_an_item_that_is_decreased_and_never_removed_takes_much_memory`.

@@ -1,6 +1,6 @@
 # One item's concurrent changes froze every node
 
-Status: fixed, but for the two faults under "Still open".
+Status: fixed, but for the fault under "Still open".
 
 ## How it showed
 
@@ -51,15 +51,12 @@ version shows another. A fold never changes the agreed quantity.
 
 On one core of a busy machine, an item with 100,000 plain changes on two sides merges in 0.2 s, and its two
 collections take 0.7 s together. With five origins, thirty roaming sessions and blind `only_seen` decreases, that is 3 s and 5 s.
+Collections of that size run [on another thread](bug-collection-held-up-other-lists.md).
 
 ## Still open
 
-Each has a test in `long.rs` whose name begins with `known_issue_`.
+It has a test in `long.rs` whose name begins with `known_issue_`.
 
 - **The edit that makes an item long can move its quantity by more than its amount**, if blind decreases raced near zero. In random
   histories of that kind about one state in eight showed more than the exact rule, at worst 48 for 31. All replicas show the same.
   A cure needs one rule for items of every size, and so new proofs for folds around gaps.
-- **A collection counts an item three to five times in one step.** That is linear, but not bounded. On real processes, an item with
-  150,000 changes on each side of a cut was alike everywhere 3 to 5 s after the heal. A minute later each of its collections took
-  up to 3 s of processor time, and on a machine with several threads for each core other lists' requests timed out. A cure must
-  spread one collection over several entries.

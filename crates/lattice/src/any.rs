@@ -60,6 +60,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.prefetch(purpose), Self::Unknown(_) => ())
     }
 
+    fn warm_up(&mut self) {
+        dispatch!(self, object => object.warm_up(), Self::Unknown(_) => ())
+    }
+
     fn seen(&self, point: Point) -> &Seen {
         dispatch!(self, object => object.seen(point), Self::Unknown(nothing) => nothing)
     }

@@ -50,6 +50,10 @@ impl Object for Counter {
         self.additions.bytes_per_young_edit()
     }
 
+    fn warm_up(&mut self) {
+        self.additions.warm_up();
+    }
+
     fn seen(&self, point: Point) -> &Seen {
         self.additions.seen(point)
     }

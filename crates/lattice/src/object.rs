@@ -13,7 +13,7 @@ use crate::{Dot, EditName, Key, Origin, OwnEdits, Purpose, Seen};
 ///
 /// Edits, changes, deltas, operations, outcomes and views cross this trait as bytes: the protocol logs and
 /// sends them, and never looks inside. A method that returns an error has changed nothing.
-pub trait Object: Sized + Send + 'static {
+pub trait Object: Clone + Send + 'static {
     /// The untouched object of the key's type.
     fn empty(key: &Key) -> Self;
     fn decode(key: &Key, bytes: &[u8]) -> Result<Self, Malformed>;
@@ -29,6 +29,9 @@ pub trait Object: Sized + Send + 'static {
     /// Starts to pull it into the processor's cache. Called for each of a batch of objects before any is used,
     /// it lets their waits for memory overlap.
     fn prefetch(&self, _: Purpose) {}
+
+    /// Rebuilds the indexes that a collection drops, so that the next edit and the next checkpoint need not.
+    fn warm_up(&mut self) {}
 
     fn seen(&self, point: Point) -> &Seen;
     fn view(&self, point: Point, out: &mut Vec<u8>);

@@ -185,6 +185,7 @@ impl<O: Object> Shard<O> {
             JobResult::Repair(result) => self.repair_finished(cx, *result),
             JobResult::Checkpointed => self.checkpointed(cx),
             JobResult::Erased => self.erased(cx),
+            JobResult::Collected(key, copy) => _ = self.visit(cx, &key, |visit| visit.on_collected(*copy)),
         }
     }
 

@@ -27,6 +27,7 @@
 //! | `position NODE N` | a read of the first list there, without a token, shows that position |
 //! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
+//! | `overwork NODE…` | until then too, no collection of a large list ends there; `with no cache`, every list is large |
 //! | `reconnect` | ends the troubles of the network, and no others |
 //! | `copy\|copy-files NODE`, `wipe\|flip\|unstore\|oldstore\|rollback\|rollforward NODE` | takes a snapshot of a disk, or copies its files; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
@@ -416,6 +417,7 @@ impl Teller {
             "crash" => drop(world.begin(Trouble::Node(node, Ailment::Down))?),
             "pause" => drop(world.begin(Trouble::Node(node, Ailment::Paused))?),
             "stall" => drop(world.begin(Trouble::Node(node, Ailment::StalledDisk))?),
+            "overwork" => drop(world.begin(Trouble::Node(node, Ailment::Overworked))?),
             "fill" => drop(world.begin(Trouble::Node(node, Ailment::FullDisk))?),
             "mend" => {
                 for (id, trouble) in world.troubles.all() {

@@ -128,6 +128,16 @@ impl Bag {
         self.seen.heap_bytes() + self.shelf.heap_bytes() + self.retired.heap_bytes() + beside
     }
 
+    pub fn warm_up(&mut self) {
+        if self.names.is_none() && !self.shelf.is_small() {
+            self.names = Some(Box::new(NameIndex::of(&self.shelf, &self.seen.merged, self.collected())));
+        }
+        if self.shelf.has_tall() {
+            // A tall pile keeps most of what it writes.
+            self.shelf.encode(&self.seen.merged, &mut Vec::new());
+        }
+    }
+
     pub fn prefetch(&self, purpose: Purpose) {
         self.shelf.prefetch(purpose);
         if purpose != Purpose::View {

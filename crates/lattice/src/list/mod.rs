@@ -119,6 +119,10 @@ impl Object for List {
         self.items.bytes_per_young_edit()
     }
 
+    fn warm_up(&mut self) {
+        self.items.warm_up();
+    }
+
     fn prefetch(&self, purpose: Purpose) {
         self.items.prefetch(purpose);
         if purpose != Purpose::Edit {

@@ -262,10 +262,3 @@ fn known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory() {
         [10_000, 40_000].map(|count| after_an_absence(count, &ADD_AND_REMOVE).object.heap_bytes());
     assert!(long < 2 * short, "its memory grows with the absence, from {short} to {long} bytes");
 }
-
-#[test]
-#[should_panic(expected = "one entry collects the whole backlog")]
-fn known_issue_a_backlog_is_collected_in_one_step_however_long() {
-    let entries = after_an_absence(100_000, &ADD_AND_REMOVE).collect(Replica::whole_cut);
-    assert!(entries > 1, "one entry collects the whole backlog, and its thread does nothing else meanwhile");
-}

@@ -2,11 +2,11 @@
 //! proportion to its edits, and must give the same quantity at every replica.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit};
-use trellis_lattice::{Cut, EditName, Numbered, Object, Point};
+use trellis_lattice::{Cut, EditName, Numbered, Point};
 
 use crate::replica::{Manner, Replica, Sent, Token};
 
@@ -334,21 +334,6 @@ fn known_issue_the_edit_that_makes_an_item_long_can_move_its_quantity() {
             assert_eq!(milk(&all), before + 1, "an add of 1 moved the quantity by more or less");
         }
     }
-}
-
-/// The same journal entry has this one too.
-#[test]
-#[should_panic(expected = "one collection takes longer")]
-fn known_issue_a_collection_holds_its_thread_for_as_long_as_its_item_has_edits() {
-    let first_collection = |edits| {
-        let mut all = World::new(CUT, 1).run(edits).healed();
-        all.settle();
-        let (cut, began) = (all.whole_cut(), Instant::now());
-        all.object.collect(all.turn, &cut);
-        began.elapsed()
-    };
-    let small = (0..5).map(|_| first_collection(500)).min().unwrap();
-    assert!(first_collection(50_000) < 5 * small, "one collection takes longer the more edits its item has");
 }
 
 /// Each remove was sent to both sides of a cut, so a checkout must ask whether it hid an add.

@@ -1,4 +1,5 @@
-//! The threads that do the hosts' work on the object store, so that no worker ever waits for a disk.
+//! The threads that do the hosts' work on the object store, so that no worker ever waits for a disk, and that collect
+//! large objects.
 //!
 //! Each kind of job has threads of its own: a checkpoint or a scan never delays the read of a cold list.
 //! The queues are bounded by the hosts, which limit how many jobs they have out.
@@ -32,6 +33,7 @@ pub struct JobThreads {
     reads: Queue,
     bulk: Queue,
     background: Queue,
+    compute: Queue,
     /// One thread each, which keeps a host's writes in order.
     writes: Vec<Queue>,
     /// Erasures have a thread of their own, since on a full disk the writes wait for them.
@@ -82,6 +84,7 @@ impl JobThreads {
             readers,
             bulk: pool("store-bulk", workers.div_ceil(4))?.0,
             background: pool("store-check", workers.div_ceil(4))?.0,
+            compute: pool("collect", workers)?.0,
         })
     }
 
@@ -106,6 +109,7 @@ impl JobThreads {
                 JobKind::Read => reads.push(job),
                 JobKind::Bulk => send(&self.bulk, vec![job]),
                 JobKind::Background => send(&self.background, vec![job]),
+                JobKind::Compute => send(&self.compute, vec![job]),
                 JobKind::Write => send(&self.writes[worker % self.writes.len()], vec![job]),
             }
             if reads.len() == READS_AT_A_TIME {

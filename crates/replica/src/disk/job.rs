@@ -1,4 +1,4 @@
-//! Work on the store, which the caller runs on other threads, and the layout of the store's keys.
+//! Work that the caller runs on other threads, nearly all of it on the store, and the layout of the store's keys.
 
 use std::ops::ControlFlow;
 
@@ -8,6 +8,7 @@ use trellis_mesh::NodeId;
 
 use crate::object::history::Kept;
 use crate::object::task::Task;
+use crate::order::collecting::TidiedCopy;
 use crate::repair::outcomes::read_stretch;
 use crate::repair::{RepairResult, RepairWork};
 use crate::spread::history::Run;
@@ -30,6 +31,8 @@ pub enum JobKind {
     Background,
     /// Must run after the host's earlier writes.
     Write,
+    /// Long, and needs only the processor. One object's ordered operations wait for it.
+    Compute,
 }
 
 pub enum Work {
@@ -64,6 +67,8 @@ pub enum Work {
     Repair(Box<RepairWork>),
     /// Replaces the shard by this tombstone, in one step, so that no crash can leave a part of it behind.
     Erase(Vec<u8>),
+    /// [Collects a copy](crate::order::collecting) of this object.
+    Collect(Key, Box<dyn FnOnce() -> Box<TidiedCopy> + Send>),
 }
 
 /// The result of a [`Job`], for the host that made it.
@@ -83,6 +88,7 @@ pub enum JobResult {
     Cancelled,
     Checkpointed,
     Erased,
+    Collected(Key, Box<TidiedCopy>),
 }
 
 pub enum Loaded {
@@ -213,6 +219,7 @@ impl Job {
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
             Work::Scan(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
+            Work::Collect(..) => JobKind::Compute,
         }
     }
 
@@ -277,6 +284,7 @@ impl Job {
                 store.reset(base_row(shard, tombstone))?;
                 JobResult::Erased
             }
+            Work::Collect(key, collect) => JobResult::Collected(key, collect()),
         };
         Ok(Done { shard, result, holes })
     }

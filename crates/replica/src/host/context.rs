@@ -62,6 +62,8 @@ pub struct Context {
     pub parked_tasks: usize,
     /// Those on which something waits, as counted within the last second.
     pub busy_objects: usize,
+    /// Of the objects that jobs are [collecting](crate::order::collecting).
+    pub copied_bytes: usize,
     pub scratch: Vec<u8>,
     pub time_share: TimeShare,
     pub long_view: LongView,
@@ -96,6 +98,7 @@ impl Context {
             early_changes: 0,
             parked_tasks: 0,
             busy_objects: 0,
+            copied_bytes: 0,
             scratch: Vec::new(),
             time_share: TimeShare::default(),
             long_view: LongView::default(),

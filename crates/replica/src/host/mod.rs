@@ -420,6 +420,9 @@ impl<O: Object> Host<O> {
     }
 
     pub fn finished(&mut self, done: Done) {
+        if let JobResult::Collected(_, copy) = &done.result {
+            self.cx.copied_bytes -= copy.bytes;
+        }
         if let JobResult::Repair(result) = &done.result {
             match &**result {
                 RepairResult::Scrubbed { scrubbed, .. } => self.scrubber.note_read(&self.cx, scrubbed),

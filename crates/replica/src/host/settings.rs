@@ -94,6 +94,8 @@ pub struct Limits {
     pub salvage_timeout: Duration,
     /// Whether an entry collects an object that has only a few edits to forget, or a small share.
     pub collects_little: bool,
+    /// An object that takes this much memory is collected on another thread. A smaller one takes some milliseconds.
+    pub collected_apart_bytes: usize,
     /// How much a node's shards remember for absent replicas on average, before those above that forget without them.
     pub remembered_bytes: u64,
 }
@@ -133,6 +135,7 @@ impl Default for Limits {
             edit_id_life: Duration::from_secs(62),
             max_id_lead: Duration::from_secs(90 * 60),
             collects_little: false,
+            collected_apart_bytes: 256 << 10,
             remembered_bytes: u64::MAX,
         }
     }

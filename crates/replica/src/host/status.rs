@@ -98,6 +98,8 @@ counters! {
     collecting_entries,
     /// Entries taken that forgot or folded edits, whatever else they did.
     collections,
+    /// Entries that a copy of a large object took on another thread, to collect it or to retire origins.
+    collections_apart,
     /// Origins of ended lives that were proposed for retirement, once for each object.
     retired_origins,
     /// Turns used up to end a hold that nobody came back for.

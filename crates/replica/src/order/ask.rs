@@ -342,7 +342,9 @@ impl<O: Object> Visit<'_, O> {
             chain.last().map_or((None, Seats::NONE), |last| (Some(last.attempt()), last.witnesses));
         drop(chain);
         let (delta, cut) = self.unagreed();
-        if delta.len() > self.cx.settings.limits.bid_bytes {
+        // A bid is taken as soon as it is confirmed. Only an entry from Raft can wait for a job.
+        let needs_job = cut.is_some() && self.is_too_large_to_collect_here();
+        if delta.len() > self.cx.settings.limits.bid_bytes || needs_job {
             return lose(&mut self.cx.counters.slow_large);
         }
         self.cx.counters.ordered_chained += u64::from(parent.is_some());

@@ -58,7 +58,8 @@ pub struct Operation {
     pub expires: IdTimes,
 }
 
-/// Committed entries that wait because the object lacks a turn before them.
+/// Committed entries that wait, because the first is [being collected](super::collecting) or the object lacks a turn
+/// before it.
 ///
 /// No sound log skips a turn. But the log comes from a peer, and a stop would repeat at every start and take all the
 /// node's shards with it. So only this object waits, until a fetch brings the turn that it lacks.
@@ -67,6 +68,8 @@ pub struct EarlyEntries {
     /// With their indexes, in the order of the log.
     entries: VecDeque<(u64, Box<Entry>)>,
     asked: Option<Duration>,
+    /// The number of the job in which a copy of the object is taking the first of them.
+    pub job: Option<u64>,
 }
 
 impl EarlyEntries {
@@ -74,16 +77,39 @@ impl EarlyEntries {
         self.entries.is_empty()
     }
 
-    /// The first of them, if an object at `turn` can take it or is past it.
-    fn pop(&mut self, turn: u64) -> Option<(u64, Box<Entry>)> {
-        let (_, first) = self.entries.front()?;
-        if first.skips_from(turn) { None } else { self.entries.pop_front() }
+    pub fn first(&self) -> Option<&Entry> {
+        self.entries.front().map(|(_, entry)| &**entry)
     }
+
+    /// The first of them, if an object at `turn` can take it or is past it. A job's copy is of no use after this.
+    pub fn pop(&mut self, turn: u64) -> Option<(u64, Box<Entry>)> {
+        self.job = None;
+        if self.first()?.skips_from(turn) { None } else { self.entries.pop_front() }
+    }
+}
+
+/// What an entry has done to its object, beside agreeing on its delta.
+#[derive(Clone, Copy)]
+pub struct Tidied {
+    pub has_collected: bool,
+    pub has_retired: bool,
 }
 
 impl Entry {
     fn skips_from(&self, turn: u64) -> bool {
         self.turn.saturating_sub(turn) > 1
+    }
+
+    /// All that comes before the operations. It needs nothing but the object, so any thread can do it.
+    pub fn agree_and_tidy(&self, object: &mut impl Object) -> Tidied {
+        // Bytes that are malformed are so at every replica, and change nothing at any.
+        let is_agreed = object.agree(&self.delta).is_ok();
+        let cut = self.cut.as_ref().filter(|_| is_agreed);
+        cut.inspect(|cut| object.collect(self.turn, cut));
+        let retirements = object.seen(Point::Merged).retirements();
+        let dots = self.retires.as_ref().filter(|dots| dots.retirements() > retirements);
+        dots.inspect(|dots| object.retire(dots));
+        Tidied { has_collected: cut.is_some(), has_retired: dots.is_some() }
     }
 }
 
@@ -94,9 +120,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn on_committed(&mut self, index: u64, entry: Box<Entry>) {
-        if entry.skips_from(self.slot.head.turn) || self.lacks_a_turn() {
-            self.cx.counters.entries_out_of_turn += 1;
-            self.slot.busy().early.entries.push_back((index, entry));
+        if entry.skips_from(self.slot.head.turn) || self.lacks_a_turn() || self.needs_job(&entry) {
+            let (turn, early) = (self.slot.head.turn, &mut self.slot.busy().early);
+            early.entries.push_back((index, entry));
+            self.cx.counters.entries_out_of_turn += u64::from(early.entries[0].1.skips_from(turn));
         } else {
             self.apply(index, &entry);
         }
@@ -110,6 +137,9 @@ impl<O: Object> Visit<'_, O> {
     /// Takes those whose turn has come, and asks the peers for the object if any are left.
     pub fn take_early_entries(&mut self) {
         while self.lacks_a_turn() {
+            if self.is_being_collected() {
+                return self.start_collecting_apart();
+            }
             let (turn, now) = (self.slot.head.turn, self.cx.now());
             let early = &mut self.slot.busy().early;
             let Some((index, entry)) = early.pop(turn) else {
@@ -126,6 +156,15 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// Takes those whose turn has come on this thread, however long that takes.
+    pub fn take_early_entries_at_once(&mut self) {
+        while let Some(busy) = &mut self.slot.busy
+            && let Some((index, entry)) = busy.early.pop(self.slot.head.turn)
+        {
+            self.apply(index, &entry);
+        }
+    }
+
     /// The turn before it may have come from a peer, in bytes that do not replay as they were taken. A stop would then
     /// repeat at every start. The entry is left out instead: its offer is still held, and Raft brings it again.
     pub fn replay_confirmed(&mut self, entry: &Entry) {
@@ -137,7 +176,7 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    fn apply(&mut self, index: u64, entry: &Entry) {
+    pub fn apply(&mut self, index: u64, entry: &Entry) {
         self.take_entry(entry);
         self.slot.changed |= index > self.slot.head.index;
         self.slot.head.index = self.slot.head.index.max(index);
@@ -154,21 +193,18 @@ impl<O: Object> Visit<'_, O> {
             "invariant: {:?} takes every turn, in order",
             entry.key
         );
-        // Bytes that are malformed are so at every replica, and change nothing at any.
-        let is_agreed = self.slot.object.agree(&entry.delta).is_ok();
+        let tidied = entry.agree_and_tidy(&mut self.slot.object);
+        self.finish_entry(entry, tidied);
+    }
+
+    pub fn finish_entry(&mut self, entry: &Entry, tidied: Tidied) {
         (self.slot.head.turn, self.slot.head.tip, self.slot.changed) = (entry.turn, entry.tip, true);
         if self.cx.settings.regions == 1 {
             // With peers, an entry is on their disks before it is taken. Alone, it is not yet on any.
             self.slot.written_in = self.cx.outbox.newest();
         }
-        if let Some(cut) = entry.cut.as_ref().filter(|_| is_agreed) {
-            self.cx.counters.collections += 1;
-            self.slot.object.collect(entry.turn, cut);
-        }
-        if let Some(dots) =
-            entry.retires.as_ref().filter(|dots| dots.retirements() > self.slot.seen().retirements())
-        {
-            self.slot.object.retire(dots);
+        self.cx.counters.collections += u64::from(tidied.has_collected);
+        if let Some(dots) = entry.retires.as_ref().filter(|_| tidied.has_retired) {
             self.slot.remember(self.replica, dots, &[]);
         }
         for operation in &entry.operations {

@@ -13,6 +13,7 @@
 //! leader, and a new leader must [`recall`] what may have been decided without Raft before it proposes.
 
 pub mod ask;
+pub mod collecting;
 mod congestion;
 pub mod early_appends;
 pub mod election;

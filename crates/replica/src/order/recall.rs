@@ -200,6 +200,8 @@ impl<O: Object> Visit<'_, O> {
         if !self.replica.holds_office() || self.replica.office.term != term {
             return;
         }
+        // A decided offer would seem to skip a turn, and be left out, while the entry before it is being collected.
+        self.take_early_entries_at_once();
         let stranded = self.replica.office.stranded.remove(&self.slot.key).unwrap_or_default();
         for (entry, parent) in in_order(stranded, &offers, self.replica.tenancy.seats()) {
             // Replicas fetch a new lineage whole. One that has yet to would take this entry for a sign of a lost turn.

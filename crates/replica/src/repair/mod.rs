@@ -399,6 +399,12 @@ impl Replica {
         Coverage::of(&self.mark(), wanted).min(most)
     }
 
+    /// Whether a collection may be all that keeps it short of the mark. Every replica collects at about the same time, and
+    /// if all said that they are behind, the asker would take its object for lost.
+    fn collects_within(&self, cx: &Context, wanted: &Mark) -> bool {
+        cx.copied_bytes > 0 && (self.copied() + 1..=self.group.dispatched).contains(&wanted.index)
+    }
+
     pub fn damage_status(&self) -> DamageStatus {
         let status = self.damage.status();
         DamageStatus { is_lost: status.is_lost || self.losses.awaits_acceptance(), ..status }
@@ -560,7 +566,8 @@ impl<O: Object> Shard<O> {
                 if !cx.can_load() => {}
             RepairMessage::Inspect(_, _, mark) | RepairMessage::NamesWanted(_, NamesWanted { mark, .. })
                 if self.replica.coverage(&mark) == Coverage::Behind
-                    && self.replica.may_yet_regain_entries(cx) => {}
+                    && (self.replica.may_yet_regain_entries(cx)
+                        || self.replica.collects_within(cx, &mark)) => {}
             RepairMessage::OutcomesWanted(..) if self.replica.may_yet_regain_entries(cx) => {}
             RepairMessage::Inspect(case, key, mark) => {
                 let own = self.replica.mark();

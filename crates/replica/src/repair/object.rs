@@ -275,7 +275,7 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn testify(&mut self, to: NodeId, case: Option<Case>, coverage: Coverage, short: Vec<Dot>) {
         let coverage = match self.replica.damage.objects.get(&self.slot.key) {
-            None if self.lacks_a_turn() => Coverage::Behind,
+            None if self.lacks_a_turn() && !self.is_being_collected() => Coverage::Behind,
             None => coverage,
             Some(own) if own.is_usable => coverage.min(Coverage::Entries),
             Some(_) => Coverage::Behind,

@@ -168,9 +168,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn send_fetches(&mut self) {
-        let (now, is_storing) = (self.cx.now(), self.is_storing_history());
+        let (now, must_wait) = (self.cx.now(), self.is_storing_history() || self.is_being_collected());
         let fetching = &mut self.slot.busy().fetching;
-        if is_storing || fetching.wanted.is_empty() || fetching.last_sent.is_some_and(|at| now < at + PACE) {
+        if must_wait || fetching.wanted.is_empty() || fetching.last_sent.is_some_and(|at| now < at + PACE) {
             return;
         }
         let seats = std::mem::take(&mut fetching.wanted);

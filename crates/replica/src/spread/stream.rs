@@ -361,8 +361,11 @@ impl<O: Object> Visit<'_, O> {
         }
         let excess = delayed.len().saturating_sub(self.cx.settings.limits.waiters);
         // The copy that is on its way may be older than these, however long it takes.
-        let is_stale =
-            |change: &Delayed| self.cx.since(change.since) > GIVE_UP_AFTER && !self.is_being_pulled();
+        let is_stale = |change: &Delayed| {
+            self.cx.since(change.since) > GIVE_UP_AFTER
+                && !self.is_being_pulled()
+                && !self.is_being_collected()
+        };
         let stale = delayed.partition_point(is_stale);
         for change in delayed.drain(..stale.max(excess)) {
             self.replica.streams.abandon(Change::from_bytes(&change.encoded).dot);

@@ -88,6 +88,8 @@ pub enum Ailment {
     StalledLog,
     /// Neither the log nor the store finishes anything.
     StalledDisk,
+    /// No job that collects a large object ends.
+    Overworked,
     FullDisk,
     WrongConfig(Slip),
     /// It runs on a copy of that node's folder, where no other node can reach it.

@@ -243,6 +243,7 @@ fn holds_up(ailment: Ailment, step: &Step) -> bool {
     match step {
         Step::Turn | Step::Input(_) => false,
         Step::SyncEnds => matches!(ailment, Ailment::StalledLog | Ailment::StalledDisk),
+        Step::ReadEnds { job, .. } if job.kind() == JobKind::Compute => ailment == Ailment::Overworked,
         Step::ReadEnds { .. } | Step::SlowScanEnds => ailment == Ailment::StalledDisk,
         Step::WriteEnds { .. } => matches!(ailment, Ailment::StalledDisk | Ailment::FullDisk),
     }

@@ -108,3 +108,53 @@ fn a_leader_proposes_nothing_behind_a_retirement_that_it_has_yet_to_take() {
     ",
     );
 }
+
+#[test]
+fn a_long_collection_holds_up_no_other_list_and_no_edit() {
+    tell(
+        "
+        with tiny limits
+        with no cache
+        with 2 lists
+        ann@west add eggs 6   -> ok
+        bob@west remove eggs  -> ok
+        overwork west central north south east
+        wait 80000
+        bob@west claim eggs                      # its entry collects
+        wait 500
+        cat@east add milk 1   -> ok
+        wait 500
+        dan@north read        -> milk 1
+        eve@east:1 add tea 1  -> ok
+        eve@east:1 claim tea  -> won 1
+        bob -> waiting
+        heal
+        bob -> absent
+        bob@west read         -> milk 1
+    ",
+    );
+}
+
+/// `recover-behind-a-collection`: ann and bob both win.
+#[test]
+fn a_new_leader_that_is_still_collecting_recovers_the_claim_that_followed() {
+    tell(
+        "
+        with tiny limits
+        with no cache
+        ann@west add milk 1  -> ok
+        overwork central
+        wait 80000
+        ann@west claim tea session  -> absent    # its entry collects
+        wait 1000
+        drop Raft from west
+        drop Confirmed
+        ann@east claim milk session  -> won 1    # central is no witness
+        crash west east
+        elect central
+        wait 1000
+        mend central
+        bob@central claim milk session  -> lost to ann
+    ",
+    );
+}

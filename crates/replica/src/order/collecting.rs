@@ -1,0 +1,171 @@
+//! Collecting a large object on another thread.
+//!
+//! A collection or a retirement takes time in proportion to the object, up to seconds after an absence, and every other
+//! object of the host would wait for it. So the entry is taken by a *copy* of the object, in a job. Meanwhile the object
+//! itself is that of a replica which has yet to hear of the entry: it takes edits and shows them, and its later entries
+//! wait. Then the copy merges the edits that came meanwhile, and takes the object's place.
+
+use std::any::Any;
+
+use trellis_lattice::{Object, Seen};
+
+use super::entry::{Entry, Tidied};
+use crate::disk::job::{Job, Work};
+use crate::object::visit::Visit;
+
+/// A host makes no further copy while its jobs have this much.
+const MAX_COPIED_BYTES: usize = 8 << 20;
+
+/// An object that has taken the next entry, all but its operations.
+pub struct TidiedCopy {
+    job: u64,
+    /// What it counts for in [`Context::copied_bytes`](crate::host::context::Context::copied_bytes).
+    pub bytes: usize,
+    object: Box<dyn Any + Send>,
+    tidied: Tidied,
+    /// What the object had merged when it was copied, and all that the copy has retired.
+    had: Seen,
+    retired: Seen,
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn is_too_large_to_collect_here(&self) -> bool {
+        self.slot.object.heap_bytes() >= self.cx.settings.limits.collected_apart_bytes
+    }
+
+    /// The log's later records need the entry at once while they are replayed, and a repair may replace the object.
+    pub fn needs_job(&self, entry: &Entry) -> bool {
+        (entry.cut.is_some() || entry.retires.is_some())
+            && entry.turn == self.slot.head.turn + 1
+            && self.is_too_large_to_collect_here()
+            && self.replica.is_open()
+            && self.replica.checkpoints.replaying == 0
+            && !self.replica.damage.is_provisional(&self.slot.key)
+    }
+
+    /// Whether its next entry is in a job, or waits for one. It must not be fetched meanwhile: a peer that is done
+    /// would send it whole, and reading that takes about as long as collecting it.
+    pub fn is_being_collected(&self) -> bool {
+        self.slot.busy.as_ref().and_then(|busy| busy.early.first()).is_some_and(|next| self.needs_job(next))
+    }
+
+    /// Hands a copy and the first waiting entry to a job, unless that is done or there is no room yet.
+    pub fn start_collecting_apart(&mut self) {
+        if self.slot.busy().early.job.is_some() || self.cx.copied_bytes >= MAX_COPIED_BYTES {
+            return;
+        }
+        let (mut object, had, mut retired) =
+            (self.slot.object.clone(), self.slot.seen().clone(), self.retired());
+        let (job, bytes) = (self.cx.counters.collections_apart, object.heap_bytes().max(1));
+        self.cx.counters.collections_apart += 1;
+        self.cx.copied_bytes += bytes;
+        let early = &mut self.slot.busy().early;
+        early.job = Some(job);
+        let entry = early.first().expect("an entry waits for the job").clone();
+        let collect = move || {
+            let tidied = entry.agree_and_tidy(&mut object);
+            entry.retires.iter().filter(|_| tidied.has_retired).for_each(|dots| _ = retired.join(dots));
+            object.warm_up();
+            Box::new(TidiedCopy { job, bytes, object: Box::new(object), tidied, had, retired })
+        };
+        let work = Work::Collect(self.slot.key.clone(), Box::new(collect));
+        self.cx.outbox.run(Job { shard: self.replica.id, work });
+    }
+
+    /// The copy is dropped if the object has come past the entry in some other way.
+    pub fn on_collected(&mut self, copy: TidiedCopy) {
+        let is_awaited =
+            self.slot.busy.as_mut().and_then(|busy| busy.early.job.take_if(|job| *job == copy.job));
+        if is_awaited.is_none() || !self.is_being_collected() {
+            return;
+        }
+        let turn = self.slot.head.turn;
+        let (index, entry) = self.slot.busy().early.pop(turn).expect("its turn has come");
+        let mut object = *copy.object.downcast::<O>().expect("a host has one type of object");
+        let news = self.cx.bytes(|out| self.slot.object.unagreed_beyond(&copy.had, out));
+        if object.merge(&news, &copy.retired).is_ok() {
+            self.slot.object = object;
+            self.finish_entry(&entry, copy.tidied);
+        }
+        self.apply(index, &entry);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_lattice::list::{Edit, List};
+    use trellis_lattice::{Cut, Point};
+
+    use super::*;
+    use crate::object::task::Task;
+    use crate::rig::{ME, Rig, key};
+    use crate::{Action, Frontier, RequestId, Tenant, Ticket};
+
+    fn add(rig: &mut Rig, id: u128) {
+        let action =
+            Action::edit(RequestId(id.to_le_bytes()), Edit::Add { item: "milk", quantity: 1 }.encode());
+        let task = Task::request(Ticket(0), Frontier::default(), action, rig.cx.now());
+        rig.visit().run(task);
+    }
+
+    /// A list with a backlog, and the committed entry that collects all of it, for which a job has just begun.
+    fn collecting(edits: u128) -> (Rig, Entry, impl FnOnce() -> Box<TidiedCopy>) {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        (0..edits).for_each(|id| add(&mut rig, id));
+        let cut = Cut { seen: rig.slot.seen().clone(), unfolded: Some(32), ..Cut::default() };
+        let (delta, cut, operations) = (rig.visit().unagreed().0, Some(Box::new(cut)), Default::default());
+        let entry = Entry { key: key(), turn: 1, tip: None, delta, cut, retires: None, operations };
+        rig.visit().on_committed(1, Box::new(entry.clone()));
+        rig.visit().advance();
+        assert_eq!(rig.cx.counters.collections, 0, "the collection has held up the host's thread");
+        let collect = |job: Job| if let Work::Collect(_, collect) = job.work { Some(collect) } else { None };
+        let job = rig.output().jobs.into_iter().find_map(collect).unwrap();
+        (rig, entry, job)
+    }
+
+    fn bytes(list: &List) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        list.encode(&mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn a_backlog_is_collected_by_a_job_and_ends_as_if_it_had_been_collected_in_place() {
+        let (mut rig, entry, job) = collecting(20_000);
+        (19_900..20_100).for_each(|id| add(&mut rig, id));
+        let mut in_place = rig.slot.object.clone();
+        entry.agree_and_tidy(&mut in_place);
+        rig.visit().on_collected(*job());
+        assert_eq!((rig.slot.head.turn, rig.slot.head.index, rig.cx.counters.collections), (1, 1, 1));
+        assert!(bytes(&rig.slot.object) == bytes(&in_place));
+        add(&mut rig, 20_050);
+        assert_eq!((rig.cx.counters.edits, rig.cx.counters.entries_out_of_turn), (20_100, 0));
+    }
+
+    #[test]
+    fn a_list_is_not_fetched_until_its_collection_is_over() {
+        let (mut rig, _, job) = collecting(10_000);
+        let (others, now) = (rig.shard.replica.tenancy.others(), rig.cx.now());
+        rig.visit().hear_from(others, now);
+        rig.visit().advance();
+        assert_eq!(rig.cx.counters.fetches, 0);
+        rig.visit().on_collected(*job());
+        rig.visit().advance();
+        assert_eq!(rig.cx.counters.fetches, 1);
+    }
+
+    #[test]
+    fn a_copy_is_dropped_if_its_list_has_come_past_the_entry_meanwhile() {
+        let (mut rig, entry, job) = collecting(10_000);
+        rig.cx.settings.limits.collected_apart_bytes = 0;
+        rig.visit().take_early_entries_at_once();
+        add(&mut rig, 10_000);
+        let later = Entry { turn: 2, delta: rig.visit().unagreed().0, cut: None, ..entry.clone() };
+        rig.visit().on_committed(2, Box::new(later));
+        rig.visit().on_committed(3, Box::new(Entry { turn: 3, ..entry }));
+        rig.visit().advance();
+        let agreed = rig.slot.frontier(Point::Agreed);
+        rig.visit().on_collected(*job());
+        assert_eq!((agreed.turn, &agreed), (2, &rig.slot.frontier(Point::Agreed)));
+    }
+}
