@@ -24,13 +24,13 @@ groups:
             recovers by itself. For the longer term, add a node to its region.
 
       - alert: TrellisDataLost
-        expr: trellis_shards{state="lost"} > 0
+        expr: trellis_shards{state=~"lost|lost_edits"} > 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has lost data in {{ $value }} shards that no other replica has."
           action: >-
-            Those lists answer with an error, and the rest serve. `trellis accept-loss` says what is known of them.
+            Lost lists answer with an error, and the rest serve. No backup is whole. `trellis accept-loss` says what is known of them.
             Restore a backup, or run it with --yes. See "Damage" in docs/operating.md.
 
       - alert: TrellisShedsLoad

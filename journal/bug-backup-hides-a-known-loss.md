@@ -1,30 +1,40 @@
 # A backup passed for whole over a known loss
 
+Status: fixed.
+
 ## How it showed
 
 Rot took 50 lists that had never left their node. They answered `behind`, and `trellis status` reported the loss. A backup
-exited with 0, and said that it held all that was acknowledged.
+exited with 0, and said that it held all that was acknowledged. So it did when rot took only the unspread edits of a list, whose
+sessions got `session_lost`.
 
 ## Cause
 
-A backup compares the replicas' progress, and progress goes on counting an edit that is lost.
+A backup compares the replicas' progress, and progress goes on counting an edit that is lost. For a list that survived, the record of losses
+said only "whatever edits it had among these dots". That is noted for every list in a hole, and mostly stands for nothing.
 
 ## Fix
 
 No copy counts as whole while any replica knows of a loss that no operator has accepted. A replica that is still being
-repaired also names the lists that only it had, so a backup that begins before the loss is known falls short too.
+repaired also names the lists with edits that only it had, so a backup that begins before the loss is known falls short too.
 The backup is still taken, with all that is left, and exits with 3.
 
-**Still open:** lost edits of a list that is otherwise whole do not show in a backup's exit code. Such a loss is never accepted, and its note
-stays, so counting it would fail every later backup. The record of losses would first have to say which notes an operator has accepted.
-`known_issue_a_backup_passes_for_whole_over_a_lost_edit_of_a_list_that_survives` shows it.
+After each checkpoint, the log names the lists that it has stored with edits which no peer has (`repair/unspread_edits.rs`). A repair that ends without such an edit
+notes it as missing, and so does a salvage that merges an edit without its predecessor. The note ends when the edit turns up, or with `accept-loss`.
+`trellis status` shows it. The list serves, and its shard counts as settled.
+
+Where the names do not reach, a repair assumes the worst if some stored edit is at no sound peer: beyond 1,024 lists of a shard, when the log is lost too,
+or when the edit had spread only to another damaged replica.
+
+A loss of which no trace is left is not noted: an emptied disk, or a hole in the log that took a list's last edits.
 
 ## Test
 
-`tests/cases/disks-03-backup-hides-a-known-loss`, and `a_backup_is_not_whole_while_a_lost_list_awaits_the_operator` in
-`crates/sim/tests/bugs/holes.rs`.
+`tests/cases/disks-03-backup-hides-a-known-loss`, and the stories in `crates/sim/tests/bugs` whose names begin with `a_backup_is_`.
+One of them shows that rot which spares the unspread edits raises no alarm.
 
 ## Cost
 
-The survey has a new field, so
-`trellis backup` and the nodes must be of one build, as before.
+The survey, the base and the message with the losses each have a new field, and the log a new record. Older bases and logs are read as before.
+A checkpoint compares each list's version vector with the peers' progress, which was not measured. A shard with edits that no peer has is checkpointed
+even while it is quiet.

@@ -18,7 +18,7 @@ Exit codes:
   0  it holds all that was acknowledged before it began
   1  there is no usable backup
   3  it is usable, but may lack the latest from the regions that it names,
-     or lists that `trellis status` reports as lost";
+     or lists or edits that `trellis status` reports as lost";
 
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]

@@ -15,6 +15,8 @@ A list whose every copy is damaged answers with an error until this is run. It t
 replica still has, which may be an older state or nothing. Items that had been claimed may be won again, and a claim
 that is sent again may run again. If that is worse than going back in time everywhere, restore a backup instead.
 
+A list that has lost only some edits serves without them, but no backup counts as whole until this is run.
+
 Whatever still has a whole copy is repaired as usual, so every node must answer. The damaged files are kept.
 
 If most replicas of a shard have lost logs or stores, that shard is void in every data folder that is not running now,
@@ -54,6 +56,13 @@ pub fn run(args: LossArgs) -> Result<()> {
                 "{}: {damaged} shards damaged, {lost} of them with no copy left, and {forgetful} with a damaged, missing or outdated log. \
                  Lists known so far: {damaged_names:?}",
                 member.name
+            );
+        }
+        if status.lost_edits > 0 {
+            is_damaged = true;
+            println!(
+                "{}: {} shards may lack acknowledged edits that no replica has.",
+                member.name, status.lost_edits
             );
         }
         statuses.push(Some(status));

@@ -178,6 +178,10 @@ fn notes(status: &NodeStatus) -> Vec<String> {
         peers("does not wait for", |peer| peer.health == "ailing"),
         peers("needs a relay to", |peer| !peer.via.is_empty()),
         shards(status.lost, "have lost data that no replica has: see `trellis accept-loss --help`"),
+        shards(
+            status.lost_edits,
+            "may lack acknowledged edits, so no backup is whole: see `trellis accept-loss --help`",
+        ),
         shards(status.damaged.saturating_sub(status.lost), "damaged, under repair"),
         shards(status.forgetful, "have a damaged or outdated log"),
         shards(status.in_doubt, "are on a copied or an old disk"),

@@ -25,6 +25,7 @@ use crate::order::tidy::Untidy;
 use crate::repair::Damage;
 use crate::repair::losses::Losses;
 use crate::repair::unspread::Unspread;
+use crate::repair::unspread_edits::UnspreadEdits;
 use crate::spread::baseline::Baselines;
 use crate::spread::catch_up::CatchUp;
 use crate::spread::history::StoredAhead;
@@ -73,6 +74,7 @@ pub struct Replica {
     pub checkpoints: Checkpoints,
     pub damage: Damage,
     pub losses: Losses,
+    pub unspread_edits: UnspreadEdits,
     pub unspread: Unspread,
 }
 
@@ -118,6 +120,7 @@ impl Replica {
             checkpoints: Checkpoints::new(cx),
             damage: Damage::default(),
             losses: Losses::new(id),
+            unspread_edits: UnspreadEdits::default(),
             unspread: Unspread::default(),
         }
     }

@@ -39,6 +39,7 @@
 //! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
 //! | `checkpoint NODE…`, `rot-rows TEXT NODE…` | they write their stores; crashed nodes lose the blocks of their stores that have that text |
+//! | `rot-bases NODE` | a crashed node loses the first shard's record of progress, the older ones too, and no list |
 //! | `backup [falls short]` | takes one, which must have all that was acknowledged, or must say that it has not |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
@@ -437,6 +438,9 @@ impl Teller {
             "lose-spare" => drop(trellis_storage::Disk::remove(world.machine_mut(node).disk(), "last")),
             "rot" => world.rot_since_copy(node),
             "ruin" => world.ruin_store(node),
+            "rot-bases" => {
+                demand!(world.rot_bases(node), "the story went otherwise", "no base is stored");
+            }
             "refusing" => world.demand_refusal(node, &world.clients.keys[0].clone())?,
             "flip" => world.forget(node, Forgetting::FlipBit),
             "oldstore" => world.forget(node, Forgetting::OldStore),

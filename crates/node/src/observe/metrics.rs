@@ -133,6 +133,7 @@ impl Snapshot {
             ("in_doubt", status.in_doubt),
             ("damaged", status.damaged),
             ("lost", status.lost),
+            ("lost_edits", status.lost_edits),
         ];
         let help = "Shards on this node. One may be in several states.";
         self.labelled(

@@ -50,6 +50,9 @@ pub struct NodeStatus {
     pub damaged: usize,
     /// Those in which some of that has no copy left anywhere.
     pub lost: usize,
+    /// Shards in which rot has taken acknowledged edits, or may have, from lists that serve without them. No backup is
+    /// whole until an operator has accepted that.
+    pub lost_edits: usize,
     /// The objects that are known to be affected, and the names of the first few.
     pub damaged_objects: usize,
     pub damaged_names: Vec<String>,
@@ -152,6 +155,7 @@ impl NodeStatus {
                 .filter(|shard| shard.damage.holes + shard.damage.objects > 0 || shard.damage.is_lost)
                 .count(),
             lost: held().filter(|shard| shard.damage.is_lost).count(),
+            lost_edits: held().filter(|shard| shard.damage.lacks_edits).count(),
             damaged_objects: held().map(|shard| shard.damage.objects).sum(),
             damaged_names: held()
                 .flat_map(|shard| &shard.damage.first_keys)

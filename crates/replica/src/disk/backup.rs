@@ -61,8 +61,9 @@ impl<O: Object> Shard<O> {
         let held = replica.holds.to_vec().into_iter();
         let has_log = replica.standing.disk.forgot.is_none() && replica.fragments.is_empty();
         let is_whole = has_log && replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
-        // `have` may be lost with the objects that only this replica had, but the log still has their names.
-        let unspread = replica.unspread.first_edits().filter(|_| replica.damage.exists());
+        // `have` may be lost with the edits that only this replica had, but the log still names their objects.
+        let unspread = replica.unspread.first_edits().chain(replica.unspread_edits.all());
+        let unspread = unspread.filter(|_| replica.damage.exists());
         let unspread = unspread.map(|(key, dot)| (key.clone(), Seen::from_iter([dot])));
         is_whole.then(|| Reach {
             have: replica.streams.have(),
@@ -70,7 +71,7 @@ impl<O: Object> Shard<O> {
             strays: replica.strays.to_vec().into_iter().chain(unspread).collect(),
             log: replica.group.log().end(),
             held: held.map(|offer| Held { term: offer.term, turn: offer.turn(), key: offer.key }).collect(),
-            knows_of_loss: replica.losses.awaits_acceptance(),
+            knows_of_loss: replica.losses.is_unaccepted(),
         })
     }
 
@@ -80,7 +81,7 @@ impl<O: Object> Shard<O> {
         let mut covers = replica.checkpoints.replaying == 0
             && !replica.damage.exists()
             && !reach.knows_of_loss
-            && !replica.losses.awaits_acceptance()
+            && !replica.losses.is_unaccepted()
             && replica.streams.have().covers(&reach.have)
             && replica.copied() >= reach.index
             && group.applied_end() >= reach.log;
@@ -227,6 +228,8 @@ impl Founding {
                     untidy: Vec::new(),
                     losses: Default::default(),
                     passed_edits: 0,
+                    loss_details: Default::default(),
+                    former_have: Seen::default(),
                 };
                 let base = Base { shard: self.shard, generation: 1, forgotten, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

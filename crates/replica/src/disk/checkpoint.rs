@@ -19,7 +19,7 @@ use crate::order::fragments::Link;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{LogEnd, RaftLog};
 use crate::repair::StoredDamage;
-use crate::repair::losses::LossRecord;
+use crate::repair::losses::{LossDetails, LossRecord};
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::history::LoggedRuns;
@@ -66,6 +66,12 @@ pub struct State {
     pub fragments_end: LogEnd,
     pub untidy: Vec<Key>,
     pub passed_edits: u64,
+    /// A base of format 2 ends before this field.
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub loss_details: LossDetails,
+    /// While a lost base is being made up for: the `have` of the older one that this replaces.
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub former_have: Seen,
 }
 
 impl Base {
@@ -292,6 +298,7 @@ impl<O: Object> Shard<O> {
                 slot.listed_dirty = false;
                 cx.scratch.clear();
                 slot.encode_row(&mut cx.scratch);
+                self.replica.note_stored_edits(cx, key, slot.seen());
                 let value = Some(cx.scratch.clone());
                 draft.rows.push(Row { table: Table::Objects, key: object_key(id, key.as_bytes()), value });
                 draft.rows.extend(slot.history.recent.iter().flat_map(|kept| outcome_rows(id, key, kept)));
@@ -341,6 +348,8 @@ impl<O: Object> Shard<O> {
             fragments_end: replica.fragments.end(),
             untidy: replica.untidy.keys().cloned().collect(),
             passed_edits: replica.stability.passed_edits(),
+            loss_details: replica.losses.details().clone(),
+            former_have: replica.damage.former_have().clone(),
         };
         let base = Base {
             shard: id,
@@ -352,6 +361,7 @@ impl<O: Object> Shard<O> {
         let expired = cx.expiry.droppable();
         cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, expired } });
         replica.log_bookmark_again(cx);
+        replica.log_unspread_edits(cx);
         replica.log_unspread_again(cx);
         replica.log_lost_holds_again(cx);
         replica.log_former_have_again(cx);

@@ -1,7 +1,9 @@
 //! One shard's records in the log. Each is written with the generation of the checkpoint that it follows.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Seen};
+use trellis_lattice::{Dot, Key, Origin, Seen};
 
 use super::lost_holds::HoldName;
 use crate::life::lives::Life;
@@ -9,6 +11,7 @@ use crate::life::rejoin::DiskState;
 use crate::message::Confirmed;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{Hard, LogEnd, Logged};
+use crate::repair::unspread_edits::Edited;
 use crate::spread::fetch::Fetched;
 use crate::spread::history::Run;
 use crate::spread::listing::Mark;
@@ -62,4 +65,6 @@ pub enum Record<'a> {
     Unnamed(Seen),
     /// The shard's `have` at some time before its base was lost.
     FormerHave(Seen),
+    /// The objects that the checkpoint before it has stored with edits which no peer is known to have.
+    UnspreadEdits(BTreeMap<Origin, Edited>),
 }

@@ -45,6 +45,7 @@ impl Replica {
         }
         self.checkpoints.restored = Evicted { seen: state.have.clone(), index: state.copied };
         self.resume_streams(&state.have);
+        self.unspread_edits.stored = state.have.clone();
         self.checkpoints.replays_onto = state.have;
         self.sources.copied = state.copied;
         state.baselines.into_iter().for_each(|dots| self.baselines.restore(dots));
@@ -61,7 +62,8 @@ impl Replica {
         self.fragments.extend(state.fragments);
         self.fragments.note_reached(state.fragments_end);
         self.damage.restore(state.damage)?;
-        self.losses.merge(state.losses);
+        self.damage.note_former_have(&state.former_have);
+        self.losses.merge(state.losses, state.loss_details);
         state.untidy.iter().for_each(|key| self.untidy.insert(key));
         self.stability.note_passed_edits(state.passed_edits);
         for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {
@@ -184,6 +186,7 @@ impl<O: Object> Shard<O> {
             | Record::Holding(_)
             | Record::Unspread(_)
             | Record::Unnamed(_)
+            | Record::UnspreadEdits(_)
             | Record::FormerHave(_) => {}
             Record::Disk(state) => replica.standing.disk = state,
         }

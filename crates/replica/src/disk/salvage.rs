@@ -162,6 +162,9 @@ impl Replica {
             }
             Record::Holding(names) => self.note_holding(generation, names),
             Record::FormerHave(have) => self.damage.note_former_have(&have),
+            Record::UnspreadEdits(named) if generation >= self.checkpoints.stored => {
+                self.unspread_edits.restore(named)
+            }
             other => return Some(other),
         }
         None
@@ -583,6 +586,7 @@ impl<O: Object> Visit<'_, O> {
         // Malformed bytes would count as empty at every replica.
         let Ok(payload) = shadow_of_change(change.payload, change.dot, past, &author.seen) else { return };
         let shadow = Change { key: change.key.clone(), dot, author, payload: &payload };
+        self.note_lost_predecessors(&change.author.seen);
         self.log(&Record::Change(shadow.clone()));
         self.merge_change(&shadow);
         self.cx.counters.shadowed_edits += 1;

@@ -116,7 +116,7 @@ impl<O: Object> Host<O> {
         if has_lost_bases {
             store.scan_remains(Table::Bases, &[0; 4][..]..&[0xff; 4][..], &mut |_, row| {
                 if let Ok(Base { shard, state: Some(state), .. }) = wire::decode(row) {
-                    let known = state.baselines.iter().chain([&state.have]);
+                    let known = state.baselines.iter().chain([&state.have, &state.former_have]);
                     self.with(shard, |shard, _| {
                         known.for_each(|it| shard.replica.damage.note_former_have(it))
                     });

@@ -12,16 +12,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Object, Origin, Point, Seen};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::job::object_key;
 use crate::object::visit::Visit;
 use crate::store::{Hole, Table, fingerprint};
 use crate::{Frontier, ShardId, wire};
 
-/// Beyond these the oldest lose their objects' names, since each checkpoint of the shard holds them all.
+/// Each checkpoint of the shard holds them all. So beyond these, the oldest leave only their objects' hashes.
 const MAX_NOTES: usize = 512;
 const MAX_ACCEPTED_ORPHANS: usize = 64;
+/// An object of which no sound copy was left has a note for every origin that the shard has ever had.
+const MAX_HASHES_PER_OBJECT: usize = 16;
 
 /// Some dots of one origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,8 +50,8 @@ enum Fate {
     Lost(Span),
     /// Some replica has this edit after all, and so its origin's earlier ones.
     Found(Dot),
-    /// Any object may lack its edits among these. It is what is left of the notes for which there was no room, and is
-    /// kept under no name.
+    /// The [hashed objects](LossDetails::lost_after) may lack their edits among these. It is what is left of the notes for
+    /// which there was no room, and is kept under no name.
     Doubted(Span),
 }
 
@@ -64,6 +66,26 @@ struct Orphans {
     is_accepted: bool,
 }
 
+impl Orphans {
+    /// What [`LossDetails::lost_after`] must keep of them. None if only their range tells which they were.
+    fn hashes(&self) -> Option<Vec<u64>> {
+        let Hole { keys, fingerprints, .. } = &self.hole;
+        match fingerprints {
+            _ if self.spans.is_empty() => Some(Vec::new()),
+            Some(lost) => Some(lost.iter().copied().map(u64::from).collect()),
+            None => (keys.end.strip_suffix(&[0]) == Some(&keys.start)).then(|| vec![xxh3_64(&keys.start)]),
+        }
+    }
+}
+
+fn hash(shard: ShardId, key: &Key) -> u64 {
+    xxh3_64(&object_key(shard, key.as_bytes()))
+}
+
+fn hash_with(shard: ShardId, key: &Key, origin: Origin) -> u64 {
+    xxh3_64_with_seed(&origin.0.to_le_bytes(), hash(shard, key))
+}
+
 /// As it is sent and stored. It only grows, apart from the bounds, so replicas can merge it in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LossRecord {
@@ -75,9 +97,36 @@ pub struct LossRecord {
     outcomes_before: u64,
 }
 
+/// The rest of the record, which a base of format 2 does not have. It only grows too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LossDetails {
+    /// Where the span of each dropped note began, by a hash of its key and origin. An object that may lack edits of any
+    /// origin is here by the hash of its key alone, or by its fingerprint if no more is known.
+    lost_after: BTreeMap<u64, u64>,
+    /// The same for the notes of edits that were found.
+    found_through: BTreeMap<u64, u64>,
+    /// Acknowledged edits that no replica has, each with the hash of its object's key, and whether it has since been
+    /// found or given up. Under [`ANY_OBJECT`], it is only known that edits up to this one may be lost.
+    missing: BTreeMap<(u64, Dot), bool>,
+}
+
+const ANY_OBJECT: u64 = 0;
+
+impl LossDetails {
+    fn note_lost(&mut self, name: u64, after: u64) {
+        self.lost_after.entry(name).and_modify(|it| *it = after.min(*it)).or_insert(after);
+    }
+
+    fn note_found(&mut self, name: u64, through: u64) {
+        self.found_through.entry(name).and_modify(|it| *it = through.max(*it)).or_insert(through);
+    }
+}
+
 pub struct Losses {
     shard: ShardId,
     record: LossRecord,
+    details: LossDetails,
+    lacks_edits: bool,
     /// The notes once more, since each change of an object looks for its own.
     by_key: BTreeMap<Key, Vec<Fate>>,
     /// The objects of which an edit was found, and the spans that are doubted.
@@ -88,8 +137,12 @@ pub struct Losses {
 
 impl Losses {
     pub fn new(shard: ShardId) -> Self {
-        let (record, by_key, turned_up, doubted) = Default::default();
-        Self { shard, record, by_key, turned_up, doubted, digest: 0 }
+        let (record, details, by_key, turned_up, doubted) = Default::default();
+        Self { shard, record, details, lacks_edits: false, by_key, turned_up, doubted, digest: 0 }
+    }
+
+    pub fn details(&self) -> &LossDetails {
+        &self.details
     }
 
     pub fn record(&self) -> &LossRecord {
@@ -107,7 +160,12 @@ impl Losses {
     }
 
     /// Returns the objects of which there is news.
-    pub fn merge(&mut self, theirs: LossRecord) -> BTreeSet<Key> {
+    pub fn merge(&mut self, theirs: LossRecord, details: LossDetails) -> BTreeSet<Key> {
+        details.lost_after.into_iter().for_each(|(name, after)| self.details.note_lost(name, after));
+        details.found_through.into_iter().for_each(|(name, through)| self.details.note_found(name, through));
+        for (edit, is_settled) in details.missing {
+            *self.details.missing.entry(edit).or_default() |= is_settled;
+        }
         let news = theirs.notes.difference(&self.record.notes);
         let news = news
             .filter(|(.., fate)| !matches!(fate, Fate::Doubted(_)))
@@ -130,6 +188,30 @@ impl Losses {
         if self.record.notes.len() > count {
             self.reindex();
         }
+    }
+
+    /// Without a key, the edits up to these may be lost, and their objects are not known.
+    pub fn note_missing(&mut self, key: Option<&Key>, dots: Vec<Dot>) {
+        let (object, count) =
+            (key.map_or(ANY_OBJECT, |key| hash(self.shard, key)), self.details.missing.len());
+        dots.into_iter().for_each(|dot| _ = self.details.missing.entry((object, dot)).or_default());
+        if self.details.missing.len() > count {
+            self.reindex();
+        }
+    }
+
+    /// Returns whether the object has an edit that was missing.
+    fn note_no_longer_missing(&mut self, key: &Key, seen: &Seen) -> bool {
+        let (object, mut any) = (hash(self.shard, key), false);
+        let first = (object, Dot { origin: Origin(0), number: 0 });
+        for ((_, dot), is_settled) in
+            self.details.missing.range_mut(first..).take_while(|(it, _)| it.0 == object)
+        {
+            if seen.has(*dot) {
+                any |= !std::mem::replace(is_settled, true);
+            }
+        }
+        any
     }
 
     pub fn note_orphans(&mut self, millis: u64, hole: Hole, spans: Vec<Span>) {
@@ -167,7 +249,10 @@ impl Losses {
 
     /// Notes those of an object's edits that pass for lost. Returns whether there were any.
     pub fn note_present(&mut self, millis: u64, key: &Key, seen: &Seen) -> bool {
-        let found: Vec<Dot> = seen.iter().filter(|dot| self.includes(key, *dot)).collect();
+        let found: Vec<Dot> = seen.iter().filter(|dot| self.may_include(key, *dot)).collect();
+        if self.lacks_edits && self.note_no_longer_missing(key, seen) {
+            self.reindex();
+        }
         if !found.is_empty() {
             // Whatever the clocks say, it must be forgotten no sooner than the loss.
             let millis = millis.max(self.record.notes.last().map_or(0, |(newest, ..)| *newest));
@@ -189,9 +274,21 @@ impl Losses {
 
     pub fn accept(&mut self) {
         self.record.orphans.values_mut().for_each(|orphans| orphans.is_accepted = true);
+        self.details.missing.values_mut().for_each(|is_settled| *is_settled = true);
         self.reindex();
     }
 
+    /// Whether acknowledged edits are lost, or may be, and no operator has accepted that. Their objects serve anyway.
+    pub fn lacks_edits(&self) -> bool {
+        self.lacks_edits
+    }
+
+    /// Whether no backup can have all that was acknowledged, and no operator has accepted that.
+    pub fn is_unaccepted(&self) -> bool {
+        self.lacks_edits || self.awaits_acceptance()
+    }
+
+    /// Whether whole objects are lost, which do not serve until an operator has accepted that.
     pub fn awaits_acceptance(&self) -> bool {
         self.record.orphans.values().any(|orphans| !orphans.is_accepted)
     }
@@ -208,9 +305,24 @@ impl Losses {
             && !self.found(key).any(|found| found.origin == dot.origin && found.number >= dot.number)
     }
 
-    /// The same, but true too if the record no longer tells which objects lost edits like this one.
+    /// The same, but going by the notes that were dropped too. Those may tell only roughly which edits they were about.
     pub fn may_include(&self, key: &Key, dot: Dot) -> bool {
-        self.includes(key, dot) || self.doubted.get(&dot.origin).is_some_and(|span| span.has(dot))
+        self.includes(key, dot) && !self.was_found(key, dot) || self.is_doubted(key, dot)
+    }
+
+    fn is_doubted(&self, key: &Key, dot: Dot) -> bool {
+        if !self.doubted.get(&dot.origin).is_some_and(|span| span.has(dot)) {
+            return false;
+        }
+        let fingerprint = fingerprint(&object_key(self.shard, key.as_bytes())).into();
+        let names = [hash_with(self.shard, key, dot.origin), hash(self.shard, key), fingerprint];
+        names.iter().filter_map(|name| self.details.lost_after.get(name)).any(|after| *after < dot.number)
+            && !self.found(key).any(|found| found.origin == dot.origin && found.number >= dot.number)
+            && !self.was_found(key, dot)
+    }
+
+    fn was_found(&self, key: &Key, dot: Dot) -> bool {
+        self.details.found_through.get(&hash_with(self.shard, key, dot.origin)) >= Some(&dot.number)
     }
 
     fn found(&self, key: &Key) -> impl Iterator<Item = Dot> {
@@ -226,20 +338,36 @@ impl Losses {
         self.record.orphans.values().filter(move |it| key.as_ref().is_some_and(|key| it.hole.matches(key)))
     }
 
-    /// Keeps the record within its bounds. What it lets go of becomes one span for each origin.
+    /// Keeps the record within its bounds. What it lets go of becomes a hash for each object, and one span for each origin.
     fn trim(&mut self) {
         let LossRecord { notes, orphans, .. } = &mut self.record;
         let mut dropped = Vec::from_iter(notes.extract_if(.., |(.., fate)| matches!(fate, Fate::Doubted(_))));
         while notes.len() > MAX_NOTES {
             dropped.extend(notes.pop_first());
         }
-        let mut spans = Vec::from_iter(dropped.into_iter().filter_map(|(.., fate)| match fate {
-            Fate::Lost(span) | Fate::Doubted(span) => Some(span),
-            Fate::Found(_) => None,
-        }));
+        let (mut spans, details) = (Vec::new(), &mut self.details);
+        for (_, key, fate) in dropped {
+            match fate {
+                Fate::Doubted(span) => spans.push(span),
+                Fate::Found(dot) => details.note_found(hash_with(self.shard, &key, dot.origin), dot.number),
+                Fate::Lost(span) => {
+                    spans.push(span);
+                    let whole = hash(self.shard, &key);
+                    let has_many = self.by_key.get(&key).is_some_and(|it| it.len() > MAX_HASHES_PER_OBJECT);
+                    if has_many || details.lost_after.contains_key(&whole) {
+                        details.note_lost(whole, 0);
+                    } else {
+                        details.note_lost(hash_with(self.shard, &key, span.origin), span.after);
+                    }
+                }
+            }
+        }
         let accepted = orphans.iter().filter(|(_, it)| it.is_accepted).map(|(id, it)| (it.millis, *id));
         for (_, id) in accepted.collect::<BTreeSet<_>>().into_iter().rev().skip(MAX_ACCEPTED_ORPHANS) {
-            spans.extend(orphans.remove(&id).into_iter().flat_map(|it| it.spans));
+            if let Some(hashes) = orphans[&id].hashes() {
+                hashes.into_iter().for_each(|name| details.note_lost(name, 0));
+                spans.extend(orphans.remove(&id).into_iter().flat_map(|it| it.spans));
+            }
         }
         for span in spans {
             let hull = self.doubted.entry(span.origin).or_insert(span);
@@ -256,13 +384,23 @@ impl Losses {
             self.by_key.entry(key.clone()).or_default().push(*fate);
             self.turned_up.extend(matches!(fate, Fate::Found(_)).then(|| key.clone()));
         }
-        let is_empty = notes.is_empty() && orphans.is_empty() && *outcomes_before == 0;
+        let missing = &self.details.missing;
+        self.lacks_edits = missing.values().any(|is_settled| !is_settled);
+        let is_empty = notes.is_empty() && orphans.is_empty() && *outcomes_before == 0 && missing.is_empty();
         let has_turned_up = |it: &Orphans| !it.is_accepted && self.have_all_turned_up(&it.hole);
         let turned_up = self.record.orphans.iter().filter(|(_, it)| has_turned_up(it)).map(|(id, _)| *id);
         for id in turned_up.collect::<Vec<_>>() {
             self.record.orphans.entry(id).and_modify(|it| it.is_accepted = true);
         }
-        self.digest = if is_empty { 0 } else { xxh3_64(&wire::encode(&self.record)).max(1) };
+        // The hashes may be many, and this runs for each object that is repaired.
+        let sum = |hashed: &BTreeMap<u64, u64>| {
+            hashed
+                .iter()
+                .fold(0, |sum: u64, (name, number)| sum.wrapping_add((name | 1).wrapping_mul(number ^ name)))
+        };
+        let hashed = (sum(&self.details.lost_after), sum(&self.details.found_through));
+        let all = (&self.record, &self.details.missing, hashed);
+        self.digest = if is_empty { 0 } else { xxh3_64(&wire::encode(&all)).max(1) };
     }
 }
 
@@ -284,6 +422,20 @@ impl<O: Object> Visit<'_, O> {
         {
             self.replica.sources.speak_soon();
         }
+    }
+
+    /// For a salvaged change that builds on these edits, of which some are nowhere.
+    pub fn note_lost_predecessors(&mut self, seen: &Seen) {
+        // One that `have` counts was in a lost row, and the repair of that has noted it.
+        let is_lost = |dot: &Dot| {
+            dot.is_edit()
+                && !self.has(*dot)
+                && !self.has(dot.shadow())
+                && !self.replica.losses.may_include(&self.slot.key, *dot)
+        };
+        let lost = seen.iter().filter(is_lost).collect();
+        self.replica.losses.note_missing(Some(&self.slot.key), lost);
+        self.replica.sources.speak_soon();
     }
 
     /// A peer has told of edits of the object that were lost, or have been found.
@@ -318,7 +470,7 @@ mod tests {
             falling.note_lost(late, &key("a"), Span::between(late, dot(late + 1)).into_iter());
         }
         assert_eq!(rising.digest(), falling.digest());
-        assert!(rising.may_include(&key("b"), dot(1)) && !rising.may_include(&key("b"), dot(2)));
+        assert!(rising.may_include(&key("a"), dot(1)) && !rising.may_include(&key("b"), dot(1)));
         assert!(!rising.includes(&key("a"), dot(1)) && rising.includes(&key("a"), dot(2)));
         assert!(
             !rising.includes(&key("b"), dot(2)) && !rising.includes(&key("a"), dot(MAX_NOTES as u64 + 2))
@@ -326,14 +478,35 @@ mod tests {
     }
 
     #[test]
+    fn a_dropped_note_still_tells_which_edits_of_its_object_survived_or_were_found() {
+        let mut losses = Losses::new(SHARD);
+        let crowd_out = |losses: &mut Losses, millis: u64| {
+            for number in 0..MAX_NOTES {
+                let key = key(&format!("{millis} {number}"));
+                losses.note_lost(millis, &key, Span::between(0, dot(9)).into_iter());
+            }
+        };
+        let lost = |losses: &Losses, name| {
+            Vec::from_iter((1..=10).filter(|it| losses.may_include(&key(name), dot(*it))))
+        };
+        losses.note_lost(1, &key("a"), Span::between(5, dot(9)).into_iter());
+        crowd_out(&mut losses, 2);
+        assert_eq!((lost(&losses, "a"), lost(&losses, "b")), (vec![6, 7, 8, 9], vec![]));
+        assert!(losses.note_present(3, &key("a"), &Seen::from_iter([dot(7)])));
+        assert_eq!(lost(&losses, "a"), [8, 9]);
+        crowd_out(&mut losses, 4);
+        assert_eq!(lost(&losses, "a"), [8, 9]);
+    }
+
+    #[test]
     fn an_edit_that_is_found_is_lost_no_more_and_is_news_once() {
         let (mut here, mut there) = (Losses::new(SHARD), Losses::new(SHARD));
         here.note_lost(5, &key("a"), Span::between(2, dot(9)).into_iter());
-        there.merge(here.record().clone());
+        there.merge(here.record().clone(), here.details().clone());
         let seen = Seen::from_iter([dot(4)]);
         assert!(there.note_present(1, &key("a"), &seen) && !there.note_present(1, &key("a"), &seen));
-        assert_eq!(here.merge(there.record().clone()), BTreeSet::from([key("a")]));
-        assert!(here.merge(there.record().clone()).is_empty());
+        assert_eq!(here.merge(there.record().clone(), there.details().clone()), BTreeSet::from([key("a")]));
+        assert!(here.merge(there.record().clone(), there.details().clone()).is_empty());
         assert!(!here.includes(&key("a"), dot(4)) && here.includes(&key("a"), dot(5)));
     }
 
@@ -362,11 +535,11 @@ mod tests {
         let hole = Hole { id: 1, table: Table::Objects, keys: vec![0]..vec![1], fingerprints };
         let (mut here, mut there) = (Losses::new(SHARD), Losses::new(SHARD));
         here.note_orphans(1, hole, Span::between(0, dot(3)).into_iter().collect());
-        there.merge(here.record().clone());
+        there.merge(here.record().clone(), here.details().clone());
         assert!(there.is_orphan(&key("a")) && !there.is_orphan(&key("b")));
         there.accept();
-        there.merge(here.record().clone());
-        here.merge(there.record().clone());
+        there.merge(here.record().clone(), here.details().clone());
+        here.merge(there.record().clone(), there.details().clone());
         assert!(!here.awaits_acceptance() && here.digest() == there.digest());
         assert!(here.includes(&key("a"), dot(3)), "their sessions are still lost");
     }

@@ -28,6 +28,7 @@ pub mod outcomes;
 mod remains;
 pub mod scrub;
 pub mod unspread;
+pub mod unspread_edits;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,7 +40,7 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Seen};
 use trellis_mesh::{Lane, NodeId};
 
 use self::compare::{Comparison, Differences, Page};
-use self::losses::LossRecord;
+use self::losses::{LossDetails, LossRecord};
 use self::names::{NameSearch, Names, NamesWanted};
 use self::object::{Provisional, Testimony};
 use self::outcomes::{OutcomeSearch, Positions, Supplied};
@@ -96,7 +97,7 @@ pub enum RepairMessage {
     Outcomes(Case, Supplied),
     Compare(Page),
     OutcomesDiffer(Vec<Positions>),
-    Losses(LossRecord),
+    Losses(LossRecord, LossDetails),
 }
 
 impl RepairMessage {
@@ -265,6 +266,8 @@ pub struct DamageStatus {
     pub first_keys: Vec<Key>,
     /// Every peer has been asked, and some of it has no copy left.
     pub is_lost: bool,
+    /// Acknowledged edits are lost, or may be, and no operator has accepted that. Their objects serve without them.
+    pub lacks_edits: bool,
 }
 
 impl Damage {
@@ -304,6 +307,7 @@ impl Damage {
             objects: self.objects.len(),
             first_keys: self.objects.keys().take(MAX_KEYS_SHOWN).cloned().collect(),
             is_lost,
+            lacks_edits: false,
         }
     }
 
@@ -325,6 +329,10 @@ impl Damage {
         );
         self.orphaned_holes = stored.orphaned_holes;
         Ok(())
+    }
+
+    pub fn former_have(&self) -> &Seen {
+        &self.former_have
     }
 
     pub fn note_former_have(&mut self, have: &Seen) {
@@ -349,7 +357,7 @@ impl Replica {
     /// only, and takes effect for each part of it once every other seat has answered.
     pub fn accept_loss(&mut self, cx: &mut Context) {
         self.give_up_lost_entries(cx);
-        if self.losses.awaits_acceptance() {
+        if self.losses.is_unaccepted() {
             self.losses.accept();
             self.want_checkpoint(cx);
         }
@@ -359,7 +367,7 @@ impl Replica {
         }
     }
 
-    /// The next checkpoint replaces the older base, and does not keep this.
+    /// The base has it too, but a store that has rotted once may well lose that again.
     pub fn log_former_have_again(&mut self, cx: &mut Context) {
         if self.damage.exists() && !self.damage.former_have.is_empty() && cx.can_write() {
             self.write(cx, &Record::FormerHave(self.damage.former_have.clone()));
@@ -407,7 +415,8 @@ impl Replica {
 
     pub fn damage_status(&self) -> DamageStatus {
         let status = self.damage.status();
-        DamageStatus { is_lost: status.is_lost || self.losses.awaits_acceptance(), ..status }
+        let is_lost = status.is_lost || self.losses.awaits_acceptance();
+        DamageStatus { is_lost, lacks_edits: self.losses.lacks_edits(), ..status }
     }
 
     /// A mark that is taken later than the loss covers more, so it is safe to wait for one that is complete.
@@ -535,10 +544,10 @@ impl<O: Object> Shard<O> {
         }
     }
 
-    fn on_losses(&mut self, cx: &mut Context, record: LossRecord) {
+    fn on_losses(&mut self, cx: &mut Context, record: LossRecord, details: LossDetails) {
         let losses = &mut self.replica.losses;
         let before = losses.digest();
-        let mut news = losses.merge(record);
+        let mut news = losses.merge(record, details);
         if losses.digest() == before {
             return;
         }
@@ -555,7 +564,7 @@ impl<O: Object> Shard<O> {
             cx.counters.comparison_bytes += crate::wire::size(&message) as u64;
         }
         match message {
-            RepairMessage::Losses(record) => self.on_losses(cx, record),
+            RepairMessage::Losses(record, details) => self.on_losses(cx, record, details),
             // Until the log is replayed, objects lack some of what the replica's progress says that they have.
             _ if self.replica.checkpoints.replaying > 0 => {}
             // Answers are always taken, since what waits for them may be what fills the cache.

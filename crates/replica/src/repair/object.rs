@@ -475,6 +475,30 @@ impl<O: Object> Visit<'_, O> {
         self.replica.losses.note_lost(self.cx.clock.wall_micros / 1000, &self.slot.key, spans.into_iter());
     }
 
+    /// Says which of those edits were this object's, so that no backup passes for whole without them.
+    fn note_missing_edits(&mut self) {
+        let Some((_, mark)) = &self.replica.damage.case else { return };
+        let (key, unspread) = (&self.slot.key, &self.replica.unspread_edits);
+        let own = &self.replica.damage.objects[key];
+        // An answer may be from before the peer got an edit that was on its way, so its progress counts too.
+        let reached = |seat: Seat, last: Dot| {
+            let short = own.testimonies[seat.index()].as_ref()?.short.as_ref()?;
+            let answered =
+                short.iter().find(|it| it.origin == last.origin).map_or(last.number, |it| it.number);
+            let progress = self.replica.sources.get(self.replica.tenancy.node(seat));
+            Some(answered.max(progress.map_or(0, |it| it.progress.have.get(last.origin))))
+        };
+        let may_be_missing = |last: &Dot| {
+            let peers = self.replica.tenancy.others().iter().filter_map(|seat| reached(seat, *last));
+            let saved = peers.fold(self.merged_through(last.origin), u64::max);
+            saved < last.number.min(unspread.unnamed_through(last.origin))
+        };
+        let unnamed: Vec<Dot> = mark.have.iter().filter(|it| !own.is_intact && may_be_missing(it)).collect();
+        let named: Vec<Dot> = unspread.of(key).filter(|dot| !self.has_merged(*dot)).collect();
+        self.replica.losses.note_missing(None, unnamed);
+        self.replica.losses.note_missing(Some(key), named);
+    }
+
     /// Goes on from the best that any replica has left.
     fn give_up_lost_turns(&mut self) {
         let lineage = lineage_of(self.slot.head.turn);
@@ -506,6 +530,8 @@ impl<O: Object> Visit<'_, O> {
         self.note_if_orphan();
         if self.replica.damage.is_accepted {
             self.remember_retired_in_older_rows();
+        } else {
+            self.note_missing_edits();
         }
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;

@@ -110,6 +110,7 @@ impl Replica {
         let has_peers = self.tenancy.seats().len() > 1;
         self.unspread.names.retain(|_, dot| has_peers && !has_spread(*dot));
         self.unspread.unnamed.retain(|dot| has_peers && !has_spread(dot));
-        self.unspread.is_log_damaged &= !self.unspread.names.is_empty();
+        self.unspread.is_log_damaged &=
+            !self.unspread.names.is_empty() || self.unspread_edits.all().next().is_some();
     }
 }

@@ -173,7 +173,9 @@ impl Replica {
         for node in self.correspondents(cx) {
             let wants_reply = !self.agrees_with(node, &mine);
             if mine.losses != 0 && self.sources.get(node).is_none_or(|it| it.progress.losses != mine.losses) {
-                self.send_repair(cx, node, Lane::Live, RepairMessage::Losses(self.losses.record().clone()));
+                let losses =
+                    RepairMessage::Losses(self.losses.record().clone(), self.losses.details().clone());
+                self.send_repair(cx, node, Lane::Live, losses);
             }
             let source = self.sources.known.iter_mut().find(|source| source.node == node);
             if source.is_some_and(|source| std::mem::take(&mut source.owed_reply)) || wants_reply {
@@ -189,6 +191,7 @@ impl Replica {
         }
         self.sent.forget_old(cx.now());
         self.forget_spread_names();
+        self.forget_spread_edits();
         self.tick_strays(cx);
         self.tick_salvage(cx);
         self.tick_tidying(cx);

@@ -113,11 +113,21 @@ impl World {
 
     /// Spoils each block that has this text, by more than parity mends. Says whether there was any.
     pub fn rot_text(&mut self, node: NodeId, text: &str) -> bool {
+        self.rot_where(node, |bytes| bytes.starts_with(text.as_bytes()))
+    }
+
+    /// The same for every base that the first shard has had. Its row begins with the key's length, two bytes for the
+    /// value's length, the shard's number as the key and again in the value, and the generation.
+    pub fn rot_bases(&mut self, node: NodeId) -> bool {
+        self.rot_where(node, |bytes| matches!(bytes, [4, 128..=255, 1..128, 0, 0, 0, 0, 0, 1..=255, ..]))
+    }
+
+    fn rot_where(&mut self, node: NodeId, begins: impl Fn(&[u8]) -> bool) -> bool {
         let (disk, mut is_hit) = (self.machine(node).store_disk.clone(), false);
         for (name, length) in self.files_of(node, |name| name.starts_with("shard-")) {
             let (mut disk, mut bytes) = (disk.lock(), vec![0; length as usize]);
             disk.read(&name, 0, &mut bytes).expect("a story's disk has no bad sectors");
-            for at in (0..length).filter(|at| bytes[*at as usize..].starts_with(text.as_bytes())) {
+            for at in (0..length).filter(|at| begins(&bytes[*at as usize..])) {
                 // The same column of the next page, which is data or the parity itself.
                 let below = at + if self.shape.tiny_limits { TINY_PAGE_BYTES } else { STORY_PAGE_BYTES };
                 disk.garble(&name, at..at + 1, |_, byte| byte ^ 1);

@@ -608,9 +608,15 @@ fn a_removed_item_does_not_come_back_from_a_whole_old_disk_when_a_loss_is_accept
 
 /// The first start has replaced the older base, and the hole takes the log's copy of its progress.
 #[test]
-#[should_panic(expected = "but it was: eggs 6, milk 1")]
-fn known_issue_a_removed_item_comes_back_from_an_old_disk_if_no_base_tells_what_was_retired() {
+fn a_removed_item_does_not_come_back_from_an_old_disk_though_the_log_forgets_what_was_retired() {
     with_a_removed_item_on_a_whole_old_disk("rot west", "crash west\nerase * west");
+}
+
+/// Nothing is left that tells the eggs from an edit which never left the old disk.
+#[test]
+#[should_panic(expected = "but it was: eggs 6, milk 1")]
+fn known_issue_a_removed_item_comes_back_from_an_old_disk_if_every_base_of_its_row_has_rotted() {
+    with_a_removed_item_on_a_whole_old_disk("rot-bases west", "");
 }
 
 #[test]
@@ -726,8 +732,7 @@ fn expired_outcomes_are_no_loss_to_a_node_that_has_lost_every_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "the backup passes for whole")]
-fn known_issue_a_backup_passes_for_whole_over_a_lost_edit_of_a_list_that_survives() {
+fn a_backup_is_not_whole_over_a_lost_edit_of_a_list_that_survives() {
     tell(
         "
         with no cache
@@ -748,10 +753,66 @@ fn known_issue_a_backup_passes_for_whole_over_a_lost_edit_of_a_list_that_survive
     );
 }
 
+/// Both lists have spread, each in a block of its own. Then the second takes an edit behind a cut.
+fn with_an_unspread_edit(cut: &str, then: &str) {
+    tell(&format!(
+        "
+        with 2 lists
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1       -> ok
+        bob@west:1 add tea 1      -> ok
+        wait 2000
+        cut {cut}
+        wait 3000
+        cat@south:1 add zebra 1   -> ok
+        wait 5000
+        {then}
+    "
+    ));
+}
+
+#[test]
+fn a_backup_is_whole_again_once_lost_edits_are_accepted() {
+    for (cut, damage) in [
+        ("south", "crash south\nrot-rows zebra south"),
+        ("south", "crash south\nruin south"),
+        ("south east", "crash south east\nrot-rows zebra south east"),
+    ] {
+        let then = "
+            heal
+            wait 20000
+            backup falls short
+            crash west central north south east
+            heal
+            settle
+            backup falls short
+            accept-loss west central north south east
+            wait 100
+            backup
+            cat@west:1 read  -> session_lost
+        ";
+        with_an_unspread_edit(cut, &format!("{damage}{then}"));
+    }
+}
+
+#[test]
+fn a_backup_is_whole_if_the_rot_has_spared_every_unspread_edit() {
+    let then = "
+        crash south
+        rot-rows milk south
+        heal
+        dan@south read   -> milk 1
+        wait 20000
+        backup
+        cat@west:1 read  -> tea 1, zebra 1
+    ";
+    with_an_unspread_edit("south", then);
+}
+
 /// The lists whose names sort next to the first one's, or last, get bread, so that the rot spares the first.
 #[test]
-#[should_panic(expected = "but it was: session_lost")]
-fn known_issue_a_session_is_called_lost_over_a_surviving_edit_if_too_many_lists_lost_one() {
+fn a_session_is_not_called_lost_over_a_surviving_edit_however_many_lists_lost_one() {
     const LISTS: usize = 700;
     let (spared, hit): (Vec<_>, Vec<_>) =
         (1..LISTS).partition(|n| *n < 10 || n.to_string().starts_with(['1', '9']));

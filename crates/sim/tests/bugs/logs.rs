@@ -197,6 +197,28 @@ fn a_lost_edit_takes_no_later_one_with_it_and_its_session_is_told() {
 }
 
 #[test]
+fn a_backup_is_not_whole_over_an_edit_that_is_known_to_have_been_in_a_hole() {
+    tell(
+        "
+        with log holes
+        cut west
+        ann@west add apples 1  -> ok
+        wait 50
+        bob@west add eggs 6    -> ok
+        crash west
+        erase apples west
+        heal
+        settle
+        rest
+        backup falls short
+        accept-loss west central north south east
+        wait 100
+        backup
+    ",
+    );
+}
+
+#[test]
 fn a_removal_that_saw_an_edit_takes_it_though_its_predecessor_is_lost() {
     let removal = "bob@east remove eggs seen -> ok";
     for (before, after) in [("bob@east remove eggs -> ok", ""), (removal, ""), ("", removal)] {
