@@ -521,6 +521,26 @@ fn what_was_written_after_a_damaged_stretch_is_not_replayed_once_that_has_lost_m
     assert!(recover(disk, 1).1.ends_with(&[DAMAGE, (Reading::Salvage, 21)]));
 }
 
+/// The host would take an earlier batch for its last, and so not know that it has lost one.
+#[test]
+fn a_last_frame_that_rots_with_others_is_a_hole_too_and_no_spare_copy_hides_it() {
+    let (mut log, _) = recover(SimulatedDisk::new(1), 1);
+    commit(&mut log, 0, 1..=3);
+    log.seal().unwrap();
+    commit(&mut log, 0, [4]);
+    let mut disk = log.into_disk();
+    for (name, length) in disk.list().unwrap().into_iter().filter(|(name, _)| name.ends_with(".log")) {
+        let mut bytes = vec![0; length as usize];
+        disk.read(&name, 0, &mut bytes).unwrap();
+        let is_lost = |at: &u64| [2, 4].iter().any(|it| bytes[*at as usize..].starts_with(&batch(*it)));
+        (0..length).filter(is_lost).for_each(|at| disk.garble(&name, at..at + 1, |_, _| 0));
+    }
+    let mut last = None;
+    Log::recover(disk, options(1, false), &mut |reading, bytes| last = Some((reading, bytes.to_vec())))
+        .unwrap();
+    assert_eq!(last, Some((Reading::Salvage, Vec::new())));
+}
+
 #[test]
 fn each_hosts_last_batch_outlives_a_hole_at_the_end_unless_more_was_written() {
     let last_batches = |mut disk: SimulatedDisk| {

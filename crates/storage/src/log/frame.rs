@@ -103,6 +103,11 @@ impl<'a> Frame<'a> {
         })
     }
 
+    /// Whether `bytes` start as a frame for this position does, intact or not.
+    pub(super) fn is_begun(bytes: &[u8], position: u64) -> bool {
+        word(bytes, 0) == Some(position)
+    }
+
     fn parse(bytes: &'a [u8], position: u64, salt: u64) -> Option<Self> {
         let length = usize::try_from(word(bytes, CHECKED_FROM)?).ok()?;
         let body = bytes.get(HEADER_BYTES..length)?;

@@ -72,13 +72,18 @@ impl<D: Disk> Log<D> {
                 .salvage
                 .and_then(|it| if it.intact == intact { Some(it) } else { Stretch::open(it.from) });
         }
-        let Reader { mut head, position: end, mut recovery, unreadable, intact, .. } =
+        let Reader { mut head, position: end, mut recovery, unreadable, intact, has_torn_end, .. } =
             Reader::new(head, visit).read(&mut files, &mut segments)?;
         if head.salvage.is_some_and(|stretch| stretch.until.is_none()) {
             unless_out_of_room(keep_remains(files.disk, &segments, options.stripes, &unreadable))?;
+            // Without the tail, nothing shows that it was never synced. On a disk that has just rotted, it may well have been.
+            if has_torn_end && files.tail.is_none() {
+                visit(Reading::Salvage, &[]);
+            }
         }
-        if let Some((_, batches)) = last_batches.filter(|(saved_at, _)| recovery.damaged && *saved_at == end)
-        {
+        // Copies from before such a frame would hide that it is lost.
+        let are_last = |(saved_at, _): &(u64, _)| *saved_at == end && !has_torn_end;
+        if let Some((_, batches)) = last_batches.filter(|it| recovery.damaged && are_last(it)) {
             batches.iter().for_each(|batch| visit(Reading::Last, batch));
         }
         let open = match segments.written.back_mut() {
@@ -266,6 +271,8 @@ struct Reader<'a> {
     unreadable: Vec<Range<u64>>,
     /// See [`Stretch::intact`].
     intact: u64,
+    /// An unreadable frame follows all that is known to have been synced.
+    has_torn_end: bool,
     visit: &'a mut dyn FnMut(Reading, &[u8]),
 }
 
@@ -277,6 +284,7 @@ impl<'a> Reader<'a> {
             recovery: Recovery::default(),
             unreadable: Vec::new(),
             intact: 0,
+            has_torn_end: false,
             visit,
         }
     }
@@ -301,6 +309,9 @@ impl<'a> Reader<'a> {
             {
                 self.take(&frame);
             }
+            let end = self.position.max(self.head.reached);
+            let beyond = buffer.get((end - from) as usize..);
+            self.has_torn_end = beyond.is_some_and(|it| Frame::is_begun(it, end));
         }
         self.skip_to(self.head.reached);
         if self.head.salvage.is_some() {
