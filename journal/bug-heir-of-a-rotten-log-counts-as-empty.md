@@ -1,21 +1,25 @@
-# A shard waits for an operator after its logs rotted in mid-move
+# A shard waited for an operator after its logs rotted soon after a move
 
-Status: open. No fix has been tried.
+Status: fixed.
 
 ## How it showed
 
-On `fd61b69`, one seed of 150 does not settle: `trellis-sim --seed 111 --with ageing,log-holes,moves`. All five replicas of one shard wait
-for `accept-loss`, though the simulator has spared a copy of every entry. No answer is wrong. 400 seeds with `log-holes,moves` are clean.
+On `23ca281`, `trellis-sim --seed 111 --with ageing,log-holes,moves` does not settle. All five replicas of one shard wait
+for `accept-loss`, though every entry has a whole copy.
 
 ## Cause
 
-Two replicas have holes that nothing follows, and a new tenant has no log that counts as its seat's. That makes three of five that cannot tell how far
-they had come. It is probably the price of [counting no log with a hole as sound at a new tenant](bug-old-tenants-log-hid-a-loss.md), which had given second winners.
+Two logs had holes that nothing follows. A third had a hole from before its node got the seat, so it replayed only as far as the last tenant's time.
+The node took the seat for a new one and threw away what it knew of the hole. It then counted as empty, though its last note told how far it had come.
 
 ## Fix
 
-None yet. It may be that the nodes cannot tell this from a real loss. Then the two histories belong here.
+If the map says that the move is over, the node keeps what it knows of the hole, as one that has lost its checkpoint already did.
 
 ## Test
 
-`known_issue_a_shard_whose_seats_moved_as_its_logs_rotted_goes_on_by_itself`, in `crates/sim/tests/bugs/moving.rs`.
+`a_shard_whose_seats_moved_as_its_logs_rotted_goes_on_by_itself`, in `crates/sim/tests/bugs/moving.rs`.
+
+## Cost
+
+A copy of a disk from an earlier tenancy that also has a hole now passes for a damaged disk of this one. It is then one more old disk that shows no sign of it.

@@ -1,5 +1,7 @@
 # A held claim that was in a hole on every disk got a second winner
 
+Status: fixed.
+
 ## How it showed
 
 A claim was decided in one round trip, and all nodes crashed before Raft had recorded it. Its hold was then in a hole in
@@ -18,15 +20,21 @@ hold is enough to go on without one.
 
 Raft entries behind a hole no longer stand in for that note, since they do not tell what was held.
 
-**Still open:** a witness on an old disk says that it never had the offer, and is believed. So if holes take the hold from all other
-witnesses, the item gets a second winner. The shard could also wait whenever a majority has lost the hold and no restarted witness has it.
-That has not been tried: every restarted replica would have to name all that it holds or has logged, and some offers that were never decided would stop the shard.
-`known_issue_a_held_claim_gets_a_second_winner_if_holes_and_an_old_disk_take_it_together` shows it.
+**An old disk among the witnesses** said that it had never had the offer, and was believed. Raft's entries had the same gap: two logs
+named an entry that they had lost, the third was an old one, and the shard went on. Both now go by one rule, `may_be_lost` in `life/doubt.rs`:
+what no disk has any more may have been decided if the disks that are known to be harmed, and one more that has only restarted, make up its quorum.
+At least two must be known, so that one fault never stops a shard. A disk that is known to be old now counts as harmed for both.
+
+For that, a restarted replica that hears of a lost hold tells of all the offers that it still has. And an heir gets no credit for a log that has lost a hold, whose name it would not know.
+
+**What cannot be told:** two old disks beside one hole, or one old disk beside two that can name nothing. The answers are then the same as after
+faults in a minority, from which a shard must go on. For an offer, two of the harmed witnesses must name it, or be empty or known to be old.
+Counting any log that cannot tell was tried, and stopped a shard over an offer that only its asker had held (1 of 500 seeds with `log-holes`).
 
 ## Test
 
 `a_shard_stops_if_a_held_claim_is_in_a_hole_in_every_log` and `a_held_claim_that_is_left_in_one_log_needs_no_operator` in
-`crates/sim/tests/bugs/logs.rs`. The rule is not in `crates/model`. It only ever keeps a replica from rejoining.
+`crates/sim/tests/bugs/logs.rs`, and for old disks the stories from `a_shard_stops_if_holes_and_an_old_disk_…` on. The rule for holds is not in `crates/model`. It only ever keeps a replica from rejoining.
 
 ## Cost
 
@@ -35,3 +43,6 @@ to a rejoining replica a new field. Older logs are read as before.
 
 If a majority's logs have holes in their last quarter second, with no note after them, the shard now waits for an operator even
 if entries follow those holes.
+
+A shard now waits for `accept-loss` if two disks are harmed, one has lost the only copy of an entry, and the replicas need all five answers to rejoin. That entry may never have been committed.
+The same goes for an offer, with three of its four witnesses.

@@ -18,6 +18,14 @@ use super::lives::Life;
 use crate::Seat;
 use crate::spread::progress::Progress;
 
+/// Whether a promise that no disk has any more may have been made by a whole `quorum`, when so many disks are known to be `harmed`.
+///
+/// An old disk may show no sign, and then denies its promises as a sound one would. So one such disk is allowed for. But not
+/// beside a single harmed one, or one fault could stop a shard over an entry or an offer that was never decided.
+pub fn may_be_lost(harmed: usize, quorum: usize) -> bool {
+    harmed >= quorum || harmed >= 2 && harmed + 1 == quorum
+}
+
 /// Tells a data folder's files from every copy of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FilesId(pub u64);

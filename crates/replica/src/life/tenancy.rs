@@ -193,7 +193,11 @@ impl Replica {
                     && self.standing.disk.forgot.is_some() => {}
             Some(seat) if is_new && self.lives.of(seat).since != since => {
                 let filled = self.sources.has_copy && self.follows_streams();
-                self.set_disk_state(cx, DiskState { filled, ..DiskState::default() });
+                // So is what follows a hole from before the move. Without that, the disk would count as an empty one.
+                let DiskState { forgot, is_open_ended, .. } = self.standing.disk;
+                let forgot = forgot.filter(|_| succession.is_none() && !self.tenancy.ahead_of_map.has(seat));
+                let is_open_ended = is_open_ended && forgot.is_some();
+                self.set_disk_state(cx, DiskState { filled, forgot, is_open_ended, ..DiskState::default() });
             }
             Some(_) => {}
         }

@@ -749,11 +749,10 @@ fn a_held_claim_that_is_left_in_one_log_needs_no_operator() {
     }
 }
 
-/// Central's disk is from before the offer, and cannot be told from one that the offer never reached.
-#[test]
-#[should_panic(expected = "milk\\x03eve")]
-fn known_issue_a_held_claim_gets_a_second_winner_if_holes_and_an_old_disk_take_it_together() {
-    tell(
+/// Annie's claim is decided by four witnesses, and is in no Raft log. Central's disk is then from before the offer, and cannot
+/// be told from one that the offer never reached.
+fn a_held_claim_is_lost_beside_an_old_disk(harm: &str) {
+    tell(&format!(
         "
         with log holes
         with 2 lists
@@ -766,20 +765,36 @@ fn known_issue_a_held_claim_gets_a_second_winner_if_holes_and_an_old_disk_take_i
         cat@east:1 add eggs 1  -> ok
         wait 300
         crash west central north south east
+        copy east
         rollback central
-        erase annie west north south east
+        {harm}
         heal
         wait 15000
         eve@north claim milk   -> no_majority
-    ",
-    );
+        crash east
+        rollback east                            # its disk turns up
+        heal
+        settle
+        fay@south claim milk   -> lost to annie
+    "
+    ));
+}
+
+#[test]
+fn a_shard_stops_if_holes_and_an_old_disk_take_a_held_claim_together() {
+    a_held_claim_is_lost_beside_an_old_disk("erase annie west north south east");
+}
+
+#[test]
+fn so_it_does_if_some_of_the_other_witnesses_are_empty() {
+    a_held_claim_is_lost_beside_an_old_disk("erase annie west north south \n wipe east");
+    a_held_claim_is_lost_beside_an_old_disk("erase annie north south east \n wipe west");
 }
 
 /// Annie's claim is in three logs. Two of those disks are emptied, and rot takes it from the third, which knows of the
-/// damage. The shard should wait for an operator.
+/// damage. Its last frame looks like a torn write, and its last note of how far it had come is from before that frame.
 #[test]
-#[should_panic(expected = "two replicas agreed on different states")]
-fn known_issue_a_claim_gets_a_second_winner_if_two_empty_disks_and_a_hole_take_it_together() {
+fn a_shard_stops_if_two_empty_disks_and_a_hole_take_a_claim_together() {
     tell(
         "
         with two nodes a region
@@ -792,13 +807,105 @@ fn known_issue_a_claim_gets_a_second_winner_if_two_empty_disks_and_a_hole_take_i
         annie@west claim milk session  -> won 1
         wait 0
         crash west-1 central-1 north-1
+        copy west-1
         wipe west-1 central-1
+        erase tea north-1                        # so that it notices the rot, wherever its last note is
         erase annie north-1
         pass Any
         mend north-1
         mend west-1 central-1
         wait 15000
         bob@south claim milk session  -> no_majority
+        crash west-1
+        rollback west-1                          # its disk turns up
+        heal
+        settle
+        bob@south claim milk session  -> lost to annie
+    ",
+    );
+}
+
+/// Annie's claim is in the logs of west, central and north, and no follower knows that it is committed. North's disk is then
+/// an old one that shows no sign of it, and central's log has a hole.
+fn an_entry_is_lost_beside_an_old_disk(harm: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        copy north
+        cut south east
+        wait 3000
+        hold Raft.AppendResponse
+        annie@west claim milk session
+        wait 1000
+        drop Raft Confirmed from west
+        pass Raft.AppendResponse
+        annie -> won 1
+        cat@central:1 add eggs 1  -> ok          # so that a note follows the hole
+        wait 400
+        crash west central north
+        copy central
+        rollback north
+        erase annie central
+        {harm}
+        heal
+        wait 15000
+        eve@east claim milk    -> no_majority
+        crash central
+        rollback central                         # its disk turns up
+        heal
+        settle
+        fay@east claim milk    -> lost to annie
+    "
+    ));
+}
+
+#[test]
+fn a_shard_stops_if_a_hole_an_empty_disk_and_an_old_one_take_an_entry_together() {
+    an_entry_is_lost_beside_an_old_disk("wipe west");
+}
+
+#[test]
+fn so_it_does_if_two_holes_and_an_old_disk_take_it() {
+    an_entry_is_lost_beside_an_old_disk("erase annie west");
+}
+
+/// Central and north have their last entries behind one hole, and have lost a hold in another. Their heirs get the entries.
+#[test]
+fn a_lost_hold_is_not_forgotten_when_its_seat_passes_on() {
+    tell(
+        "
+        with log holes
+        with two nodes a region
+        with 3 regions
+        with 2 lists
+        bob@west add milk 1     -> ok
+        bob@west:1 add honey 1  -> ok
+        wait 500
+        bob@west:1 claim tea    -> absent
+        wait 1000
+        drop Raft.Append
+        drop Report to west-1
+        annie@north claim milk  -> won 1
+        cat@north:1 add eggs 1  -> ok
+        wait 300
+        crash west-1 central-1 north-1
+        copy west-1
+        wipe west-1
+        erase honey central-1 north-1
+        erase annie central-1 north-1
+        replace central-1
+        replace north-1
+        heal
+        wait 15000
+        eve@west claim milk session  -> no_majority
+        crash west-1
+        rollback west-1                          # its disk turns up
+        heal
+        settle
+        fay@west claim milk session  -> lost to annie
     ",
     );
 }

@@ -382,11 +382,10 @@ fn a_word_for_an_heir_is_none_for_the_old_disk_of_the_last_tenant() {
     );
 }
 
-/// Two seats have heirs that are not yet full members, and nobody counts. Each heir has its last tenant's promises, yet
-/// `bar_by_everyone` has it wait for the other to rejoin. Only an operator's word for the other three ends that.
+/// Two seats have heirs that are not yet full members, and nobody counts. Each heir has all that its last tenant had to give,
+/// so neither need wait for the other.
 #[test]
-#[should_panic(expected = "west rejoined: false")]
-fn known_issue_all_five_rejoin_though_two_seats_are_changing_hands() {
+fn all_five_rejoin_though_two_seats_are_changing_hands() {
     tell(
         "
         with two nodes a region
