@@ -23,11 +23,15 @@ must answer `sync: all`. In the other, there is no copy: the original sees just 
 operator's word after every move could tell them apart. An image of the whole disk, or a copy at the same address, shows
 no sign of being one either.
 
+A session whose edit is only on the folder that is cut off gets `session_lost`, though the edit arrives when the two meet.
+The replicas see the same if the node's disk was put back from a snapshot, and the edit is gone; then they must say so.
+
 ## Test
 
 `tests/cases/members-06-copy-behind-a-cut` and
 `a_copied_folder_at_a_new_address_takes_edits_only_once_it_reaches_most_regions`.
-`known_issue_sync_all_misses_an_original_that_is_cut_off_while_its_copy_serves` shows what is open.
+`known_issue_sync_all_misses_an_original_that_is_cut_off_while_its_copy_serves` and
+`known_issue_a_session_at_a_copied_folder_is_called_lost_until_the_copy_hands_over` show what is open.
 `of_two_copies_of_a_folder_one_steps_aside_and_hands_over` needs a second folder that takes edits behind a cut, so it
 now makes one that shows no sign.
 

@@ -179,11 +179,6 @@ impl Circumstances {
         })
     }
 
-    /// Whether the replica that answered may have been running on an old or empty disk.
-    pub fn on_wrong_disk(&self, attempt: &Attempt) -> bool {
-        self.disks_behind(attempt).any(|disk| !self.precedes(attempt.answered_us, disk.at_us))
-    }
-
     pub fn any_disk_failed_by(&self, us: u64) -> bool {
         self.disks.iter().any(|disk| !self.precedes(us, disk.at_us))
     }

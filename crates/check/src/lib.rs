@@ -42,7 +42,7 @@
 //!
 //! - An attempt without an answer, or with `unknown`, may take effect at any later time or never.
 //! - An edit that only a lost or damaged disk acknowledged need not show, unless a token, an ordered
-//!   operation or a second replica has it. An `unverified` read from such a disk need not honour its token.
+//!   operation or a second replica has it.
 //! - Nor need one that only one other replica showed, if that disk was then damaged too, before the cluster
 //!   was next [healthy](history::Fault::Healthy).
 //! - A node that is refilling may answer a read with `behind`, and treat a set or remove as `only_seen`.

@@ -43,6 +43,8 @@ pub enum Feature {
     LogHoles,
     /// Any minority of the regions gets old or empty disks at once, which may show no sign of it.
     OldDisks,
+    /// Queues and caches are so short that the storm fills them, and requests and messages are shed.
+    Overload,
 }
 
 impl Feature {
@@ -67,6 +69,7 @@ impl Feature {
             Self::TotalLoss => 0.05,
             Self::LogHoles => 0.1,
             Self::OldDisks => 0.1,
+            Self::Overload => 0.08,
         }
     }
 

@@ -10,7 +10,6 @@ use fixedbitset::FixedBitSet;
 use trellis_api::ErrorCode;
 
 use super::edits::{Edits, FOLD_AFTER};
-use super::order::is_excused;
 use super::steps::{Step, Steps};
 use super::timeline::Timeline;
 use super::view::{Contents, Judge, Sight, Sources};
@@ -199,8 +198,7 @@ impl<'a> Walk<'a> {
                 contents: Contents::List(&list.items),
             };
             // A repeated ordered operation shows some agreed list, whatever its token covers.
-            let heeds_token = !attempt.call.is_ordered() && !is_excused(attempt, self.judge.run);
-            let nothing = (!heeds_token).then(|| self.nothing());
+            let nothing = attempt.call.is_ordered().then(|| self.nothing());
             let seen = self.judge.examine(&sight, nothing.as_ref().unwrap_or(&past), report);
             if attempt.call == Call::Read && !attempt.is_final {
                 self.judge.note_spread(attempt, &seen.shown);

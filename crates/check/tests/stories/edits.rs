@@ -84,7 +84,8 @@ fn a_read_shows_its_token_and_its_own_replica() {
             ("ann north add eggs 1 -> ok; ann east read -> eggs=1", Some(ReadsCoverToken)),
             ("bob north read -> milk=5; bob east read ->", Some(ReadsCoverToken)),
             ("bob west read -> unverified", Some(EditsSurvive)),
-            ("away west; ann west read -> unverified", None),
+            ("away west; bob west read -> unverified", None),
+            ("away west; ann west read -> unverified", Some(ReadsCoverToken)),
             ("away west; ann west read ->", Some(ReadsCoverToken)),
         ],
     );

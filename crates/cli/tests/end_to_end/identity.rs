@@ -7,6 +7,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use trellis_demo::{ClusterConfig, LocalCluster, Node, Stray};
@@ -115,7 +116,7 @@ fn an_init_that_is_interrupted_at_any_moment_can_be_run_again() {
         let cluster = Cluster::prepare(three_regions());
         start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
         let first = Run::start(cluster.dir(), &["init", "--nodes", &cluster.grpc(WEST)]);
-        std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+        std::thread::sleep(Duration::from_millis(delay_ms));
         cluster.kill_all();
         drop(first);
         start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
@@ -831,6 +832,28 @@ fn known_issue_sync_all_misses_an_original_that_is_cut_off_while_its_copy_serves
     assert!(claim["outcome"]["verdict"] != "absent", "`sync: all` missed an acknowledged edit");
 }
 
+/// To the cluster this looks just like a disk that was put back from a snapshot, and has lost the edit.
+#[test]
+#[should_panic(expected = "a session was called lost, though its edit is on a running node")]
+fn known_issue_a_session_at_a_copied_folder_is_called_lost_until_the_copy_hands_over() {
+    let cluster = Cluster::of(three_regions());
+    cluster.kill(WEST).unwrap();
+    let clone = cluster.elsewhere(WEST).unwrap();
+    clone_disk(&cluster, WEST, &clone.data);
+    let stray = cluster.start_stray(clone, cluster.founders(), &["--peer-proxy", "127.0.0.1:1"]).unwrap();
+    await_probe(&stray, "/readyz", true);
+    let list = cluster.list();
+    let token = add_at(&stray.node, &list.name).expect_ok()["token"].as_str().unwrap().to_owned();
+    cluster.restart(WEST);
+    let url = cluster.url(EAST, &format!("/v1/lists/{}?token={token}", list.name));
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while Instant::now() < deadline {
+        let is_lost = get(&url).json["error"]["code"] == "session_lost";
+        assert!(!is_lost, "a session was called lost, though its edit is on a running node");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
 #[test]
 fn of_two_copies_of_a_folder_one_steps_aside_and_hands_over() {
     let cluster = Cluster::of(three_regions());
@@ -972,8 +995,8 @@ fn the_first_node_of_a_region_to_return_is_not_given_the_others_shards() {
     let config = three_regions().with("replace_after_s", REPLACE_AFTER_S as i64);
     let cluster = Cluster::of(ClusterConfig { nodes_per_region: 2, ..config });
     [EAST, "east-2"].into_iter().for_each(|node| cluster.kill(node).unwrap());
-    std::thread::sleep(std::time::Duration::from_secs(REPLACE_AFTER_S + 2));
-    let returned = std::time::Instant::now();
+    std::thread::sleep(Duration::from_secs(REPLACE_AFTER_S + 2));
+    let returned = Instant::now();
     cluster.restart(EAST);
     eventually("the other is given up", || when(view(&cluster), |view| view["epoch"] != 0));
     // A slow machine only makes it later. One probe may straddle the return.

@@ -35,7 +35,7 @@ impl World {
         if active.len() == 1 || self.dice.chance(0.3) {
             let in_reach: Vec<_> = others
                 .into_iter()
-                .filter(|node| !self.machine(*node).has_been_a_twin && self.answers(*node, controller))
+                .filter(|node| self.machine(*node).copy_of.is_none() && self.answers(*node, controller))
                 .collect();
             match self.dice.any(in_reach) {
                 Some(node) => self.command("nodes readmitted", Change::Readmit(node)),
@@ -123,7 +123,7 @@ impl World {
     /// node is at the address that the map has for the other. One folder may be lost on the way.
     pub(super) fn swap_folders(&mut self, victim: NodeId) -> Checked {
         let has_folder =
-            |node: &NodeId| !self.machine(*node).is_vacant && !self.machine(*node).has_been_a_twin;
+            |node: &NodeId| !self.machine(*node).is_vacant && self.machine(*node).copy_of.is_none();
         let others = self.shape.nodes().filter(|node| *node != victim).filter(has_folder).collect::<Vec<_>>();
         let may_swap = self.is_founded && has_folder(&victim);
         let Some(other) = self.dice.any(others).filter(|_| may_swap) else { return Ok(()) };

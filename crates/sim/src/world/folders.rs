@@ -233,7 +233,7 @@ impl World {
     pub fn clone_folder(&mut self, original: NodeId) -> Checked<Option<NodeId>> {
         let (now, twin) = (self.now(), NodeId(self.machines.len() as u16));
         let mut intent = self.machine(original).intent.clone();
-        if !self.is_running(original) || self.machine(original).has_been_a_twin {
+        if !self.is_running(original) || self.machine(original).copy_of.is_some() {
             return Ok(None);
         }
         intent.me = member(intent.me.name, self.shape.region_of(original), &mut self.dice);
@@ -245,7 +245,7 @@ impl World {
         let machine = self.machine_mut(twin);
         machine.install(image);
         (machine.intent, machine.is_vacant) = (intent, false);
-        (machine.has_forgotten, machine.has_been_a_twin) = (true, true);
+        (machine.has_forgotten, machine.copy_of) = (true, Some(original));
         Ok(Some(twin))
     }
 
