@@ -61,5 +61,7 @@ took more than 562 MiB of 1,024, and the replicas ended alike, 92 s and 140 s af
    (`FULL=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS=50`), no other list's request failed, no node took more than 427 MiB, and the replicas were alike
    after 90 s, but 5,237 of the busy lists' edits got `list_time` in the first 35 s. A trace on four cores showed why. One merge of a peer's edit takes some 50 ms,
    which marks the list as dear. Its peers' edits then wait and are fetched. Each such fetch takes tens or hundreds of milliseconds and is charged,
-   so the debt stays high, and clients are refused for time that they did not take. Indexing names and the catch-up's own fetches are a small part.
+   so the debt stays high, and clients were refused for time that they did not take. Indexing names and the catch-up's own fetches are a small part.
+   A client is now refused only for the time that its node's own clients took. On four cores with `CUT_SECONDS=10`, 34,865 requests failed
+   before that and 97 after, of which 74 still got `list_time`. Those were not traced.
    `known_issue_a_backlog_gets_a_lists_usual_edits_refused`.

@@ -17,7 +17,7 @@ A replica times each edit of a list that has over 4 KiB or a tall item, by its t
 (`replica/src/host/time_share.rs`). What an edit takes beyond 400 µs is a debt of the worker, and a quarter of the passing time
 pays it off. While the debt is over a quarter of a second, lists whose own recent edits were dear take no single edits:
 
-- a client's edit gets `overloaded`, with the reason `list_time`;
+- a client's edit gets `overloaded`, with the reason `list_time`, if the worker's own clients ran up that much of the debt;
 - a peer's edit waits, as if something before it were missing. The list is then fetched, which merges all of them in one count.
 
 The debt is the worker's, so that a household gains nothing by spreading its edits over many lists. A list whose edits are

@@ -4,6 +4,9 @@
 //! again, at every replica. So the edits of large objects are timed, and what each takes beyond a usual one is a debt of
 //! the host, which a share of the passing time pays off. While that debt is high, the objects that are dear themselves
 //! take no single edits: a client's are refused, and a peer's wait and are fetched together, which costs one count.
+//!
+//! After a long cut, merging what peers send takes seconds, and refusing clients would not shorten that. So a client's
+//! edit is refused only for the part of the debt that this host's own clients ran up.
 
 use std::time::Duration;
 
@@ -55,29 +58,44 @@ impl Excess {
     }
 }
 
+/// Where a host got an edit from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Client,
+    Peer,
+}
+
 #[derive(Debug, Default)]
 pub struct TimeShare {
     /// The uptime by which the debt is paid.
     paid_at: Duration,
+    /// The same, if only clients' edits were charged.
+    clients_paid_at: Duration,
 }
 
 impl TimeShare {
-    pub fn charge(&mut self, object: &mut Excess, took: ThreadTime, now: Duration) {
+    pub fn charge(&mut self, source: Source, object: &mut Excess, took: ThreadTime, now: Duration) {
         let excess = (Duration::from_micros(object.0.into()) + took.running).saturating_sub(USUAL_EDIT);
         object.0 = excess.as_micros().try_into().unwrap_or(u16::MAX);
         if took.running > USUAL_EDIT {
-            let paid_at = self.paid_at.max(now) + took.passed.saturating_sub(USUAL_EDIT) * SHARE;
-            self.paid_at = paid_at.min(now + HIGHEST_DEBT * SHARE);
+            let cost = took.passed.saturating_sub(USUAL_EDIT) * SHARE;
+            let later = |paid_at: Duration| (paid_at.max(now) + cost).min(now + HIGHEST_DEBT * SHARE);
+            self.paid_at = later(self.paid_at);
+            if source == Source::Client {
+                self.clients_paid_at = later(self.clients_paid_at);
+            }
         }
     }
 
-    pub fn holds_back(&self, object: Excess, now: Duration) -> bool {
-        object.is_dear() && self.paid_at > now + MAX_DEBT * SHARE
+    pub fn holds_back(&self, source: Source, object: Excess, now: Duration) -> bool {
+        let paid_at = if source == Source::Client { self.clients_paid_at } else { self.paid_at };
+        object.is_dear() && paid_at > now + MAX_DEBT * SHARE
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Source::{Client, Peer};
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
@@ -88,12 +106,13 @@ mod tests {
         let (mut dear, mut cheap) = ([Excess::default(); 20], Excess::default());
         for round in 0..100_000 {
             let object = &mut dear[round % 20];
-            let took = if share.holds_back(*object, now) { Duration::ZERO } else { 20 * MS };
+            let took = if share.holds_back(Client, *object, now) { Duration::ZERO } else { 20 * MS };
             if !took.is_zero() {
-                share.charge(object, ThreadTime::alone(took), now);
+                share.charge(Client, object, ThreadTime::alone(took), now);
             }
-            assert!(!share.holds_back(cheap, now));
+            assert!(!share.holds_back(Client, cheap, now));
             share.charge(
+                Client,
                 &mut cheap,
                 ThreadTime { running: if round % 100 == 0 { 3 * MS } else { MS / 50 }, passed: 9 * MS },
                 now,
@@ -103,21 +122,31 @@ mod tests {
         assert!((now / 6..now / 3).contains(&spent), "{spent:?} of {now:?}");
     }
 
-    /// After a heal, one edit may have to index a list's whole backlog, and the fetch that follows is charged too.
+    #[test]
+    fn a_peers_edits_wait_for_the_time_that_clients_took_but_not_the_reverse() {
+        for (source, refuses_clients) in [(Client, true), (Peer, false)] {
+            let (mut share, mut object) = (TimeShare::default(), Excess::default());
+            share.charge(source, &mut object, ThreadTime::alone(1000 * MS), Duration::ZERO);
+            assert!(share.holds_back(Peer, object, 1000 * MS));
+            assert_eq!(share.holds_back(Client, object, 1000 * MS), refuses_clients);
+        }
+    }
+
+    /// After a heal, a client's usual edit can be a slow step too, above all on a busy machine.
     #[test]
     #[should_panic(expected = "one slow step gets edits refused")]
     fn known_issue_a_backlog_gets_a_lists_usual_edits_refused() {
         let (mut share, mut object) = (TimeShare::default(), Excess::default());
-        share.charge(&mut object, ThreadTime::alone(1000 * MS), Duration::ZERO);
-        assert!(!share.holds_back(object, 1000 * MS), "one slow step gets edits refused");
+        share.charge(Client, &mut object, ThreadTime::alone(1000 * MS), Duration::ZERO);
+        assert!(!share.holds_back(Client, object, 1000 * MS), "one slow step gets edits refused");
     }
 
     #[test]
     fn one_dear_edit_holds_nothing_back_for_long() {
         let (mut share, mut object) = (TimeShare::default(), Excess::default());
-        share.charge(&mut object, ThreadTime::alone(200 * MS), Duration::ZERO);
-        assert!(!share.holds_back(object, Duration::ZERO));
-        share.charge(&mut object, ThreadTime::alone(60_000 * MS), Duration::ZERO);
-        assert!(share.holds_back(object, MS) && !share.holds_back(object, 7000 * MS));
+        share.charge(Client, &mut object, ThreadTime::alone(200 * MS), Duration::ZERO);
+        assert!(!share.holds_back(Client, object, Duration::ZERO));
+        share.charge(Client, &mut object, ThreadTime::alone(60_000 * MS), Duration::ZERO);
+        assert!(share.holds_back(Client, object, MS) && !share.holds_back(Client, object, 7000 * MS));
     }
 }

@@ -9,7 +9,7 @@ use super::slot::Slot;
 use super::task::{Caller, Task};
 use crate::disk::record::Record;
 use crate::host::context::Context;
-use crate::host::time_share::TIMED_FROM_BYTES;
+use crate::host::time_share::{Source, TIMED_FROM_BYTES};
 use crate::replica::Replica;
 use crate::spread::edit::Edit;
 use crate::spread::read::Wants;
@@ -42,7 +42,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Serve(to, fetch) => self.serve(to, fetch, None),
             Task::HistoryRead(to, run) => self.on_history_read(to, run),
             Task::Fetched { from, fetched, caveats } if self.slot.excess_time.is_dear() => {
-                self.timed(|visit| visit.on_fetched(from, fetched, caveats))
+                self.timed(Source::Peer, |visit| visit.on_fetched(from, fetched, caveats))
             }
             Task::Fetched { from, fetched, caveats } => self.on_fetched(from, fetched, caveats),
             Task::Staged(from, through) => self.on_staged(from, through),
@@ -102,19 +102,19 @@ impl<O: Object> Visit<'_, O> {
 
     /// Does a part of one edit, and charges the object for [the time that it takes](crate::host::time_share).
     #[inline]
-    pub fn timed<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+    pub fn timed<T>(&mut self, source: Source, work: impl FnOnce(&mut Self) -> T) -> T {
         let is_timed = self.slot.counted_bytes >= TIMED_FROM_BYTES || self.slot.object.has_pile_to_fold();
         let began = is_timed.then(self.cx.settings.thread_time);
         let result = work(self);
         if let Some(began) = began {
             let (took, now) = ((self.cx.settings.thread_time)().since(began), self.cx.now());
-            self.cx.time_share.charge(&mut self.slot.excess_time, took, now);
+            self.cx.time_share.charge(source, &mut self.slot.excess_time, took, now);
         }
         result
     }
 
-    pub fn is_out_of_time(&self) -> bool {
-        self.cx.time_share.holds_back(self.slot.excess_time, self.cx.now())
+    pub fn is_out_of_time(&self, source: Source) -> bool {
+        self.cx.time_share.holds_back(source, self.slot.excess_time, self.cx.now())
     }
 
     /// Looks again at everything that waits on the object.

@@ -7,6 +7,7 @@ use trellis_mesh::Lane;
 
 use super::stream::Change;
 use crate::disk::record::Record;
+use crate::host::time_share::Source;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -84,7 +85,7 @@ impl<O: Object> Visit<'_, O> {
         if self.slot.is_long() && self.cx.long.grows_too_fast(&self.slot.key) {
             return Err(Refusal::ListMemory);
         }
-        if self.is_out_of_time() {
+        if self.is_out_of_time(Source::Client) {
             return Err(Refusal::ListTime);
         }
         if self.replica.is_unannounced_heir() {
@@ -114,15 +115,16 @@ impl<O: Object> Visit<'_, O> {
         };
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();
-        let taken = match self.timed(|visit| visit.slot.object.prepare(&submission, &mut change)) {
-            Ok(()) => Ok(&mut self.cx.counters.edits),
-            Err(Rejected::Repeated) => Ok(&mut self.cx.counters.repeated_edits),
-            Err(Rejected::Malformed) => Err(Refusal::Invalid),
-            Err(Rejected::TooLarge) => Err(Refusal::TooLarge),
-            Err(Rejected::TooManyBehindGaps) => Err(Refusal::ListGaps),
-            Err(Rejected::NameReused) => Err(Refusal::IdReused),
-            Err(Rejected::TokenTooOld) => Err(Refusal::TokenTooOld),
-        };
+        let taken =
+            match self.timed(Source::Client, |visit| visit.slot.object.prepare(&submission, &mut change)) {
+                Ok(()) => Ok(&mut self.cx.counters.edits),
+                Err(Rejected::Repeated) => Ok(&mut self.cx.counters.repeated_edits),
+                Err(Rejected::Malformed) => Err(Refusal::Invalid),
+                Err(Rejected::TooLarge) => Err(Refusal::TooLarge),
+                Err(Rejected::TooManyBehindGaps) => Err(Refusal::ListGaps),
+                Err(Rejected::NameReused) => Err(Refusal::IdReused),
+                Err(Rejected::TokenTooOld) => Err(Refusal::TokenTooOld),
+            };
         let taken = taken.map(|count| *count += 1).map(|()| match change.is_empty() {
             true => self.stand_for_repeat(),
             false => self.issue(&change),
@@ -237,6 +239,19 @@ mod tests {
         assert_eq!(refusal, Some(Refusal::ListTime));
         rig.wait(1);
         assert_eq!(add(&mut rig, 2000), Ok(()));
+    }
+
+    #[test]
+    fn the_time_that_a_peers_edits_take_gets_no_clients_edit_refused() {
+        thread_local!(static NOW: Cell<Duration> = Cell::default());
+        let mut rig = Rig::new(Tenant::founder(ME));
+        (0..1000).for_each(|id| assert_eq!(add(&mut rig, id), Ok(())));
+        rig.cx.settings.thread_time = || ThreadTime::alone(NOW.replace(NOW.get() + Duration::from_secs(1)));
+        let (dot, payload) = (edits(trellis_mesh::NodeId(1), 1).iter().next().unwrap(), b"\x00\x01\x02jam");
+        rig.visit().merge_change(&Change { key: key(), dot, author: Frontier::default(), payload });
+        assert!(rig.visit().is_out_of_time(Source::Peer));
+        rig.cx.settings.thread_time = Default::default;
+        assert_eq!(add(&mut rig, 1000), Ok(()));
     }
 
     #[test]

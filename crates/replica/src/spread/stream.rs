@@ -15,6 +15,7 @@ use trellis_lattice::{Dot, Key, Object, Origin, Seen};
 use super::early::{Early, Next, all_of};
 use crate::disk::record::Record;
 use crate::host::context::Context;
+use crate::host::time_share::Source;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
@@ -300,7 +301,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// One that has come by a fetch meanwhile costs no time.
     fn can_merge_now(&self, change: &Change) -> bool {
-        self.can_merge(&change.author) && (!self.is_out_of_time() || self.has(change.dot))
+        self.can_merge(&change.author) && (!self.is_out_of_time(Source::Peer) || self.has(change.dot))
     }
 
     pub fn on_change(&mut self, change: &Change) {
@@ -334,7 +335,11 @@ impl<O: Object> Visit<'_, O> {
                 self.slot.last_repeat = None;
             }
             let author = &change.author.seen;
-            if self.timed(|visit| visit.slot.object.apply(change.dot, author, change.payload)).is_err() {
+            let source = if change.dot.origin == self.replica.origin { Source::Client } else { Source::Peer };
+            if self
+                .timed(source, |visit| visit.slot.object.apply(change.dot, author, change.payload))
+                .is_err()
+            {
                 // It is as malformed at every other replica, so all count it as empty.
                 let _ = self.slot.object.apply(change.dot, author, &[]);
             }
