@@ -56,6 +56,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.bytes_per_young_edit(), Self::Unknown(_) => 0)
     }
 
+    fn collectable_bytes(&self) -> usize {
+        dispatch!(self, object => object.collectable_bytes(), Self::Unknown(_) => 0)
+    }
+
     fn prefetch(&self, purpose: Purpose) {
         dispatch!(self, object => object.prefetch(purpose), Self::Unknown(_) => ())
     }

@@ -54,6 +54,10 @@ impl Object for Counter {
         self.additions.warm_up();
     }
 
+    fn collectable_bytes(&self) -> usize {
+        self.additions.collectable_bytes()
+    }
+
     fn seen(&self, point: Point) -> &Seen {
         self.additions.seen(point)
     }

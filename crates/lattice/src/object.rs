@@ -25,6 +25,10 @@ pub trait Object: Clone + Send + 'static {
     fn bytes_per_young_edit(&self) -> usize {
         0
     }
+    /// About the most of its memory that collections may yet free. The rest stays though every replica is present.
+    fn collectable_bytes(&self) -> usize {
+        0
+    }
 
     /// Starts to pull it into the processor's cache. Called for each of a batch of objects before any is used,
     /// it lets their waits for memory overlap.

@@ -191,6 +191,11 @@ impl Bag {
         (standing * TALLIED_BYTES / self.young.max(1) as usize).clamp(PACKED_BYTES, TALLIED_BYTES)
     }
 
+    pub fn collectable_bytes(&self) -> usize {
+        let beside_items = self.heap_bytes().saturating_sub(self.shelf.weight());
+        beside_items.min(self.young as usize * self.bytes_per_young_edit())
+    }
+
     pub fn unagreed_edits(&self) -> usize {
         self.fresh as usize
     }

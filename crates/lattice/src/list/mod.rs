@@ -123,6 +123,10 @@ impl Object for List {
         self.items.warm_up();
     }
 
+    fn collectable_bytes(&self) -> usize {
+        self.items.collectable_bytes()
+    }
+
     fn prefetch(&self, purpose: Purpose) {
         self.items.prefetch(purpose);
         if purpose != Purpose::Edit {

@@ -259,12 +259,15 @@ impl Context {
 
 #[test]
 fn a_full_cache_refuses_clients_before_peers_and_nobody_for_long_lists() {
-    use crate::rig::{ME, Rig, key};
-    let cx = &mut Rig::new(crate::Tenant::founder(ME)).cx;
+    use crate::rig::{ME, Rig};
+    let Rig { cx, slot, .. } = &mut Rig::new(crate::Tenant::founder(ME));
     (cx.settings.cache_bytes, cx.settings.limits.cache_slack_bytes) = (1 << 20, 1 << 20);
-    cx.cached_bytes = 200 << 20;
-    cx.long.count(crate::ShardId(0), &key(), cx.cached_bytes, 0, Duration::ZERO);
-    assert!(cx.can_load_for_client() && cx.small_bytes() < cx.room_for_small_objects());
+    for (mib, is_within_bounds) in [(20, true), (200, false)] {
+        slot.count_as(cx, crate::ShardId(0), mib << 20);
+        assert!(cx.can_load_for_client() && cx.small_bytes() < cx.room_for_small_objects());
+        assert_eq!(!cx.long.is_over_its_share(&slot.key), is_within_bounds, "whether it may grow");
+        assert_eq!(cx.long.has_room_for(mib << 20), is_within_bounds, "whether another may join it");
+    }
     let mut loads = std::iter::repeat_with(|| {
         cx.cached_bytes += 1 << 10;
         cx.note_load();
@@ -275,4 +278,8 @@ fn a_full_cache_refuses_clients_before_peers_and_nobody_for_long_lists() {
     assert_eq!(cx.cache_excess() >> 10, 1023 + SPARE_PLACES_FOR_PEERS);
     cx.note_eviction();
     assert!(cx.can_load() && !cx.can_load_for_client());
+    let excess = cx.cache_excess();
+    slot.count_as(cx, crate::ShardId(0), 0);
+    assert_eq!((cx.cache_excess(), cx.cached_bytes), (excess, excess + (1 << 20)));
+    assert_eq!(cx.long.own(), crate::Usage::default());
 }

@@ -30,11 +30,19 @@ pub struct LongObjects {
     aged_at: Duration,
 }
 
+/// The memory that one object takes.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub bytes: usize,
+    /// The part of that which no collection will free.
+    pub lasting_bytes: usize,
+    /// See [`Object::bytes_per_young_edit`](trellis_lattice::Object::bytes_per_young_edit).
+    pub edit_bytes: usize,
+}
+
 struct Long {
     shard: ShardId,
-    bytes: usize,
-    /// See [`Object::bytes_per_young_edit`](trellis_lattice::Object::bytes_per_young_edit).
-    edit_bytes: usize,
+    size: Size,
     /// The edits that have come one by one, each fading over the life of an id. A backlog comes by a fetch.
     recent_edits: usize,
     used: Duration,
@@ -43,13 +51,14 @@ struct Long {
 
 impl Long {
     fn recent_bytes(&self) -> usize {
-        (self.recent_edits * self.edit_bytes).min(self.bytes)
+        (self.recent_edits * self.size.edit_bytes).min(self.size.bytes)
     }
 
     fn usage(&self) -> Usage {
         Usage {
             long_objects: 1,
-            long_bytes: self.bytes,
+            long_bytes: self.size.bytes,
+            lasting_bytes: self.size.lasting_bytes,
             recent_bytes: self.recent_bytes(),
             ..Usage::default()
         }
@@ -76,17 +85,17 @@ impl LongObjects {
         self.own + self.elsewhere
     }
 
-    /// The object now takes `bytes`. With few, it is no longer among these.
-    pub fn count(&mut self, shard: ShardId, key: &Key, bytes: usize, edit_bytes: usize, now: Duration) {
-        if bytes < LONG_OBJECT_BYTES {
-            self.change(key, |long| (long.bytes, long.recent_edits) = (0, 0));
+    /// The object now has this size. If that is small, it is no longer among these.
+    pub fn count(&mut self, shard: ShardId, key: &Key, size: Size, now: Duration) {
+        if size.bytes < LONG_OBJECT_BYTES {
+            self.change(key, |long| (long.size, long.recent_edits) = (Size::default(), 0));
             self.objects.remove(key);
         } else {
             if !self.objects.contains_key(key) {
-                let long = Long { shard, bytes: 0, edit_bytes: 0, recent_edits: 0, used: now, edited: None };
+                let long = Long { shard, size: Size::default(), recent_edits: 0, used: now, edited: None };
                 self.objects.insert(key.clone(), long);
             }
-            self.change(key, |long| (long.bytes, long.edit_bytes) = (bytes, edit_bytes));
+            self.change(key, |long| long.size = size);
         }
         self.own.long_objects = self.objects.len();
     }
@@ -103,7 +112,8 @@ impl LongObjects {
         let Some(long) = self.objects.get_mut(key) else { return };
         let before = long.usage();
         change(long);
-        self.own.long_bytes = self.own.long_bytes + long.bytes - before.long_bytes;
+        self.own.long_bytes = self.own.long_bytes + long.size.bytes - before.long_bytes;
+        self.own.lasting_bytes = self.own.lasting_bytes + long.size.lasting_bytes - before.lasting_bytes;
         self.own.recent_bytes = self.own.recent_bytes + long.recent_bytes() - before.recent_bytes;
     }
 
@@ -122,19 +132,28 @@ impl LongObjects {
     }
 
     /// Whether one more edit would give the object more than its share. What only an absent replica keeps it from
-    /// forgetting is not recent, so that never counts.
-    pub fn grows_too_fast(&self, key: &Key) -> bool {
+    /// forgetting is neither recent nor lasting, so that never counts.
+    ///
+    /// An object that is being edited is never evicted. So once such objects fill the budget, only a refusal keeps
+    /// them from growing further, and lets them be evicted.
+    pub fn is_over_its_share(&self, key: &Key) -> bool {
         let (Some(long), node) = (self.objects.get(key), self.on_node()) else { return false };
         // Its collection holds up the thread for as long as it takes to unpack those edits.
         let for_one = (self.budget / 8).max(MAX_OBJECT_BYTES / 2);
         let for_all = (self.budget / 2).max(2 * MAX_OBJECT_BYTES);
-        long.recent_edits * long.edit_bytes > for_one
-            || node.recent_bytes > for_all && long.recent_bytes() > for_all / node.long_objects.max(1)
+        let is_above_even_share = |own, all, room| all > room && own > room / node.long_objects.max(1);
+        long.recent_edits * long.size.edit_bytes > for_one
+            || is_above_even_share(long.recent_bytes(), node.recent_bytes, for_all)
+            || is_above_even_share(long.size.lasting_bytes, node.lasting_bytes, self.room())
+    }
+
+    fn room(&self) -> usize {
+        self.budget.max(2 * MAX_OBJECT_BYTES)
     }
 
     /// Whether a client may have an object of so many stored bytes read in.
     pub fn has_room_for(&self, stored_bytes: usize) -> bool {
-        let (node, room) = (self.on_node(), self.budget.max(2 * MAX_OBJECT_BYTES));
+        let (node, room) = (self.on_node(), self.room());
         node.long_bytes <= room || stored_bytes < (room / node.long_objects.max(1)).max(LONG_OBJECT_BYTES / 2)
     }
 
@@ -151,7 +170,7 @@ impl LongObjects {
         objects.retain(|(_, long)| {
             let is_in_use = long.edited.is_some_and(|at| now < at + IN_USE_FOR);
             let goes = excess > 0 && !is_in_use || is_cache_short && now >= long.used + IDLE_AFTER;
-            excess = excess.saturating_sub(if goes { long.bytes } else { 0 });
+            excess = excess.saturating_sub(if goes { long.size.bytes } else { 0 });
             goes
         });
         objects.into_iter().map(|(key, long)| (long.shard, key.clone())).collect()
@@ -175,6 +194,14 @@ mod tests {
         Key::new('l', &list.to_string())
     }
 
+    fn young(bytes: usize, edit_bytes: usize) -> Size {
+        Size { bytes, lasting_bytes: 0, edit_bytes }
+    }
+
+    fn lasting(bytes: usize) -> Size {
+        Size { bytes, lasting_bytes: bytes, edit_bytes: 128 }
+    }
+
     impl Node {
         fn new() -> Self {
             let settings = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME)).cx.settings;
@@ -191,14 +218,14 @@ mod tests {
                 for (list, rate) in rates.iter().enumerate() {
                     let (key, edits) = (key(list), self.edits.entry(list).or_default());
                     for _ in 0..*rate {
-                        if self.long.grows_too_fast(&key) {
+                        if self.long.is_over_its_share(&key) {
                             refused.insert(list);
                             break;
                         }
                         *edits += 1;
                         self.long.note_edit(&key, self.now);
                     }
-                    self.long.count(ShardId(0), &key, *edits << 10, 1 << 10, self.now);
+                    self.long.count(ShardId(0), &key, young(*edits << 10, 1 << 10), self.now);
                 }
             }
             refused.into_iter().collect()
@@ -222,10 +249,10 @@ mod tests {
     #[test]
     fn so_is_one_whose_edits_are_small() {
         let Node { mut long, now, .. } = Node::new();
-        long.count(ShardId(0), &key(0), 2 * MIB, 128, now);
+        long.count(ShardId(0), &key(0), young(2 * MIB, 128), now);
         let taken = (0..).find(|_| {
             long.note_edit(&key(0), now);
-            long.grows_too_fast(&key(0))
+            long.is_over_its_share(&key(0))
         });
         assert_eq!(taken, Some(305_152));
     }
@@ -238,17 +265,46 @@ mod tests {
         assert!(node.long.on_node().long_bytes < 330 * MIB);
     }
 
+    /// Sixty lists are filled slowly, and each is edited every second for ever after, so none is ever idle.
+    #[test]
+    fn lists_that_are_large_and_always_in_use_stay_within_the_budget() {
+        let (Node { mut long, mut now, .. }, mut sizes) = (Node::new(), [MIB; 60]);
+        let modest = key(sizes.len());
+        long.count(ShardId(0), &modest, lasting(2 * MIB), now);
+        for _ in 0..1000 {
+            now += Duration::from_secs(1);
+            long.age(now);
+            for (list, bytes) in sizes.iter_mut().enumerate() {
+                let key = key(list);
+                if long.objects.contains_key(&key) || long.has_room_for(*bytes) {
+                    long.count(ShardId(0), &key, lasting(*bytes), now);
+                    long.note_use(&key, now);
+                    if !long.is_over_its_share(&key) {
+                        *bytes = (*bytes + MIB / 32).min(16 * MIB);
+                        long.note_edit(&key, now);
+                    }
+                }
+            }
+            assert!(!long.is_over_its_share(&modest));
+            long.note_edit(&modest, now);
+            assert!(long.own().long_bytes < 298 * MIB / 4 * 5, "{} MiB", long.own().long_bytes / MIB);
+            long.to_evict(now, false)
+                .iter()
+                .for_each(|(shard, key)| long.count(*shard, key, lasting(0), now));
+        }
+    }
+
     #[test]
     fn beyond_their_room_the_least_used_leave_but_none_that_is_being_edited() {
         let (Node { mut long, .. }, second) = (Node::new(), Duration::from_secs);
-        (0..4).for_each(|list| long.count(ShardId(0), &key(list), 70 * MIB, 0, second(list as u64)));
+        (0..4).for_each(|list| long.count(ShardId(0), &key(list), lasting(70 * MIB), second(list as u64)));
         let leaving = |long: &LongObjects, now, is_short| {
             Vec::from_iter(long.to_evict(second(now), is_short).into_iter().map(|(_, key)| key))
         };
         assert_eq!(leaving(&long, 4, false), [key(0)]);
         long.note_edit(&key(0), second(4));
         assert_eq!(leaving(&long, 4, false), [key(1)]);
-        long.count(ShardId(0), &key(1), 0, 0, second(4));
+        long.count(ShardId(0), &key(1), lasting(0), second(4));
         assert_eq!(leaving(&long, 12, false), []);
         assert_eq!(leaving(&long, 12, true), [key(0), key(2)]);
 

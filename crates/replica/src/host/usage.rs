@@ -8,14 +8,21 @@ pub struct Usage {
     pub long_bytes: usize,
     /// The part of that in edits that are too recent to be forgotten, even with every replica present.
     pub recent_bytes: usize,
+    /// The part that no collection will free.
+    pub lasting_bytes: usize,
     /// How much more their shards may remember for absent replicas. Below zero if they need others' room.
     pub room_to_remember: i128,
 }
 
 impl Usage {
     /// Of a host that has yet to count. No replica may be given up on a guess.
-    pub const UNKNOWN: Self =
-        Self { long_objects: 0, long_bytes: 0, recent_bytes: 0, room_to_remember: u64::MAX as i128 };
+    pub const UNKNOWN: Self = Self {
+        long_objects: 0,
+        long_bytes: 0,
+        recent_bytes: 0,
+        lasting_bytes: 0,
+        room_to_remember: u64::MAX as i128,
+    };
 }
 
 impl std::ops::Add for Usage {
@@ -26,6 +33,7 @@ impl std::ops::Add for Usage {
             long_objects: self.long_objects + other.long_objects,
             long_bytes: self.long_bytes + other.long_bytes,
             recent_bytes: self.recent_bytes + other.recent_bytes,
+            lasting_bytes: self.lasting_bytes + other.lasting_bytes,
             room_to_remember: self.room_to_remember + other.room_to_remember,
         }
     }

@@ -10,7 +10,7 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups, rank};
 use super::retired::Unspoken;
 use crate::host::context::Context;
-use crate::host::long_objects::LONG_OBJECT_BYTES;
+use crate::host::long_objects::{LONG_OBJECT_BYTES, Size};
 use crate::host::time_share::Excess;
 use crate::object::task::Caller;
 use crate::order::ask::Ask;
@@ -264,7 +264,9 @@ impl<O: Object> Slot<O> {
         cx.cached_bytes = cx.cached_bytes + bytes - self.counted_bytes as usize;
         self.counted_bytes = bytes as u32;
         if was_long || self.is_long() {
-            cx.long.count(shard, &self.key, bytes, self.object.bytes_per_young_edit(), cx.clock.uptime);
+            let lasting_bytes = bytes.saturating_sub(self.object.collectable_bytes());
+            let size = Size { bytes, lasting_bytes, edit_bytes: self.object.bytes_per_young_edit() };
+            cx.long.count(shard, &self.key, size, cx.clock.uptime);
         }
     }
 
