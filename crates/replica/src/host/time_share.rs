@@ -6,7 +6,8 @@
 //! take no single edits: a client's are refused, and a peer's wait and are fetched together, which costs one count.
 //!
 //! After a long cut, merging what peers send takes seconds, and refusing clients would not shorten that. So a client's
-//! edit is refused only for the part of the debt that this host's own clients ran up.
+//! edit is refused only for the part of the debt that this host's own clients ran up. Even a usual edit can be slow once,
+//! if it has to index or unpack a backlog, so one slow edit now and then is left out of that part.
 
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ const SHARE: u32 = 4;
 const MAX_DEBT: Duration = Duration::from_millis(250);
 /// Higher debts are forgiven. One edit of a huge item must not shut it for long.
 const HIGHEST_DEBT: Duration = Duration::from_secs(2);
+const PARDON_EVERY: Duration = Duration::from_secs(30);
 /// An object is dear while its recent edits have taken this much more than usual ones.
 const DEAR_FROM: Duration = Duration::from_millis(5);
 /// No edit of a smaller object can be dear, unless it has a pile to fold. Reading the clock would double its cost.
@@ -71,6 +73,8 @@ pub struct TimeShare {
     paid_at: Duration,
     /// The same, if only clients' edits were charged.
     clients_paid_at: Duration,
+    /// From this uptime on, another slow edit of a client is left out of that.
+    next_pardon: Duration,
 }
 
 impl TimeShare {
@@ -81,8 +85,11 @@ impl TimeShare {
             let cost = took.passed.saturating_sub(USUAL_EDIT) * SHARE;
             let later = |paid_at: Duration| (paid_at.max(now) + cost).min(now + HIGHEST_DEBT * SHARE);
             self.paid_at = later(self.paid_at);
-            if source == Source::Client {
-                self.clients_paid_at = later(self.clients_paid_at);
+            let may_pardon = now >= self.next_pardon && (MAX_DEBT..HIGHEST_DEBT).contains(&took.passed);
+            match source {
+                Source::Client if may_pardon => self.next_pardon = now + PARDON_EVERY,
+                Source::Client => self.clients_paid_at = later(self.clients_paid_at),
+                Source::Peer => {}
             }
         }
     }
@@ -126,7 +133,8 @@ mod tests {
     fn a_peers_edits_wait_for_the_time_that_clients_took_but_not_the_reverse() {
         for (source, refuses_clients) in [(Client, true), (Peer, false)] {
             let (mut share, mut object) = (TimeShare::default(), Excess::default());
-            share.charge(source, &mut object, ThreadTime::alone(1000 * MS), Duration::ZERO);
+            (0..5)
+                .for_each(|_| share.charge(source, &mut object, ThreadTime::alone(200 * MS), Duration::ZERO));
             assert!(share.holds_back(Peer, object, 1000 * MS));
             assert_eq!(share.holds_back(Client, object, 1000 * MS), refuses_clients);
         }
@@ -134,11 +142,12 @@ mod tests {
 
     /// After a heal, a client's usual edit can be a slow step too, above all on a busy machine.
     #[test]
-    #[should_panic(expected = "one slow step gets edits refused")]
-    fn known_issue_a_backlog_gets_a_lists_usual_edits_refused() {
+    fn one_slow_edit_gets_none_refused_but_a_second_does() {
         let (mut share, mut object) = (TimeShare::default(), Excess::default());
         share.charge(Client, &mut object, ThreadTime::alone(1000 * MS), Duration::ZERO);
         assert!(!share.holds_back(Client, object, 1000 * MS), "one slow step gets edits refused");
+        share.charge(Client, &mut object, ThreadTime::alone(1000 * MS), 1000 * MS);
+        assert!(share.holds_back(Client, object, 2000 * MS));
     }
 
     #[test]
