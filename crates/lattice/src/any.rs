@@ -48,6 +48,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.encode(out), Self::Unknown(_) => ())
     }
 
+    fn edits_to_encode(&self) -> usize {
+        dispatch!(self, object => object.edits_to_encode(), Self::Unknown(_) => 0)
+    }
+
     fn heap_bytes(&self) -> usize {
         dispatch!(self, object => object.heap_bytes(), Self::Unknown(_) => 0)
     }
@@ -118,6 +122,10 @@ impl Object for AnyObject {
 
     fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
         dispatch!(self, object => object.difference(turn, seen, out), Self::Unknown(_) => false)
+    }
+
+    fn has_difference(&self, turn: u64, seen: &Seen) -> bool {
+        dispatch!(self, object => object.has_difference(turn, seen), Self::Unknown(_) => false)
     }
 
     fn join_difference(&mut self, bytes: &[u8], is_behind: bool, retired: &Seen) -> Result<(), Malformed> {

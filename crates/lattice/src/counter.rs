@@ -42,6 +42,10 @@ impl Object for Counter {
         self.additions.encode(out);
     }
 
+    fn edits_to_encode(&self) -> usize {
+        self.additions.edits_to_encode()
+    }
+
     fn heap_bytes(&self) -> usize {
         self.additions.heap_bytes()
     }
@@ -97,6 +101,10 @@ impl Object for Counter {
 
     fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
         self.additions.difference(turn, seen, out, |out| out.put_signed(self.taken))
+    }
+
+    fn has_difference(&self, turn: u64, seen: &Seen) -> bool {
+        self.additions.has_difference(turn, seen)
     }
 
     fn join_difference(&mut self, bytes: &[u8], is_behind: bool, retired: &Seen) -> Result<(), Malformed> {

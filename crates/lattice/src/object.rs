@@ -19,6 +19,10 @@ pub trait Object: Clone + Send + 'static {
     fn decode(key: &Key, bytes: &[u8]) -> Result<Self, Malformed>;
     /// Equal states give equal bytes.
     fn encode(&self, out: &mut Vec<u8>);
+    /// How many edits [`encode`](Self::encode) would have to write one by one. It copies the rest as bytes.
+    fn edits_to_encode(&self) -> usize {
+        0
+    }
     /// Roughly how much memory it takes. Costs the same however large it is.
     fn heap_bytes(&self) -> usize;
     /// About the most memory that each edit takes until a collection has passed over it. That also says how long the pass is.
@@ -77,6 +81,10 @@ pub trait Object: Clone + Send + 'static {
     /// Writes what a replica lacks that has merged `seen` and taken an earlier `turn`. Says false, and writes nothing,
     /// if only the whole object will do. That is never so while nothing is collected or retired.
     fn difference(&self, _turn: u64, _seen: &Seen, _out: &mut Vec<u8>) -> bool {
+        false
+    }
+    /// What [`difference`](Self::difference) would say. Costs the same however large the object is.
+    fn has_difference(&self, _turn: u64, _seen: &Seen) -> bool {
         false
     }
     /// Joins a difference at a replica that has come at least as far as it was made for. Unless that replica

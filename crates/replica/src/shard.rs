@@ -186,6 +186,7 @@ impl<O: Object> Shard<O> {
             JobResult::Checkpointed => self.checkpointed(cx),
             JobResult::Erased => self.erased(cx),
             JobResult::Collected(key, copy) => _ = self.visit(cx, &key, |visit| visit.on_collected(*copy)),
+            JobResult::Backlog(key, _, done) => _ = self.visit(cx, &key, |visit| visit.on_backlog_job(*done)),
         }
     }
 

@@ -210,6 +210,10 @@ impl Archive {
         self.0.iter().map(Segment::heap_bytes).sum()
     }
 
+    pub fn rows(&self) -> usize {
+        self.0.iter().map(|segment| segment.len).sum()
+    }
+
     pub fn fresh(&self) -> usize {
         self.0.iter().map(|segment| segment.fresh).sum()
     }

@@ -34,7 +34,7 @@ impl Bag {
         out: &mut Vec<u8>,
         put_front: impl FnOnce(&mut Vec<u8>),
     ) -> bool {
-        if turn < self.collected().last_turn() || seen.retirements() != self.seen.agreed.retirements() {
+        if !self.has_difference(turn, seen) {
             return false;
         }
         put_front(out);
@@ -42,6 +42,10 @@ impl Bag {
         self.seen.write(out);
         self.put_beyond(&seen.iter().chain(self.retired.stood_for(seen)).collect(), out);
         true
+    }
+
+    pub fn has_difference(&self, turn: u64, seen: &Seen) -> bool {
+        turn >= self.collected().last_turn() && seen.retirements() == self.seen.agreed.retirements()
     }
 
     pub fn join_difference(

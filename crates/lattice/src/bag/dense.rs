@@ -46,11 +46,12 @@ pub(super) struct Prefix {
     origins: Seen,
     coder: Coder,
     bytes: Vec<u8>,
+    pub rows: usize,
 }
 
 impl Prefix {
     pub fn new(origins: &Seen) -> Self {
-        Self { origins: origins.clone(), coder: Coder::new(origins), bytes: vec![MARK] }
+        Self { origins: origins.clone(), coder: Coder::new(origins), bytes: vec![MARK], rows: 0 }
     }
 
     /// Whether it was written against the same origins.
@@ -64,7 +65,10 @@ impl Prefix {
     }
 
     pub fn extend<'a>(&mut self, rows: impl Iterator<Item = &'a Row>) {
-        rows.for_each(|row| self.coder.put(&mut self.bytes, row));
+        for row in rows {
+            self.coder.put(&mut self.bytes, row);
+            self.rows += 1;
+        }
         self.bytes.shrink_to_fit();
     }
 

@@ -121,6 +121,10 @@ impl Bag {
         self.shelf.encode(&self.seen.merged, out);
     }
 
+    pub fn edits_to_encode(&self) -> usize {
+        self.shelf.rows_to_encode(&self.seen.merged)
+    }
+
     pub fn heap_bytes(&self) -> usize {
         let beside = self.collected.as_ref().map_or(0, |it| it.heap_bytes())
             + self.names.as_ref().map_or(0, |it| it.heap_bytes())

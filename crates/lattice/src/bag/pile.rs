@@ -337,6 +337,14 @@ impl Tall {
         (point == Point::Agreed).then(|| self.archive.first_partly_agreed(cx.agreed)).flatten()
     }
 
+    /// How many of its rows [`put_stored`](Self::put_stored) has not kept in their stored form.
+    pub fn rows_to_encode(&self, origins: &Seen) -> usize {
+        let stored = self.stored.borrow();
+        let kept =
+            stored.as_ref().filter(|stored| stored.0.is_for(origins)).map_or(0, |stored| stored.0.rows);
+        self.rows.len() + self.archive.rows() - kept
+    }
+
     /// Writes all its rows in their [dense](super::dense) form.
     pub fn put_stored(&self, out: &mut Vec<u8>, origins: &Seen) {
         let stored = self.stored.take().filter(|stored| stored.0.is_for(origins));

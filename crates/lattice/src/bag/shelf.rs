@@ -110,6 +110,11 @@ impl Shelf {
         self.shown.heap_bytes() + self.hidden.heap_bytes() + self.tall_size().heap_bytes
     }
 
+    pub fn rows_to_encode(&self, origins: &Seen) -> usize {
+        let piles = self.ledger.tall.iter().flat_map(|tall| tall.piles.values());
+        piles.map(|pile| pile.rows_to_encode(origins)).sum()
+    }
+
     pub fn tall_size(&self) -> Size {
         self.ledger.tall.as_ref().map_or(Size::default(), |tall| tall.size)
     }

@@ -111,6 +111,10 @@ impl Object for List {
         self.items.encode(out);
     }
 
+    fn edits_to_encode(&self) -> usize {
+        self.items.edits_to_encode()
+    }
+
     fn heap_bytes(&self) -> usize {
         self.items.heap_bytes() + self.claims.heap_bytes()
     }
@@ -196,6 +200,10 @@ impl Object for List {
 
     fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
         self.items.difference(turn, seen, out, |out| self.put_ordered(out))
+    }
+
+    fn has_difference(&self, turn: u64, seen: &Seen) -> bool {
+        self.items.has_difference(turn, seen)
     }
 
     fn join_difference(&mut self, bytes: &[u8], is_behind: bool, retired: &Seen) -> Result<(), Malformed> {

@@ -6,7 +6,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Seen};
 
-use super::job::{Job, Work, base_row, object_key, outcome_rows};
+use super::job::{CopiedRow, Job, Work, base_row, object_key, outcome_rows};
 use super::record::Record;
 use super::recover::Chain;
 use super::salvage::{Remains, Salvage};
@@ -28,6 +28,9 @@ use crate::{BatchId, IdTimes, PREFETCHED, ShardId, wire};
 
 /// However short of memory or disk, a shard is not written more often than this.
 const LEAST_INTERVAL: Duration = Duration::from_millis(500);
+/// Encoding is quicker than merging. And what a copy encodes is not kept for the next checkpoint, so the edits that a busy
+/// list takes between two of them should stay below this many [backlogs](crate::Limits::backlog_edits).
+const BACKLOGS_ENCODED_HERE: usize = 8;
 /// How many times sooner a shard is stored while it needs the log of an earlier run.
 const HASTE_AFTER_START: u32 = 8;
 /// By [`discard_shard`]. The log has not been read, and may be some generations ahead of the store, but never this many.
@@ -124,6 +127,8 @@ pub struct Checkpoints {
 #[derive(Default)]
 struct Draft {
     rows: Vec<Row>,
+    /// Of the objects that would take too long to encode on this thread.
+    copies: Vec<CopiedRow>,
     histories: Vec<(Key, u64)>,
     slice: usize,
 }
@@ -296,11 +301,20 @@ impl<O: Object> Shard<O> {
             for key in keys {
                 let slot = self.cache.slots.get_mut(key).expect("a changed object stays in memory");
                 slot.listed_dirty = false;
-                cx.scratch.clear();
-                slot.encode_row(&mut cx.scratch);
                 self.replica.note_stored_edits(cx, key, slot.seen());
-                let value = Some(cx.scratch.clone());
-                draft.rows.push(Row { table: Table::Objects, key: object_key(id, key.as_bytes()), value });
+                draft.copies.retain(|(earlier, _)| earlier != key);
+                if slot.object.edits_to_encode() > BACKLOGS_ENCODED_HERE * cx.settings.limits.backlog_edits {
+                    draft.copies.push((key.clone(), Box::new(slot.copy_row())));
+                } else {
+                    cx.scratch.clear();
+                    slot.encode_row(&mut cx.scratch);
+                    let value = Some(cx.scratch.clone());
+                    draft.rows.push(Row {
+                        table: Table::Objects,
+                        key: object_key(id, key.as_bytes()),
+                        value,
+                    });
+                }
                 draft.rows.extend(slot.history.recent.iter().flat_map(|kept| outcome_rows(id, key, kept)));
                 if !slot.history.recent.is_empty() {
                     draft.histories.push((key.clone(), slot.head.position));
@@ -318,7 +332,7 @@ impl<O: Object> Shard<O> {
         }
     }
 
-    fn cut_checkpoint(&mut self, cx: &mut Context, Draft { mut rows, histories, .. }: Draft) {
+    fn cut_checkpoint(&mut self, cx: &mut Context, Draft { mut rows, copies, histories, .. }: Draft) {
         let (id, replica) = (self.replica.id, &mut self.replica);
         // Or a log that begins with the next generation would not show that it can continue this one.
         replica.open_generation(cx);
@@ -359,7 +373,7 @@ impl<O: Object> Shard<O> {
         };
         rows.push(base_row(id, wire::encode(&base)));
         let expired = cx.expiry.droppable();
-        cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, expired } });
+        cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, copies, expired } });
         replica.log_bookmark_again(cx);
         replica.log_unspread_edits(cx);
         replica.log_unspread_again(cx);

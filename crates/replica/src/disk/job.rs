@@ -11,6 +11,7 @@ use crate::object::task::Task;
 use crate::order::collecting::TidiedCopy;
 use crate::repair::outcomes::read_stretch;
 use crate::repair::{RepairResult, RepairWork};
+use crate::spread::backlog::Finished;
 use crate::spread::history::Run;
 use crate::spread::listing::{Page, Scan};
 use crate::store::{Hole, Row, Store, Table};
@@ -62,6 +63,8 @@ pub enum Work {
     },
     Checkpoint {
         rows: Vec<Row>,
+        /// They count in place of any of the `rows` with their keys.
+        copies: Vec<CopiedRow>,
         expired: IdTimes,
     },
     Repair(Box<RepairWork>),
@@ -69,7 +72,12 @@ pub enum Work {
     Erase(Vec<u8>),
     /// [Collects a copy](crate::order::collecting) of this object.
     Collect(Key, Box<dyn FnOnce() -> Box<TidiedCopy> + Send>),
+    /// Writes or merges [a large answer](crate::spread::backlog) to a fetch, with a copy that takes so many bytes.
+    Backlog(Key, usize, Box<dyn FnOnce() -> Box<Finished> + Send>),
 }
+
+/// An object's key, and what encodes its row from a copy of it.
+pub type CopiedRow = (Key, Box<dyn FnOnce() -> Vec<u8> + Send>);
 
 /// The result of a [`Job`], for the host that made it.
 pub struct Done {
@@ -89,6 +97,7 @@ pub enum JobResult {
     Checkpointed,
     Erased,
     Collected(Key, Box<TidiedCopy>),
+    Backlog(Key, usize, Box<Finished>),
 }
 
 pub enum Loaded {
@@ -219,7 +228,7 @@ impl Job {
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
             Work::Scan(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
-            Work::Collect(..) => JobKind::Compute,
+            Work::Collect(..) | Work::Backlog(..) => JobKind::Compute,
         }
     }
 
@@ -275,7 +284,13 @@ impl Job {
                 store.write(outcomes.iter().flat_map(|kept| outcome_rows(shard, &key, kept)).collect())?;
                 JobResult::Continue(key, Task::Staged(from, through))
             }
-            Work::Checkpoint { rows, expired } => {
+            Work::Checkpoint { mut rows, copies, expired } => {
+                let base = rows.pop();
+                for (key, encode) in copies {
+                    let key = object_key(shard, key.as_bytes());
+                    rows.push(Row { table: Table::Objects, key, value: Some(encode()) });
+                }
+                rows.extend(base);
                 store.write(rows)?;
                 store.expire_outcomes(shard.0, expired);
                 JobResult::Checkpointed
@@ -285,6 +300,7 @@ impl Job {
                 JobResult::Erased
             }
             Work::Collect(key, collect) => JobResult::Collected(key, collect()),
+            Work::Backlog(key, bytes, work) => JobResult::Backlog(key, bytes, work()),
         };
         Ok(Done { shard, result, holes })
     }

@@ -199,7 +199,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn replay(&mut self, replay: Replay) {
         match replay {
             Replay::Change(encoded) => self.on_replayed_change(&Change::from_bytes(&encoded)),
-            Replay::Fetched(fetched) => drop(self.merge_fetched(&fetched)),
+            Replay::Fetched(fetched) => drop(self.merge_fetched(&fetched, None)),
             Replay::Entry(entry) => self.replay_confirmed(&entry),
         }
         self.replica.checkpoints.replaying -= 1;

@@ -524,7 +524,7 @@ impl<O: Object> Visit<'_, O> {
             _ => fetched.turn <= head.turn,
         };
         let brings_turns = head.turn < fetched.turn;
-        let is_merged = fits && self.merge_fetched(fetched).is_ok();
+        let is_merged = fits && self.merge_fetched(fetched, None).is_ok();
         if is_merged {
             self.replica.log_baselines(self.cx, &fetched.baselines);
             self.log(&Record::Fetched(Box::new(fetched.clone())));

@@ -169,6 +169,12 @@ impl Context {
         if own + others > 0 { u64::MAX } else { self.settings.limits.remembered_bytes }
     }
 
+    /// Whether another job may be given a copy of an object.
+    pub fn has_room_for_copy(&self) -> bool {
+        const MAX_COPIED_BYTES: usize = 8 << 20;
+        self.copied_bytes < MAX_COPIED_BYTES
+    }
+
     pub fn is_backlogged(&self) -> bool {
         self.outbox.backlog() > self.settings.limits.unsynced_bytes
     }

@@ -420,8 +420,10 @@ impl<O: Object> Host<O> {
     }
 
     pub fn finished(&mut self, done: Done) {
-        if let JobResult::Collected(_, copy) = &done.result {
-            self.cx.copied_bytes -= copy.bytes;
+        match &done.result {
+            JobResult::Collected(_, copy) => self.cx.copied_bytes -= copy.bytes,
+            JobResult::Backlog(_, bytes, _) => self.cx.copied_bytes -= bytes,
+            _ => {}
         }
         if let JobResult::Repair(result) = &done.result {
             match &**result {

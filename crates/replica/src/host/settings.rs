@@ -96,6 +96,8 @@ pub struct Limits {
     pub collects_little: bool,
     /// An object that takes this much memory is collected on another thread. A smaller one takes some milliseconds.
     pub collected_apart_bytes: usize,
+    /// So many edits are written for a peer, or merged, on another thread. Fewer take some milliseconds.
+    pub backlog_edits: usize,
     /// How much a node's shards remember for absent replicas on average, before those above that forget without them.
     pub remembered_bytes: u64,
 }
@@ -136,6 +138,7 @@ impl Default for Limits {
             max_id_lead: Duration::from_secs(90 * 60),
             collects_little: false,
             collected_apart_bytes: 256 << 10,
+            backlog_edits: 4096,
             remembered_bytes: u64::MAX,
         }
     }
@@ -161,6 +164,7 @@ impl Limits {
             unagreed_edits: 5,
             dead_origins: 0,
             collects_little: true,
+            backlog_edits: 8,
             bid_bytes: 300,
             checkpoint_slice: 1,
             spelled_origins: 5,

@@ -100,6 +100,8 @@ counters! {
     collections,
     /// Entries that a copy of a large object took on another thread, to collect it or to retire origins.
     collections_apart,
+    /// Answers to fetches that were written or merged on another thread, since they had many edits.
+    backlog_jobs,
     /// Origins of ended lives that were proposed for retirement, once for each object.
     retired_origins,
     /// Turns used up to end a hold that nobody came back for.

@@ -93,12 +93,13 @@ impl<O: Object> Cache<O> {
         self.parked.len() + self.lists.busy.len()
     }
 
-    /// Whether the store is being read for a fetch by this peer's catch-up.
+    /// Whether the store is being read, or a job is at work, for a fetch by this peer's catch-up.
     pub fn reads_for_catch_up_of(&self, peer: NodeId) -> bool {
         let is_theirs =
             |task: &Task| matches!(task, Task::Serve(to, fetch) if *to == peer && fetch.echo.bulk);
         let mut busy = self.lists.busy.iter().filter_map(|key| self.slots.get(key)?.busy.as_deref());
-        self.parked.values().flatten().any(is_theirs) || busy.any(|busy| busy.history_jobs.reads_for(peer))
+        self.parked.values().flatten().any(is_theirs)
+            || busy.any(|busy| busy.history_jobs.reads_for(peer) || busy.backlog.answers(peer))
     }
 
     pub fn park(&mut self, cx: &mut Context, key: &Key, task: Task) {

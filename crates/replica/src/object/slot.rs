@@ -17,6 +17,7 @@ use crate::order::ask::Ask;
 use crate::order::entry::EarlyEntries;
 use crate::order::lead::Desk;
 use crate::order::offer::Attempt;
+use crate::spread::backlog::BacklogJobs;
 use crate::spread::edit::Edit;
 use crate::spread::fetch::Fetching;
 use crate::spread::history::HistoryJobs;
@@ -149,6 +150,7 @@ pub struct Busy {
     pub desk: Option<Desk>,
     pub early: EarlyEntries,
     pub fetching: Fetching,
+    pub backlog: BacklogJobs,
     pub survey: Survey,
     pub history_jobs: HistoryJobs,
     pub lookups: Lookups,
@@ -156,7 +158,10 @@ pub struct Busy {
 
 impl Busy {
     pub fn is_idle(&self) -> bool {
-        !self.has_waiters() && !self.fetching.is_about_to_ask() && self.history_jobs.is_idle()
+        !self.has_waiters()
+            && !self.fetching.is_about_to_ask()
+            && self.history_jobs.is_idle()
+            && self.backlog.is_idle()
     }
 
     /// Whether a request or a change waits on the object.
@@ -228,6 +233,16 @@ impl<O: Object> Slot<O> {
     pub fn encode_row(&self, out: &mut Vec<u8>) {
         encode_row_front(&self.head, self.seen(), self.unspoken.as_deref(), out);
         self.object.encode(out);
+    }
+
+    /// What any thread can call later, to get the row as it is now.
+    pub fn copy_row(&self) -> impl FnOnce() -> Vec<u8> + Send + use<O> {
+        let (mut row, object) = (Vec::new(), self.object.clone());
+        encode_row_front(&self.head, self.seen(), self.unspoken.as_deref(), &mut row);
+        move || {
+            object.encode(&mut row);
+            row
+        }
     }
 
     pub fn seen(&self) -> &Seen {

@@ -11,6 +11,7 @@ use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::host::time_share::{Source, TIMED_FROM_BYTES};
 use crate::replica::Replica;
+use crate::spread::backlog;
 use crate::spread::edit::Edit;
 use crate::spread::read::Wants;
 use crate::{Action, Answer, Refusal, SyncLevel, View};
@@ -41,10 +42,9 @@ impl<O: Object> Visit<'_, O> {
             Task::Survey(from, question) => self.on_survey(from, question),
             Task::Serve(to, fetch) => self.serve(to, fetch, None),
             Task::HistoryRead(to, run) => self.on_history_read(to, run),
-            Task::Fetched { from, fetched, caveats } if self.slot.excess_time.is_dear() => {
-                self.timed(Source::Peer, |visit| visit.on_fetched(from, fetched, caveats))
+            Task::Fetched { from, fetched, caveats } => {
+                self.take_answer(backlog::Answer { peer: from, fetched, caveats })
             }
-            Task::Fetched { from, fetched, caveats } => self.on_fetched(from, fetched, caveats),
             Task::Staged(from, through) => self.on_staged(from, through),
             Task::Pull(id) => self.pull(id),
             Task::Seek(frontier) if self.covers(&frontier) => {}
@@ -121,6 +121,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn advance(&mut self) {
         if self.slot.busy.is_some() {
             self.take_early_entries();
+            self.advance_backlog();
             self.advance_delayed();
             self.advance_salvage();
             self.advance_edits();
@@ -143,6 +144,7 @@ impl<O: Object> Visit<'_, O> {
             && busy.edits.is_empty()
             && busy.readers.is_empty()
             && busy.early.is_empty()
+            && !busy.backlog.awaits_room()
             && !busy.fetching.is_about_to_ask();
         if !only_orders {
             return Duration::ZERO;

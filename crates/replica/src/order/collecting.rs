@@ -7,14 +7,12 @@
 
 use std::any::Any;
 
-use trellis_lattice::{Object, Seen};
+use trellis_lattice::{Object, Point, Seen};
 
 use super::entry::{Entry, Tidied};
 use crate::disk::job::{Job, Work};
 use crate::object::visit::Visit;
-
-/// A host makes no further copy while its jobs have this much.
-const MAX_COPIED_BYTES: usize = 8 << 20;
+use crate::spread::backlog::BYTES_PER_EDIT;
 
 /// An object that has taken the next entry, all but its operations.
 pub struct TidiedCopy {
@@ -35,9 +33,10 @@ impl<O: Object> Visit<'_, O> {
 
     /// The log's later records need the entry at once while they are replayed, and a repair may replace the object.
     pub fn needs_job(&self, entry: &Entry) -> bool {
-        (entry.cut.is_some() || entry.retires.is_some())
+        let is_slow = (entry.cut.is_some() || entry.retires.is_some()) && self.is_too_large_to_collect_here()
+            || entry.delta.len() / BYTES_PER_EDIT >= self.cx.settings.limits.backlog_edits;
+        is_slow
             && entry.turn == self.slot.head.turn + 1
-            && self.is_too_large_to_collect_here()
             && self.replica.is_open()
             && self.replica.checkpoints.replaying == 0
             && !self.replica.damage.is_provisional(&self.slot.key)
@@ -51,7 +50,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// Hands a copy and the first waiting entry to a job, unless that is done or there is no room yet.
     pub fn start_collecting_apart(&mut self) {
-        if self.slot.busy().early.job.is_some() || self.cx.copied_bytes >= MAX_COPIED_BYTES {
+        if self.slot.busy().early.job.is_some() || !self.cx.has_room_for_copy() {
             return;
         }
         let (mut object, had, mut retired) =
@@ -82,7 +81,9 @@ impl<O: Object> Visit<'_, O> {
         let turn = self.slot.head.turn;
         let (index, entry) = self.slot.busy().early.pop(turn).expect("its turn has come");
         let mut object = *copy.object.downcast::<O>().expect("a host has one type of object");
-        let news = self.cx.bytes(|out| self.slot.object.unagreed_beyond(&copy.had, out));
+        let mut had = object.seen(Point::Merged).meet(self.slot.seen());
+        had.join(&copy.had);
+        let news = self.cx.bytes(|out| self.slot.object.unagreed_beyond(&had, out));
         if object.merge(&news, &copy.retired).is_ok() {
             self.slot.object = object;
             self.finish_entry(&entry, copy.tidied);

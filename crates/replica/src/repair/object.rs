@@ -316,7 +316,7 @@ impl<O: Object> Visit<'_, O> {
     fn on_fetched_while_provisional(&mut self, from: NodeId, fetched: Box<Fetched>, caveats: Caveats) {
         let now = self.cx.now();
         let before = (self.slot.frontier(Point::Merged), self.is_storing_history());
-        self.on_fetched(from, fetched, caveats);
+        self.on_fetched(from, fetched, caveats, None);
         if before != (self.slot.frontier(Point::Merged), self.is_storing_history()) {
             // A long history takes many answers, and one that is missed must not cost the longest wait.
             self.provisional().retry.note_progress(now);

@@ -499,7 +499,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let pull = self.replica.catch_up.active.as_mut().expect("just seen");
         pull.note_asked(&self.slot.key, self.cx.now());
-        if !self.is_storing_history() && !self.is_being_collected() {
+        if !self.is_storing_history() && !self.is_being_collected() && !self.is_merging_backlog() {
             let fetch = self.fetch(true, Lane::Bulk);
             self.replica.send(self.cx, source, Lane::Bulk, &fetch);
         }

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use trellis_lattice::{Key, Malformed, Object, Origin, Point, Seen};
 use trellis_mesh::{Lane, NodeId};
 
+use super::backlog::{Answer, MergedCopy};
 use super::baseline::BaselineId;
 use super::history::Run;
 use crate::disk::record::Record;
@@ -97,6 +98,31 @@ pub enum Body {
     Outcomes(Run),
 }
 
+impl Body {
+    pub fn object_bytes(&self) -> Option<&Bytes> {
+        match self {
+            Self::Nothing | Self::Outcomes(_) => None,
+            Self::Delta(bytes, _) | Self::Whole { object: bytes, .. } => Some(bytes),
+        }
+    }
+
+    /// Fills in the bytes of the object that the rest of it was made for.
+    pub fn write_object(&mut self, object: &impl Object, scratch: &mut Vec<u8>) {
+        scratch.clear();
+        match &*self {
+            Self::Nothing | Self::Outcomes(_) => {}
+            Self::Delta(_, had) => object.unagreed_beyond(had, scratch),
+            Self::Whole { beyond: Some(had), .. } => {
+                assert!(object.difference(had.turn, &had.seen, scratch), "it has said that it has one")
+            }
+            Self::Whole { beyond: None, .. } => object.encode(scratch),
+        }
+        if let Self::Delta(bytes, _) | Self::Whole { object: bytes, .. } = self {
+            *bytes = Bytes::copy_from_slice(scratch);
+        }
+    }
+}
+
 impl Fetched {
     /// Whether a sound peer could have come so far. Counting on from any further could overflow.
     fn is_countable(&self) -> bool {
@@ -168,7 +194,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn send_fetches(&mut self) {
-        let (now, must_wait) = (self.cx.now(), self.is_storing_history() || self.is_being_collected());
+        let (now, must_wait) = (
+            self.cx.now(),
+            self.is_storing_history() || self.is_being_collected() || self.is_merging_backlog(),
+        );
         let fetching = &mut self.slot.busy().fetching;
         if must_wait || fetching.wanted.is_empty() || fetching.last_sent.is_some_and(|at| now < at + PACE) {
             return;
@@ -209,8 +238,12 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         let has_news = is_ahead || !fetch.frontier.seen.covers(self.slot.seen());
-        if has_news && self.is_still_sending(to, fetch.lane) {
+        if has_news && (self.is_answering(to) || self.is_still_sending(to, fetch.lane)) {
             return;
+        }
+        let is_backlog = has_news && self.is_backlog_for(&fetch.frontier.seen);
+        if is_backlog && !self.cx.has_room_for_copy() {
+            return self.serve_later(to, fetch);
         }
         let body = if is_ahead {
             let Some(run) = self.outcomes_for(&fetch, stored) else {
@@ -219,18 +252,20 @@ impl<O: Object> Visit<'_, O> {
             if run.through < self.slot.head.position {
                 Body::Outcomes(run)
             } else {
-                let Some((object, beyond)) = self.object_for(to, &fetch.frontier) else { return };
+                let beyond = self.can_leave_out(&fetch.frontier);
+                if beyond.is_none() && self.would_be_turned_away(to) {
+                    return;
+                }
                 Body::Whole {
                     head: self.slot.head.clone(),
-                    object,
+                    object: Bytes::new(),
                     beyond,
                     after: run.after,
                     outcomes: run.outcomes,
                 }
             }
         } else if has_news {
-            let had = fetch.frontier.seen.meet(self.slot.seen());
-            Body::Delta(self.cx.bytes(|out| self.slot.object.unagreed_beyond(&had, out)), had)
+            Body::Delta(Bytes::new(), fetch.frontier.seen.meet(self.slot.seen()))
         } else {
             Body::Nothing
         };
@@ -243,7 +278,7 @@ impl<O: Object> Visit<'_, O> {
         if !is_abridged {
             seen.join(slot.seen());
         }
-        let fetched = Fetched {
+        let mut fetched = Box::new(Fetched {
             key: fetch.key,
             echo: fetch.echo,
             server: self.replica.origin,
@@ -256,25 +291,23 @@ impl<O: Object> Visit<'_, O> {
             is_partial: self.replica.is_unusable(&slot.key),
             is_refilling: self.replica.is_refilling(),
             body,
-        };
+        });
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
         let is_unverified = !self.replica.standing.verified || self.replica.is_refilling();
         let caveats = Caveats { salvaging, is_set_back: self.replica.may_be_set_back(), is_unverified };
-        self.replica.send(self.cx, to, fetch.lane, &Message::Fetched { fetched: Box::new(fetched), caveats });
+        if is_backlog && fetched.body.object_bytes().is_some() {
+            return self.answer_apart(Answer { peer: to, fetched, caveats }, fetch.lane);
+        }
+        fetched.body.write_object(&self.slot.object, &mut self.cx.scratch);
+        self.replica.send(self.cx, to, fetch.lane, &Message::Fetched { fetched, caveats });
     }
 
-    /// The object for a peer that is turns behind, without what the peer has if that can be done.
-    fn object_for(&mut self, to: NodeId, theirs: &Frontier) -> Option<(Bytes, Option<Frontier>)> {
-        // A peer that has nothing takes the whole faster.
-        if !theirs.seen.is_empty() && lineage_of(theirs.turn) == lineage_of(self.slot.head.turn) {
-            let (had, mut is_possible) = (theirs.seen.meet(self.slot.seen()), false);
-            let bytes =
-                self.cx.bytes(|out| is_possible = self.slot.object.difference(theirs.turn, &had, out));
-            if is_possible {
-                return Some((bytes, Some(Frontier { turn: theirs.turn, seen: had })));
-            }
-        }
-        (!self.would_be_turned_away(to)).then(|| (self.cx.bytes(|out| self.slot.object.encode(out)), None))
+    /// What the object can go without, for a peer that is turns behind. One that has nothing takes the whole faster.
+    fn can_leave_out(&self, theirs: &Frontier) -> Option<Frontier> {
+        let had = Frontier { turn: theirs.turn, seen: theirs.seen.meet(self.slot.seen()) };
+        let is_possible = lineage_of(had.turn) == lineage_of(self.slot.head.turn)
+            && self.slot.object.has_difference(had.turn, &had.seen);
+        (is_possible && !theirs.seen.is_empty()).then_some(had)
     }
 
     /// Whether this peer has yet to take the pages of an earlier answer. If so, reminds it of them.
@@ -292,7 +325,14 @@ impl<O: Object> Visit<'_, O> {
             && !self.cx.outbox.uploads.has_room_for(to)
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, mut fetched: Box<Fetched>, caveats: Caveats) {
+    /// A job may have merged it into a `copy` already.
+    pub fn on_fetched(
+        &mut self,
+        from: NodeId,
+        mut fetched: Box<Fetched>,
+        caveats: Caveats,
+        copy: Option<MergedCopy>,
+    ) {
         let Caveats { salvaging, is_set_back, is_unverified } = caveats;
         self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
         if let (true, Body::Whole { object, .. }) = (std::mem::take(&mut fetched.is_abridged), &fetched.body)
@@ -324,7 +364,7 @@ impl<O: Object> Visit<'_, O> {
         if !self.replica.knows_baselines(self.cx, from, &fetched.baselines) {
             return self.ask_again_at_once(from);
         }
-        let Ok(changed) = self.merge_fetched(&fetched) else { return };
+        let Ok(changed) = self.merge_fetched(&fetched, copy) else { return };
         if !fetched.is_partial {
             self.replica.catch_up.note_lister_merged(&self.slot.key, server, echo.sent);
         }
@@ -359,49 +399,43 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// The object may have been lost since it was asked for. It would then claim edits that it lacks.
+    pub fn has_what_is_left_out(&self, body: &Body) -> bool {
+        match body {
+            Body::Delta(_, had) => self.has_all(had),
+            Body::Whole { beyond: Some(had), .. } => self.covers(had),
+            _ => true,
+        }
+    }
+
+    pub fn dots_of_baselines(&self, fetched: &Fetched) -> Option<Seen> {
+        let mut dots = Seen::default();
+        for id in &fetched.baselines {
+            dots.join(self.replica.baselines.get(*id)?);
+        }
+        Some(dots)
+    }
+
     /// Joins a peer's answer, and says whether it held anything new.
-    pub fn merge_fetched(&mut self, fetched: &Fetched) -> Result<bool, Malformed> {
+    pub fn merge_fetched(&mut self, fetched: &Fetched, copy: Option<MergedCopy>) -> Result<bool, Malformed> {
         if !fetched.is_countable() {
             self.cx.counters.messages_rejected += 1;
             return Err(Malformed);
         }
+        if !self.has_what_is_left_out(&fetched.body) {
+            return Err(Malformed);
+        }
         let before = self.slot.frontier(Point::Merged);
-        match &fetched.body {
-            Body::Nothing | Body::Outcomes(_) => {}
-            // The object may have been lost since it was asked for. It would then claim edits that it lacks.
-            Body::Delta(_, had) if !self.has_all(had) => return Err(Malformed),
-            Body::Whole { beyond: Some(had), .. } if !self.covers(had) => return Err(Malformed),
-            Body::Delta(delta, _) => self.slot.object.merge(delta, &self.retired())?,
-            Body::Whole { head, object, beyond: Some(_), after, outcomes } => {
-                let is_behind = self.slot.head.turn < head.turn;
-                self.slot.object.join_difference(object, is_behind, &self.retired())?;
-                if is_behind {
-                    self.adopt(head, *after, outcomes, &fetched.forgotten);
-                }
-            }
-            Body::Whole { head, object, beyond: None, after, outcomes } => {
-                let mut theirs = O::decode(&self.slot.key, object)?;
-                // `agreed` passes through the same states everywhere, so the later one simply wins.
-                if head.turn > self.slot.head.turn {
-                    let mut retired = fetched.seen.clone();
-                    for id in &fetched.baselines {
-                        let mut baseline = self.replica.baselines.get(*id).ok_or(Malformed)?.clone();
-                        baseline.join(&retired);
-                        retired = baseline;
-                    }
-                    let merged = theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &retired);
-                    if merged.is_err() && !self.has_only_turns_given_up_beyond(head, &fetched.seen) {
-                        return Err(Malformed);
-                    }
-                    self.slot.object = theirs;
-                    self.adopt(head, *after, outcomes, &fetched.forgotten);
-                    if self.slot.has_retired() {
-                        self.replica.keep_baselines(&fetched.baselines);
-                        self.slot.remember(self.replica, &fetched.seen, &fetched.baselines);
-                    }
-                } else {
-                    self.slot.object.merge(&self.cx.bytes(|out| theirs.unagreed(out)), &self.retired())?;
-                }
+        if !copy.is_some_and(|copy| self.replace_by(copy)) {
+            self.join_object(fetched)?;
+        }
+        if let Body::Whole { head, beyond, after, outcomes, .. } = &fetched.body
+            && head.turn > self.slot.head.turn
+        {
+            self.adopt(head, *after, outcomes, &fetched.forgotten);
+            if beyond.is_none() && self.slot.has_retired() {
+                self.replica.keep_baselines(&fetched.baselines);
+                self.slot.remember(self.replica, &fetched.seen, &fetched.baselines);
             }
         }
         if lineage_of(self.slot.head.turn) > lineage_of(before.turn) {
@@ -415,6 +449,35 @@ impl<O: Object> Visit<'_, O> {
             fetched.index > self.slot.head.index || !before.covers(&self.slot.frontier(Point::Merged));
         self.slot.head.index = self.slot.head.index.max(fetched.index);
         Ok(self.slot.changed)
+    }
+
+    /// The object may then be turns ahead of its slot.
+    fn join_object(&mut self, fetched: &Fetched) -> Result<(), Malformed> {
+        match &fetched.body {
+            Body::Nothing | Body::Outcomes(_) => Ok(()),
+            Body::Delta(delta, _) => self.slot.object.merge(delta, &self.retired()),
+            Body::Whole { head, object, beyond: Some(_), .. } => {
+                self.slot.object.join_difference(object, self.slot.head.turn < head.turn, &self.retired())
+            }
+            Body::Whole { head, object, beyond: None, .. } => {
+                let mut theirs = O::decode(&self.slot.key, object)?;
+                if head.turn <= self.slot.head.turn {
+                    return self
+                        .slot
+                        .object
+                        .merge(&self.cx.bytes(|out| theirs.unagreed(out)), &self.retired());
+                }
+                // `agreed` passes through the same states everywhere, so the later one simply wins.
+                let mut retired = self.dots_of_baselines(fetched).ok_or(Malformed)?;
+                retired.join(&fetched.seen);
+                let merged = theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &retired);
+                if merged.is_err() && !self.has_only_turns_given_up_beyond(head, &fetched.seen) {
+                    return Err(Malformed);
+                }
+                self.slot.object = theirs;
+                Ok(())
+            }
+        }
     }
 
     /// Moves the slot on to the turn that its object has just reached.

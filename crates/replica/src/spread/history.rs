@@ -267,14 +267,14 @@ fn a_history_from_two_peers_is_known_to_lack_what_either_had_dropped() {
         })
     };
     let dropped = Run { after: 0, through: 9, outcomes: Vec::new() };
-    rig.visit().on_fetched(NodeId(1), answer(1_000_000, Body::Outcomes(dropped)), Default::default());
+    rig.visit().on_fetched(NodeId(1), answer(1_000_000, Body::Outcomes(dropped)), Default::default(), None);
     rig.visit().on_staged(NodeId(1), 9);
 
     // This peer has only just started, and has dropped nothing.
     let head = Head { turn: 9, position: 9, newest_id: 5000 << 16, ..Head::default() };
     let object = rig.cx.bytes(|out| List::empty(&key()).encode(out));
     let whole = Body::Whole { head, object, beyond: None, after: 9, outcomes: Vec::new() };
-    rig.visit().on_fetched(NodeId(2), answer(0, whole), Default::default());
+    rig.visit().on_fetched(NodeId(2), answer(0, whole), Default::default(), None);
     assert_eq!(rig.slot.head.position, 9);
     assert!(rig.slot.head.is_too_old(crate::RequestId((5000u128 << 80).to_be_bytes())));
     assert!(

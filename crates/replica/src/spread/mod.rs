@@ -8,6 +8,7 @@
 //! What a fetch brings ahead of every stream is passed on as [`strays`]. What no replica has any more is [`lost`];
 //! a [`survey`] finds that out cheaply.
 
+pub mod backlog;
 pub mod baseline;
 pub mod catch_up;
 pub mod early;

@@ -370,6 +370,7 @@ impl<O: Object> Visit<'_, O> {
             self.cx.since(change.since) > GIVE_UP_AFTER
                 && !self.is_being_pulled()
                 && !self.is_being_collected()
+                && !self.is_merging_backlog()
         };
         let stale = delayed.partition_point(is_stale);
         for change in delayed.drain(..stale.max(excess)) {
