@@ -22,6 +22,7 @@ use foldhash::HashMap;
 use foldhash::quality::FixedState;
 
 use super::dense;
+use super::forget::Earliest;
 use super::row::{Context, Kind, Row};
 use crate::{Dot, EditName, Numbered, Point, Seen};
 
@@ -52,6 +53,9 @@ pub(super) struct Segment {
     /// What its removals saw by name, and the dots of those that say `only_seen`.
     named: Seen,
     repeats: Seen,
+    /// Of its spent increases: each writer's highest number and dots, and the dots of the folds.
+    writers: HashMap<u64, (u64, Seen)>,
+    folds: Seen,
 }
 
 /// Rows that are written by themselves, so that segments are joined without reading them.
@@ -60,9 +64,34 @@ struct Run {
     bytes: Box<[u8]>,
     /// Of its deepest row.
     depth: u64,
+    len: usize,
+    /// The first and the last dot of each origin. A few recent edits must not cost the unpacking of a whole backlog.
+    firsts: Box<[Dot]>,
+    lasts: Seen,
 }
 
 impl Run {
+    fn of(rows: &[&Row]) -> Self {
+        let (mut bytes, mut firsts) = (Vec::new(), Earliest::default());
+        dense::put_rows(&mut bytes, &Seen::NONE, rows.iter().copied());
+        rows.iter().for_each(|row| _ = firsts.include_dot(row.dot));
+        Self {
+            bytes: bytes[..].into(),
+            depth: rows.iter().map(|row| row.depth).max().unwrap_or(0),
+            len: rows.len(),
+            firsts: firsts.dots().collect(),
+            lasts: rows.iter().map(|row| row.dot).collect(),
+        }
+    }
+
+    fn count_beyond(&self, seen: &Seen) -> usize {
+        match () {
+            _ if seen.covers(&self.lasts) => 0,
+            _ if !self.firsts.iter().any(|dot| seen.has(*dot)) => self.len,
+            _ => self.rows().iter().filter(|row| !seen.has(row.dot)).count(),
+        }
+    }
+
     fn rows(&self) -> Vec<Row> {
         dense::read_rows(&self.bytes, &Seen::NONE).expect("a run reads what it wrote")
     }
@@ -89,8 +118,8 @@ fn dots_of<'a>(rows: impl Iterator<Item = &'a Row>) -> Seen {
 
 impl Segment {
     /// The `rows` are spent in a pile of just the `older` ones. `all` are those and the newer ones.
-    pub fn new(cx: Context, rows: &[&Row], older: &[Row], all: &[Row]) -> Self {
-        let removals = older.iter().filter(|row| row.is_removal());
+    pub fn new(cx: Context, rows: &[&Row], older: &[&Row], all: &[Row]) -> Self {
+        let removals = older.iter().copied().filter(|row| row.is_removal());
         let is_any_cleared = rows.iter().any(|row| cx.is_cleared(row, u64::MAX));
         let turn = cx.clears.last().filter(|_| is_any_cleared).map_or(0, |clear| clear.turn);
         let mut segment = Self {
@@ -114,6 +143,10 @@ impl Segment {
                 segment.repeats.add(removal.dot);
             }
         }
+        segment.folds = dots_of(rows.iter().copied().filter(|row| row.kind == Kind::Fold));
+        for row in rows.iter().filter(|row| row.increases() > 0) {
+            row.name.numbered.inspect(|it| _ = segment.note_increase(*it).add(row.dot));
+        }
         segment
     }
 
@@ -121,6 +154,7 @@ impl Segment {
     pub fn of_increases(cx: Context, rows: &[&Row], all: &[Row]) -> Self {
         Self {
             total: Some(rows.iter().map(|row| i128::from(row.amount)).sum()),
+            writers: HashMap::default(),
             ..Self::new(cx, rows, &[], all)
         }
     }
@@ -134,6 +168,13 @@ impl Segment {
             let highest = self.removed_below.entry(writer).or_default();
             *highest = number.max(*highest);
         }
+    }
+
+    /// Returns the dots of that writer.
+    fn note_increase(&mut self, Numbered { writer, number }: Numbered) -> &mut Seen {
+        let (highest, dots) = self.writers.entry(writer).or_default();
+        *highest = number.max(*highest);
+        dots
     }
 
     fn count_twins(&self, fingerprint: u64) -> usize {
@@ -164,6 +205,35 @@ impl Segment {
         })
     }
 
+    /// Says whether a blind decrease cannot shrink by one of these after all, because one of these `removals` came before
+    /// it and took all that it knows of them. If so, the segment relies on that removal from now on. None may have a twin.
+    ///
+    /// Without this, every blind decrease from one side of a cut would unpack the other side's whole backlog.
+    pub fn clear_by<'a>(
+        &mut self,
+        cx: Context,
+        decrease: &Row,
+        removals: impl Iterator<Item = &'a Row>,
+    ) -> bool {
+        const MAX_TRIES: usize = 4;
+        let of_writer = |row: &Row| self.writers.get(&row.name.numbered?.writer);
+        let took_all = |removal: &&Row| {
+            let saw: Seen = cx.saw(removal).collect();
+            let is_taken =
+                |dot: Dot| dot.number.min(cx.reach(&decrease.saw, dot.origin)) <= saw.get(dot.origin);
+            // No removal takes its own writer's higher numbers, or another edit under its own id.
+            let is_latest = |it: Numbered| of_writer(removal).is_none_or(|(highest, _)| *highest < it.number);
+            removal.name.numbered.is_some_and(is_latest)
+                && self.dots.iter().all(is_taken)
+                && saw.covers(&self.folds)
+                && of_writer(decrease).is_none_or(|(_, dots)| saw.covers(dots))
+        };
+        let removal = removals.filter(|removal| cx.had(decrease, removal)).take(MAX_TRIES).find(took_all);
+        // What such a decrease knows grows with `agreed`.
+        let removal = removal.filter(|_| !decrease.is_ahead_of(cx.agreed));
+        removal.inspect(|removal| _ = self.relies_on.add(removal.dot)).is_some()
+    }
+
     pub fn relies_on(&self, removal: &Row) -> bool {
         self.relies_on.has(removal.dot)
     }
@@ -192,11 +262,17 @@ impl Segment {
         });
         self.named.join(&later.named);
         self.repeats.join(&later.repeats);
+        for (writer, (number, dots)) in later.writers {
+            self.note_increase(Numbered { writer, number }).join(&dots);
+        }
+        self.folds.join(&later.folds);
     }
 
     fn heap_bytes(&self) -> usize {
         const VECTOR_BYTES: usize = 512;
-        let tables = size_of_val(&self.fingerprints[..]) + self.removed_below.capacity() * 20;
+        let tables = size_of_val(&self.fingerprints[..])
+            + self.removed_below.capacity() * 20
+            + self.writers.capacity() * size_of::<(u64, u64, Seen)>();
         size_of::<Self>() + VECTOR_BYTES + self.run_bytes + size_of_val(&self.runs[..]) + tables
     }
 }
@@ -204,6 +280,10 @@ impl Segment {
 impl Archive {
     pub fn segments(&self) -> &[Segment] {
         &self.0
+    }
+
+    pub fn segments_mut(&mut self) -> &mut [Segment] {
+        &mut self.0
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -239,11 +319,9 @@ impl Archive {
         /// Reading a run unpacks all its rows at once.
         const RUN_ROWS: usize = 1024;
         for rows in rows.chunks(RUN_ROWS) {
-            let mut run = Vec::new();
-            dense::put_rows(&mut run, &Seen::NONE, rows.iter().copied());
-            segment.run_bytes += run.len();
-            let depth = rows.iter().map(|row| row.depth).max().unwrap_or(0);
-            segment.runs.push(Run { bytes: run[..].into(), depth });
+            let run = Run::of(rows);
+            segment.run_bytes += run.bytes.len() + 2 * size_of_val(&run.firsts[..]);
+            segment.runs.push(run);
         }
         self.0.push(segment);
         let (mut at, mut later) = (self.0.len() - 1, 0);
@@ -270,7 +348,8 @@ impl Archive {
 
     /// At least the rows that `since` lacks.
     pub fn beyond(&self, since: &Seen) -> impl Iterator<Item = Row> {
-        self.0.iter().filter(|segment| !since.covers(&segment.dots)).flat_map(Segment::rows)
+        let segments = self.0.iter().filter(|segment| !since.covers(&segment.dots));
+        segments.flat_map(|segment| &segment.runs).filter(|run| !since.covers(&run.lasts)).flat_map(Run::rows)
     }
 
     /// At least the rows of this depth or more.
@@ -288,7 +367,7 @@ impl Archive {
             if agreed.covers(&segment.dots) {
                 segment.fresh = 0;
             } else if !before.covers(&agreed.meet(&segment.dots)) {
-                segment.fresh = segment.rows().filter(|row| !agreed.has(row.dot)).count();
+                segment.fresh = segment.runs.iter().map(|run| run.count_beyond(agreed)).sum();
             }
         }
     }

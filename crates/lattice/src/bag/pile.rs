@@ -16,6 +16,8 @@ use crate::{Dot, EditName, Point, Seen};
 pub(super) const TALL: usize = 32;
 /// So many of a tall pile's newest rows are never archived, since late rows mostly depend on those.
 const RECENT_ROWS: usize = 64;
+/// Of a backlog that arrives at once, so many of the newest go into a segment of their own. Late rows take back only that.
+const LATE_ROWS: usize = 512;
 /// A row mostly arrives before its pile is this much deeper than it.
 const RECENT_DEPTH: u64 = 256;
 /// After a failure to archive, a pile waits until it has grown by one part in this many. That pays for the next try.
@@ -167,7 +169,7 @@ impl Tall {
     pub fn extend(&mut self, cx: Context, new: &[Row]) {
         new.iter().for_each(|row| self.extent.include(row));
         self.stored.get_mut().take_if(|stored| new.iter().any(|row| row.depth < stored.1));
-        let is_needed = |segment: &Segment| new.iter().any(|row| self.depends_on(cx, row, segment));
+        let is_needed = |segment: &Segment| new.iter().any(|row| self.depends_on(row, segment));
         if let Some(first) = self.archive.segments().iter().position(is_needed) {
             self.restore(cx, first, new);
         } else {
@@ -179,7 +181,26 @@ impl Tall {
             self.fresh.extend(first..self.rows.len());
             self.merged.extend(Scene { rows: &self.rows, cx }, first..self.rows.len());
         }
+        if let Some(first) = self.first_to_shrink(cx, new) {
+            self.restore(cx, first, &[]);
+        }
         self.tidy(cx);
+    }
+
+    /// The first segment by whose rows one of these new ones may shrink.
+    fn first_to_shrink(&mut self, cx: Context, new: &[Row]) -> Option<usize> {
+        let segments = self.archive.segments();
+        if !new.iter().any(|row| segments.iter().any(|segment| segment.may_shrink(cx, row))) {
+            return None;
+        }
+        let newest = self.rows.iter().rev().take(LATE_ROWS);
+        let removals =
+            Vec::from_iter(newest.filter(|row| is_only_copy_of_removal(row, &self.merged, &self.archive)));
+        self.archive.segments_mut().iter_mut().position(|segment| {
+            new.iter().any(|row| {
+                segment.may_shrink(cx, row) && !segment.clear_by(cx, row, removals.iter().copied())
+            })
+        })
     }
 
     /// Takes back the segments from `first` on.
@@ -194,14 +215,13 @@ impl Tall {
         self.count_anew(cx, rows);
     }
 
-    fn depends_on(&self, cx: Context, new: &Row, segment: &Segment) -> bool {
+    fn depends_on(&self, new: &Row, segment: &Segment) -> bool {
         // A second copy of a removal may change what the first takes.
         let mut twins = self.merged.copies_of(new).iter().map(|at| &self.rows[*at]);
         let mut is_relied_on =
             || twins.any(|twin| segment.relies_on(twin)) || self.archive.count_twins(new) > 0;
         segment.stands() && !is_plain_increase(new)
             || segment.may_spend(new)
-            || segment.may_shrink(cx, new)
             || new.is_removal() && is_relied_on()
     }
 
@@ -231,7 +251,11 @@ impl Tall {
         let (len, standing) = (self.rows.len(), self.merged.standing().len());
         let is_mostly_spent = len >= 2 * (standing + RECENT_ROWS) && self.archive.first_standing().is_none();
         if is_mostly_spent && len >= self.next_try {
-            self.next_try = if self.archive_spent(cx) { 0 } else { len + 1 + len / RETRY_SHARE };
+            if len >= 4 * (standing + LATE_ROWS) {
+                self.archive_spent(cx, LATE_ROWS);
+            }
+            let (has_archived, len) = (self.archive_spent(cx, RECENT_ROWS), self.rows.len());
+            self.next_try = if has_archived { 0 } else { len + 1 + len / RETRY_SHARE };
         } else if standing >= 3 * RECENT_ROWS && len >= self.next_try {
             self.next_try = if self.archive_increases(cx) { 0 } else { len + 1 + len / RETRY_SHARE };
         }
@@ -249,15 +273,19 @@ impl Tall {
     }
 
     /// Archives the older rows that are spent among themselves, unless another row depends on one. Says whether it did.
-    fn archive_spent(&mut self, cx: Context) -> bool {
-        let (rows, older) = (&self.rows, self.rows.len() - RECENT_ROWS);
+    fn archive_spent(&mut self, cx: Context, recent: usize) -> bool {
+        let (rows, is_older) = (&self.rows, self.older_rows(cx, recent));
+        let older = || (0..rows.len()).filter(|at| is_older[*at]);
+        if older().count() < recent / 2 {
+            return false;
+        }
         let standing = |tally: &Tally| {
             let mut stands = vec![false; rows.len()];
             tally.standing().iter().flat_map(|edit| edit.copies()).for_each(|at| stands[at] = true);
             stands
         };
         let (stands, stood) =
-            (standing(&self.merged), standing(&Tally::uncounted(Scene { rows, cx }, 0..older)));
+            (standing(&self.merged), standing(&Tally::uncounted(Scene { rows, cx }, older())));
         // A fold is worth less while a removal that took a part of it is beside it.
         let fold = (0..rows.len()).find(|at| rows[*at].kind == Kind::Fold && (stands[*at] || stood[*at]));
         let takes_from_fold = |row: &Row| {
@@ -266,19 +294,22 @@ impl Tall {
         };
         // A blind decrease may shrink by an echo that no removal knows.
         let goes = |at: usize| {
-            at < older && !stands[at] && !stood[at] && !rows[at].is_echo() && !takes_from_fold(&rows[at])
+            is_older[at] && !stands[at] && !stood[at] && !rows[at].is_echo() && !takes_from_fold(&rows[at])
         };
-        let spent: Vec<_> = (0..older).filter(|at| goes(*at)).map(|at| &rows[at]).collect();
-        if spent.len() < older / 4 {
+        let spent: Vec<_> = older().filter(|at| goes(*at)).map(|at| &rows[at]).collect();
+        if spent.len() < older().count() / 4 {
             return false;
         }
-        let segment = Segment::new(cx, &spent, &rows[..older], rows);
-        let depends = |at: usize| {
+        let mut segment = Segment::new(cx, &spent, &Vec::from_iter(older().map(|at| &rows[at])), rows);
+        let newer = (0..rows.len()).rev().filter(|at| !is_older[*at]).map(|at| &rows[at]);
+        let removals =
+            Vec::from_iter(newer.filter(|row| is_only_copy_of_removal(row, &self.merged, &self.archive)));
+        let mut depends = |at: usize| {
             let row = &rows[at];
-            let has_older_twin = || self.merged.copies_of(row).iter().any(|twin| *twin < older);
+            let has_older_twin = || self.merged.copies_of(row).iter().any(|twin| is_older[*twin]);
             segment.may_spend(row)
-                || stands[at] && segment.may_shrink(cx, row)
-                || at >= older && row.is_removal() && has_older_twin()
+                || stands[at] && segment.may_shrink(cx, row) && !segment.clear_by(cx, row, removals.iter().copied())
+                || !is_older[at] && row.is_removal() && has_older_twin()
                 // A decrease that names such a row would seem to name the fold.
                 || row.kind == Kind::Fold && spent.iter().any(|it| row.saw.has(it.dot))
         };
@@ -291,6 +322,16 @@ impl Tall {
         let rest = (0..rows.len()).filter(|at| !goes(*at)).map(|at| rows[at].clone()).collect();
         self.count_anew(cx, rest);
         true
+    }
+
+    /// All but the last so many rows, and the last so many that the very last did not see. After a cut, those are the
+    /// newest of each side.
+    fn older_rows(&self, cx: Context, recent: usize) -> Vec<bool> {
+        let (rows, mut is_older) = (&self.rows, vec![true; self.rows.len()]);
+        let newest_first = (0..rows.len()).rev();
+        let unseen = newest_first.clone().filter(|at| !cx.had(&rows[rows.len() - 1], &rows[*at]));
+        newest_first.take(recent).chain(unseen.take(recent)).for_each(|at| is_older[at] = false);
+        is_older
     }
 
     /// Archives the older increases, unless a decrease stands. Says whether it did.
@@ -370,6 +411,10 @@ impl Tall {
         rows.sort_by_cached_key(|row| row.place());
         rows
     }
+}
+
+fn is_only_copy_of_removal(row: &Row, tally: &Tally, archive: &Archive) -> bool {
+    row.is_removal() && tally.copies_of(row).len() + archive.count_twins(row) <= 1
 }
 
 fn tally_at(scene: Scene, point: Point) -> Tally {

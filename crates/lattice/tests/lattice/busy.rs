@@ -262,3 +262,30 @@ fn known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory() {
         [10_000, 40_000].map(|count| after_an_absence(count, &ADD_AND_REMOVE).object.heap_bytes());
     assert!(long < 2 * short, "its memory grows with the absence, from {short} to {long} bytes");
 }
+
+/// Until every replica has merged both sides of a cut, edits keep coming that have seen only one.
+#[test]
+fn a_blind_decrease_from_one_side_of_a_cut_unpacks_neither_backlog() {
+    const EDITS: u64 = 4000;
+    let by = |writer: u64, number: u64| {
+        let name =
+            EditName::new(Some(&(writer << 32 | number).to_le_bytes()), Some(Numbered { writer, number }));
+        Manner { name, ..Manner::default() }
+    };
+    let mut sides = [1, 2].map(|origin| {
+        let mut side = Replica::new(list::KIND, origin);
+        for (number, edit) in (1..=EDITS + 1).zip(ADD_AND_REMOVE.iter().cycle()) {
+            side.try_edit(&edit.encode(), &by(origin, number)).unwrap();
+        }
+        side
+    });
+    let mut healed = sides[0].join(&sides[1]).copy(3);
+    for (side, quantity) in sides.iter_mut().zip([1, 0]) {
+        // The gap in its writer's numbers makes it blind.
+        let decrease = Edit::Change { item: "milk", by: -1 }.encode();
+        healed.receive(&side.try_edit(&decrease, &by(side.origin.0, EDITS + 3)).unwrap());
+        assert_eq!(healed.items().get("milk").copied().unwrap_or(0), quantity);
+        let each = healed.object.heap_bytes() / (2 * EDITS as usize);
+        assert!(each < 80, "{each} bytes for each edit");
+    }
+}
