@@ -1,6 +1,6 @@
 # While a region was away, busy lists outgrew a node's memory and shut out every other list
 
-Status: fixed for lists whose items are removed now and then, or only added to. [Four parts are open](#what-is-open).
+Status: fixed for lists whose items are removed now and then, or only added to. [Two parts are open](#what-is-open).
 
 ## How it showed
 
@@ -48,20 +48,11 @@ Without any cut, one household's adds to one item took every node past its budge
 `FULL=1 tests/cases/memory-02-busy-lists-through-a-cut` sends four lists 500 edits a second each through a ten-minute cut. It has not
 yet passed. It was run only on a machine with three to four times more work than cores. There no request failed during the cut, no node
 took more than 562 MiB of 1,024, and the replicas ended alike, 92 s and 140 s after the heal. But 33 requests failed in one run and over
-160 in the other, nearly all by timing out while the backlog was merged or collected.
+160 in the other, nearly all by timing out while the backlog was merged or collected. [Merging](bug-heal-held-up-other-lists.md) and
+[collecting](bug-collection-held-up-other-lists.md) have since moved to other threads.
 
-1. **A list's backlog is merged in one step.** For 300,000 edits that takes about a second of one thread.
-   Its collection runs [on another thread](bug-collection-held-up-other-lists.md).
-2. **An item that is decreased and never removed still takes 700 bytes an edit.** What a decrease takes depends on single increases, so
+1. **An item that is decreased and never removed still takes 700 bytes an edit.** What a decrease takes depends on single increases, so
    those cannot be put away. With `MIX=changes` the nodes had taken 880 MiB after five and a half minutes, and were still growing.
    `known_issue_an_item_that_is_decreased_and_never_removed_takes_much_memory`.
-3. **A list in use is in memory whole**, at about 75 bytes an edit. Those four lists would fill the default memory in an absence of
+2. **A list in use is in memory whole**, at about 75 bytes an edit. Those four lists would fill the default memory in an absence of
    an hour or so (worked out). `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.
-4. **The limit on a list's time can refuse its usual edits during the heal.** Both runs above were made before that limit. In a later one
-   (`FULL=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS=50`), no other list's request failed, no node took more than 427 MiB, and the replicas were alike
-   after 90 s, but 5,237 of the busy lists' edits got `list_time` in the first 35 s. A trace on four cores showed why. One merge of a peer's edit takes some 50 ms,
-   which marks the list as dear. Its peers' edits then wait and are fetched. Each such fetch takes tens or hundreds of milliseconds and is charged,
-   so the debt stays high, and clients were refused for time that they did not take. Indexing names and the catch-up's own fetches are a small part.
-   A client is now refused only for the time that its node's own clients took. On four cores with `CUT_SECONDS=10`, 34,865 requests failed
-   before that and 97 after, of which 74 still got `list_time`. Those were not traced.
-   `known_issue_a_backlog_gets_a_lists_usual_edits_refused`.

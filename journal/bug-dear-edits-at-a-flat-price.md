@@ -17,8 +17,10 @@ A replica times each edit of a list that has over 4 KiB or a tall item, by its t
 (`replica/src/host/time_share.rs`). What an edit takes beyond 400 µs is a debt of the worker, and a quarter of the passing time
 pays it off. While the debt is over a quarter of a second, lists whose own recent edits were dear take no single edits:
 
-- a client's edit gets `overloaded`, with the reason `list_time`, if the worker's own clients ran up that much of the debt;
-- a peer's edit waits, as if something before it were missing. The list is then fetched, which merges all of them in one count.
+- a client's edit gets `overloaded`, with the reason `list_time`, if the worker's own clients ran up that much of the debt.
+  One slow edit in 30 s, of up to two seconds, is left out of that;
+- a peer's edit waits, as if something before it were missing. The list is then fetched, which merges all of them in one count,
+  on another thread.
 
 The debt is the worker's, so that a household gains nothing by spreading its edits over many lists. A list whose edits are
 cheap is never held back. Only the processor's time makes a list dear, since the wall clock would blame it for a busy machine. The debt
