@@ -17,7 +17,7 @@ Nothing limited lists that grow slowly and are never idle.
 
 Each long list counts its *lasting* bytes: all but what a collection may yet free, which includes whatever is remembered for an absent
 replica. Once those exceed the cache, edits of the lists above an even share get `overloaded` (`list_memory`). Such a list is idle two
-seconds later, and is evicted.
+seconds later, and is evicted. Smaller lists can still come in meanwhile, so those sixty take up to about 390 MiB.
 
 ## Test
 

@@ -287,7 +287,7 @@ mod tests {
             }
             assert!(!long.is_over_its_share(&modest));
             long.note_edit(&modest, now);
-            assert!(long.own().long_bytes < 298 * MIB / 4 * 5, "{} MiB", long.own().long_bytes / MIB);
+            assert!(long.own().long_bytes < 298 * MIB / 2 * 3, "{} MiB", long.own().long_bytes / MIB);
             long.to_evict(now, false)
                 .iter()
                 .for_each(|(shard, key)| long.count(*shard, key, lasting(0), now));

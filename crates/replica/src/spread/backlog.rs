@@ -21,7 +21,7 @@ use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::repair::lineage::lineage_of;
 
-/// What an edit takes in a delta, at least.
+/// About what an edit takes in a delta.
 pub const BYTES_PER_EDIT: usize = 16;
 
 /// One object's jobs, and what waits until the host has room for another copy.
@@ -278,7 +278,7 @@ mod tests {
     use crate::{Action, RequestId, Tenant, Ticket};
 
     const PEER: NodeId = NodeId(1);
-    const BACKLOG: u128 = 10_000;
+    const BACKLOG: u128 = 30_000;
 
     fn add(rig: &mut Rig, ids: std::ops::Range<u128>) {
         for id in ids {
@@ -320,6 +320,8 @@ mod tests {
     fn two_sides() -> (Rig, Rig) {
         let [mut server, mut asker] = [(); 2].map(|()| Rig::new(Tenant::founder(ME)));
         asker.shard.replica.draw_new_origin(&mut asker.cx);
+        // Collected rows are so short that the list would count as small.
+        server.cx.settings.limits.collected_apart_bytes = 0;
         add(&mut server, 0..BACKLOG);
         (server, asker)
     }
@@ -344,7 +346,8 @@ mod tests {
         };
         let nothing = |_: &mut Rig| ();
         // The answers are a delta, a difference and the whole list. Then the asker moves on while its job runs.
-        let cases: [(fn(&mut Rig), u128, fn(&mut Rig)); 6] = [
+        type Step = fn(&mut Rig);
+        let cases: [(Step, u128, Step); 6] = [
             (nothing, 100, nothing),
             (settle, 100, nothing),
             (settle, 0, nothing),
