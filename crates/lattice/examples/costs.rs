@@ -50,7 +50,7 @@ impl Scratch {
             ahead: nothing,
             turn: 0,
             covers_session: true,
-            own_edits: &Default::default(),
+            named_edits: &Default::default(),
             lacks_object: false,
             origin,
         };

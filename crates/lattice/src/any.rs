@@ -3,7 +3,9 @@
 use crate::counter::{self, Counter};
 use crate::list::{self, List};
 use crate::register::{self, Register};
-use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission};
+use crate::{
+    Cut, Dot, EditHash, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission,
+};
 
 #[derive(Clone, Debug)]
 pub enum AnyObject {
@@ -86,6 +88,10 @@ impl Object for AnyObject {
 
     fn may_show_what_was_taken(&self) -> bool {
         dispatch!(self, object => object.may_show_what_was_taken(), Self::Unknown(_) => false)
+    }
+
+    fn unreplicated_edits(&self, token: &Seen, everywhere: &Seen) -> Vec<EditHash> {
+        dispatch!(self, object => object.unreplicated_edits(token, everywhere), Self::Unknown(_) => Vec::new())
     }
 
     fn takes_away(&self, edit: &[u8]) -> bool {

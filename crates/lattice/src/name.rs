@@ -1,7 +1,6 @@
 //! What tells one edit from another, whichever replicas take copies of it.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// An edit's place among its writer's edits to one object.
@@ -59,53 +58,5 @@ impl EditName {
     pub(crate) fn follows(self, other: Self) -> Option<bool> {
         let (mine, theirs) = self.numbered.zip(other.numbered)?;
         (mine.writer == theirs.writer).then_some(mine.number > theirs.number)
-    }
-}
-
-/// The hashed ids of a session's last edits, oldest first. Its token carries them.
-///
-/// A token's dots cover one copy of an edit that was sent twice. A removal must take the other too, also where that
-/// one comes first. Edits with a writer need no place here, since their numbers say the same.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OwnEdits(Option<Box<SmallVec<[u64; OwnEdits::MAX]>>>);
-
-impl OwnEdits {
-    pub const MAX: usize = 8;
-    pub const NONE: Self = Self(None);
-
-    pub fn ids(&self) -> &[u64] {
-        self.0.as_ref().map_or(&[], |ids| ids)
-    }
-
-    pub fn note(&mut self, edit: EditName) {
-        if edit.numbered.is_none() {
-            self.extend([edit.id]);
-        }
-    }
-
-    pub(crate) fn without(&self, edit: EditName) -> Self {
-        self.ids().iter().copied().filter(|id| *id != edit.id).collect()
-    }
-}
-
-impl Extend<u64> for OwnEdits {
-    fn extend<I: IntoIterator<Item = u64>>(&mut self, ids: I) {
-        // No id hashes to 0, which rows without one have.
-        for id in ids.into_iter().filter(|id| *id != 0) {
-            let known = self.0.get_or_insert_default();
-            if !known.contains(&id) {
-                let surplus = (known.len() + 1).saturating_sub(Self::MAX);
-                known.drain(..surplus);
-                known.push(id);
-            }
-        }
-    }
-}
-
-impl FromIterator<u64> for OwnEdits {
-    fn from_iter<I: IntoIterator<Item = u64>>(ids: I) -> Self {
-        let mut edits = Self::NONE;
-        edits.extend(ids);
-        edits
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dot, EditName, Key, Origin, OwnEdits, Purpose, Seen};
+use crate::{Dot, EditHash, EditName, Key, NamedEdits, Origin, Purpose, Seen};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
@@ -52,6 +52,11 @@ pub trait Object: Clone + Send + 'static {
     /// Whether `merged` may show what one of its edits has taken away, if this is an old disk that lacks a retirement.
     fn may_show_what_was_taken(&self) -> bool {
         false
+    }
+
+    /// The newest edits that `token` covers and `everywhere` does not, newest first, for that token to [name](NamedEdits).
+    fn unreplicated_edits(&self, _token: &Seen, _everywhere: &Seen) -> Vec<EditHash> {
+        Vec::new()
     }
 
     /// Whether what the edit does depends on what this replica has seen.
@@ -149,7 +154,7 @@ pub struct Submission<'a> {
     /// The dots that the session has seen and the object has not.
     pub ahead: &'a Seen,
     /// From the token.
-    pub own_edits: &'a OwnEdits,
+    pub named_edits: &'a NamedEdits,
     /// The later of the session's turn and the object's.
     pub turn: u64,
     /// The object has all that the session has seen, steps included.

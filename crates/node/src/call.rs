@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_api::{Error, ErrorCode, Sync, request};
 use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{EditName, Key, MAX_AMOUNT, Numbered, OwnEdits, counter};
+use trellis_lattice::{EditName, Key, MAX_AMOUNT, NamedEdits, Numbered, counter};
 use trellis_mesh::NodeId;
 use trellis_replica::{Action, EditBytes, Frontier, RequestId, SyncLevel};
 use uuid::{Uuid, Variant, Version};
@@ -23,7 +23,7 @@ pub struct Call {
     pub key: Key,
     pub session: Frontier,
     /// The rest of the token, which goes on into the answer's.
-    pub own_edits: OwnEdits,
+    pub named_edits: NamedEdits,
     pub action: Action,
     /// Of a read: if the object has nothing beyond `session`, wait for a change. Such a wait ends in an
     /// answer with nothing in it, which means "ask again".
@@ -40,7 +40,7 @@ impl Call {
         Self {
             key,
             session,
-            own_edits: OwnEdits::NONE,
+            named_edits: NamedEdits::NONE,
             action,
             awaits_change: false,
             tried: SmallVec::new(),
@@ -167,7 +167,7 @@ impl Rules<'_> {
     }
 
     fn call(&self, key: Key, token: &str, mut action: Action) -> Result<Call, Error> {
-        let (session, mut own_edits) = self.seal.open(&key, token).map_err(|bad| match bad {
+        let (session, mut named_edits) = self.seal.open(&key, token).map_err(|bad| match bad {
             BadToken::Invalid => invalid(
                 "the token is damaged, or about another list or cluster; send this list's latest, or none",
             ),
@@ -176,14 +176,14 @@ impl Rules<'_> {
                 "the token is from before a restore or a new secret; drop the token",
             ),
         })?;
-        if let Action::Edit { id, number, own_edits: before, .. } = &mut action {
-            before.clone_from(&own_edits);
+        if let Action::Edit { id, number, named_edits: before, edit, .. } = &mut action {
+            before.clone_from(&named_edits);
             // Nothing removes a counter's additions one by one.
-            if key.kind() == Some(list::KIND) {
-                own_edits.note(EditName::new(id.as_ref().map(|id| &id.0[..]), *number));
-            }
+            let edit = list::Edit::decode(edit).ok().filter(|_| key.kind() == Some(list::KIND));
+            let name = EditName::new(id.as_ref().map(|id| &id.0[..]), *number);
+            edit.and_then(|edit| edit.hash(name)).into_iter().for_each(|hash| named_edits.note_own(hash));
         }
-        Ok(Call { own_edits, ..Call::new(key, session, action) })
+        Ok(Call { named_edits, ..Call::new(key, session, action) })
     }
 
     fn edit(
@@ -196,7 +196,7 @@ impl Rules<'_> {
     ) -> Result<Action, Error> {
         let number = numbered(writer, number)?;
         let id = if id.is_empty() && number.is_some() { None } else { Some(self.id(id)?) };
-        Ok(Action::Edit { id, number, only_seen, own_edits: OwnEdits::NONE, edit })
+        Ok(Action::Edit { id, number, only_seen, named_edits: NamedEdits::NONE, edit })
     }
 
     fn order(&self, id: &str, operation: Vec<u8>, sync: i32, brief: bool) -> Result<Action, Error> {

@@ -1,6 +1,6 @@
 //! A token is a session's [`Frontier`] on one object, sealed so that no client can make one up.
 //!
-//! In URL-safe base64: a version byte, marks of the secret and the cluster, the frontier, the session's [`OwnEdits`], a 64-bit SipHash of those and the object's name
+//! In URL-safe base64: a version byte, marks of the secret and the cluster, the frontier, the session's [`NamedEdits`], a 64-bit SipHash of those and the object's name
 //! under the key, and a short checksum. A forged frontier would name edits that never come, and an edit made under it
 //! would remove them in advance.
 //!
@@ -14,7 +14,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use siphasher::sip::SipHasher24;
 use smallvec::SmallVec;
-use trellis_lattice::{Key, OwnEdits};
+use trellis_lattice::{Key, NamedEdits};
 use trellis_map::{Charter, ClusterId};
 use trellis_replica::Frontier;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -26,8 +26,8 @@ const MAC_BYTES: usize = 8;
 /// For the turn with the count of origins, and for each origin with its number.
 const MOST_BYTES_EACH: usize = 20;
 
-/// Enough for a frontier of five origins, so that no common token touches the heap.
-type Scratch = SmallVec<[u8; 128]>;
+/// Enough for a frontier of five origins and a few named edits, so that no common token touches the heap.
+type Scratch = SmallVec<[u8; 256]>;
 
 type Mark = [u8; 2];
 
@@ -62,34 +62,34 @@ impl Seal {
         Self { hasher, head: [VERSION, a, b, c, d], clusters }
     }
 
-    pub fn token(&self, key: &Key, frontier: &Frontier, own_edits: &OwnEdits) -> Token {
+    pub fn token(&self, key: &Key, frontier: &Frontier, named_edits: &NamedEdits) -> Token {
         let mut bytes =
             Scratch::from_elem(0, HEAD_BYTES + MOST_BYTES_EACH * (1 + frontier.seen.iter().len()));
         bytes[..HEAD_BYTES].copy_from_slice(&self.head);
         let written = postcard::to_slice(frontier, &mut bytes[HEAD_BYTES..]).expect("there is room").len();
         bytes.truncate(HEAD_BYTES + written);
-        own_edits.ids().iter().for_each(|id| bytes.extend_from_slice(&id.to_le_bytes()));
+        named_edits.write(|part| bytes.extend_from_slice(part));
         bytes.extend_from_slice(&self.mac(key, &bytes).to_le_bytes());
         bytes.extend_from_slice(&checksum(key, &bytes));
         Token(bytes)
     }
 
     /// The join of any number of tokens with commas between them, if all are ours and about this object.
-    pub fn open(&self, key: &Key, tokens: &str) -> Result<(Frontier, OwnEdits), BadToken> {
+    pub fn open(&self, key: &Key, tokens: &str) -> Result<(Frontier, NamedEdits), BadToken> {
         if tokens.is_empty() {
             return Ok(Default::default());
         }
         let mut opened = tokens.split(',').map(|token| self.open_one(key, token));
-        let (mut frontier, mut own_edits) = opened.next().ok_or(BadToken::Invalid)??;
+        let (mut frontier, mut named_edits) = opened.next().ok_or(BadToken::Invalid)??;
         for next in opened {
             let (its_frontier, its_edits) = next?;
             frontier.join(&its_frontier);
-            own_edits.extend(its_edits.ids().iter().copied());
+            named_edits.join(&its_edits);
         }
-        Ok((frontier, own_edits))
+        Ok((frontier, named_edits))
     }
 
-    fn open_one(&self, key: &Key, token: &str) -> Result<(Frontier, OwnEdits), BadToken> {
+    fn open_one(&self, key: &Key, token: &str) -> Result<(Frontier, NamedEdits), BadToken> {
         let mut bytes = Scratch::from_elem(0, base64::decoded_len_estimate(token.len()));
         let length = URL_SAFE_NO_PAD.decode_slice(token, &mut bytes).map_err(|_| BadToken::Invalid)?;
         let whole = bytes[..length].split_last_chunk().filter(|(rest, sum)| **sum == checksum(key, rest));
@@ -103,8 +103,8 @@ impl Seal {
         if u64::from_le_bytes(*mac) != self.mac(key, sealed) {
             return Err(BadToken::Invalid);
         }
-        let (frontier, ids) = postcard::take_from_bytes(frontier).map_err(|_| BadToken::Invalid)?;
-        Ok((frontier, ids.as_chunks().0.iter().map(|id| u64::from_le_bytes(*id)).collect()))
+        let (frontier, named_edits) = postcard::take_from_bytes(frontier).map_err(|_| BadToken::Invalid)?;
+        Ok((frontier, NamedEdits::read(named_edits)))
     }
 
     fn mac(&self, key: &Key, sealed: &[u8]) -> u64 {
@@ -136,14 +136,14 @@ impl Token {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use trellis_lattice::{Dot, Origin};
+    use trellis_lattice::{Dot, EditName, Origin, list};
     use trellis_map::BackupId;
 
     use super::*;
 
     fn text(seal: &Seal, key: &Key, frontier: &Frontier) -> String {
         let mut text = Vec::new();
-        seal.token(key, frontier, &OwnEdits::NONE).write_text(&mut text);
+        seal.token(key, frontier, &NamedEdits::NONE).write_text(&mut text);
         String::from_utf8(text).unwrap()
     }
 
@@ -167,11 +167,15 @@ mod tests {
     #[test]
     fn a_token_keeps_the_last_of_its_sessions_own_edits() {
         let (seal, key, mut tokens) = (seal_of(1, 1, None), Key::new('l', "home"), Vec::new());
-        seal.token(&key, &Frontier::default(), &(1..=6).collect()).write_text(&mut tokens);
+        let named = |ids: std::ops::RangeInclusive<u8>| {
+            let (mut named, add) = (NamedEdits::NONE, list::Edit::Add { item: "milk", quantity: 1 });
+            ids.for_each(|id| named.note_own(add.hash(EditName::new(Some(&[id]), None)).unwrap()));
+            named
+        };
+        seal.token(&key, &Frontier::default(), &named(1..=6)).write_text(&mut tokens);
         tokens.push(b',');
-        seal.token(&key, &Frontier::default(), &(5..=10).collect()).write_text(&mut tokens);
-        let (_, own_edits) = seal.open(&key, str::from_utf8(&tokens).unwrap()).unwrap();
-        assert_eq!(own_edits.ids(), Vec::from_iter(3..=10));
+        seal.token(&key, &Frontier::default(), &named(5..=10)).write_text(&mut tokens);
+        assert_eq!(seal.open(&key, str::from_utf8(&tokens).unwrap()).unwrap().1, named(3..=10));
     }
 
     fn frontiers() -> impl Strategy<Value = Frontier> {
@@ -186,7 +190,7 @@ mod tests {
             let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
             let both = format!("{},{}", text(&seal, &key, &a), text(&seal, &key, &b));
             a.join(&b);
-            prop_assert_eq!(seal.open(&key, &both), Ok((a, OwnEdits::NONE)));
+            prop_assert_eq!(seal.open(&key, &both), Ok((a, NamedEdits::NONE)));
         }
 
         #[test]

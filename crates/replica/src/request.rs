@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_lattice::{Key, Numbered, OwnEdits, Seen};
+use trellis_lattice::{Key, NamedEdits, Numbered, Seen};
 
 use crate::{Seats, ShardId};
 
@@ -80,7 +80,7 @@ pub enum Action {
         /// It takes only from what the session has seen, and from its writer's lower numbers.
         only_seen: bool,
         /// From the token. A removal takes every copy of these.
-        own_edits: OwnEdits,
+        named_edits: NamedEdits,
         edit: EditBytes,
     },
     Read,
@@ -100,7 +100,7 @@ pub enum Action {
 impl Action {
     /// An edit with nothing but an id.
     pub fn edit(id: RequestId, edit: EditBytes) -> Self {
-        Self::Edit { id: Some(id), number: None, only_seen: false, own_edits: OwnEdits::NONE, edit }
+        Self::Edit { id: Some(id), number: None, only_seen: false, named_edits: NamedEdits::NONE, edit }
     }
 }
 

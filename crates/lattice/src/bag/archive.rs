@@ -102,10 +102,6 @@ fn fingerprint(row: &Row) -> Option<u64> {
     row.twin_key().map(|key| FixedState::default().hash_one(key))
 }
 
-fn fingerprint_of_id(id: u64) -> u64 {
-    FixedState::default().hash_one(id)
-}
-
 /// Whether it just adds its amount, as long as no decrease of its item stands. A counter's amount may be negative.
 pub(super) fn is_plain_increase(row: &Row) -> bool {
     !row.is_void
@@ -132,7 +128,7 @@ impl Segment {
             ..Self::default()
         };
         let named: BTreeSet<_> = rows.iter().flat_map(|row| row.named()).collect();
-        segment.fingerprints.extend(named.into_iter().map(|id| fingerprint_of_id(*id)));
+        segment.fingerprints.extend(named);
         segment.fingerprints.sort_unstable();
         segment.fingerprints.shrink_to_fit();
         for removal in rows.iter().filter(|row| row.is_removal()) {
@@ -189,7 +185,7 @@ impl Segment {
     /// Whether the row may be a twin of one of these, or be known to one of these removals.
     pub fn may_spend(&self, row: &Row) -> bool {
         let can_be_removed = row.counts() || row.is_void;
-        let is_named = || self.count_twins(fingerprint_of_id(row.name.id)) > 0;
+        let is_named = || row.fingerprint().is_some_and(|it| self.count_twins(it) > 0);
         can_be_removed && (self.removed.has(row.dot) || self.has_removal_after(row.name) || is_named())
             || fingerprint(row).is_some_and(|it| self.count_twins(it) > 0)
     }
@@ -417,7 +413,7 @@ mod tests {
     use super::super::sum::Scene;
     use super::super::tally::Tally;
     use super::*;
-    use crate::{Origin, OwnEdits, Rejected, Submission};
+    use crate::{NamedEdits, Origin, Rejected, Submission};
 
     const ITEM: &[u8] = b"milk";
 
@@ -428,7 +424,7 @@ mod tests {
         name: EditName,
         token: (Seen, u64),
         only_seen: bool,
-        own_edits: OwnEdits,
+        named_edits: NamedEdits,
     }
 
     /// Three replicas, of which the last is cut off at times. All take the same entries, each when it can.
@@ -464,9 +460,11 @@ mod tests {
             let numbered = Numbered { writer: session as u64, number: number * 1000 + count % 1000 + 1 };
             let name = EditName::new(Some(&count.to_le_bytes()), (session > 0).then_some(numbered));
             let (token, only_seen) = (self.tokens[session].clone(), self.rarely(oddity));
-            let mut own_edits = OwnEdits::NONE;
-            self.sent.iter().filter(|_| session == 0).for_each(|earlier| own_edits.note(earlier.name));
-            let request = Request { kind, amount, name, token, only_seen, own_edits };
+            let mut named_edits = NamedEdits::NONE;
+            let own = self.sent.iter().filter(|_| session == 0);
+            own.filter_map(|it| crate::bag::fingerprint(it.name, it.kind, it.amount))
+                .for_each(|it| named_edits.note_own(crate::EditHash::new(ITEM, it)));
+            let request = Request { kind, amount, name, token, only_seen, named_edits };
             self.submit(at, &request);
             self.tokens[session].0.join(self.bags[at].0.seen(Point::Merged));
             self.tokens[session].1 = self.tokens[session].1.max(self.bags[at].1 as u64);
@@ -489,7 +487,7 @@ mod tests {
                 only_seen: request.only_seen,
                 token,
                 ahead: &ahead,
-                own_edits: &request.own_edits,
+                named_edits: &request.named_edits,
                 turn: *token_turn.max(&(*turn as u64)),
                 covers_session: ahead.is_empty() && *turn as u64 >= *token_turn,
                 lacks_object: false,

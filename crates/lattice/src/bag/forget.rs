@@ -128,11 +128,11 @@ impl Pass<'_> {
         // Twins need their ids to count once.
         // So do a row and the removal that took it by its id, or may yet.
         let taken = rows.iter().zip(&stays).filter(|(row, stays)| **stays && tally.removals().name(row));
-        let taken: HashSet<_> = taken.map(|(row, _)| row.name.id).collect();
+        let taken: HashSet<_> = taken.filter_map(|(row, _)| row.fingerprint()).collect();
         for (at, row) in rows.iter_mut().enumerate() {
             let needs_id = tally.copies_of(row).len() > 1
-                || taken.contains(&row.name.id)
-                || row.named().iter().any(|id| taken.contains(id) || self.awaited(row).next().is_some());
+                || !taken.is_empty() && row.fingerprint().is_some_and(|it| taken.contains(&it))
+                || row.named().iter().any(|it| taken.contains(it) || self.awaited(row).next().is_some());
             if self.is_settled(row) && !needs_id && !held.contains(&at) {
                 expect_no_copy(row);
             }

@@ -5,6 +5,7 @@
 //! rows away, and a dot that is seen is never taken again, so no stale delta brings one back.
 //!
 //! - [`row`] is one edit, [`prepare`] makes it, and [`names`] tells whether it is a repeat;
+//! - [`newest`] finds the edits that a token names;
 //! - [`tally`] says which edits stand, [`blind`] what a decrease that named nothing takes, and [`sum`] adds those up;
 //! - [`late`] keeps a removal's first copy from taking what was added after its repeat;
 //! - [`past`] adds up only what one decrease saw, and [`order`] finds the edits that another saw;
@@ -27,6 +28,7 @@ mod forget;
 mod late;
 mod long;
 mod names;
+mod newest;
 mod order;
 mod packed;
 mod past;
@@ -43,15 +45,16 @@ mod sum;
 mod tally;
 mod writers;
 
-use std::cell::LazyCell;
+use std::cell::{LazyCell, OnceCell};
 
 use collect::Collected;
 use names::NameIndex;
+use newest::Newest;
 use packed::Coder;
 pub(crate) use packed::name_of_change;
 use retired::Retired;
-pub(crate) use row::Kind;
 use row::{Clear, Context, Row};
+pub(crate) use row::{Kind, fingerprint};
 pub use shadow::{changes_of_delta, shadow_of_change};
 use shelf::Shelf;
 use stale::Firsts;
@@ -95,6 +98,7 @@ pub(crate) struct Bag {
     /// Some row may be [ahead of](Row::is_ahead_of) `agreed`.
     has_row_ahead: bool,
     names: Option<Box<NameIndex>>,
+    newest: OnceCell<Box<Newest>>,
 }
 
 impl Bag {
@@ -128,6 +132,7 @@ impl Bag {
     pub fn heap_bytes(&self) -> usize {
         let beside = self.collected.as_ref().map_or(0, |it| it.heap_bytes())
             + self.names.as_ref().map_or(0, |it| it.heap_bytes())
+            + self.newest.get().map_or(0, |it| it.heap_bytes())
             + self.clears.capacity() * size_of::<Clear>();
         self.seen.heap_bytes() + self.shelf.heap_bytes() + self.retired.heap_bytes() + beside
     }
@@ -251,6 +256,9 @@ impl Bag {
         if let Some(index) = &mut self.names {
             rows.iter().for_each(|row| index.note(row.name, Collected::or_nothing(&self.collected)));
         }
+        if let Some(newest) = self.newest.get_mut() {
+            rows.iter().for_each(|row| newest.note(item, row));
+        }
         self.has_row_ahead |= rows.iter().any(|row| row.is_ahead_of(&self.seen.agreed));
         self.fresh = self.fresh.saturating_add(rows.len() as u32);
         self.young = self.young.saturating_add(rows.len() as u32);
@@ -286,6 +294,7 @@ impl Bag {
         }
         if let Some(old) = old {
             self.shelf.repack(&old, &self.seen.merged);
+            self.newest.get_mut().into_iter().for_each(|newest| newest.keep_within(&self.seen.merged));
             // The tallies of tall piles have left out what their rows know of a shadow that was not there.
             if self.seen.merged.iter().any(|dot| dot.origin.is_shadow() && old.get(dot.origin) == 0) {
                 let (cx, shelf) = self.shelf_mut();

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::row::{AboutCopies, Blind, Detail, Kind, Parts, Row, Run, Share, Span, Summed};
 use super::shares::MAX_SHARES;
 use crate::wire::{Put, Reader};
-use crate::{Dot, EditName, Malformed, Numbered, Origin, OwnEdits, Seen};
+use crate::{Dot, EditName, Malformed, NamedEdits, Numbered, Origin, Seen};
 
 const KINDS: [Kind; 6] = [Kind::Add, Kind::Change, Kind::Set, Kind::Remove, Kind::Count, Kind::Fold];
 const KIND: u8 = 7;
@@ -23,7 +23,7 @@ const SAME_WRITER: u8 = 1 << 6;
 const HAS_SAW: u8 = 1 << 7;
 /// Beside the count of a fold's shares: a run follows them for each of its origins.
 const HAS_RUNS: u64 = 1 << 8;
-const OWN_EDITS_BITS: u32 = OwnEdits::MAX.ilog2() + 1;
+const NAMED_BITS: u32 = NamedEdits::MAX.ilog2() + 1;
 /// A vector with more dots than this is written as its difference from the last such, if that is shorter.
 const LONG_SAW: usize = 4;
 
@@ -77,11 +77,11 @@ impl Form {
         if row.spared_through > 0 {
             out.put_number(row.spared_through);
         }
-        if let Some(AboutCopies { had, own_edits }) = row.about_copies() {
+        if let Some(AboutCopies { had, named }) = row.about_copies() {
             let count = had.as_ref().map_or(0, |had| had.iter().len() as u64 + 1);
-            out.put_number(count << OWN_EDITS_BITS | own_edits.ids().len() as u64);
+            out.put_number(count << NAMED_BITS | named.len() as u64);
             had.iter().flat_map(Seen::iter).for_each(|dot| put_dot(out, dot));
-            own_edits.ids().iter().for_each(|id| out.put(&id.to_le_bytes()));
+            named.iter().for_each(|it| out.put(&it.to_le_bytes()));
         }
         // The lowest bit of each total says whether another follows.
         for (at, (dot, total)) in row.found().iter().enumerate() {
@@ -107,11 +107,10 @@ impl Form {
         let (mut copies, mut found, mut has_more) = (None, Parts::new(), self.0 & Self::HAS_FOUND != 0);
         if self.0 & Self::ABOUT_COPIES != 0 {
             let counts = reader.number()?;
-            let count = (counts >> OWN_EDITS_BITS).checked_sub(1);
+            let count = (counts >> NAMED_BITS).checked_sub(1);
             let had = count.map(|count| (0..count).map(|_| read_dot(reader)).collect()).transpose()?;
-            let own_edits =
-                (0..counts % (1 << OWN_EDITS_BITS)).map(|_| reader.fixed()).collect::<Result<_, _>>()?;
-            copies = AboutCopies::boxed(had, own_edits);
+            let named = (0..counts % (1 << NAMED_BITS)).map(|_| reader.fixed()).collect::<Result<_, _>>()?;
+            copies = AboutCopies::boxed(had, named);
         }
         while has_more {
             let (dot, total) = (read_dot(reader)?, reader.number()?);

@@ -439,6 +439,11 @@ impl<'a> Pile<'a> {
         }
     }
 
+    /// Leaves out a tall pile's archive, which has only older rows.
+    pub fn unarchived_rows(self) -> Cow<'a, [Row]> {
+        if let Self::Tall(tall) = self { Cow::Borrowed(&tall.rows) } else { self.rows() }
+    }
+
     /// Shows `look` the tally at one point, with its rows. Spent rows on which nothing depends may be left out.
     pub fn tally<T>(self, cx: Context, point: Point, look: impl FnOnce(Scene, &Tally) -> T) -> T {
         match self {

@@ -10,7 +10,7 @@ use super::sum::Scene;
 use super::tally::Tally;
 use super::{Bag, ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_WRITERS, ROOM_FOR_REMOVES};
 use crate::wire::Put;
-use crate::{Dot, EditName, OwnEdits, Point, Rejected, Seen, Submission};
+use crate::{Dot, EditName, Point, Rejected, Seen, Submission};
 
 impl Bag {
     pub fn prepare(
@@ -83,9 +83,9 @@ impl Bag {
         };
         if row.is_removal() {
             had.retain(|dot| !row.saw.has(dot));
-            let own_edits =
-                if submission.ahead.is_empty() { OwnEdits::NONE } else { submission.own_edits.without(name) };
-            let copies = AboutCopies::boxed(submission.only_seen.then_some(had), own_edits);
+            let is_needed = |it: &u64| !submission.ahead.is_empty() && row.fingerprint() != Some(*it);
+            let named = submission.named_edits.of_item(item).filter(is_needed).collect();
+            let copies = AboutCopies::boxed(submission.only_seen.then_some(had), named);
             let found = find(&row, found_by_removal);
             if !found.is_empty() || copies.is_some() {
                 row.detail = Detail::Removal { found, copies };

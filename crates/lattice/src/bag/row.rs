@@ -1,9 +1,10 @@
 //! A row is one copy of one edit to one item. Only an entry ever changes a row, and only an agreed one.
 
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::retired::Retired;
-use crate::{Dot, EditName, Numbered, Origin, OwnEdits, Seen};
+use crate::{Dot, EditName, Numbered, Origin, Seen};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -72,15 +73,22 @@ pub(super) struct AboutCopies {
     /// If its client said `only_seen`: the item's rows that its replica had beyond `saw`. They limit what a
     /// [late copy](super::late) takes.
     pub had: Option<Seen>,
-    /// If its replica was behind its session: the ids of that session's last edits. `saw` covers one copy of each, and
-    /// another may come first.
-    pub own_edits: OwnEdits,
+    /// If its replica was behind its session: the fingerprints of the item's edits that the token
+    /// [named](crate::NamedEdits). `saw` covers one copy of each, and another may come first.
+    pub named: Box<[u64]>,
 }
 
 impl AboutCopies {
-    pub fn boxed(had: Option<Seen>, own_edits: OwnEdits) -> Option<Box<Self>> {
-        (had.is_some() || !own_edits.ids().is_empty()).then(|| Box::new(Self { had, own_edits }))
+    pub fn boxed(had: Option<Seen>, named: Box<[u64]>) -> Option<Box<Self>> {
+        (had.is_some() || !named.is_empty()).then(|| Box::new(Self { had, named }))
     }
+}
+
+/// A hash of [`Row::twin_key`] whose low byte is 0. An edit without an amount leaves nothing to remove, and has none.
+#[inline]
+pub(crate) fn fingerprint(name: EditName, kind: Kind, amount: i64) -> Option<u64> {
+    let body = (amount << 8 | kind as i64).to_le_bytes();
+    name.key().filter(|_| amount != 0).map(|key| xxh3_64_with_seed(&body, key) << 8)
 }
 
 /// What a fold still knows of the edits that it sums.
@@ -251,10 +259,20 @@ impl Row {
         if let Detail::Removal { copies, .. } = &self.detail { copies.as_deref() } else { None }
     }
 
-    /// The ids of the edits that a removal takes, whichever copies of them it saw.
+    /// The fingerprints of the edits that a removal takes, whichever copies of them it saw.
     #[inline]
     pub fn named(&self) -> &[u64] {
-        self.about_copies().map_or(&[], |it| it.own_edits.ids())
+        self.about_copies().map_or(&[], |it| &it.named)
+    }
+
+    #[inline]
+    pub fn fingerprint(&self) -> Option<u64> {
+        fingerprint(self.name, self.kind, self.amount)
+    }
+
+    #[inline]
+    fn names(&self, other: &Self) -> bool {
+        !self.named().is_empty() && other.fingerprint().is_some_and(|it| self.named().contains(&it))
     }
 
     /// Equal for copies of one edit. Two requests that reuse a name at two replicas are both acknowledged,
@@ -318,9 +336,9 @@ impl<'c> Context<'c> {
     /// Whether `row` came after `other`. Among one writer's edits, the numbers alone decide.
     #[inline]
     pub fn knows(self, row: &Row, other: &Row) -> bool {
-        row.name.follows(other.name).unwrap_or_else(|| {
-            row.kind != Kind::Fold && self.covers(&row.saw, other) || row.named().contains(&other.name.id)
-        })
+        row.name
+            .follows(other.name)
+            .unwrap_or_else(|| row.kind != Kind::Fold && self.covers(&row.saw, other) || row.names(other))
     }
 
     /// How much of the increases in `other` a row knows, if any. Of a fold, that may be some shares.

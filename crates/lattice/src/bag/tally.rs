@@ -36,7 +36,8 @@ pub(super) struct Removals {
     /// No removal takes its own writer's higher numbers, whatever it saw.
     reach: SmallVec<[(Origin, [Reach; 2]); 2]>,
     numbers: HashMap<u64, u64>,
-    named: HashSet<u64>,
+    /// For each edit that they name, by whose hand, or 0 if by several.
+    named: HashMap<u64, u64>,
     dots: Seen,
 }
 
@@ -65,7 +66,10 @@ impl Removals {
             let highest = self.numbers.entry(it.writer).or_default();
             *highest = it.number.max(*highest);
         }
-        self.named.extend(removal.named());
+        for fingerprint in removal.named() {
+            let known = self.named.entry(*fingerprint).or_insert(hand(removal));
+            *known = if *known == hand(removal) { *known } else { 0 };
+        }
         self.dots.add(removal.dot);
     }
 
@@ -78,9 +82,10 @@ impl Removals {
         row.dots().all(by_another_hand) || self.follow(row.name) || self.name(row)
     }
 
-    /// Whether one of them has the row's id.
+    /// Whether one of them, by another hand, has the row's fingerprint.
     pub fn name(&self, row: &Row) -> bool {
-        !self.named.is_empty() && self.named.contains(&row.name.id)
+        !self.named.is_empty()
+            && row.fingerprint().and_then(|it| self.named.get(&it)).is_some_and(|by| *by != hand(row))
     }
 
     /// Whether one of them has a higher number of the same writer.

@@ -1,8 +1,8 @@
 //! What a shopper can do to a list without asking any other replica.
 
-use crate::bag::is_name;
+use crate::bag::{Kind, fingerprint, is_name};
 use crate::wire::{Put, Reader};
-use crate::{EditBytes, MAX_AMOUNT, Malformed};
+use crate::{EditBytes, EditHash, EditName, MAX_AMOUNT, Malformed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Edit<'a> {
@@ -26,6 +26,21 @@ impl<'a> Edit<'a> {
         bytes.put_signed(amount);
         bytes.put(item.as_bytes());
         bytes
+    }
+
+    /// By which a token names it. None if it leaves nothing for a removal to take.
+    pub fn hash(self, name: EditName) -> Option<EditHash> {
+        let (item, kind, amount) = self.parts();
+        Some(EditHash::new(item.as_bytes(), fingerprint(name, kind, amount)?))
+    }
+
+    pub(super) fn parts(self) -> (&'a str, Kind, i64) {
+        match self {
+            Self::Add { item, quantity } => (item, Kind::Add, quantity),
+            Self::Change { item, by } => (item, Kind::Change, by),
+            Self::Set { item, quantity } => (item, Kind::Set, quantity),
+            Self::Remove { item } => (item, Kind::Remove, 0),
+        }
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {

@@ -12,13 +12,15 @@ use operation::tag;
 pub use operation::{Operation, Outcome, Verdict};
 pub use view::{Claims, Items, View};
 
-use crate::bag::{Bag, Kind, is_name};
+use crate::bag::{Bag, is_name};
 pub use crate::bag::{
     ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS, ROOM_FOR_REMOVES,
 };
 use crate::table::{self, Rows, Stamp, Table};
 use crate::wire::{Put, Reader, clamp, is_text};
-use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission};
+use crate::{
+    Cut, Dot, EditHash, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission,
+};
 
 /// The first letter of a list's key.
 pub const KIND: char = 'l';
@@ -157,6 +159,10 @@ impl Object for List {
         self.items.may_show_what_was_taken()
     }
 
+    fn unreplicated_edits(&self, token: &Seen, everywhere: &Seen) -> Vec<EditHash> {
+        self.items.unreplicated_edits(token, everywhere)
+    }
+
     fn takes_away(&self, edit: &[u8]) -> bool {
         matches!(
             Edit::decode(edit),
@@ -165,12 +171,7 @@ impl Object for List {
     }
 
     fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected> {
-        let (item, kind, amount) = match Edit::decode(submission.edit).map_err(|_| Rejected::Malformed)? {
-            Edit::Add { item, quantity } => (item, Kind::Add, quantity),
-            Edit::Change { item, by } => (item, Kind::Change, by),
-            Edit::Set { item, quantity } => (item, Kind::Set, quantity),
-            Edit::Remove { item } => (item, Kind::Remove, 0),
-        };
+        let (item, kind, amount) = Edit::decode(submission.edit).map_err(|_| Rejected::Malformed)?.parts();
         self.items.prepare(submission, item.as_bytes(), kind, amount, change)
     }
 

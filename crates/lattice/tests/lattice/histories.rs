@@ -35,10 +35,6 @@ impl State {
         Self { it: self.it.join(&other.it), mask: self.mask | other.mask }
     }
 
-    fn token(&self) -> Known<Token> {
-        Known { it: self.it.token(), mask: self.mask }
-    }
-
     fn ever_seen(&self) -> Known<Seen> {
         Known { it: self.it.ever_seen(), mask: self.mask }
     }
@@ -99,10 +95,24 @@ fn id_of(name: Name) -> [u8; 8] {
     (name.0 * 1000 + name.1).to_le_bytes()
 }
 
-fn is_named(name: Name, token: &Token) -> bool {
-    let mut with_it = token.own_edits.clone();
-    with_it.note(EditName::new(Some(&id_of(name)), None));
-    with_it == token.own_edits
+impl Request {
+    fn edit(&self) -> Edit<'static> {
+        match self.kind {
+            Kind::Change => Edit::Change { item: "milk", by: self.amount },
+            Kind::Set => Edit::Set { item: "milk", quantity: self.amount },
+            Kind::Remove => Edit::Remove { item: "milk" },
+        }
+    }
+
+    fn edit_name(&self) -> EditName {
+        let numbered =
+            (self.session >= LIBRARY).then_some(Numbered { writer: self.name.0, number: self.name.1 });
+        EditName::new((self.session != PHONE).then_some(&id_of(self.name)), numbered)
+    }
+
+    fn is_named_by(&self, token: &Token) -> bool {
+        token.named_edits.iter().any(|it| Some(it) == self.edit().hash(self.edit_name()))
+    }
 }
 
 fn milk(replica: &Replica) -> i64 {
@@ -252,9 +262,8 @@ impl World {
     }
 
     fn read(&mut self, session: usize, at: usize) {
-        let shown = self.state(at).token();
-        let token = &mut self.tokens[session];
-        token.it.join(&shown.it);
+        let (shown, token) = (self.states.get(at).unwrap_or(&self.old_disk), &mut self.tokens[session]);
+        token.it.read(&shown.it);
         token.mask |= shown.mask;
     }
 
@@ -346,22 +355,15 @@ impl World {
             true => State { it: Replica::new(list::KIND, self.new_origin().0), mask: 0 },
             false => self.state(at).clone(),
         };
-        let edit = match kind {
-            Kind::Change => Edit::Change { item: "milk", by: amount },
-            Kind::Set => Edit::Set { item: "milk", quantity: amount },
-            Kind::Remove => Edit::Remove { item: "milk" },
-        };
-        let id = id_of(name);
-        let numbered = (session >= LIBRARY).then_some(Numbered { writer: name.0, number: name.1 });
-        let named = self.requests.iter().filter(|it| it.name != name && it.session < LIBRARY);
-        let named = named.filter(|it| is_named(it.name, &token.it));
-        let named = named.fold(0, |named, it| named | 1 << (it.name.0 - FIRST_ID));
-        let manner = Manner {
-            name: EditName::new((session != PHONE).then_some(&id), numbered),
-            token: token.it,
-            only_seen,
-            lacks_object,
-        };
+        let edit = request.edit();
+        let named = self.requests.iter().filter(|it| it.name != name && it.is_named_by(&token.it));
+        let named: Vec<_> = named.map(|it| it.name).collect();
+        assert!(
+            named.iter().all(|it| self.copies(*it) & token.mask != 0),
+            "a token names an edit that it does not cover"
+        );
+        let named = named.iter().map(|it| it.bit()).sum();
+        let manner = Manner { name: request.edit_name(), token: token.it, only_seen, lacks_object };
         match state.it.try_edit(&edit.encode(), &manner) {
             Ok(_) => {
                 assert_eq!(self.copies(name) & state.mask, 0, "a replica took an edit that it had");
@@ -401,8 +403,8 @@ impl World {
             Err(Rejected::TokenTooOld) if only_seen => return self.counts.too_old += 1,
             Err(other) => panic!("{other:?}"),
         }
+        self.tokens[session].it.note_own(edit, manner.name);
         self.read(session, at);
-        self.tokens[session].it.own_edits.note(manner.name);
     }
 
     /// An entry with the delta of one replica, which some then take.
@@ -611,6 +613,10 @@ const STORIES: &[(&str, &[i64])] = &[
     // A removal saw one copy of its session's add, and a checkout has only the other.
     ("ann +1 b; forget ann; again 0 c; ann remove a; sync b a; checkout a", &[0, 0]),
     ("ann +1 b; forget ann; again 0 c; sync b a; ann =2 a only_seen; checkout a", &[2, 0]),
+    // The same, after an answer from a replica that is behind the session, and for an add of a library.
+    ("library +1 b; again 0 c; read bob c; ann +2 a; bob +4 a; bob remove a; sync b a; checkout a", &[0, 0]),
+    // The token names a higher number of the removal's own writer, which stays.
+    ("phone remove outbox; phone +1 b; again 1 c; again 0 a; sync b a; checkout a", &[1, 0]),
     // What the repeat's replica had is older than its answer, and stays removed.
     ("bob +5 a; heal; ann remove a; again 1 c", &[0]),
     // The token names a retirement that the replica has yet to take.
@@ -641,18 +647,15 @@ fn known_issue_a_late_first_copy_hides_an_add_until_it_meets_its_repeat() {
     assert_eq!(results, [2, 0], "the receipt lacks the later add");
 }
 
-/// See journal/bug-removed-add-bought-through-its-twin.md.
 #[test]
-#[should_panic(expected = "the removed add was bought")]
-fn known_issue_an_add_that_a_session_only_read_is_bought_through_its_twin() {
+fn an_add_that_a_session_only_read_is_not_bought_through_its_twin() {
     let results = tell("ann +1 b; again 0 c; read bob c; bob remove a; sync b a; checkout a");
     assert_eq!(results, [0, 0], "the removed add was bought");
 }
 
-/// The token names no edit that has a writer, and a removal without that writer cannot go by its number.
+/// A removal without the add's writer cannot go by its number.
 #[test]
-#[should_panic(expected = "the removed add was bought")]
-fn known_issue_a_numbered_add_that_is_removed_without_its_writer_is_bought_through_its_twin() {
+fn a_numbered_add_that_is_removed_without_its_writer_is_not_bought_through_its_twin() {
     let results = tell("phone +1 b; hand phone ann; again 0 c; ann remove a; sync c a; checkout a");
     assert_eq!(results, [0, 0], "the removed add was bought");
 }

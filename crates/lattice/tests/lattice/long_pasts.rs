@@ -116,7 +116,7 @@ fn seeds(default: u64) -> std::ops::Range<u64> {
 fn replicas_with_the_same_edits_agree_however_long_the_past() {
     for seed in seeds(8) {
         let (mut world, mut moves) = (World::new(list::KIND), 0);
-        world.names_own_edits = true;
+        world.names_edits = true;
         world.play(script(seed, 700), |world, member| {
             moves += 1;
             if moves % 41 == 0 {
@@ -145,7 +145,7 @@ fn shown_through_periods(seed: u64, collects: bool, refused: &mut Vec<u64>) -> V
     let mut sessions: [(Token, u64); 5] = Default::default();
     let (mut shown, mut round, mut count, mut last_cut) = (Vec::new(), 0, 0, None);
     for _ in 0..8 {
-        let mut requests = Vec::new();
+        let (mut requests, everywhere) = (Vec::new(), lists[0].seen().clone());
         for _ in 0..length {
             let [session, at, from] = [5, 3, 3].map(|len| random.random_range(0..len));
             let (item, amount) = ("milk", random.random_range(1..1000));
@@ -171,8 +171,8 @@ fn shown_through_periods(seed: u64, collects: bool, refused: &mut Vec<u64>) -> V
                 if lists[at].try_edit(&edit.encode(), &manner).err() == Some(Rejected::TokenTooOld) {
                     refused.push(count);
                 } else {
-                    sessions[session].0.join(&lists[at].token());
-                    sessions[session].0.own_edits.note(manner.name);
+                    sessions[session].0.note_own(edit, manner.name);
+                    sessions[session].0.read_beyond(&lists[at], &everywhere);
                 }
             }
             shown.push(milk(lists[at].items()));

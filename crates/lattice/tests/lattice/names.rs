@@ -1,7 +1,9 @@
 //! How long a name is remembered, and what a name or an old token is refused for.
 
 use trellis_lattice::list::{self, Edit};
-use trellis_lattice::{Cut, Dot, EditName, Garbage, Numbered, Object, Origin, Point, Rejected, counter};
+use trellis_lattice::{
+    Cut, Dot, EditName, Garbage, NamedEdits, Numbered, Object, Origin, Point, Rejected, counter,
+};
 
 use crate::replica::{Manner, Replica, Token};
 
@@ -404,7 +406,7 @@ fn a_removal_takes_the_other_copy_of_its_sessions_add_however_many_rows_come_bet
         let addition = Manner::under(7);
         assert_eq!([&mut north, &mut east].map(|list| add(list, "milk", 5, &addition)), [None; 2]);
         let mut token = east.token();
-        token.own_edits.note(addition.name);
+        token.note_own(Edit::Add { item: "milk", quantity: 5 }, addition.name);
         assert_eq!(remove(&mut west, "milk", &Manner { token, ..Manner::under(8) }), None);
         for _ in 0..others {
             west.edit(&Edit::Add { item: "milk", quantity: 1 }.encode());
@@ -420,5 +422,60 @@ fn a_removal_takes_the_other_copy_of_its_sessions_add_however_many_rows_come_bet
             list.collect(Replica::whole_cut);
             assert!(list.items().is_empty());
         }
+    }
+}
+
+/// North and east each take a copy of an add, and east then takes so many others. A session reads at east and removes
+/// the item at west, which then hears of north alone.
+fn after_a_removal_of_what_was_read(earlier: u64, later: u64, north_adds: i64) -> Option<i64> {
+    let [mut west, mut north, mut east] = [1, 2, 3].map(|origin| Replica::new(list::KIND, origin));
+    let others = |east: &mut Replica, ids: std::ops::Range<u64>| {
+        for id in ids {
+            assert_eq!(add(east, &format!("item {id}"), 1, &Manner::under(id)), None);
+            // A large list keeps its newest edits apart from the first answer on.
+            Token::default().read(east);
+        }
+    };
+    others(&mut east, 1000..1000 + earlier);
+    assert_eq!(add(&mut north, "milk", north_adds, &Manner::under(7)), None);
+    assert_eq!(add(&mut east, "milk", 5, &Manner::under(7)), None);
+    others(&mut east, 100..100 + later);
+    let mut token = Token::default();
+    token.read(&east);
+    assert_eq!(remove(&mut west, "milk", &Manner { token, ..Manner::under(8) }), None);
+    west.join(&north).items().get("milk").copied()
+}
+
+#[test]
+fn a_removal_takes_the_other_copy_of_the_newest_adds_that_its_session_read() {
+    for earlier in [0, 500] {
+        assert_eq!(after_a_removal_of_what_was_read(earlier, NamedEdits::MAX_SEEN as u64 - 1, 5), None);
+    }
+}
+
+#[test]
+fn but_not_another_add_that_reuses_such_an_id() {
+    assert_eq!(after_a_removal_of_what_was_read(0, 0, 2), Some(2));
+}
+
+/// See journal/bug-removed-add-bought-through-its-twin.md.
+#[test]
+#[should_panic(expected = "the removed add shows")]
+fn known_issue_an_add_that_no_token_has_room_to_name_shows_through_its_twin() {
+    let shown = after_a_removal_of_what_was_read(0, NamedEdits::MAX_SEEN as u64, 5);
+    assert_eq!(shown, None, "the removed add shows");
+}
+
+#[test]
+fn a_token_names_only_edits_that_it_covers_and_that_some_replica_may_lack() {
+    for earlier in [0, 500] {
+        let mut west = Replica::new(list::KIND, 1);
+        (0..earlier).for_each(|id| assert_eq!(add(&mut west, "tea", 1, &Manner::under(100 + id)), None));
+        let [everywhere, token, _] = [1, 2, 3].map(|id| {
+            assert_eq!(add(&mut west, "milk", 1, &Manner::under(id)), None);
+            west.seen().clone()
+        });
+        let second = Edit::Add { item: "milk", quantity: 1 }.hash(Manner::under(2).name);
+        assert_eq!(west.object.unreplicated_edits(&token, &everywhere), [second.unwrap()]);
     }
 }

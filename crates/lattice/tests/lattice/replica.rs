@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trellis_lattice::{
-    AnyObject, Cut, Dot, EditName, Key, Object, Origin, OwnEdits, Point, Rejected, Seen, Submission, list,
+    AnyObject, Cut, Dot, EditName, Key, NamedEdits, Object, Origin, Point, Rejected, Seen, Submission, list,
 };
 
 pub type Items = BTreeMap<String, i64>;
@@ -32,14 +32,30 @@ pub struct Sent {
 pub struct Token {
     pub seen: Seen,
     pub turn: u64,
-    pub own_edits: OwnEdits,
+    pub named_edits: NamedEdits,
 }
 
 impl Token {
     pub fn join(&mut self, other: &Self) {
         self.seen.join(&other.seen);
         self.turn = self.turn.max(other.turn);
-        self.own_edits.extend(other.own_edits.ids().iter().copied());
+        self.named_edits.join(&other.named_edits);
+    }
+
+    /// Takes a replica's answer, and names its newest edits as if no other replica were known to have any.
+    pub fn read(&mut self, replica: &Replica) {
+        self.read_beyond(replica, &Seen::default());
+    }
+
+    pub fn read_beyond(&mut self, replica: &Replica, everywhere: &Seen) {
+        let covers_session = replica.ever_seen().covers(&self.seen);
+        self.join(&replica.token());
+        self.named_edits
+            .note_seen(&replica.object.unreplicated_edits(&self.seen, everywhere), covers_session);
+    }
+
+    pub fn note_own(&mut self, edit: list::Edit, name: EditName) {
+        edit.hash(name).into_iter().for_each(|hash| self.named_edits.note_own(hash));
     }
 }
 
@@ -95,7 +111,7 @@ impl Replica {
     }
 
     pub fn token(&self) -> Token {
-        Token { seen: self.seen().clone(), turn: self.turn, own_edits: OwnEdits::NONE }
+        Token { seen: self.seen().clone(), turn: self.turn, named_edits: NamedEdits::NONE }
     }
 
     pub fn try_edit(&mut self, edit: &[u8], manner: &Manner) -> Result<Sent, Rejected> {
@@ -107,7 +123,7 @@ impl Replica {
             only_seen,
             token: &token.seen,
             ahead: &ahead,
-            own_edits: &token.own_edits,
+            named_edits: &token.named_edits,
             turn: token.turn.max(self.turn),
             covers_session: ahead.is_empty() && self.turn >= token.turn,
             lacks_object,

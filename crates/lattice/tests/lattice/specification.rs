@@ -31,18 +31,26 @@ pub struct Row {
     /// The same, or with `only_seen` its token alone.
     pub saw: Mask,
     pub only_seen: bool,
-    /// Of a removal: its session's own edits, with a bit for each id from [`FIRST_ID`] on.
+    /// Of a removal: the edits that its token named, each by its [bit](Name::bit).
     pub named: Mask,
 }
 
 pub const FIRST_ID: u64 = 100;
+
+impl Name {
+    /// Ids take the even bits, and the numbers of two writers share the odd ones. Checkouts have none.
+    pub fn bit(self) -> Mask {
+        let place = self.0.checked_sub(FIRST_ID).map_or(4 * self.1 + 2 * (self.0 % 2) + 1, |id| 2 * id);
+        Mask::unbounded_shl(1, place as u32)
+    }
+}
 
 /// All the copies of one edit.
 type Edit = Vec<Row>;
 
 fn knows(row: &Row, edit: &Edit) -> bool {
     let Name(writer, number) = edit[0].name;
-    let is_named = (FIRST_ID..FIRST_ID + 128).contains(&writer) && row.named >> (writer - FIRST_ID) & 1 == 1;
+    let is_named = row.named & edit[0].name.bit() != 0;
     if row.name.0 == writer {
         row.name.1 > number
     } else {

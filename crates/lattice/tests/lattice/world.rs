@@ -98,7 +98,7 @@ pub struct World {
     pub deltas: Vec<Delta>,
     pub log: Vec<Entry>,
     /// Whether tokens carry the ids of their sessions' last edits.
-    pub names_own_edits: bool,
+    pub names_edits: bool,
     untouched: Replica,
     sessions: [(Token, u64); 3],
     disks: Vec<Member>,
@@ -130,7 +130,7 @@ impl World {
             edits: Vec::new(),
             deltas: Vec::new(),
             log: Vec::new(),
-            names_own_edits: false,
+            names_edits: false,
             untouched,
             sessions: Default::default(),
             disks: Vec::new(),
@@ -268,11 +268,12 @@ impl World {
             lacks_object: choice.is_multiple_of(31),
         };
         if let Ok(sent) = replica.try_edit(&edit, &manner) {
+            if self.names_edits {
+                token.note_own(trellis_lattice::list::Edit::decode(&edit).unwrap(), name);
+                token.read(replica);
+            }
             self.edits.push(Made { edit, sent, manner, numbered, turn: replica.turn as usize });
             token.join(&replica.token());
-            if self.names_own_edits {
-                token.own_edits.note(name);
-            }
         }
     }
 

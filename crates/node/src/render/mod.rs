@@ -129,7 +129,7 @@ impl Renderer<'_> {
     }
 
     fn token(&self, fields: &mut Fields, field: u8, frontier: &Frontier) {
-        let token = self.seal.token(&self.call.key, frontier, &self.call.own_edits);
+        let token = self.seal.token(&self.call.key, frontier, &self.call.named_edits);
         fields.header(field, token.text_len());
         token.write_text(fields.0);
     }
@@ -282,7 +282,7 @@ mod tests {
                 ahead: &Seen::NONE,
                 turn: 0,
                 covers_session: true,
-                own_edits: &Default::default(),
+                named_edits: &Default::default(),
                 lacks_object: false,
                 origin: Origin(1),
             };

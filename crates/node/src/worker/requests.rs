@@ -192,15 +192,21 @@ impl Worker {
     }
 
     pub(super) fn take_answer(&mut self, ticket: Ticket, answer: Answer) {
-        let Some(pending) = self.tickets.redeem(ticket, Holder::Host) else { return };
-        let (call, bytes) = (&pending.call, bytes_of(&answer));
+        let Some(mut pending) = self.tickets.redeem(ticket, Holder::Host) else { return };
+        let (call, bytes) = (&mut pending.call, bytes_of(&answer));
         self.replies.account(pending.reply).charge_work(cost::of_answer(bytes), self.now);
         match &answer {
             Answer::Refused(Refusal::NotHere) => return self.pass_on(pending),
             Answer::Shown { token, .. } if call.awaits_change && call.session.covers(token) => {
                 return self.wait_for_change(pending);
             }
-            _ => {}
+            Answer::Edited { token }
+            | Answer::Shown { token, .. }
+            | Answer::Decided { token, .. }
+            | Answer::Recorded { token, .. } => {
+                self.host.name_edits(pending.shard, &call.key, &call.session, token, &mut call.named_edits);
+            }
+            Answer::Refused(_) | Answer::Unknown => {}
         }
         let map = (bytes >= LONG_BYTES).then(|| self.map.clone());
         match map {

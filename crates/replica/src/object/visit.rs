@@ -87,9 +87,9 @@ impl<O: Object> Visit<'_, O> {
         let token = is_bounded.then(|| caller.session.seen.clone());
         self.shorten(&mut caller.session);
         match action {
-            Action::Edit { id, number, only_seen, own_edits, edit } => {
+            Action::Edit { id, number, only_seen, named_edits, edit } => {
                 let name = EditName::new(id.as_ref().map(|id| &id.0[..]), number);
-                self.submit(caller, Edit { bytes: edit, name, only_seen, own_edits, token, lacks_object })
+                self.submit(caller, Edit { bytes: edit, name, only_seen, named_edits, token, lacks_object })
             }
             Action::Read => self.read(caller, Wants::View),
             Action::Outcome { id } => self.read(caller, Wants::Outcome(id, None)),

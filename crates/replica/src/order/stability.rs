@@ -117,6 +117,11 @@ impl Stability {
         self.holds_for.is_some() && self.aged != self.passed
     }
 
+    /// The edits that every replica had when the last round ended.
+    pub fn everywhere(&self) -> &Seen {
+        &self.passed.seen
+    }
+
     pub fn given_up(&self) -> Seats {
         self.given_up
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Dot, EditName, Object, Origin, OwnEdits, Point, Rejected, Seen, Submission};
+use trellis_lattice::{Dot, EditName, NamedEdits, Object, Origin, Point, Rejected, Seen, Submission};
 use trellis_mesh::Lane;
 
 use super::stream::Change;
@@ -20,7 +20,7 @@ pub struct Edit {
     pub bytes: EditBytes,
     pub name: EditName,
     pub only_seen: bool,
-    pub own_edits: OwnEdits,
+    pub named_edits: NamedEdits,
     /// As it was sent, if the edit may take no more than that. The caller's session may have been shortened since,
     /// and a retirement covers more than the dots that it replaces.
     pub token: Option<Seen>,
@@ -107,7 +107,7 @@ impl<O: Object> Visit<'_, O> {
             only_seen: edit.only_seen,
             token: edit.token.as_ref().unwrap_or(&caller.session.seen),
             ahead: &ahead,
-            own_edits: &edit.own_edits,
+            named_edits: &edit.named_edits,
             turn: caller.session.turn.max(self.slot.head.turn),
             covers_session: ahead.is_empty() && self.slot.head.turn >= caller.session.turn && !is_in_hole,
             lacks_object: edit.lacks_object && !is_in_hole,
@@ -223,7 +223,7 @@ mod tests {
                 only_seen: false,
                 token: None,
                 lacks_object: false,
-                own_edits: Default::default(),
+                named_edits: Default::default(),
             },
         )
     }

@@ -19,7 +19,7 @@ pub fn request_of(call: &Call) -> (Key, Frontier, Action) {
         id: (!id.is_empty()).then(|| id_from(id)),
         number: (number > 0).then(|| Numbered::new(writer, number)),
         only_seen,
-        own_edits: Default::default(),
+        named_edits: Default::default(),
         edit: edit.encode(),
     };
     let order = |id: &str, operation: Operation, sync, brief| {
