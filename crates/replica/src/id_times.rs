@@ -43,6 +43,10 @@ impl IdTimes {
         self.intervals().any(|it| it.start <= other.start && other.end <= it.end)
     }
 
+    pub fn overlaps(&self, other: &Range<u64>) -> bool {
+        self.intervals().any(|it| it.start < other.end && other.start < it.end)
+    }
+
     /// It has every time before this one.
     pub fn first_gap(&self) -> u64 {
         self.intervals().next().filter(|it| it.start == 0).map_or(0, |it| it.end)

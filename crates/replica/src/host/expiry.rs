@@ -134,6 +134,10 @@ impl Expiry {
         self.is_founding = self.reference.is_zero();
     }
 
+    pub fn life(&self) -> Duration {
+        self.life
+    }
+
     /// The outcomes of these ids may be gone. It only grows.
     pub fn forgotten(&self) -> &IdTimes {
         &self.forgotten

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -42,7 +43,8 @@ pub struct Head {
     pub indexed_turn: u64,
     /// No step is taken under an id from these times.
     pub expired: IdTimes,
-    /// It was copied from a peer that may have dropped the outcomes of these ids. Replicas may differ in it.
+    /// Some replica may have dropped the outcomes of these ids: the source of this copy, or one that has called such an id
+    /// expired. Replicas may differ in it.
     pub forgotten: IdTimes,
     /// Its position when its [lineage](crate::repair::lineage) began.
     pub lineage_position: u64,
@@ -68,8 +70,19 @@ impl Head {
     /// copy of its request may have run and its outcome be gone. One that was in time at its asker a moment ago must
     /// still pass.
     pub fn may_have_forgotten(&self, id: RequestId, own: &IdTimes) -> bool {
-        own.contains_with_margin(id.unix_millis(), EXPIRY_SLACK_MILLIS / 2) && self.may_have_run(id)
-            || self.is_too_old(id)
+        self.may_lack_outcome(id, own) || self.is_too_old(id)
+    }
+
+    /// Whether the id may have an outcome that this replica, which has forgotten its `own`, does not find.
+    pub fn may_lack_outcome(&self, id: RequestId, own: &IdTimes) -> bool {
+        let millis = id.unix_millis();
+        (own.contains_with_margin(millis, EXPIRY_SLACK_MILLIS / 2) || self.forgotten.contains(millis))
+            && self.may_have_run(id)
+    }
+
+    /// Whether a replica that lacks the id's outcome may have said `IdExpired`. None may show it then.
+    pub fn withholds(&self, id: RequestId) -> bool {
+        self.expired.contains(id.unix_millis()) && self.forgotten.contains(id.unix_millis())
     }
 
     /// What to tell a peer is forgotten of this object's outcomes. The source of this copy may have dropped more than
@@ -87,7 +100,8 @@ impl Head {
         lacking.join(&self.forgotten);
         lacking.join(&theirs.forgotten);
         let refused = here.shortened(EXPIRY_SLACK_MILLIS / 2);
-        let forgotten = lacking.intervals().filter(|it| it.end > 1 && !refused.covers(it)).collect();
+        let is_needed = |it: &Range<u64>| it.end > 1 && (!refused.covers(it) || theirs.expired.overlaps(it));
+        let forgotten = lacking.intervals().filter(is_needed).collect();
         *self = Self { index: self.index, forgotten, ..theirs.clone() };
     }
 }

@@ -63,8 +63,8 @@ struct Offered {
 }
 
 impl Ask {
-    fn for_barrier(caller: Caller, barrier: Barrier, id: RequestId) -> Self {
-        let (sync, barrier) = (SyncLevel::Session, Some(barrier));
+    fn for_barrier(caller: Caller, barrier: Barrier, random: RequestId) -> Self {
+        let (id, sync, barrier) = (barrier.own_id(random), SyncLevel::Session, Some(barrier));
         Self { caller, id, step: None, barrier, sync, brief: true, offers: 0, offered: None }
     }
 
@@ -170,6 +170,9 @@ impl<O: Object> Visit<'_, O> {
                 Judgement::Recorded(Recorded::Yes(outcome)) => {
                     return Some(Next::Answer(self.repeat(ask, outcome)));
                 }
+                Judgement::MayBeWithheld(outcome) if ask.may_take_effect() => {
+                    return Some(Next::Answer(self.repeat(ask, outcome)));
+                }
                 Judgement::Recorded(Recorded::NotKnownYet) => {
                     // The store may have lost the outcome, and a minority may wait for its repair in vain.
                     let reached = self.replica.seats_at_least(self.cx, Health::Ailing).len();
@@ -187,9 +190,9 @@ impl<O: Object> Visit<'_, O> {
                 Judgement::TooOld if ask.may_take_effect() => return Some(Next::Answer(Answer::Unknown)),
                 // It is judged again when it can be offered. The clocks may be wrong only until then.
                 Judgement::TooOld if !self.replica.can_order(self.cx) => {}
-                Judgement::TooOld => {
+                judgement @ (Judgement::TooOld | Judgement::MayBeWithheld(_)) => {
                     let repeat = Some(Repeat { fingerprint: fingerprint(step), brief: ask.brief });
-                    let barrier = Barrier { id: ask.id, expires: true, repeat };
+                    let barrier = self.barrier_for(ask.id, &judgement, repeat);
                     *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
                 }
             }

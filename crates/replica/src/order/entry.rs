@@ -58,6 +58,15 @@ pub struct Operation {
     pub expires: IdTimes,
 }
 
+impl Operation {
+    /// Of a barrier whose asker may have dropped the outcome of the id that it expires. Such a barrier takes its own id
+    /// from the same millisecond. A field for it would make the logs of earlier versions unreadable.
+    fn withheld_times(&self) -> IdTimes {
+        let millis = self.id.unix_millis();
+        IdTimes::of(millis..millis + u64::from(self.expires.contains(millis)))
+    }
+}
+
 /// Committed entries that wait, because the first is [being collected](super::collecting) or the object lacks a turn
 /// before it.
 ///
@@ -212,6 +221,7 @@ impl<O: Object> Visit<'_, O> {
                 self.slot.heard_after = entry.turn;
             }
             self.slot.head.expired.join(&operation.expires);
+            self.slot.head.forgotten.join(&operation.withheld_times());
             let is_expired = self.slot.head.expired.contains(operation.id.unix_millis());
             let step = operation.step.as_ref().filter(|_| !is_expired);
             let outcome = step.map(|step| self.step(operation, step));

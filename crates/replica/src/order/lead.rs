@@ -249,6 +249,7 @@ impl<O: Object> Visit<'_, O> {
                 }
                 match self.recorded(id) {
                     Recorded::NotKnownYet => return true,
+                    Recorded::Yes(_) if self.slot.head.withholds(id) => return false,
                     Recorded::Yes(outcome) => {
                         let operation = Operation { unheard: outcome.unheard, ..operation };
                         self.send_verdict(&operation, Some(outcome), false);

@@ -7,6 +7,10 @@
 //!
 //! A winner that is told `IdExpired` never learns that it has won. So the record is asked before any clock, and again
 //! once the barrier has passed.
+//!
+//! Stores drop old outcomes when it suits them, so one replica may lack an outcome that another still has. Before it says
+//! `IdExpired`, its barrier makes every replica *withhold* that outcome. And a replica shows so old an outcome only
+//! behind a barrier of its own, which brings it any such word.
 
 use std::time::Duration;
 
@@ -22,6 +26,8 @@ use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId};
 pub struct Barrier {
     pub id: RequestId,
     pub expires: bool,
+    /// Only if it also expires the id.
+    pub withholds: bool,
     /// None if the caller only looks the id up.
     pub repeat: Option<Repeat>,
 }
@@ -38,11 +44,22 @@ impl Barrier {
     pub fn expired_times(self) -> IdTimes {
         IdTimes::of(self.id.unix_millis()..self.id.unix_millis() + u64::from(self.expires))
     }
+
+    /// The id of the barrier's operation, whose time says whether it withholds.
+    pub fn own_id(self, mut random: RequestId) -> RequestId {
+        const TIME_BYTES: usize = 6;
+        if self.withholds {
+            random.0[..TIME_BYTES].copy_from_slice(&self.id.0[..TIME_BYTES]);
+        }
+        random
+    }
 }
 
 /// What this replica alone can tell of an id.
 pub enum Judgement {
     Recorded(Recorded),
+    /// It is so old that another replica may have dropped it, and said `IdExpired`.
+    MayBeWithheld(Outcome),
     /// It has no outcome here, and must not run.
     TooOld,
 }
@@ -61,11 +78,22 @@ impl<O: Object> Visit<'_, O> {
         let is_old = millis < expiry.expired_before()
             || expiry.forgotten().contains(millis) && head.may_have_run(id)
             || head.is_too_old(id);
+        // A replica that is cut off has only its own clock, and a wrong one costs only a barrier.
+        let age = Duration::from_millis((self.cx.clock.wall_micros / 1000).saturating_sub(millis));
+        let may_be_withheld = is_old || age > expiry.life();
         match self.recorded(id) {
             Recorded::No if is_old => Judgement::TooOld,
             Recorded::Yes(outcome) if self.has_lapsed(&outcome) => Judgement::TooOld,
+            Recorded::Yes(outcome) if may_be_withheld => Judgement::MayBeWithheld(outcome),
             recorded => Judgement::Recorded(recorded),
         }
+    }
+
+    /// The barrier that must pass before such a judgement may be given.
+    pub fn barrier_for(&self, id: RequestId, judgement: &Judgement, repeat: Option<Repeat>) -> Barrier {
+        let expires = matches!(judgement, Judgement::TooOld);
+        let withholds = expires && self.slot.head.may_lack_outcome(id, self.cx.expiry.forgotten());
+        Barrier { id, expires, withholds, repeat }
     }
 
     /// Whether a new id is from too far ahead to run. Clocks that are in doubt may be behind, so they allow a day.
@@ -75,14 +103,12 @@ impl<O: Object> Visit<'_, O> {
         lead > self.cx.settings.limits.max_id_lead.max(least)
     }
 
-    /// Stores drop old outcomes when it suits them. If each replica showed one until then, a caller would get
-    /// `IdExpired` from some and the outcome from others, for hours.
-    /// Replicas also differ in what they may drop, so an old outcome is withheld once a barrier has expired its id.
+    /// An outcome that any store may drop is shown by none, or the answer would depend on which replica is asked first.
+    /// That waits for its stamp too, for the sake of a winner whose id was old when it ran.
     fn has_lapsed(&self, outcome: &Outcome) -> bool {
-        let (expiry, times) = (&self.cx.expiry, [outcome.id.unix_millis(), outcome.stamp / 1000]);
-        let is_old = times.iter().all(|millis| *millis < expiry.expired_before());
-        times.iter().all(|millis| expiry.is_droppable(*millis))
-            || is_old && self.slot.head.expired.contains(times[0])
+        let times = [outcome.id.unix_millis(), outcome.stamp / 1000];
+        times.iter().all(|millis| self.cx.expiry.is_droppable(*millis))
+            || self.slot.head.withholds(outcome.id)
     }
 
     /// Takes a lookup one step on. Returns false while it has to wait here.
@@ -96,17 +122,18 @@ impl<O: Object> Visit<'_, O> {
             return false;
         }
         let barrier = passed.map(|passed| passed.barrier);
-        match self.judge_id(id) {
+        let (judgement, repeat) = (self.judge_id(id), barrier.and_then(|it| it.repeat));
+        let needed = self.barrier_for(id, &judgement, repeat);
+        let has_passed =
+            barrier.is_some_and(|it| it.expires >= needed.expires && it.withholds >= needed.withholds);
+        match judgement {
             Judgement::Recorded(Recorded::NotKnownYet) => return false,
-            Judgement::Recorded(Recorded::Yes(outcome)) => {
-                self.answer_from_record(caller, outcome, barrier.and_then(|it| it.repeat));
-            }
-            _ if barrier.is_some_and(|it| it.expires) => self.refuse(caller, Refusal::IdExpired),
-            Judgement::Recorded(Recorded::No) if barrier.is_some() => self.refuse(caller, Refusal::NotFound),
-            judgement => {
-                let expires = matches!(judgement, Judgement::TooOld);
-                self.ask_barrier(caller.clone(), Barrier { id, expires, repeat: None });
-            }
+            Judgement::Recorded(Recorded::Yes(outcome)) => self.answer_from_record(caller, outcome, repeat),
+            _ if !has_passed => self.ask_barrier(caller.clone(), needed),
+            Judgement::MayBeWithheld(outcome) => self.answer_from_record(caller, outcome, repeat),
+            Judgement::Recorded(Recorded::No) if repeat.is_some() => self.answer(caller, Answer::Unknown),
+            Judgement::Recorded(Recorded::No) => self.refuse(caller, Refusal::NotFound),
+            Judgement::TooOld => self.refuse(caller, Refusal::IdExpired),
         }
         true
     }
@@ -145,19 +172,23 @@ fn an_id_is_not_called_new_if_the_source_of_this_copy_may_have_dropped_its_outco
 }
 
 #[test]
-fn an_old_outcome_is_withheld_once_a_barrier_has_expired_its_id_but_a_fresh_one_is_not() {
+fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id() {
+    use crate::Seats;
     use crate::object::history::{Kept, rank};
     use crate::rig::{ME, Rig};
 
     let id = RequestId((5000u128 << 80).to_be_bytes());
-    for (stamp_millis, is_expired, is_shown) in [(5000, false, true), (9000, true, true), (5000, true, false)]
-    {
+    for (expires, withholds) in [(false, false), (true, false), (true, true)] {
         let mut rig = Rig::new(crate::Tenant::founder(ME));
-        rig.cx.expiry.restore(&IdTimes::of(0..8000));
-        rig.slot.head.expired = Barrier { id, expires: is_expired, repeat: None }.expired_times();
         let (unheard, bytes) = Default::default();
-        let outcome = Outcome { id, fingerprint: 0, position: 1, stamp: stamp_millis * 1000, unheard, bytes };
+        let outcome = Outcome { id, fingerprint: 0, position: 1, stamp: 5_000_000, unheard, bytes };
         rig.slot.history.recent.push(Kept { newest_id: rank(id), outcome });
-        assert_eq!(matches!(rig.visit().judge_id(id), Judgement::Recorded(Recorded::Yes(_))), is_shown);
+        let mut entry = super::samples::offer(1).for_turn(1).entry(Seats::first(5), Seats::NONE);
+        let (barrier, operation) =
+            (Barrier { id, expires, withholds, repeat: None }, &mut entry.operations[0]);
+        (operation.id, operation.step) = (barrier.own_id(RequestId([7; 16])), None);
+        operation.expires = barrier.expired_times();
+        rig.visit().take_entry(&entry);
+        assert_eq!(matches!(rig.visit().judge_id(id), Judgement::TooOld), withholds);
     }
 }

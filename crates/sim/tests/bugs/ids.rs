@@ -307,10 +307,8 @@ fn drop_outcomes(nodes: &str) -> String {
     format!("bob@west add tea 1 -> ok \n wait 500 \n checkpoint {nodes} \n").repeat(25)
 }
 
-/// See journal/bug-winner-told-expired.md.
-#[test]
-#[should_panic(expected = "ann@north again")]
-fn known_issue_an_id_that_was_old_when_it_ran_stays_expired_at_replicas_that_still_have_its_outcome() {
+/// Ann's id is old when it runs. West has dropped the outcome, and the others still have it.
+fn when_one_store_has_dropped_an_outcome(then: &str) {
     let drop_outcomes = drop_outcomes("west");
     tell(&format!(
         "
@@ -324,11 +322,37 @@ fn known_issue_an_id_that_was_old_when_it_ran_stays_expired_at_replicas_that_sti
         checkpoint west
         wait 70000
         {drop_outcomes}
+        {then}
+    "
+    ));
+}
+
+#[test]
+fn an_id_that_was_old_when_it_ran_stays_expired_at_replicas_that_still_have_its_outcome() {
+    when_one_store_has_dropped_an_outcome(
+        "
         ann@west again               -> id_expired
         wait 1000
         ann@north again              -> id_expired
-    "
-    ));
+    ",
+    );
+}
+
+#[test]
+fn so_it_does_at_a_replica_that_was_cut_off_when_it_expired() {
+    when_one_store_has_dropped_an_outcome(
+        "
+        cut north
+        wait 3000
+        ann@west again               -> id_expired
+        ann@north again              -> no_majority
+        bob@north outcome ann        -> no_majority
+        heal
+        wait 3000
+        ann@north again              -> id_expired
+        bob@north outcome ann        -> id_expired
+    ",
+    );
 }
 
 #[test]
