@@ -13,7 +13,7 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Beyond this, the narrowest gap is filled. That refuses more ids, and never lets one run twice.
-const MAX_INTERVALS: usize = 8;
+const MAX_INTERVALS: usize = 64;
 /// Is added to the count of intervals. A smaller number stands for all times before it, and nothing follows it.
 const LIST_TAG: u64 = 1 << 63;
 
@@ -28,6 +28,10 @@ impl IdTimes {
 
     pub fn intervals(&self) -> impl Iterator<Item = Range<u64>> + '_ {
         self.0.iter().flat_map(|intervals| intervals.iter().cloned())
+    }
+
+    pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> + '_ {
+        self.intervals().zip(self.intervals().skip(1)).map(|(below, above)| below.end..above.start)
     }
 
     pub fn contains(&self, millis: u64) -> bool {
@@ -106,7 +110,11 @@ impl Serialize for IdTimes {
         let count = self.intervals().count();
         let mut fields = serializer.serialize_tuple(1 + count)?;
         fields.serialize_element(&(LIST_TAG + count as u64))?;
-        self.intervals().try_for_each(|it| fields.serialize_element(&it))?;
+        // Each bound is written as its distance from the one before, which is shorter.
+        let mut last = 0;
+        for Range { start, end } in self.intervals() {
+            fields.serialize_element(&(start - std::mem::replace(&mut last, end), end - start))?;
+        }
         fields.end()
     }
 }
@@ -130,7 +138,15 @@ impl<'de> Visitor<'de> for Fields {
         let missing = || A::Error::custom("too many intervals");
         let first: u64 = fields.next_element()?.ok_or_else(missing)?;
         let Some(count) = first.checked_sub(LIST_TAG) else { return Ok(IdTimes::of(0..first)) };
-        (0..count).map(|_| fields.next_element::<Range<u64>>()?.ok_or_else(missing)).collect()
+        let mut end = 0u64;
+        (0..count)
+            .map(|_| {
+                let (gap, length) = fields.next_element()?.ok_or_else(missing)?;
+                let start = end.saturating_add(gap);
+                end = start.saturating_add(length);
+                Ok(start..end)
+            })
+            .collect()
     }
 }
 
@@ -152,8 +168,39 @@ mod tests {
     fn intervals_are_read_back_unless_there_are_too_many() {
         let times: IdTimes = (0..MAX_INTERVALS as u64).map(|at| at * 10..at * 10 + 5).collect();
         assert_eq!(wire::decode(&wire::encode(&(&times, 7u8))), Ok((times, 7u8)));
-        let too_many = wire::encode(&(LIST_TAG + 9, [(1u64, 2u64); 9]));
+        let too_many =
+            [wire::encode(&(LIST_TAG + MAX_INTERVALS as u64 + 1)), vec![1; 2 * MAX_INTERVALS + 2]].concat();
         assert!(wire::decode::<IdTimes>(&too_many).is_err());
+    }
+
+    #[test]
+    fn every_operation_on_small_sets_does_what_it_would_on_their_members() {
+        const TIMES: u64 = 7;
+        let of =
+            |bits: u64| (0..TIMES).filter(|at| bits >> at & 1 == 1).map(|at| at..at + 1).collect::<IdTimes>();
+        for (bits, other) in (0..1 << TIMES).flat_map(|bits| (0..1 << TIMES).map(move |other| (bits, other)))
+        {
+            let mut joined = of(bits);
+            joined.join(&of(other));
+            assert_eq!(joined, of(bits | other));
+        }
+        for (bits, times) in (0..1 << TIMES).map(|bits| (bits, of(bits))) {
+            assert_eq!(wire::decode(&wire::encode(&times)).as_ref(), Ok(&times));
+            assert_eq!(
+                [times.first_gap(), times.end()],
+                [bits.trailing_ones(), 64 - bits.leading_zeros()].map(u64::from)
+            );
+            for (at, length) in (0..=TIMES).flat_map(|at| (1..=TIMES).map(move |length| (at, length))) {
+                let (range, mask, margin) = (at..at + length, ((1 << length) - 1) << at, length - 1);
+                let has_all = bits & mask == mask;
+                assert_eq!(times.before(at), of(bits & ((1 << at) - 1)));
+                assert_eq!([times.covers(&range), times.overlaps(&range)], [has_all, bits & mask != 0]);
+                assert_eq!(
+                    [times.contains_with_margin(at, margin), times.shortened(margin).contains(at)],
+                    [has_all; 2]
+                );
+            }
+        }
     }
 
     #[test]

@@ -320,7 +320,8 @@ impl<O: Object> Shard<O> {
                     draft.histories.push((key.clone(), slot.head.position));
                 }
                 let newest = &mut self.replica.checkpoints.newest_outcome;
-                *newest = (*newest).max((slot.head.position > 0).then_some(slot.head.newest_id >> 16));
+                *newest =
+                    (*newest).max((slot.head.position > 0).then_some(slot.head.used_ids.newest() >> 16));
             }
         }
         if self.cache.lists.dirty.is_empty() {

@@ -58,7 +58,7 @@ impl History {
         Self {
             recent: Vec::new(),
             stored_through: head.position,
-            stored_newest_id: head.newest_id,
+            stored_newest_id: head.used_ids.newest(),
             index: None,
         }
     }

@@ -14,4 +14,5 @@ pub mod retired;
 pub mod slot;
 pub mod slots;
 pub mod task;
+pub mod used_ids;
 pub mod visit;

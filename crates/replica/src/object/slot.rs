@@ -8,8 +8,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
-use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups, rank};
+use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
 use super::retired::Unspoken;
+use super::used_ids::UsedIds;
 use crate::host::context::Context;
 use crate::host::long_objects::{LONG_OBJECT_BYTES, Size};
 use crate::host::time_share::Excess;
@@ -35,8 +36,7 @@ pub struct Head {
     /// The offer that took the last turn, if it was taken just as offered.
     pub tip: Option<Attempt>,
     pub stamp: u64,
-    /// The highest id among its outcomes, by [`rank`](super::history::rank).
-    pub newest_id: u64,
+    pub used_ids: UsedIds,
     /// The Raft index of its last entry, as far as is known. Catching up goes by it.
     pub index: u64,
     /// A turn whose entry is at that index or before it. Turns taken in one round trip run ahead of the log.
@@ -56,14 +56,15 @@ impl Head {
         self.index.max(self.turn.min(1))
     }
 
-    /// An id that is higher than all that have run is new, whatever has been forgotten.
+    /// Otherwise the id is new, whatever has been forgotten.
     pub fn may_have_run(&self, id: RequestId) -> bool {
-        rank(id) <= self.newest_id
+        self.used_ids.may_include(id)
     }
 
     /// Whether an id that has no outcome here must not run.
     pub fn is_too_old(&self, id: RequestId) -> bool {
-        self.expired.contains(id.unix_millis()) || self.forgotten.contains(id.unix_millis())
+        self.expired.contains(id.unix_millis())
+            || self.forgotten.contains(id.unix_millis()) && self.may_have_run(id)
     }
 
     /// The same for a leader that has forgotten its `own`. An offer may have been on its way for any time, so the first
@@ -96,7 +97,7 @@ impl Head {
     /// Moves on to a peer's later head, given what is forgotten there and here.
     pub fn adopt(&mut self, theirs: &Self, there: &IdTimes, here: &IdTimes) {
         // However wrong the peer's clocks, it cannot have dropped what it never had.
-        let mut lacking = there.shortened(EXPIRY_SLACK_MILLIS).before((theirs.newest_id >> 16) + 1);
+        let mut lacking = there.shortened(EXPIRY_SLACK_MILLIS).before((theirs.used_ids.newest() >> 16) + 1);
         lacking.join(&self.forgotten);
         lacking.join(&theirs.forgotten);
         let refused = here.shortened(EXPIRY_SLACK_MILLIS / 2);
@@ -349,13 +350,17 @@ fn a_leader_judges_no_id_whose_outcome_it_or_the_source_of_its_copy_may_have_dro
     let id = |millis: u64| RequestId((u128::from(millis) << 80).to_be_bytes());
     let (forgotten, nothing) = (IdTimes::of(0..HORIZON), IdTimes::default());
     assert!(!Head::default().may_have_forgotten(id(1), &forgotten), "nothing has run");
-    let own = Head { newest_id: HORIZON << 16, ..Head::default() };
+    let own = Head { used_ids: UsedIds::through(HORIZON << 16), ..Head::default() };
     assert!(own.may_have_forgotten(id(HORIZON - 30_001), &forgotten));
     assert!(!own.may_have_forgotten(id(HORIZON - 30_000), &forgotten));
 
     // An empty disk begins with no horizon.
     let mut copied = Head::default();
-    copied.adopt(&Head { newest_id: HORIZON << 16, ..Head::default() }, &forgotten, &nothing);
+    copied.adopt(
+        &Head { used_ids: UsedIds::through(HORIZON << 16), ..Head::default() },
+        &forgotten,
+        &nothing,
+    );
     assert!(copied.may_have_forgotten(id(HORIZON - EXPIRY_SLACK_MILLIS - 1), &nothing));
     assert!(!copied.may_have_forgotten(id(HORIZON - EXPIRY_SLACK_MILLIS), &nothing));
 }

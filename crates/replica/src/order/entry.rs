@@ -13,7 +13,7 @@ use trellis_lattice::{Cut, Key, Object, Point, Seen};
 
 use super::offer::{Attempt, Verdict};
 use crate::message::Message;
-use crate::object::history::{Kept, fingerprint, rank};
+use crate::object::history::{Kept, fingerprint};
 use crate::object::visit::Visit;
 use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
 
@@ -238,7 +238,7 @@ impl<O: Object> Visit<'_, O> {
         let bytes = self.cx.bytes(|out| slot.object.step(slot.head.turn, step, out).unwrap_or(()));
         slot.head.position += 1;
         slot.head.stamp = operation.time.max(slot.head.stamp.saturating_add(1));
-        slot.head.newest_id = slot.head.newest_id.max(rank(operation.id));
+        slot.head.used_ids.note(operation.id);
         self.cx.expiry.note_outcome(operation.id.unix_millis());
         let outcome = Outcome {
             id: operation.id,
@@ -249,7 +249,7 @@ impl<O: Object> Visit<'_, O> {
             bytes,
         };
         slot.history.recent.reserve_exact(usize::from(slot.history.recent.is_empty()));
-        slot.history.recent.push(Kept { newest_id: slot.head.newest_id, outcome: outcome.clone() });
+        slot.history.recent.push(Kept { newest_id: slot.head.used_ids.newest(), outcome: outcome.clone() });
         outcome
     }
 

@@ -166,6 +166,7 @@ fn an_id_is_not_called_new_if_the_source_of_this_copy_may_have_dropped_its_outco
 
     let mut rig = Rig::new(crate::Tenant::founder(ME));
     rig.slot.head.forgotten = IdTimes::of(0..1000);
+    rig.slot.head.used_ids = crate::object::used_ids::UsedIds::through(2000 << 16);
     let id = |millis: u128| RequestId((millis << 80).to_be_bytes());
     assert!(matches!(rig.visit().judge_id(id(999)), Judgement::TooOld));
     assert!(matches!(rig.visit().judge_id(id(1000)), Judgement::Recorded(Recorded::No)));

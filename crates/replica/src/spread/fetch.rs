@@ -491,12 +491,12 @@ impl<O: Object> Visit<'_, O> {
             slot.history.cut_back(known);
         }
         if after > known {
-            slot.history.note_stored(after.min(head.position), head.newest_id);
+            slot.history.note_stored(after.min(head.position), head.used_ids.newest());
         }
         slot.history.recent.extend(outcomes.iter().filter(|kept| kept.outcome.position > known).cloned());
         self.cx.expiry.learn(forgotten);
         slot.head.adopt(head, forgotten, self.cx.expiry.forgotten());
-        self.cx.expiry.note_outcome(head.newest_id >> 16);
+        self.cx.expiry.note_outcome(head.used_ids.newest() >> 16);
         slot.heard_after = head.turn;
         self.note_untidiness();
     }

@@ -271,7 +271,8 @@ fn a_history_from_two_peers_is_known_to_lack_what_either_had_dropped() {
     rig.visit().on_staged(NodeId(1), 9);
 
     // This peer has only just started, and has dropped nothing.
-    let head = Head { turn: 9, position: 9, newest_id: 5000 << 16, ..Head::default() };
+    let used_ids = crate::object::used_ids::UsedIds::through(5000 << 16);
+    let head = Head { turn: 9, position: 9, used_ids, ..Head::default() };
     let object = rig.cx.bytes(|out| List::empty(&key()).encode(out));
     let whole = Body::Whole { head, object, beyond: None, after: 9, outcomes: Vec::new() };
     rig.visit().on_fetched(NodeId(2), answer(0, whole), Default::default(), None);

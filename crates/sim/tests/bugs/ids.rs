@@ -280,17 +280,44 @@ fn a_list_that_wrong_clocks_never_touched_takes_claims_when_their_time_comes() {
 }
 
 #[test]
-#[should_panic(expected = "but it was: id_expired")]
-fn known_issue_a_list_that_was_used_under_wrong_clocks_takes_claims_when_their_time_comes() {
+fn a_list_that_was_used_under_wrong_clocks_takes_claims_when_their_time_comes() {
     when_the_time_of_wrong_clocks_comes("bob@east claim milk -> absent");
 }
 
+/// Ann makes many claims under clocks that are five minutes ahead, and their outcomes are dropped. Bob's id
+/// is from among hers. See journal/bug-no-claims-after-wrong-clocks.md.
 #[test]
 #[should_panic(expected = "but it was: id_expired")]
-fn known_issue_many_ids_that_expired_ahead_of_their_time_hold_up_no_other() {
-    let claims = [0, 20, 100, 200, 300, 400, 500, 600, 700]
-        .map(|seconds| format!("ann@west claim milk aged -{seconds} -> id_expired"))
-        .join("\n");
+fn known_issue_a_list_takes_claims_when_the_time_comes_in_which_it_was_busy_under_wrong_clocks() {
+    let claims = "ann@west claim milk aged -300 -> absent \n wait 5000 \n".repeat(30);
+    tell(&format!(
+        "
+        with outcomes for 20000
+        with skew 300 {EVERYONE}
+        {claims}
+        heal
+        wait 165000
+        bob@east claim milk -> absent
+    "
+    ));
+}
+
+#[test]
+fn many_ids_that_expired_ahead_of_their_time_hold_up_no_other() {
+    claim_after_ids_expired_that_were_ahead([0, 20, 100, 200, 300, 400, 500, 600, 700]);
+}
+
+/// See journal/bug-no-claims-after-wrong-clocks.md.
+#[test]
+#[should_panic(expected = "but it was: id_expired")]
+fn known_issue_more_ids_than_a_list_remembers_expire_ahead_of_their_time_and_hold_up_no_other() {
+    claim_after_ids_expired_that_were_ahead([0, 40].into_iter().chain((1..64).map(|step| step * 100)));
+}
+
+fn claim_after_ids_expired_that_were_ahead(seconds: impl IntoIterator<Item = u32>) {
+    let claims =
+        seconds.into_iter().map(|seconds| format!("ann@west claim milk aged -{seconds} -> id_expired \n"));
+    let claims: String = claims.collect();
     tell(&format!(
         "
         with skew 2592000 {EVERYONE}

@@ -1,0 +1,107 @@
+//! Which ids may have run on one object, long after their outcomes are gone.
+//!
+//! Outcomes that were dropped by clocks that were all ahead have ids from the future. When that time really comes, a new
+//! id looks like the repeat of one of those. It may run only if its object can tell that it has not run before. So each
+//! object keeps a few intervals that cover every id that has.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::history::rank;
+use crate::{IdTimes, RequestId};
+
+/// Every stored object that has taken so many operations pays for them.
+const MAX_INTERVALS: usize = 4;
+
+/// It holds each id's [`rank`] less one. So the highest rank, which is all that earlier versions stored here, is read as
+/// every id up to that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsedIds(IdTimes);
+
+impl UsedIds {
+    #[cfg(test)]
+    pub fn through(rank: u64) -> Self {
+        Self(IdTimes::of(0..rank))
+    }
+
+    /// The highest rank among them, or 0.
+    pub fn newest(&self) -> u64 {
+        self.0.end()
+    }
+
+    pub fn may_include(&self, id: RequestId) -> bool {
+        self.0.contains(place(id))
+    }
+
+    /// Where there is no room, it fills the gap that is narrowest for its distance from this id. The gaps that it keeps
+    /// are those in which the next ids are likely to fall, also if the clocks leap back.
+    pub fn note(&mut self, id: RequestId) {
+        let at = place(id);
+        self.0.join(&IdTimes::of(at..at + 1));
+        let worth = |gap: &Range<u64>| {
+            let distance = at.abs_diff(gap.start).max(at.abs_diff(gap.end));
+            (u128::from(gap.end - gap.start) << 64) / u128::from(distance)
+        };
+        if self.0.intervals().count() > MAX_INTERVALS {
+            let gap = self.0.gaps().min_by_key(worth).expect("there are several intervals");
+            self.0.join(&IdTimes::of(gap));
+        }
+    }
+}
+
+fn place(id: RequestId) -> u64 {
+    rank(id).saturating_sub(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire;
+
+    fn id(millis: u64) -> RequestId {
+        RequestId((u128::from(millis) << 80).to_be_bytes())
+    }
+
+    #[test]
+    fn in_every_order_it_includes_every_id_that_ran_and_until_it_is_full_no_other() {
+        const TIMES: [u64; 7] = [0, 1, 2, 10, 1000, 1_800_000_000_000, (1 << 48) - 1];
+        fn search(used: &UsedIds, ran: &[u64]) {
+            assert_eq!(wire::decode(&wire::encode(used)).as_ref(), Ok(used));
+            assert!(used.0.intervals().count() <= MAX_INTERVALS);
+            for time in TIMES {
+                let (has_run, is_included) = (ran.contains(&time), used.may_include(id(time)));
+                assert!(
+                    is_included == has_run || is_included && ran.len() > MAX_INTERVALS,
+                    "{time} after {ran:?}"
+                );
+                if !has_run {
+                    let mut next = used.clone();
+                    next.note(id(time));
+                    search(&next, &[ran, &[time]].concat());
+                }
+            }
+        }
+        search(&UsedIds::default(), &[]);
+    }
+
+    #[test]
+    fn the_highest_rank_of_an_earlier_version_stands_for_every_id_up_to_it() {
+        let used: UsedIds = wire::decode(&wire::encode(&rank(id(5000)))).unwrap();
+        assert_eq!([0, 4999, 5000, 5001].map(|time| used.may_include(id(time))), [true, true, true, false]);
+        assert_eq!(used.newest(), rank(id(5000)));
+    }
+
+    #[test]
+    fn a_list_in_daily_use_keeps_the_gap_before_a_trip_under_clocks_that_were_a_month_ahead() {
+        const MINUTE: u64 = 60_000;
+        let (mut used, day) = (UsedIds::default(), |day: u64| (20_000 + day) * 24 * 60 * MINUTE);
+        let wrong = day(130) + 120 * MINUTE;
+        for start in (0..100).map(day).chain([wrong]).chain((101..=130).map(day)) {
+            for time in (0..10).map(|claim| start + claim * MINUTE) {
+                assert!(!used.may_include(id(time)));
+                used.note(id(time));
+            }
+        }
+    }
+}
