@@ -1,5 +1,7 @@
 # A copy of an edit waited in a paused node, and counted again
 
+Status: fixed for a paused node, and for a copy that says when it was sent. It is open for one that does not, and between nodes while their clocks are in doubt.
+
 ## How it showed
 
 A client sent an edit to a node that was paused, got no answer, and sent it again elsewhere. The node woke 80 s later and passed the
@@ -12,29 +14,36 @@ Replicas forget an edit's id 62 s after they all have the edit, and nothing limi
 ## Fix
 
 A worker refuses an edit with `overloaded` (`held_up`) if it has evidence of a delay of over 2 s, and the id is not plainly young
-(`node/src/worker/delays.rs`). There are two kinds of evidence:
+(`node/src/worker/delays.rs`). There are three kinds of evidence:
 
 - The worker itself has not run for that long, or the node took over 10 s to start with its ports open. Requests may then come out of
   the sockets for a while, so this lasts as long as the stall did, up to 10 s.
 - The node that first took the request stamps it. That shows a delay in a relay or on a slow link. A stamp is made and read only
   while no region's clock is behind, so a wrong clock alone keeps no edit out.
-  A client may give an earlier stamp, the time of sending, which shows a delay in a gateway too. The three libraries do, by the clock that the node last showed them.
+- A client may give the time of sending, which shows a delay in a gateway. The three libraries do, by the clock that this very node last showed them.
+  So the first node compares it with its own clock, whatever the other regions' show.
 
 A replica refuses too. When it wakes it may take the entry that forgets the id before it reads the request. For the same reason
 it refuses an edit that was waiting for its list when the pause began (`an_edit_that_waited_through_a_pause_is_not_taken`).
 
 ## Test
 
-The unit tests of `delays.rs`. On real processes, `edits-02-first-copy-in-a-paused-node` and `clocks-05-paused-node-passes-an-add-on`. `edits-10-first-copy-in-a-gateway` holds up the Python and TypeScript libraries' copies.
+The unit tests of `delays.rs`, and `an_edit_under_an_old_id_is_refused_only_if_it_says_that_it_was_sent_long_ago`, at a node that has not heard every region. On real processes, `edits-02-first-copy-in-a-paused-node` and `clocks-05-paused-node-passes-an-add-on`. `edits-10-first-copy-in-a-gateway` holds up the Python and TypeScript libraries' copies.
 
 ## Cost
 
 For up to 10 s after a pause, the node refuses edits whose ids are old or from a wrong clock. A library on a device whose clock is over 10 s slow
-has its first edit refused once, and sends it again. Each edit costs three more readings
+has its first edit refused once, and sends it again. So has one at a node that is cut off and whose clock is ahead. Each edit costs three more readings
 of the clocks (not measured). Calls that are passed on carry the stamp, so the version between nodes is now 5.
 
 ## What remains
 
 A copy that is held up before it reaches a node, and does not say when it was sent, looks just like a new edit from a device whose clock is
 slow. That one must be taken, so this one counts again. `edits-10-first-copy-in-a-gateway:unstamped` shows it, and is expected to fail.
-The same holds for a stamped copy while some region's clock is behind, or has not been heard since the node started.
+The time in its id cannot help. Take a list that has forgotten an add with an id from 80 s ago. In one history the first copy of that add arrives now.
+In the other, a device that is 80 s slow sends a new add, with an id from the same millisecond. Only the forgotten id tells them apart, and remembering it for longer only moves the bound.
+
+A node's stamp is read by another node's clock. While some region's clock is behind, or has not been heard since the start, the two may differ. Refusing by it
+could then keep every passed-on edit out for good, since the client sees only the first node's clock and can mend nothing. Going by a majority's clock was considered:
+two nodes that have heard different majorities can be an hour apart. So a copy that waits for over a minute between two nodes then counts again
+(`known_issue_an_edit_that_was_held_up_between_nodes_is_taken_while_a_regions_clock_is_unheard`). The two would have to compare their clocks directly, which only neighbours do.

@@ -30,9 +30,10 @@ pub struct Call {
     pub awaits_change: bool,
     /// The nodes that have had it and could not serve it.
     pub tried: SmallVec<[NodeId; 4]>,
-    /// When the client says that it sent it, or else when the first node took it. None if the regions' clocks
-    /// disagreed there.
-    pub sent_unix_millis: Option<u64>,
+    /// How long it took to reach the first node, if the client said when it sent it.
+    pub held_up_millis: u64,
+    /// When the first node took it. None if the regions' clocks disagreed there.
+    pub taken_unix_millis: Option<u64>,
 }
 
 impl Call {
@@ -44,7 +45,8 @@ impl Call {
             action,
             awaits_change: false,
             tried: SmallVec::new(),
-            sent_unix_millis: None,
+            held_up_millis: 0,
+            taken_unix_millis: None,
         }
     }
 

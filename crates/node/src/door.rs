@@ -117,8 +117,10 @@ impl<'a> Door<'a> {
             guard::judge(self.grant, &call, self.rules.now_unix_millis)
                 .map_err(|error| self.refuse(error))?;
         }
-        let sent = |now: u64| sent_unix_millis(request).map_or(now, |sent| sent.min(now));
-        Ok(Call { sent_unix_millis: self.agreed_millis.map(sent), ..call })
+        // The client goes by this node's clock, so it does not matter what the other regions' show.
+        let held_up_millis =
+            sent_unix_millis(request).map_or(0, |sent| self.rules.now_unix_millis.saturating_sub(sent));
+        Ok(Call { held_up_millis, taken_unix_millis: self.agreed_millis, ..call })
     }
 
     /// Counts an error that comes from no worker.

@@ -126,7 +126,13 @@ fn an_id_from_far_ahead_serves_an_edit_but_no_ordered_operation() {
 
 #[test]
 fn an_edit_under_an_old_id_is_refused_only_if_it_says_that_it_was_sent_long_ago() {
-    let cluster = Cluster::healthy();
+    let cluster = Cluster::launch(Cluster::config());
+    // West then has not heard east's clock.
+    [EAST, WEST].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.restart(WEST);
+    eventually("west takes edits", || {
+        when(cluster.list().post(WEST, "add", json!({"item": "tea"})), Reply::is_ok)
+    });
     let ago = |seconds| (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - seconds) * 1000;
     let add = |sent: u64| {
         let id = uuid::Builder::from_unix_timestamp_millis(ago(80), &[7; 10]).into_uuid();
@@ -134,8 +140,7 @@ fn an_edit_under_an_old_id_is_refused_only_if_it_says_that_it_was_sent_long_ago(
         let headers = [("content-type", "application/json"), ("trellis-sent", &sent.to_string())];
         reply(post_with(&cluster.list().url(WEST, "/add"), &headers, &body))
     };
-    // A node judges this only once it has heard every region's clock.
-    eventually("the late copy is refused", || when(add(ago(80)), |reply| reply.code() == "overloaded"));
+    assert_eq!(add(ago(80)).code(), "overloaded");
     eventually("the prompt copy is taken", || when(add(ago(0)), Reply::is_ok));
 }
 

@@ -54,8 +54,11 @@ impl Delays {
         let Action::Edit { id: Some(id), .. } = call.action else { return false };
         self.note_running(now);
         let (stall, until) = self.stall;
-        let on_its_way = call.sent_unix_millis.zip(agreed_millis(clock));
-        let delay = Duration::from_millis(on_its_way.map_or(0, |(then, now)| now.saturating_sub(then)))
+        let since_taken = call
+            .taken_unix_millis
+            .zip(agreed_millis(clock))
+            .map_or(0, |(then, now)| now.saturating_sub(then));
+        let delay = Duration::from_millis(call.held_up_millis.saturating_add(since_taken))
             .max(if now < until { stall } else { Duration::ZERO });
         let age = Duration::from_millis(id.unix_millis().abs_diff(clock.wall_micros / 1000));
         // The longer the delay, the more likely an id only looks young because its device's clock is fast.
@@ -86,8 +89,8 @@ mod tests {
     fn edit(id_seconds: u64, arrived: Option<u64>) -> Call {
         let id = RequestId((u128::from((EPOCH + id_seconds) * 1000) << 80).to_be_bytes());
         let action = Action::edit(id, list::Edit::Remove { item: "milk" }.encode());
-        let sent_unix_millis = arrived.map(|seconds| (EPOCH + seconds) * 1000);
-        Call { sent_unix_millis, ..Call::new(Key::new(list::KIND, "home"), Default::default(), action) }
+        let taken_unix_millis = arrived.map(|seconds| (EPOCH + seconds) * 1000);
+        Call { taken_unix_millis, ..Call::new(Key::new(list::KIND, "home"), Default::default(), action) }
     }
 
     fn running_until(seconds: u64) -> Delays {
@@ -128,6 +131,24 @@ mod tests {
     #[test]
     fn an_edit_that_was_held_up_between_nodes_is_refused() {
         assert!(refuses(&mut running_until(180), edit(100, Some(100)), at(180)));
+    }
+
+    #[test]
+    fn so_is_one_that_was_held_up_before_the_first_node_whatever_the_other_clocks_show() {
+        let unheard = Clock { passed_micros: 0, passed_everywhere_micros: 0, ..at(180) };
+        assert!(refuses(
+            &mut running_until(180),
+            Call { held_up_millis: 80_000, ..edit(100, None) },
+            unheard
+        ));
+    }
+
+    /// See journal/bug-first-copy-in-a-paused-node.md.
+    #[test]
+    #[should_panic(expected = "the late copy is taken")]
+    fn known_issue_an_edit_that_was_held_up_between_nodes_is_taken_while_a_regions_clock_is_unheard() {
+        let unheard = Clock { passed_everywhere_micros: 0, ..at(180) };
+        assert!(refuses(&mut running_until(180), edit(100, Some(100)), unheard), "the late copy is taken");
     }
 
     #[test]
