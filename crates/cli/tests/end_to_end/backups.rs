@@ -138,6 +138,22 @@ fn founders_that_were_not_restored_and_disks_that_are_lost_later_are_filled_by_t
     }
 }
 
+#[test]
+fn an_edit_that_was_removed_or_bought_counts_once_if_it_is_sent_again_after_a_restore() {
+    let (cluster, folder) = (Cluster::launch(Cluster::config()), TempDir::new().unwrap());
+    let list = List::new(&cluster, "home".into());
+    let adds = ["milk", "tea"].map(|item| json!({"item": item, "id": new_id()}));
+    adds.iter().for_each(|add| _ = list.post(WEST, "add", add.clone()).expect_ok());
+    list.post(WEST, "remove", json!({"item": "tea"})).expect_ok();
+    list.checkout(WEST, 0);
+    back_up(&cluster, folder.path(), "").prints(0, "1 object");
+
+    let cluster = restored(folder.path(), &secret_of(cluster), successor(), |_| true);
+    let list = List::new(&cluster, "home".into());
+    adds.iter().for_each(|add| _ = list.post_patiently(EAST, "add", add.clone()).expect_ok());
+    assert_eq!(list.read(EAST)["items"], json!({}));
+}
+
 /// Each backup makes the region that it is taken from write a checkpoint.
 #[test]
 fn a_long_list_that_is_stored_with_patches_is_recovered_copied_compared_and_restored() {
