@@ -217,6 +217,29 @@ fn a_row_beneath_a_hole_is_kept_but_never_passes_for_the_latest() {
 }
 
 #[test]
+fn the_remains_beneath_a_hole_include_their_patches() {
+    let mut it = Fixture::new(0, Sizes::TINY);
+    let mut write = |version: u8| {
+        let mut value: Vec<u8> = (0..200).collect();
+        value[..usize::from(version)].fill(version);
+        it.store
+            .write(vec![Row { table: Table::Objects, key: key(0, 0), value: Some(value.clone()) }])
+            .unwrap();
+        (value, it.store.stats().disk_bytes)
+    };
+    let [_, (patched, start), (_, end)] = [1, 2, 3].map(&mut write);
+    it.overwrite("shard-0.0", start, &vec![0; (end - start) as usize]);
+    it.reopen();
+    let mut remains = Vec::new();
+    let mut take = |_: &[u8], value: &[u8]| {
+        remains.push(value.to_vec());
+        ControlFlow::Continue(())
+    };
+    assert!(!it.store.scan_remains(Table::Objects, &key(0, 0)..&key(0, 1), &mut take).unwrap().is_empty());
+    assert_eq!(remains, [patched]);
+}
+
+#[test]
 fn a_repaired_row_does_not_build_on_a_piece_that_is_left_only_in_the_cache() {
     for offset in (0..4096).step_by(128) {
         let mut it = Fixture::new(0, Sizes::TINY);

@@ -76,9 +76,10 @@ impl Runs<'_> {
                     Some(value) => visit((key, value.borrowed()), Trust::Sound),
                     None => {
                         gaps.extend(hidden.is_none().then(|| self.misfit(newest, key)));
-                        // A patch is of no use without the very value that it was made on.
-                        let whole = values.map(|(_, it)| it).find(|it| !matches!(it, Value::Patch(_)));
-                        whole.map_or(ControlFlow::Continue(()), |it| visit((key, it), Trust::Outdated))
+                        let remains = newest_remains(&Vec::from_iter(values), gaps, key);
+                        remains.map_or(ControlFlow::Continue(()), |it| {
+                            visit((key, it.borrowed()), Trust::Outdated)
+                        })
                     }
                 }
             };
@@ -116,6 +117,16 @@ fn resolve<'a>(
 ) -> Option<Value<Vec<u8>>> {
     let newest = values.next()?.map(<[u8]>::to_vec);
     values.try_fold(newest, Value::over).filter(|value| may_be_patch || !matches!(value, Value::Patch(_)))
+}
+
+/// The newest version of a key that can still be put together from its values, which are newest first and come with the
+/// numbers of their runs. A patch is of no use without the very value that it was made on, so none reaches across a gap.
+fn newest_remains(values: &[(usize, Value<&[u8]>)], gaps: &[Gap], key: &[u8]) -> Option<Value<Vec<u8>>> {
+    (0..values.len()).find_map(|at| {
+        let gaps_below = gaps.iter().filter(|gap| gap.above <= values[at].0 && gap.hole.matches(key));
+        let lowest_run = gaps_below.map(|gap| gap.above).max().unwrap_or(0);
+        resolve(values[at..].iter().take_while(|(run, _)| *run >= lowest_run).map(|(_, value)| *value), false)
+    })
 }
 
 fn advance(
