@@ -52,7 +52,8 @@ So more ids than that from fast devices, all expired under clocks that are ahead
 (`known_issue_more_ids_than_a_list_remembers_expire_ahead_of_their_time_and_hold_up_no_other`).
 
 Until the time of the wrong clocks has passed, replicas do not compare their outcomes in the background, and `trellis status --verify` refuses.
-Both compare only ids from after the last forgotten one. Holes are still found and repaired. No test shows this yet.
+Both compare only ids from after the last forgotten one. Holes are still found and repaired. A comparison would need an upper bound too,
+which has not been tried (`known_issue_outcomes_are_compared_again_once_the_clocks_are_right`).
 
 If outcomes are lost on every replica, the gaps are closed, since the hole could not expire otherwise. Under clocks that are all ahead,
 that refuses such ids on every list until their time comes.

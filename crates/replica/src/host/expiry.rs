@@ -419,6 +419,17 @@ mod tests {
         assert_eq!([forgotten(HOUR), forgotten(HOUR + 1)], [false, true]);
     }
 
+    /// See journal/bug-no-claims-after-wrong-clocks.md.
+    #[test]
+    #[should_panic(expected = "new outcomes are not compared")]
+    fn known_issue_outcomes_are_compared_again_once_the_clocks_are_right() {
+        let mut node = Node::start(0);
+        node.expiry.note_outcome((node.now + MONTH + 4 * HOUR) * 1000);
+        node.run(4 * HOUR, MONTH, MONTH);
+        node.run(HOUR, 0, 0);
+        assert!(node.expiry.complete_from() <= node.now * 1000, "new outcomes are not compared");
+    }
+
     #[test]
     fn a_majority_that_is_wrong_for_an_hour_is_not_believed_when_the_rest_join_it_for_a_moment() {
         let mut node = Node::start(0);
