@@ -20,7 +20,8 @@ Meanwhile a claim is refused with `no_majority`, where it used to get `overloade
 
 ## Test
 
-`four_regions_order_though_one_has_an_empty_disk_…` and `no_bar_outlives_a_leader_…` in `crates/sim/tests/rules/restarting.rs`. The rejoin model has the rule, and the mistake `BarByAnyLeader`.
+`four_regions_order_though_one_has_an_empty_disk_…` and `no_bar_outlives_a_leader_…` in `crates/sim/tests/rules/restarting.rs`. `three_regions_wait_for_an_entry_that_an_old_disk_…` there is the history that they cannot tell from the open one.
+The rejoin model has the rule, and the mistake `BarByAnyLeader`.
 
 ## Cost
 

@@ -230,6 +230,7 @@ fn vouching_is_advised_for_a_node_that_waits_and_never_for_a_disk_that_lacks_som
             .is_empty()
     };
     assert!(is_advised(|_| ()));
+    assert!(is_advised(|it| (it.refilling, it.filling_new_seats) = (1, 1)));
     let changes: [fn(&mut NodeStatus); 5] = [
         |it| it.awaiting_word = 0,
         |it| it.uptime_s = 1.0,

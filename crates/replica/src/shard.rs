@@ -342,6 +342,7 @@ impl<O: Object> Shard<O> {
             rejoined: replica.is_rejoined(),
             settled: is_settled && !replica.damage.exists() && !replica.losses.awaits_acceptance(),
             refilling: replica.is_refilling(),
+            filling_new_seat: replica.is_filling_a_new_seat(),
             ordering: replica.can_order(cx),
             stalled: self.is_stalled(cx),
             leader: replica.group.leader(),

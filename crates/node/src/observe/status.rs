@@ -43,6 +43,9 @@ pub struct NodeStatus {
     pub awaiting_word: usize,
     /// They began on an empty disk, and have yet to get every object.
     pub refilling: usize,
+    /// Those of them whose seats have just passed to this node, which casts no doubt on its disk.
+    #[serde(default)]
+    pub filling_new_seats: usize,
     /// While any are forgetful or refilling: the settled ones that are neither. An accepted loss must spare those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sound_shards: Vec<ShardId>,
@@ -103,7 +106,10 @@ impl NodeStatus {
                 self.forgetful,
                 "its log was damaged, or its store is older than its log, or the node has served on another disk since",
             ),
-            (self.refilling, "it began empty or lost its store, and is not yet filled"),
+            (
+                self.refilling.saturating_sub(self.filling_new_seats),
+                "it began empty or lost its store, and is not yet filled",
+            ),
             (self.damaged, "it has lost rows that are not yet repaired"),
         ];
         let (shards, why) = losses.into_iter().find(|(shards, _)| *shards > 0)?;
@@ -146,6 +152,7 @@ impl NodeStatus {
             in_doubt: seated(|shard| shard.is_in_doubt),
             awaiting_word: held().filter(|shard| shard.awaits_word).count(),
             refilling: seated(|shard| shard.refilling),
+            filling_new_seats: seated(|shard| shard.filling_new_seat),
             sound_shards: if seated(has_forgotten) > 0 {
                 sound.map(|it| it.shard).collect()
             } else {

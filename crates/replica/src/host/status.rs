@@ -187,6 +187,8 @@ pub struct ShardStatus {
     pub settled: bool,
     /// It began with an empty disk, and has yet to get every object.
     pub refilling: bool,
+    /// That is only because its seat has just passed to it.
+    pub filling_new_seat: bool,
     /// It could take an ordered operation now.
     pub ordering: bool,
     /// It has been unable to for longer than an election or a move takes, or has never been able.

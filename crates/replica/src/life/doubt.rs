@@ -57,6 +57,10 @@ impl LastRejoined {
         self
     }
 
+    pub fn has_tenancy(&self, seat: Seat, since: u64) -> bool {
+        self.0[seat.index()] >= (since, 1)
+    }
+
     /// Whether this knows of a later one in the same tenancy than the seat's `own` disk does.
     pub fn outruns(&self, own: &Self, seat: Seat) -> bool {
         let ((since, count), (own_since, own_count)) = (self.0[seat.index()], own.0[seat.index()]);

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::doubt::LastRejoined;
 use crate::Seats;
 use crate::host::context::Context;
 use crate::order::raft_log::LogEnd;
@@ -83,7 +84,17 @@ impl Replica {
         let disk = self.standing.disk;
         let promises =
             if disk.founded { Some(Default::default()) } else { self.standing.unconfirmed_promises };
-        promises.filter(|_| disk.forgot.is_none() && !self.is_outrun())
+        promises.filter(|_| disk.forgot.is_none() && !self.is_outrun() && !self.is_refilling())
+    }
+
+    /// Whether it is refilling only because its seat has just passed to it. Any other refill shows that the disk has lost
+    /// something, and then no word is taken for the node's other shards either.
+    pub fn is_filling_a_new_seat(&self) -> bool {
+        let Some(me) = self.tenancy.seat else { return false };
+        let has_counted = |known: &LastRejoined| known.has_tenancy(me, self.tenancy.since(me));
+        let has_counted_on_another_disk = !has_counted(&self.standing.disk.last_rejoined)
+            && self.standing.answers.iter().any(|(_, it)| has_counted(&it.last_rejoined));
+        self.is_refilling() && self.tenancy.tenant(me).succession.is_some() && !has_counted_on_another_disk
     }
 
     pub(super) fn lacks_last_tenants_word(&self) -> bool {
@@ -107,4 +118,15 @@ impl Replica {
         let logs = answers.map(|(seat, it)| if in_reach.has(*seat) { it.log } else { it.committed });
         Some((term, logs.fold(own_bar, LogEnd::max)))
     }
+}
+
+#[test]
+fn a_refill_casts_no_doubt_on_the_disk_only_while_its_seat_is_changing_hands() {
+    use crate::rig::{ME, NEIGHBOUR, Rig, passed};
+    let mut rig = Rig::heir(7);
+    assert!(rig.replica().is_refilling() && rig.replica().is_filling_a_new_seat());
+    rig.replica().standing.unconfirmed_promises = Some(Default::default());
+    assert!(rig.replica().vouchable_promises().is_none(), "the word is for the node's other shards");
+    rig.place(passed(NEIGHBOUR, ME, 7));
+    assert!(rig.replica().is_refilling() && !rig.replica().is_filling_a_new_seat());
 }

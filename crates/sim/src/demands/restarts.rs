@@ -38,7 +38,7 @@ impl World {
         for node in self.shape.nodes() {
             let shards: Vec<_> = self.statuses(node).flat_map(|it| it.shards).collect();
             let is_obstacle = |it: &ShardStatus| {
-                it.seat.is_some() && (it.has_forgotten || it.refilling)
+                it.seat.is_some() && (it.has_forgotten || it.refilling && !it.filling_new_seat)
                     || it.damage.holes + it.damage.objects > 0
                     || it.damage.is_lost
             };

@@ -240,6 +240,37 @@ fn known_issue_three_regions_that_count_order_though_one_awaits_an_entry_that_ha
     a_bar_outlives_the_only_log_that_met_it("");
 }
 
+/// North gets the same answers as in the story above, but here the entry was committed with its help. So it cannot go on by itself there.
+#[test]
+fn three_regions_wait_for_an_entry_that_an_old_disk_among_them_has_forgotten() {
+    tell(
+        "
+        ann@west add milk 1     -> ok
+        wait 2000
+        copy north
+        drop Raft.RequestPreVote Offer Confirmed
+        drop Raft.Append from west to south east
+        hold Raft.AppendResponse
+        cat@west claim milk session
+        wait 2000
+        drop Raft from west
+        pass Raft.AppendResponse
+        cat -> won 1
+        crash west north
+        rollback north
+        mend north
+        await north rejoined
+        crash central
+        pass Any
+        wait 8000
+        bob@south claim milk session  -> no_majority
+        heal
+        settle
+        bob@south claim milk session  -> lost to cat
+    ",
+    );
+}
+
 /// `count-no-founder`: the four wait for the fifth.
 #[test]
 fn a_cluster_is_founded_though_a_node_dies_as_it_begins() {
