@@ -1,6 +1,6 @@
 # A held claim that was in a hole on every disk got a second winner
 
-Status: fixed.
+Status: open in part. One old disk beside the holes is noticed, and two are not.
 
 ## How it showed
 
@@ -30,6 +30,8 @@ For that, a restarted replica that hears of a lost hold tells of all the offers 
 **What cannot be told:** two old disks beside one hole, or one old disk beside two that can name nothing. The answers are then the same as after
 faults in a minority, from which a shard must go on. For an offer, two of the harmed witnesses must name it, or be empty or known to be old.
 Counting any log that cannot tell was tried, and stopped a shard over an offer that only its asker had held (1 of 500 seeds with `log-holes`).
+`known_issue_a_claim_gets_a_second_winner_if_a_hole_and_two_old_disks_take_it_together` shows what is left. Stopping for it would let one hole and a power cut
+stop a shard, which `an_entry_that_only_one_damaged_log_had_bars_no_leader` forbids.
 
 ## Test
 

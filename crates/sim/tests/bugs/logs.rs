@@ -825,8 +825,8 @@ fn a_shard_stops_if_two_empty_disks_and_a_hole_take_a_claim_together() {
     );
 }
 
-/// Annie's claim is in the logs of west, central and north, and no follower knows that it is committed. North's disk is then
-/// an old one that shows no sign of it, and central's log has a hole.
+/// Annie's claim is in the logs of west, central and north, and no follower knows that it is committed. Central's log then
+/// has a hole, and another disk is an old one that shows no sign of it.
 fn an_entry_is_lost_beside_an_old_disk(harm: &str) {
     tell(&format!(
         "
@@ -834,7 +834,7 @@ fn an_entry_is_lost_beside_an_old_disk(harm: &str) {
         with 2 lists
         bob@west add milk 1    -> ok
         wait 1000
-        copy north
+        copy west north
         cut south east
         wait 3000
         hold Raft.AppendResponse
@@ -847,7 +847,6 @@ fn an_entry_is_lost_beside_an_old_disk(harm: &str) {
         wait 400
         crash west central north
         copy central
-        rollback north
         erase annie central
         {harm}
         heal
@@ -864,15 +863,22 @@ fn an_entry_is_lost_beside_an_old_disk(harm: &str) {
 
 #[test]
 fn a_shard_stops_if_a_hole_an_empty_disk_and_an_old_one_take_an_entry_together() {
-    an_entry_is_lost_beside_an_old_disk("wipe west");
+    an_entry_is_lost_beside_an_old_disk("wipe west \n rollback north");
 }
 
 #[test]
 fn so_it_does_if_two_holes_and_an_old_disk_take_it() {
-    an_entry_is_lost_beside_an_old_disk("erase annie west");
+    an_entry_is_lost_beside_an_old_disk("erase annie north \n rollback west");
 }
 
-/// Central and north have their last entries behind one hole, and have lost a hold in another. Their heirs get the entries.
+/// The answers are the same as if central alone had had an entry that was never committed, and one fault must not stop a shard.
+#[test]
+#[should_panic(expected = "two replicas agreed on different states")]
+fn known_issue_a_claim_gets_a_second_winner_if_a_hole_and_two_old_disks_take_it_together() {
+    an_entry_is_lost_beside_an_old_disk("rollback west north");
+}
+
+/// Central has its last entries behind one hole, and has lost a hold in another. Its heir gets the entries, and not the hold's name.
 #[test]
 fn a_lost_hold_is_not_forgotten_when_its_seat_passes_on() {
     tell(
@@ -880,24 +886,25 @@ fn a_lost_hold_is_not_forgotten_when_its_seat_passes_on() {
         with log holes
         with two nodes a region
         with 3 regions
-        with 2 lists
+        with 3 lists
         bob@west add milk 1     -> ok
-        bob@west:1 add honey 1  -> ok
+        dan@west:2 add honey 1  -> ok
         wait 500
-        bob@west:1 claim tea    -> absent
+        gus@west:1 claim tea    -> absent
         wait 1000
+        copy north-1
         drop Raft.Append
         drop Report to west-1
         annie@north claim milk  -> won 1
-        cat@north:1 add eggs 1  -> ok
+        cat@central:1 add eggs 1  -> ok
         wait 300
         crash west-1 central-1 north-1
         copy west-1
         wipe west-1
-        erase honey central-1 north-1
-        erase annie central-1 north-1
+        erase honey central-1
+        erase annie central-1
         replace central-1
-        replace north-1
+        rollback north-1
         heal
         wait 15000
         eve@west claim milk session  -> no_majority
