@@ -21,6 +21,7 @@
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
 //! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
 //! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
+//! | `choke BYTES NODE…` | every lane to and from them carries so much a second, while heartbeats pass |
 //! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
 //! | `skew SECONDS NODE…` | their clocks are so far ahead, until `mend` |
 //! | `scans MILLISECONDS NODE…`, `narrow BYTES NODE…` | each scan takes about so long; the bulk lane to them carries so much a second |
@@ -347,7 +348,7 @@ impl Teller {
             _ => {}
         }
         let mut sides =
-            words[if ["lag", "flap", "drop", "crawl", "skew", "scans", "narrow"].contains(&words[0]) {
+            words[if ["lag", "flap", "drop", "crawl", "skew", "scans", "narrow", "choke"].contains(&words[0]) {
                 2
             } else {
                 1
@@ -390,6 +391,10 @@ impl Teller {
             "narrow" => {
                 let narrow = Hazard::Narrow(Some(Lane::Bulk), number(words[1])?);
                 self.world.begin(Trouble::Network(Links::from_to(&others, &nodes), narrow)).map(drop)
+            }
+            "choke" => {
+                let narrow = Hazard::Narrow(None, number(words[1])?);
+                self.world.begin(Trouble::Network(Links::between(&nodes, &others), narrow)).map(drop)
             }
             "drop" => {
                 let lane = match words[1] {

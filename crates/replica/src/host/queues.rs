@@ -13,6 +13,8 @@ use trellis_mesh::{Health, Lane, NodeId, Peers};
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 /// A busy machine delays everything a little. Only a full link or a swamped peer delays it this much.
 pub const JAMMED: Duration = Duration::from_millis(150);
+/// A claim may take two round trips through the order lane, so behind a longer queue its client gives up first.
+const BLOCKED: Duration = Duration::from_secs(2);
 /// A hiccup at either end makes one probe late, or a few.
 const LASTING: Duration = Duration::from_secs(1);
 /// A lane that has gone quiet is not probed again, and its queue is soon gone.
@@ -27,11 +29,17 @@ pub fn poll_after(waited: Duration, round_trip: Duration) -> Duration {
 }
 
 #[derive(Default)]
-pub struct Queues(BTreeMap<(NodeId, Lane), Gauge>);
+pub struct Queues {
+    gauges: BTreeMap<(NodeId, Lane), Gauge>,
+    /// The peers whose order lane is too slow for any claim, or carries nothing at all.
+    blocked: Vec<NodeId>,
+}
 
 #[derive(Default)]
 struct Gauge {
     bytes_since_probe: usize,
+    /// It is to be probed, however little it has carried.
+    is_doubted: bool,
     last_probe: Duration,
     /// When the probes behind traffic were sent, from the oldest that may still come back to the newest.
     awaited: Option<RangeInclusive<Duration>>,
@@ -44,10 +52,11 @@ struct Gauge {
 
 impl Gauge {
     fn wait(&self, now: Duration, round_trip: Duration) -> Duration {
-        if self.is_untried {
-            // It waits for a connection, which says nothing about the room on the link.
-            return Duration::ZERO;
-        }
+        // An untried lane waits for a connection, which says nothing about the room on the link.
+        if self.is_untried { Duration::ZERO } else { self.delay(now, round_trip) }
+    }
+
+    fn delay(&self, now: Duration, round_trip: Duration) -> Duration {
         let (took, at) = self.last_trip;
         let known = if now < at + TRUSTED_FOR { took } else { Duration::ZERO };
         let so_far = self.awaited.as_ref().map_or(Duration::ZERO, |sent| now - *sent.start());
@@ -57,25 +66,34 @@ impl Gauge {
 
 impl Queues {
     pub fn note_frame(&mut self, node: NodeId, lane: Lane, bytes: usize) {
-        self.0.entry((node, lane)).or_default().bytes_since_probe += bytes.saturating_sub(ONLY_PROBES);
+        self.gauges.entry((node, lane)).or_default().bytes_since_probe += bytes.saturating_sub(ONLY_PROBES);
     }
 
     /// Its heartbeats are heard some round trips before the lane has a connection again.
     pub fn note_return(&mut self, node: NodeId, lane: Lane) {
-        self.0.insert((node, lane), Gauge { is_untried: true, ..Gauge::default() });
+        self.gauges.insert((node, lane), Gauge { is_untried: true, ..Gauge::default() });
+    }
+
+    /// Has the order lane to this peer probed, though it may have had little traffic.
+    pub fn doubt(&mut self, node: NodeId) {
+        self.gauges.entry((node, Lane::Order)).or_default().is_doubted = true;
     }
 
     /// The lanes to probe now: those that have carried `enough` bytes, or whose probe may be lost.
     pub fn due(&mut self, now: Duration, peers: &Peers, enough: usize) -> Vec<(NodeId, Lane)> {
         let mut due = Vec::new();
-        self.0.retain(|&(node, lane), gauge| {
+        self.blocked.clear();
+        self.gauges.retain(|&(node, lane), gauge| {
             let link = peers.link(node);
             if link.health == Health::Down {
                 return false;
             }
             let is_jammed = gauge.wait(now, link.round_trip) > JAMMED;
             gauge.jammed_since = is_jammed.then(|| gauge.jammed_since.unwrap_or(now));
-            let is_busy = gauge.bytes_since_probe >= enough || gauge.is_untried;
+            if lane == Lane::Order && gauge.delay(now, link.round_trip) > BLOCKED {
+                self.blocked.push(node);
+            }
+            let is_busy = gauge.bytes_since_probe >= enough || gauge.is_untried || gauge.is_doubted;
             // No request waits for the bulk lane's figure, and on a narrow link probes would take the pages' room.
             let pause = match lane {
                 Lane::Bulk => (gauge.wait(now, link.round_trip) / 2).clamp(PROBE_EVERY, LASTING),
@@ -85,6 +103,7 @@ impl Queues {
                 if is_busy {
                     let oldest = gauge.awaited.take().map_or(now, |sent| *sent.start());
                     (gauge.bytes_since_probe, gauge.awaited) = (0, Some(oldest..=now));
+                    gauge.is_doubted = false;
                 }
                 gauge.last_probe = now;
                 due.push((node, lane));
@@ -95,7 +114,7 @@ impl Queues {
     }
 
     pub fn came_back(&mut self, node: NodeId, lane: Lane, sent: Duration, now: Duration) {
-        let Some(gauge) = self.0.get_mut(&(node, lane)) else { return };
+        let Some(gauge) = self.gauges.get_mut(&(node, lane)) else { return };
         // Otherwise it was overtaken, or is from before a restart.
         let Some(awaited) = gauge.awaited.take_if(|it| (*it.start()..=gauge.last_probe).contains(&sent))
         else {
@@ -112,23 +131,27 @@ impl Queues {
 
     /// Whether some lane has yet to be seen clear, so that the host must not doze.
     pub fn is_watching(&self) -> bool {
-        self.0
+        self.gauges
             .values()
             .any(|gauge| gauge.awaited.is_some() || gauge.jammed_since.is_some() || gauge.is_untried)
     }
 
     /// There and back, beyond the round trip.
     pub fn wait(&self, node: NodeId, lane: Lane, now: Duration, peers: &Peers) -> Duration {
-        let gauge = self.0.get(&(node, lane));
+        let gauge = self.gauges.get(&(node, lane));
         gauge.map_or(Duration::ZERO, |gauge| gauge.wait(now, peers.link(node).round_trip))
     }
 
+    pub fn blocked(&self) -> &[NodeId] {
+        &self.blocked
+    }
+
     pub fn is_untried(&self, node: NodeId, lane: Lane) -> bool {
-        self.0.get(&(node, lane)).is_some_and(|gauge| gauge.is_untried)
+        self.gauges.get(&(node, lane)).is_some_and(|gauge| gauge.is_untried)
     }
 
     pub fn stays_jammed(&self, node: NodeId, lane: Lane, now: Duration) -> bool {
-        self.0.get(&(node, lane)).and_then(|gauge| gauge.jammed_since).is_some_and(|at| now > at + LASTING)
+        self.gauges.get(&(node, lane)).and_then(|gauge| gauge.jammed_since).is_some_and(|at| now > at + LASTING)
     }
 }
 

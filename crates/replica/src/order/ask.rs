@@ -31,6 +31,8 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// An offer is taken for lost after this and three round trips.
 const OFFER_AGAIN: Duration = Duration::from_millis(400);
+/// A request that is still undecided after this long makes the asker probe the lane to its leader.
+const DOUBT_LEADER_AFTER: Duration = Duration::from_millis(700);
 /// Beyond this, the leader's batches cost less than a bid for each operation.
 const LONGEST_CHAIN: u64 = 16;
 
@@ -121,6 +123,9 @@ impl<O: Object> Visit<'_, O> {
             + 3 * self.replica.round_trip(self.cx, self.replica.tenancy.seats())
             + 3 * self.replica.queueing(self.cx, leader, Lane::Order);
         let (term, now) = (self.replica.group.term(), self.cx.now());
+        if asks.iter().any(|ask| ask.offered.is_some() && now > ask.caller.arrived + DOUBT_LEADER_AFTER) {
+            self.replica.doubt_leader(self.cx);
+        }
         let mut offers = Vec::new();
         asks.retain_mut(|ask| {
             let underway = ask.offered.as_ref().is_some_and(|it| it.term == term && now < it.at + patience);

@@ -1,8 +1,9 @@
 //! Who leads. Raft's own timers are never run, so an idle group costs nothing.
 //!
-//! The mesh says when a leader is gone. The others then stand in a fixed order, which starts at a
-//! different seat for each shard, so votes seldom split and leaders spread evenly. A leader prods only
-//! followers that lag, and hands over when it ails or when the seat that comes first is back.
+//! The mesh says when a leader is gone, and probes of the order lane say when only its heartbeats get through.
+//! The others then stand in a fixed order, which starts at a different seat for each shard, so votes seldom split
+//! and leaders spread evenly. A leader prods only followers that lag, and hands over when it ails or when the seat
+//! that comes first is back.
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
 /// An ailing leader gets this long to hand over by itself.
 const AILING_GRACE: Duration = Duration::from_millis(250);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
+/// A leader that leaves an entry uncommitted for this long may be replaced, though this replica hears it well.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first seat must have been fit for this long before it gets its shard back.
 const STEADY: Duration = Duration::from_secs(3);
 /// A handover delays the claims that meet it, and a region that returns is owed a fifth of the shards. Spread over
@@ -46,6 +49,8 @@ pub struct Election {
     outdid_in: Option<u64>,
     /// For each follower, how far it had come, and when it last moved or was prodded.
     followers: [((u64, u64), Duration); Seat::MOST],
+    /// While a follower has entries beyond its commit: its term and that commit, and since when it has had those.
+    uncommitted: Option<((u64, u64), Duration)>,
     last_proposal: Duration,
     first_fit_since: Option<Duration>,
     /// When bids were stopped for a handover, and when Raft was asked to make it.
@@ -99,14 +104,28 @@ impl Replica {
         if self.group.leading_term().is_some() {
             self.group.raft_mut().ping();
         }
+        // The candidate may be the only one whose clients have noticed that the leader's frames do not arrive.
+        self.doubt_leader(cx);
         // One replica that has lost sight of a sound leader must not unseat it.
-        term > self.group.term() + 1 || !self.is_sound(cx, leader) && self.is_worth_a_term(cx, candidate)
+        let has_failed = !self.is_sound(cx, leader) || self.is_commit_overdue(cx);
+        term > self.group.term() + 1 || has_failed && self.is_worth_a_term(cx, candidate)
+    }
+
+    /// The leader's frames may reach this follower and too few others, who then need its vote.
+    fn is_commit_overdue(&mut self, cx: &Context) -> bool {
+        let log = &self.group.raft().raft_log;
+        let awaited = (self.group.term(), log.committed);
+        let is_waiting = log.last_index() > log.committed && self.group.leading_term().is_none();
+        let uncommitted = &mut self.election.uncommitted;
+        uncommitted.take_if(|(known, _)| *known != awaited);
+        is_waiting && cx.since(uncommitted.get_or_insert((awaited, cx.now())).1) > COMMIT_TIMEOUT
     }
 
     /// A candidate that ails may never hear its votes, and would keep starting terms. So the well go first.
     /// Once each has had its chance, perhaps only an ailing replica has the log to lead.
     fn is_worth_a_term(&self, cx: &Context, candidate: Seat) -> bool {
-        let (well, patience) = (self.voters(cx, Health::Well), self.longest_wait(cx) + self.step(cx));
+        let well = self.voters(cx, Health::Well).minus(self.blocked(cx));
+        let patience = self.longest_wait(cx) + self.step(cx);
         well.has(candidate)
             || well.len() < self.majority()
             || self.election.leaderless.is_some_and(|(_, since)| cx.since(since) > patience)
@@ -126,9 +145,26 @@ impl Replica {
         self.group.raft_mut().become_follower(term, raft::INVALID_ID);
     }
 
+    /// Heartbeats have a connection of their own, so they do not show that the leader's frames get through.
+    pub fn doubt_leader(&self, cx: &mut Context) {
+        if let Some(leader) = self.group.leader().filter(|leader| Some(*leader) != self.tenancy.seat) {
+            cx.outbox.queues.doubt(self.tenancy.node(leader));
+        }
+    }
+
+    /// The seats through which no claim could be decided in time, though they are in reach. None, unless a majority
+    /// is better off: the fault may lie with this node's own links, or with everybody's.
+    fn blocked(&self, cx: &Context) -> Seats {
+        let nodes = cx.outbox.queues.blocked().iter();
+        let blocked: Seats = nodes.filter_map(|node| self.tenancy.seat_of(*node)).collect();
+        let can_do_without = || self.voters(cx, Health::Ailing).minus(blocked).len() >= self.majority();
+        if blocked.is_empty() || can_do_without() { blocked } else { Seats::NONE }
+    }
+
     /// A leader is sound if it is well, or if it ails and no majority is better off.
     fn is_sound(&self, cx: &Context, leader: Seat) -> bool {
         match cx.health(self.tenancy.node(leader)) {
+            _ if self.blocked(cx).has(leader) => false,
             Health::Well => true,
             Health::Ailing => self.voters(cx, Health::Well).is_empty(),
             Health::Down => false,
@@ -147,7 +183,9 @@ impl Replica {
     }
 
     fn is_fit(&self, cx: &Context, seat: Seat) -> bool {
-        cx.health(self.tenancy.node(seat)) == Health::Well && !self.tenancy.is_leaving(seat)
+        cx.health(self.tenancy.node(seat)) == Health::Well
+            && !self.tenancy.is_leaving(seat)
+            && !self.blocked(cx).has(seat)
     }
 
     /// `arrived` are the seats that have just come into reach.

@@ -28,6 +28,64 @@ fn a_leader_behind_crawling_links_is_not_waited_for() {
 }
 
 #[test]
+fn a_leader_whose_frames_are_lost_while_its_heartbeats_pass_is_replaced() {
+    for fault in ["drop order west", "drop order central north south east from west"] {
+        tell(&format!(
+            "
+            ann@east add milk 1  -> ok
+            wait 1000
+            {fault}
+            ann@east claim milk  -> unknown
+            wait 3000
+            ann@east again       -> won 1 | won 1, unheard west
+            wait 30000
+            bob@south claim milk -> lost to ann, unheard west
+        "
+        ));
+    }
+}
+
+#[test]
+fn a_follower_that_still_hears_a_leader_without_a_majority_votes_for_another() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 1000
+        crash north
+        drop order west from south east
+        ann@east claim milk  -> unknown
+        wait 5000
+        ann@east again       -> won 1, unheard west north | won 1, unheard north
+    ",
+    );
+}
+
+#[test]
+#[should_panic(expected = "the story went otherwise")]
+fn known_issue_a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader() {
+    tell(
+        "
+        drop order west from east
+        bob@east claim milk session  -> unknown | absent
+        wait 10000
+        bob@east again               -> absent
+    ",
+    );
+}
+
+#[test]
+fn a_leader_whose_lanes_crawl_while_its_heartbeats_pass_is_replaced() {
+    tell(
+        "
+        with 20 sessions
+        choke 500 west
+        wait 20000
+        bob@east claim caviar session  -> absent
+    ",
+    );
+}
+
+#[test]
 fn a_fetch_does_not_carry_an_asker_past_its_own_step() {
     tell(
         "
