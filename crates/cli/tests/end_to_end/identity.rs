@@ -432,7 +432,7 @@ fn a_new_secret_tells_sessions_to_drop_their_tokens() {
 }
 
 #[test]
-fn a_folder_of_another_cluster_with_the_same_name_and_secret_is_refused_or_stops_serving() {
+fn a_folder_of_another_cluster_with_the_same_name_and_secret_is_refused_or_serves_nobody() {
     let cluster = Cluster::of(three_regions());
     let double = cluster.prepare_double().unwrap();
     double.start_all().unwrap();
@@ -452,8 +452,8 @@ fn a_folder_of_another_cluster_with_the_same_name_and_secret_is_refused_or_stops
 
     cluster.cut(&[EAST]);
     let stray = cluster.start_stray(foreign, cluster.founders(), &[]).unwrap();
-    await_probe(&stray, "/readyz", true);
-    add_at(east, &list.name).expect_ok();
+    await_probe(&stray, "/v1/status", true);
+    add_at(east, &list.name).expect_error("no_replica");
     cluster.network().heal();
     await_probe(&stray, "/readyz", false);
     add_at(east, &list.name).expect_error("no_replica");
@@ -471,6 +471,45 @@ fn a_folder_of_another_cluster_with_the_same_name_and_secret_is_refused_or_stops
     cluster.restart(EAST);
     list.add(WEST, "tea", 1);
     list.settles_on(json!({"tea": 1}));
+}
+
+#[test]
+fn a_folder_under_a_new_secret_takes_edits_behind_a_cut_only_once_it_has_met_its_cluster() {
+    let cluster = Cluster::of(three_regions());
+    let east = cluster.node(EAST).unwrap();
+    cluster.kill_all();
+    fs::write(cluster.dir().join("secret"), "quite another secret, and a long one").unwrap();
+    start_waiting(&cluster, &[EAST]);
+    eventually("it runs", || when(get(&cluster.url(EAST, "/v1/status")), Reply::is_ok));
+    add_at(east, "picnic").expect_error("no_replica");
+    start_waiting(&cluster, &[WEST]);
+    eventually("it has met another", || when(add_at(east, "picnic"), Reply::is_ok));
+    cluster.kill_all();
+    start_waiting(&cluster, &[EAST]);
+    eventually("it serves alone", || when(add_at(east, "picnic"), Reply::is_ok));
+}
+
+/// To the folder this looks just like any start behind a cut.
+#[test]
+#[should_panic(expected = "an acknowledged edit never reached the cluster")]
+fn known_issue_a_folder_of_an_earlier_cluster_on_the_same_machines_takes_no_edits_behind_a_cut() {
+    let cluster = Cluster::of(three_regions());
+    cluster.kill_all();
+    cluster.save_disk(WEST, "earlier").unwrap();
+    wipe(&cluster, &[WEST, CENTRAL, EAST]);
+    start_waiting(&cluster, &[WEST, CENTRAL, EAST]);
+    eventually("it is founded anew", || when(init(&cluster, WEST), |it| it.code == Some(0)));
+    cluster.wait_until_ready().unwrap();
+    cluster.kill(WEST).unwrap();
+    cluster.restore_disk(WEST, "earlier").unwrap();
+    cluster.cut(&[WEST]);
+    let (list, west) = (cluster.list(), cluster.node(WEST).unwrap());
+    let stray = cluster.start_stray(west.clone(), cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/v1/status", true);
+    let is_acknowledged = add_at(west, &list.name).is_ok();
+    cluster.network().heal();
+    await_probe(&stray, "/readyz", false);
+    assert!(!is_acknowledged, "an acknowledged edit never reached the cluster");
 }
 
 #[test]

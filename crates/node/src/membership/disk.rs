@@ -12,6 +12,7 @@ use trellis_storage::{DataFolder, FolderError, StoreOptions};
 const FILE: &str = "membership";
 const ADDRESS_FILE: &str = "address";
 const FILES_FILE: &str = "files";
+const SECRET_FILE: &str = "secret-digest";
 const ENTRY_FILE: &str = "entered";
 const LOSS_FILE: &str = "accepted";
 
@@ -70,6 +71,19 @@ pub fn note_serving_on(data: &DataFolder, files: FilesId) {
         && let Err(error) = data.replace_file(FILES_FILE, &files.0.to_le_bytes())
     {
         tracing::warn!(%error, "cannot save which files this node serves on");
+    }
+}
+
+/// Whether the folder last served under another secret than the one with this digest. Older builds noted none.
+pub fn has_served_under_other_secret(data: &DataFolder, digest: &[u8]) -> bool {
+    data.read_file(SECRET_FILE).is_ok_and(|noted| noted.is_some_and(|noted| noted != digest))
+}
+
+pub fn note_secret(data: &DataFolder, digest: &[u8]) {
+    if !data.read_file(SECRET_FILE).is_ok_and(|noted| noted.as_deref() == Some(digest))
+        && let Err(error) = data.replace_file(SECRET_FILE, digest)
+    {
+        tracing::warn!(%error, "cannot save which secret this node serves under");
     }
 }
 

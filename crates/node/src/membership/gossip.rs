@@ -113,7 +113,7 @@ pub async fn await_news(node: &Node, waited: Duration) {
     let contacts = contacts(&map, node.id);
     let is_current =
         || lock(&node.membership.latest_heard_of).is_some_and(|epoch| epoch <= current(node).epoch);
-    let is_open = || !node.membership.is_unconfirmed.load(Relaxed);
+    let is_open = || !node.membership.is_unconfirmed.load(Relaxed) && !node.membership.is_unmet.load(Relaxed);
     while !(contacts.is_empty() || is_current() && is_open()) && Instant::now() < deadline {
         Message::Epoch { epoch: map.epoch, wants_reply: true }.send(node, contacts.iter().copied());
         tokio::time::sleep(ASK_FOR_NEWS_EVERY).await;

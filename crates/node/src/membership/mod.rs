@@ -54,6 +54,8 @@ const ASTRAY: &str = "the nodes around this one are of another cluster than its 
                           takes no requests; ask another, and have an operator give it its own folder or an empty one";
 const UNCONFIRMED: &str = "this node runs on a copy of its folder, at a new address, and the original may be running too; \
                            it takes requests once it reaches most regions. Ask another";
+const UNMET: &str = "this node's secret, or all the addresses in its config, are new to its data folder, which may be \
+                     another cluster's; it takes requests once it has met a node of that folder's cluster. Ask another";
 
 pub type Mailbox = mpsc::Receiver<(NodeId, Message)>;
 
@@ -65,6 +67,8 @@ pub struct Membership {
     is_astray: AtomicBool,
     /// See [`scout::confirm_copy`].
     is_unconfirmed: AtomicBool,
+    /// See [`scout::confirm_cluster`].
+    is_unmet: AtomicBool,
     files: FilesId,
     /// It is out of the cluster, and another machine has its name.
     is_superseded: AtomicBool,
@@ -87,6 +91,8 @@ impl Membership {
     ) -> (Self, Mailbox) {
         let has_moved = map.member(*node).is_some_and(|it| it.peer != reception.config().me().peer);
         let is_unconfirmed = AtomicBool::new(has_moved && !disk::has_served_on(&folder, files));
+        let may_be_foreign = disk::has_served_under_other_secret(&folder, &reception.secret_digest)
+            || has_moved && arrival::names_only_strangers(reception.config(), map);
         let (sender, mailbox) = mpsc::channel(QUEUED_MESSAGES);
         let replace_after = Duration::from_secs(reception.config().replace_after_s);
         let membership = Self {
@@ -95,6 +101,7 @@ impl Membership {
             folder,
             is_astray: AtomicBool::new(false),
             is_unconfirmed,
+            is_unmet: AtomicBool::new(may_be_foreign && map.regions.len() > 1),
             files,
             is_superseded: AtomicBool::new(false),
             mailbox: sender,
@@ -116,7 +123,8 @@ impl Membership {
     pub fn why_closed(&self) -> Option<&'static str> {
         let (is_astray, is_superseded) = (self.is_astray.load(Relaxed), self.is_superseded.load(Relaxed));
         let unconfirmed = self.is_unconfirmed.load(Relaxed).then_some(UNCONFIRMED);
-        is_astray.then_some(ASTRAY).or(is_superseded.then_some(SUPERSEDED)).or(unconfirmed)
+        let unmet = self.is_unmet.load(Relaxed).then_some(UNMET);
+        is_astray.then_some(ASTRAY).or(is_superseded.then_some(SUPERSEDED)).or(unmet).or(unconfirmed)
     }
 
     pub fn note_map(&self, node: NodeId, map: &ClusterMap) {
@@ -150,6 +158,7 @@ pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
             report::run(&node),
             scout::run(&node),
             scout::confirm_copy(&node),
+            scout::confirm_cluster(&node),
             scout::ask_for_a_second_look(&node),
             node.membership.reception.look_for_twins(arrival::ASK_PATIENCE),
             end_founding(&node),

@@ -115,6 +115,8 @@ impl Answer {
 pub struct Reception {
     config: Config,
     key: hmac::Key,
+    /// Tells one secret from another, and opens nothing.
+    pub secret_digest: [u8; 16],
     pub inquirer: Arc<Inquirer>,
     pub process: u64,
     disk: DiskId,
@@ -156,6 +158,7 @@ impl Reception {
         Ok(Self {
             config: config.clone(),
             key: hmac::Key::new(hmac::HMAC_SHA256, &secret.derive("inquiries", "")),
+            secret_digest: secret.derive("recognising the secret", ""),
             inquirer: Arc::new(Inquirer::new(&config.name, config.peer_proxy.as_deref(), tls)?),
             process: rand::random(),
             disk,

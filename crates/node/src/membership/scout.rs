@@ -17,7 +17,7 @@ use super::arrival::{
 };
 use super::message::Message;
 use super::reception::{Contact, Plea, who_answered};
-use super::{Membership, current, disk, gossip};
+use super::{Membership, current, disk, gossip, lock};
 use crate::map::ClusterMap;
 use crate::node::Node;
 use crate::worker::uptime;
@@ -75,6 +75,20 @@ pub async fn confirm_copy(node: &Node) {
         }
     }
     disk::note_serving_on(folder, *files);
+}
+
+/// Edits that another cluster's folder takes never reach the cluster that the clients mean. Behind a cut nobody can say
+/// whose the folder is. So one that does not fit its config takes no requests until a node of its own cluster is heard.
+pub async fn confirm_cluster(node: &Node) {
+    let Membership { is_unmet, reception, folder, heard_at, .. } = &node.membership;
+    while is_unmet.load(Relaxed) && lock(heard_at).keys().all(|other| *other == node.id) {
+        if current(node).neighbours(node.id).into_iter().any(|other| !is_lost(node, other)) {
+            break;
+        }
+        sleep(CONFIRM_EVERY).await;
+    }
+    disk::note_secret(folder, &reception.secret_digest);
+    is_unmet.store(false, Relaxed);
 }
 
 /// A machine's own name often resolves to itself, whatever the DNS tells the others. One that has been replaced under
