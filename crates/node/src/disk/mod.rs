@@ -102,6 +102,9 @@ impl LogNews {
                 self.is_full.store(is_full, Relaxed);
                 inboxes.tell_all(|| Event::Look);
             }
+            LogEvent::Crowded(is_crowded) => {
+                inboxes.tell_all(|| Event::Visit(Box::new(move |host| host.set_log_crowded(is_crowded))));
+            }
             LogEvent::Rot(found) => {
                 self.times_damaged.fetch_add(1, Relaxed);
                 if found == Scrubbed::Hole {

@@ -234,7 +234,7 @@ impl Replica {
 
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
-        if cx.now() >= self.replica.checkpoints.due() || cx.disk_full {
+        if cx.now() >= self.replica.checkpoints.due() || cx.disk_full || cx.log_crowded {
             // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
             let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
             if cx.can_write() && self.replica.checkpoints.newest_outcome.take_if(has_expired).is_some() {

@@ -37,6 +37,7 @@ pub struct Context {
     pub steady_uptime: Duration,
     pub peers: Peers,
     pub disk_full: bool,
+    pub log_crowded: bool,
     pub destroyed: Vec<NodeId>,
     /// Nodes that have handed over and left the cluster, each with the uptime at which that was learnt.
     pub departed: std::collections::BTreeMap<NodeId, Duration>,
@@ -81,6 +82,7 @@ impl Context {
             steady_uptime: Duration::ZERO,
             peers: Peers::default(),
             disk_full: false,
+            log_crowded: false,
             destroyed: Vec::new(),
             departed: Default::default(),
             log_had_a_hole: false,

@@ -228,6 +228,12 @@ impl<O: Object> Host<O> {
         self.cx.disk_full = full;
     }
 
+    /// The log is large for the room that the disk has left, so checkpoints must not wait for their time,
+    /// and catch-ups must wait for them.
+    pub fn set_log_crowded(&mut self, crowded: bool) {
+        self.cx.log_crowded = crowded;
+    }
+
     /// What this host takes of the budgets that it shares with the node's other hosts.
     pub fn usage(&self) -> Usage {
         let has_counted = self.next_pinned_count > self.cx.started;
@@ -706,7 +712,7 @@ impl<O: Object> Host<O> {
                 let has_room = pull.is_some_and(|pull| {
                     self.cx.window.admits_object(pull.source(), pull.in_flight(), self.cx.now())
                 });
-                if has_room && self.cx.can_write() && self.cx.can_load() {
+                if has_room && self.cx.can_write() && !self.cx.log_crowded && self.cx.can_load() {
                     self.with_index(at, |shard, cx| shard.replica.pull_more(cx, need));
                 }
             }

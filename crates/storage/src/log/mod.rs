@@ -120,6 +120,8 @@ pub struct Log<D> {
     synced_end: u64,
     needs: Vec<Needs>,
     in_reserve: bool,
+    /// What was free beyond the reserve at the last look.
+    room: u64,
     write_found_no_room: bool,
 }
 
@@ -149,6 +151,7 @@ impl<D: Disk> Log<D> {
             synced_end: head.reached,
             needs: vec![Needs::default(); options.hosts],
             in_reserve: false,
+            room: u64::MAX,
             write_found_no_room: false,
         };
         // Both slots, so that they have their room before the disk fills up.
@@ -247,6 +250,13 @@ impl<D: Disk> Log<D> {
             self.head = head;
         }
         Ok(())
+    }
+
+    /// Whether hosts should checkpoint now. A checkpoint copies what the log holds before it frees any of that, and
+    /// the log grows meanwhile. So one that waits for its usual time may fill the disk.
+    pub fn is_crowded(&self) -> bool {
+        const ROOM_FOR_COPIES: u64 = 4;
+        self.live_bytes() > (self.room / ROOM_FOR_COPIES).max(self.options.least_segment_bytes)
     }
 
     /// Whether hosts should stop taking new writes. What they still append uses the reserve.
@@ -352,6 +362,7 @@ impl<D: Disk> Log<D> {
         let reserve = self.options.reserve_bytes.min(space.total / 8);
         // The margin keeps a disk at the limit from flapping.
         self.in_reserve = space.free < reserve + if self.in_reserve { reserve / 8 } else { 0 };
+        self.room = space.free.saturating_sub(reserve);
         Ok(())
     }
 }

@@ -33,6 +33,8 @@ pub enum LogEvent {
     Synced { batches: Vec<(usize, u64)>, took: Duration },
     /// The disk has gone into its reserve, or come out of it.
     Full(bool),
+    /// [`Log::is_crowded`] has changed.
+    Crowded(bool),
     /// The scrub has found something.
     Rot(Scrubbed),
     /// Nothing will be synced again. The node must stop.
@@ -103,7 +105,7 @@ impl LogWriter {
             progress: Mutex::default(),
         });
         let mut committer =
-            Committer { log, shared: shared.clone(), notify, reported_full: false, last_found_full: None };
+            Committer { log, shared: shared.clone(), notify, reported_full: false, reported_crowded: false, last_found_full: None };
         let thread = thread::Builder::new().name("log".into()).spawn(move || {
             if let Err(error) = committer.run() {
                 lock(&committer.shared.inbox).stopping = true;
@@ -181,6 +183,7 @@ struct Committer<D, N> {
     shared: Arc<Shared>,
     notify: N,
     reported_full: bool,
+    reported_crowded: bool,
     last_found_full: Option<Instant>,
 }
 
@@ -283,6 +286,10 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
         }
         if std::mem::replace(&mut self.reported_full, full) != full {
             (self.notify)(LogEvent::Full(full));
+        }
+        let crowded = self.log.is_crowded();
+        if std::mem::replace(&mut self.reported_crowded, crowded) != crowded {
+            (self.notify)(LogEvent::Crowded(crowded));
         }
     }
 }
