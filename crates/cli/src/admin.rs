@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trellis_client::api::{Map, Member};
-use trellis_node::ClusterStatus;
+use trellis_node::{ClusterStatus, NodeStatus};
 use trellis_security::{Http, Refused};
 
 use crate::target::Target;
@@ -52,6 +52,19 @@ impl Admin {
     /// As the first node that answers has it.
     pub fn cluster(&self) -> Result<ClusterStatus> {
         self.members().find_map(|member| self.get(member, "/v1/cluster").ok()).context("no node answers")
+    }
+
+    /// While the map has no majority, it keeps the old addresses of nodes that run elsewhere.
+    pub fn follow_moves(&mut self, cluster: &ClusterStatus) {
+        for listed in &cluster.members {
+            let Some(seen_at) = &listed.seen_at else { continue };
+            let Some(at) = self.map.members.iter().position(|it| it.name == listed.name) else { continue };
+            let moved = Member { http: seen_at.clone(), ..self.map.members[at].clone() };
+            let is_at = |member| self.get::<NodeStatus>(member, "/v1/status").is_ok_and(|it| it.name == listed.name);
+            if !is_at(&self.map.members[at]) && is_at(&moved) {
+                self.map.members[at] = moved;
+            }
+        }
     }
 
     pub fn get<T: DeserializeOwned>(&self, member: &Member, path: &str) -> Result<T, AskError> {

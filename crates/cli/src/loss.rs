@@ -33,9 +33,10 @@ pub struct LossArgs {
 }
 
 pub fn run(args: LossArgs) -> Result<()> {
-    let admin = Admin::connect(&args.target)?;
+    let mut admin = Admin::connect(&args.target)?;
     let (mut is_damaged, mut statuses) = (false, Vec::new());
     let cluster = admin.cluster()?;
+    admin.follow_moves(&cluster);
     let is_destroyed =
         |member: &Member| cluster.members.iter().any(|it| it.name == member.name && it.destroyed);
     for member in &admin.map.members {

@@ -827,6 +827,39 @@ fn status_tells_how_to_admit_a_new_machine_when_the_others_cannot_rejoin_without
     assert_eq!(list.claim(CENTRAL, "milk", "bob")["outcome"]["holder"], "ann");
 }
 
+#[test]
+fn new_machines_take_the_place_of_most_regions_only_on_an_operators_word() {
+    let cluster = Cluster::of(three_regions());
+    let list = cluster.list().session();
+    list.add(EAST, "milk", 1);
+    list.add(EAST, "tea", 1);
+    list.claim(EAST, "milk", "ann");
+    list.claim(EAST, "sugar", "ann");
+    wipe(&cluster, &[WEST, CENTRAL]);
+    let (east, through) = (cluster.grpc(EAST), cluster.node(EAST).unwrap().http.to_string());
+    let new = [WEST, CENTRAL].map(|name| {
+        let node = cluster.elsewhere(name).unwrap();
+        let flags = ["--join", &through];
+        let new = cluster.start_stray(node, cluster.founders(), &flags).unwrap();
+        await_probe(&new, "/v1/status", false);
+        trellis(cluster.dir(), &format!("node remove {name} --destroyed --nodes {east}"))
+            .fails_in_one_line(1, &format!("--join {through}"));
+        await_probe(&new, "/v1/status", true);
+        new
+    });
+    let rival = list.post(EAST, "claim", json!({"item": "milk", "shopper": "bob"}));
+    assert!(!rival.is_ok(), "{rival:?}");
+    eventually("the map has the new addresses", || {
+        trellis(cluster.dir(), &format!("accept-loss --yes --nodes {east}"));
+        let has_moved =
+            |view: &Reply| (0..2).all(|at| view["members"][at]["peer"] == new[at].node.peer.to_string());
+        when(get(&cluster.url(EAST, "/v1/cluster")), has_moved)
+    });
+    new.iter().for_each(|new| await_probe(new, "/readyz/ordered", true));
+    assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["holder"], "ann");
+    assert_eq!(list.claim(EAST, "tea", "bob")["outcome"]["verdict"], "won");
+}
+
 /// Makes a second folder that shows no sign of being a copy, like an image of the whole disk. It is really the original.
 fn clone_disk(cluster: &Cluster, node: &str, to: &Path) {
     let (own, copy) = (&cluster.node(node).unwrap().data, cluster.dir().join("copy"));

@@ -26,8 +26,7 @@ pub fn routes() -> Router<Arc<Node>> {
 }
 
 async fn cluster(State(node): Shared) -> Json<ClusterStatus> {
-    let map = node.map.borrow().clone();
-    Json(ClusterStatus::of(&map))
+    Json(ClusterStatus::at(&node))
 }
 
 async fn join(State(node): Shared, body: Bytes) -> Result<Vec<u8>, Failure> {

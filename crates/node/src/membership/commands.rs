@@ -1,5 +1,6 @@
 //! What an operator asks of any node about the members, and the answer to "how far has it come?".
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +54,9 @@ pub struct MemberStatus {
     pub region: String,
     /// Where other nodes dial it.
     pub peer: String,
+    /// The HTTP address at which it has last said that it is, if the map has another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen_at: Option<String>,
     pub standing: Standing,
     /// Its disk was declared destroyed. It stays listed until others have settled in its seats.
     pub destroyed: bool,
@@ -63,12 +67,14 @@ pub struct MemberStatus {
 }
 
 impl ClusterStatus {
-    pub(crate) fn of(map: &ClusterMap) -> Self {
+    pub(crate) fn at(node: &Node) -> Self {
+        let (map, reception) = (current(node), &node.membership.reception);
         let shares = map.shares();
         let members = map.members.iter().map(|(&node, member)| MemberStatus {
             name: member.name.clone(),
             region: member.region.clone(),
             peer: member.peer.clone(),
+            seen_at: reception.last_seen(node).map(|it| it.http).filter(|http| *http != member.http),
             standing: map.standing(node),
             destroyed: map.destroyed.contains(&node),
             shards: shares[&node].seats,
@@ -111,8 +117,14 @@ impl MemberCommand {
             }
             Self::Add { .. } => Change::Readmit(subject),
             Self::Remove { destroyed, .. } => {
+                let stewards = BTreeSet::from_iter(map.tenants(register::shard(&map)).iter().map(|it| it.node));
+                let answering = probe(node, &(&map.neighbours(subject) | &stewards) | &[subject].into()).await;
+                let is_map_stuck = 2 * (&stewards & &answering).len() <= stewards.len();
+                if destroyed && is_map_stuck && !answering.contains(&subject) && !map.standing(subject).is_out() {
+                    node.membership.reception.give_up(subject, map.epoch);
+                    return Err(awaiting_new_machine(name, &node.membership.config().me().http));
+                }
                 map.draft().apply(&Change::Leave(subject)).map_err(refused)?;
-                let answering = probe(node, &map.neighbours(subject) | &[subject].into()).await;
                 // A destroyed disk has no vote left to lose, and its seats must pass on before a loss can be accepted.
                 if !destroyed {
                     map.check_removal(subject, &answering).map_err(refused)?;
@@ -129,7 +141,7 @@ impl MemberCommand {
             }
         };
         bring_about(node, change).await?;
-        Ok(ClusterStatus::of(&current(node)))
+        Ok(ClusterStatus::at(node))
     }
 }
 
@@ -155,6 +167,15 @@ async fn latest(node: &Node) -> Arc<ClusterMap> {
         let _ = timeout(WISH_EVERY, node.map.subscribe().wait_for(|map| map.epoch >= stored.epoch)).await;
     }
     current(node)
+}
+
+fn awaiting_new_machine(name: &str, here: &str) -> Error {
+    let message = format!(
+        "{name} cannot be removed yet, since most of the nodes that store the cluster's map do not answer. If they are \
+         only cut off, wait for them. If they are gone for good, start a new machine as {name}, on an empty folder and \
+         with `--join {here}`, which now takes its place. Do the same for the others, and run `trellis accept-loss`"
+    );
+    Error::new(ErrorCode::Unknown, message)
 }
 
 fn refused(refusal: Refusal) -> Error {

@@ -60,6 +60,7 @@ fn take_in(node: &Node, from: NodeId, message: Message) -> bool {
         *latest = Some(epoch).max(*latest);
     }
     lock(&membership.heard_at).insert(from, uptime());
+    membership.reception.note_alive(from);
     match message {
         Message::Epoch { epoch, wants_reply } if wants_reply || epoch < own => {
             Message::Epoch { epoch: own, wants_reply: false }.send(node, [from]);

@@ -96,6 +96,8 @@ pub struct Answer {
     pub is_founding: bool,
     /// Since its start it has rejoined and been filled in all its seats, so no other folder of that node is needed there.
     pub has_settled: bool,
+    /// The number that the asker may take without a change of the map. See [`Reception::give_up`].
+    pub vacancy: Option<NodeId>,
 }
 
 impl Answer {
@@ -129,8 +131,9 @@ pub struct Reception {
 struct State {
     role: Role,
     encoded_map: Bytes,
-    /// Peer addresses, as each node of this cluster has given its own.
-    found: BTreeMap<NodeId, String>,
+    /// Addresses, as each node of this cluster has given its own.
+    found: BTreeMap<NodeId, Member>,
+    vacancies: BTreeMap<NodeId, Vacancy>,
     /// The peer address of the last member of any cluster that asked.
     visitor: Option<String>,
     /// Whom [`Introduction::survivor`] names.
@@ -147,6 +150,28 @@ struct State {
     since_entry: Option<(Duration, Instant)>,
 }
 
+/// An operator's word that a node's disk is gone, which the map could not record.
+struct Vacancy {
+    /// Of the map at that time. A later one shows that the map can change again.
+    epoch: u64,
+    /// Two disks must not run under one number, so the first that asks keeps it.
+    taken_by: Option<DiskId>,
+}
+
+impl State {
+    fn found(&self) -> Vec<(NodeId, String)> {
+        self.found.iter().map(|(node, member)| (*node, member.peer.clone())).collect()
+    }
+
+    fn fill_vacancy(&mut self, change: &Change, disk: DiskId) -> Option<NodeId> {
+        let (&Change::Replace { node, .. }, Role::Member { epoch, .. }) = (change, self.role) else {
+            return None;
+        };
+        let vacancy = self.vacancies.get_mut(&node).filter(|it| it.epoch == epoch)?;
+        (*vacancy.taken_by.get_or_insert(disk) == disk).then_some(node)
+    }
+}
+
 impl Reception {
     pub fn new(
         config: &Config,
@@ -154,7 +179,7 @@ impl Reception {
         tls: Option<&trellis_transport::Tls>,
         (disk, role): (DiskId, Role),
     ) -> Result<Self> {
-        let (encoded_map, found, suspects, copies) = Default::default();
+        let (encoded_map, found, vacancies, suspects, copies) = Default::default();
         Ok(Self {
             config: config.clone(),
             key: hmac::Key::new(hmac::HMAC_SHA256, &secret.derive("inquiries", "")),
@@ -166,6 +191,7 @@ impl Reception {
                 role,
                 encoded_map,
                 found,
+                vacancies,
                 visitor: None,
                 survivor: None,
                 asked_to_found: None,
@@ -226,7 +252,26 @@ impl Reception {
     }
 
     pub fn found(&self) -> Vec<(NodeId, String)> {
-        lock(&self.state).found.clone().into_iter().collect()
+        lock(&self.state).found()
+    }
+
+    /// Where a node has last said that it is.
+    pub fn last_seen(&self, node: NodeId) -> Option<Member> {
+        lock(&self.state).found.get(&node).cloned()
+    }
+
+    /// Lets one empty folder at any address take this node's number, as one at its own address always may.
+    ///
+    /// A new number takes a change of the map, which is impossible once most of the machines that store it are gone.
+    /// Under the old number the folder is just the node on an empty disk, which has moved: it has no vote until it has
+    /// rejoined, and a majority of such disks orders nothing until the loss is accepted.
+    pub fn give_up(&self, node: NodeId, epoch: u64) {
+        lock(&self.state).vacancies.insert(node, Vacancy { epoch, taken_by: None });
+    }
+
+    /// Takes back [`Self::give_up`], since a process runs under that number.
+    pub fn note_alive(&self, node: NodeId) {
+        lock(&self.state).vacancies.remove(&node);
     }
 
     /// The peer address of a member that has asked since the last call, or else that of the survivor.
@@ -305,13 +350,15 @@ impl Reception {
             }
             _ => None,
         };
+        let vacancy = change.as_ref().and_then(|change| state.fill_vacancy(change, asker.disk));
+        let change = change.filter(|_| vacancy.is_none());
         let has_seen_twin = number.is_some_and(|node| state.copies.get(&node) == Some(&asker.process));
-        let found = if is_ours { state.found.clone().into_iter().collect() } else { Vec::new() };
+        let found = if is_ours { state.found() } else { Vec::new() };
         let since_entry = state.since_entry.map(|(time, noted)| time + noted.elapsed());
         let map = lacks_map.then(|| state.encoded_map.clone());
         let (is_founding, has_settled) = (state.is_founding, state.has_settled);
         drop(state);
-        let answer = Answer { from, map, found, has_seen_twin, since_entry, is_founding, has_settled };
+        let answer = Answer { from, map, found, has_seen_twin, since_entry, is_founding, has_settled, vacancy };
         Some((self.sign_reply(tag, &Reply::Answer(answer)), asker, change))
     }
 
@@ -327,7 +374,8 @@ impl Reception {
             (state.role, other.role)
             && cluster == its
         {
-            state.found.insert(node, other.member.peer.clone());
+            state.found.insert(node, other.member.clone());
+            state.vacancies.remove(&node);
         }
     }
 
