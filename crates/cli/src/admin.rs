@@ -60,7 +60,8 @@ impl Admin {
             let Some(seen_at) = &listed.seen_at else { continue };
             let Some(at) = self.map.members.iter().position(|it| it.name == listed.name) else { continue };
             let moved = Member { http: seen_at.clone(), ..self.map.members[at].clone() };
-            let is_at = |member| self.get::<NodeStatus>(member, "/v1/status").is_ok_and(|it| it.name == listed.name);
+            let is_at =
+                |member| self.get::<NodeStatus>(member, "/v1/status").is_ok_and(|it| it.name == listed.name);
             if !is_at(&self.map.members[at]) && is_at(&moved) {
                 self.map.members[at] = moved;
             }

@@ -89,8 +89,20 @@ pub fn run(args: LossArgs) -> Result<()> {
     let epoch = statuses.iter().flatten().map(|it| it.epoch + 1).max().unwrap_or_default();
     let loss =
         Some(Loss { epoch, shards: shards.map(|(id, _)| id).collect() }).filter(|it| !it.shards.is_empty());
+    let members = admin.map.members.iter().filter(|it| !is_destroyed(it));
+    // A folder with no note of the loss erases those shards at its next start, and may have their last copy. So all
+    // make the note before any gives up a shard.
+    if loss.is_some() {
+        let notice = Loss { epoch, shards: Vec::new() };
+        for member in members.clone() {
+            let noted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &notice);
+            noted.with_context(|| {
+                format!("nothing is given up, since {} was not told; run this again", member.name)
+            })?;
+        }
+    }
     // A sound node too may be waiting for entries that only a damaged one has told it of.
-    for member in admin.map.members.iter().filter(|it| !is_destroyed(it)) {
+    for member in members {
         let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &loss);
         accepted.with_context(|| format!("{} was not told; run this again", member.name))?;
     }

@@ -347,13 +347,14 @@ impl Teller {
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
         }
-        let mut sides =
-            words[if ["lag", "flap", "drop", "crawl", "skew", "scans", "narrow", "choke"].contains(&words[0]) {
-                2
-            } else {
-                1
-            }..]
-                .split(|word| *word == "from");
+        let mut sides = words[if ["lag", "flap", "drop", "crawl", "skew", "scans", "narrow", "choke"]
+            .contains(&words[0])
+        {
+            2
+        } else {
+            1
+        }..]
+            .split(|word| *word == "from");
         let mut side = || {
             sides.next().map(|names| names.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>())
         };

@@ -259,6 +259,32 @@ fn a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_
 }
 
 #[test]
+fn no_shard_is_given_up_until_the_folder_with_its_last_copy_has_noted_the_loss() {
+    let cluster = Cluster::of(three_regions());
+    let list = cluster.list();
+    list.add(EAST, "milk", 1);
+    let draft = cluster.node(EAST).unwrap().data.join("accepted.state.new");
+    fs::create_dir(&draft).unwrap();
+    wipe(&cluster, &[WEST, CENTRAL]);
+    start_waiting(&cluster, &[WEST, CENTRAL]);
+    for node in [WEST, CENTRAL] {
+        eventually("it knows", || {
+            when(get(&cluster.url(node, "/v1/status")), |it| it.is_ok() && it["forgetful"] == 32)
+        });
+    }
+    let accept = || trellis(cluster.dir(), &format!("accept-loss --yes --nodes {}", cluster.grpc(EAST)));
+    accept().fails_in_one_line(1, "nothing is given up");
+    cluster.kill(EAST).unwrap();
+    fs::remove_dir(&draft).unwrap();
+    cluster.restart(EAST);
+    eventually("it orders again", || {
+        accept();
+        when(get(&cluster.url(EAST, "/v1/status")), |it| it.is_ok() && it["takes_claims"] == true)
+    });
+    list.settles_on(json!({"milk": 1}));
+}
+
+#[test]
 fn a_restored_folder_founds_its_own_cluster_or_is_refused() {
     let cluster = Cluster::of(three_regions());
     let list = cluster.list();

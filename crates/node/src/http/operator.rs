@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use trellis_api::Overload;
+use trellis_api::{Error, ErrorCode, Overload};
 
 use super::Failure;
 use crate::errors;
@@ -109,14 +109,24 @@ async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
 /// An operator's word that what is damaged here, and has no copy left, is to be given up.
 ///
 /// The body is empty or `null`, or a [`trellis_map::Loss`] if most replicas of some shards have forgotten what they had decided.
+/// One with no shards gives up nothing. It only notes that this folder is in view, and so must not be void.
 async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus>, Failure> {
-    let loss = if body.is_empty() { Ok(None) } else { serde_json::from_slice(&body) };
+    let loss: Result<Option<trellis_map::Loss>, _> =
+        if body.is_empty() { Ok(None) } else { serde_json::from_slice(&body) };
     if let Some(loss) =
         loss.map_err(|error| errors::invalid(format!("{error}; use `trellis accept-loss`")))?
     {
-        let node = node.clone();
-        let noted = tokio::task::spawn_blocking(move || crate::membership::note_loss(&node, loss));
-        noted.await.expect("a panic ends the process");
+        let (is_notice, shared) = (loss.shards.is_empty(), node.clone());
+        let noted = tokio::task::spawn_blocking(move || crate::membership::note_loss(&shared, loss));
+        noted.await.expect("a panic ends the process").map_err(|error| {
+            Error::new(
+                ErrorCode::DiskFull,
+                format!("it cannot note the loss in its folder; make room there: {error}"),
+            )
+        })?;
+        if is_notice {
+            return status(State(node)).await;
+        }
     }
     let before = summary(&node).await?.status.clone();
     tracing::warn!(shards = before.damaged, lists = ?before.damaged_names, "an operator accepts what is lost");

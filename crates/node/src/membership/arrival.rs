@@ -500,10 +500,15 @@ impl Arrival<'_> {
             Ok(Entry::Take(place)) => Ok(Step::Arrive(place)),
             Ok(Entry::Ask(change)) => {
                 if let Some(member) = members.iter().choose(&mut rand::rng()) {
-                    let answer = self.reception.ask(member, Some(Plea::Change(change)), SURVEY_PATIENCE).await;
+                    let answer =
+                        self.reception.ask(member, Some(Plea::Change(change)), SURVEY_PATIENCE).await;
                     self.pleaded_at.set(Some(Instant::now()));
                     if let Some(node) = answer.ok().and_then(|it| it.vacancy) {
-                        return Ok(Step::Arrive(Box::new(Place { node, is_founding: false, map: map.clone() })));
+                        return Ok(Step::Arrive(Box::new(Place {
+                            node,
+                            is_founding: false,
+                            map: map.clone(),
+                        })));
                     }
                 }
                 Ok(Step::Wait(AWAITING_MAP.into()))

@@ -117,10 +117,16 @@ impl MemberCommand {
             }
             Self::Add { .. } => Change::Readmit(subject),
             Self::Remove { destroyed, .. } => {
-                let stewards = BTreeSet::from_iter(map.tenants(register::shard(&map)).iter().map(|it| it.node));
-                let answering = probe(node, &(&map.neighbours(subject) | &stewards) | &[subject].into()).await;
+                let stewards =
+                    BTreeSet::from_iter(map.tenants(register::shard(&map)).iter().map(|it| it.node));
+                let answering =
+                    probe(node, &(&map.neighbours(subject) | &stewards) | &[subject].into()).await;
                 let is_map_stuck = 2 * (&stewards & &answering).len() <= stewards.len();
-                if destroyed && is_map_stuck && !answering.contains(&subject) && !map.standing(subject).is_out() {
+                if destroyed
+                    && is_map_stuck
+                    && !answering.contains(&subject)
+                    && !map.standing(subject).is_out()
+                {
                     node.membership.reception.give_up(subject, map.epoch);
                     return Err(awaiting_new_machine(name, &node.membership.config().me().http));
                 }

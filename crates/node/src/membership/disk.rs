@@ -35,8 +35,12 @@ pub fn load(data: &DataFolder) -> Result<Folder> {
 }
 
 pub fn save(data: &DataFolder, encoded: &[u8]) -> Result<(), FolderError> {
+    with_reserve(data, || data.replace_mirrored(FILE, encoded))
+}
+
+fn with_reserve(data: &DataFolder, write: impl Fn() -> Result<(), FolderError>) -> Result<(), FolderError> {
     loop {
-        match data.replace_mirrored(FILE, encoded) {
+        match write() {
             Err(FolderError::Io { cause, .. })
                 if is_lack_of_room(&cause) && super::reserve::draw_on(data) => {}
             result => return result,
@@ -109,11 +113,10 @@ pub fn last_loss(data: &DataFolder, map: &ClusterMap) -> Loss {
     Loss { epoch: u64::from_le_bytes(*epoch), shards }
 }
 
-pub fn note_loss(data: &DataFolder, loss: &Loss) {
+pub fn note_loss(data: &DataFolder, loss: &Loss) -> Result<(), FolderError> {
     let bytes = postcard::to_extend(&loss.shards, loss.epoch.to_le_bytes().to_vec());
-    if let Err(error) = data.replace_file(LOSS_FILE, &bytes.expect("it can be written to memory")) {
-        tracing::warn!(%error, "cannot save that a loss was accepted");
-    }
+    let bytes = bytes.expect("it can be written to memory");
+    with_reserve(data, || data.replace_file(LOSS_FILE, &bytes))
 }
 
 /// Erases this folder's copies of `shards`, whatever they hold. The node must not have opened its store yet.

@@ -196,7 +196,7 @@ async fn end_founding(node: &Node) {
 }
 
 /// Waits for the disk.
-pub fn note_loss(node: &Node, mut loss: Loss) {
+pub fn note_loss(node: &Node, mut loss: Loss) -> Result<(), trellis_storage::FolderError> {
     let (Membership { folder, has_accepted_a_loss, .. }, map) = (&node.membership, current(node));
     let earlier = disk::last_loss(folder, &map);
     loss.epoch = loss.epoch.max(earlier.epoch);
@@ -205,8 +205,9 @@ pub fn note_loss(node: &Node, mut loss: Loss) {
         loss.shards.sort_unstable();
         loss.shards.dedup();
     }
-    disk::note_loss(folder, &loss);
+    disk::note_loss(folder, &loss)?;
     has_accepted_a_loss.notify_one();
+    Ok(())
 }
 
 /// The map may have no majority until the loss has been given up, and the node may restart before that.

@@ -358,7 +358,8 @@ impl Reception {
         let map = lacks_map.then(|| state.encoded_map.clone());
         let (is_founding, has_settled) = (state.is_founding, state.has_settled);
         drop(state);
-        let answer = Answer { from, map, found, has_seen_twin, since_entry, is_founding, has_settled, vacancy };
+        let answer =
+            Answer { from, map, found, has_seen_twin, since_entry, is_founding, has_settled, vacancy };
         Some((self.sign_reply(tag, &Reply::Answer(answer)), asker, change))
     }
 

@@ -151,7 +151,10 @@ impl Queues {
     }
 
     pub fn stays_jammed(&self, node: NodeId, lane: Lane, now: Duration) -> bool {
-        self.gauges.get(&(node, lane)).and_then(|gauge| gauge.jammed_since).is_some_and(|at| now > at + LASTING)
+        self.gauges
+            .get(&(node, lane))
+            .and_then(|gauge| gauge.jammed_since)
+            .is_some_and(|at| now > at + LASTING)
     }
 }
 

@@ -104,8 +104,14 @@ impl LogWriter {
             arrival: Condvar::new(),
             progress: Mutex::default(),
         });
-        let mut committer =
-            Committer { log, shared: shared.clone(), notify, reported_full: false, reported_crowded: false, last_found_full: None };
+        let mut committer = Committer {
+            log,
+            shared: shared.clone(),
+            notify,
+            reported_full: false,
+            reported_crowded: false,
+            last_found_full: None,
+        };
         let thread = thread::Builder::new().name("log".into()).spawn(move || {
             if let Err(error) = committer.run() {
                 lock(&committer.shared.inbox).stopping = true;
