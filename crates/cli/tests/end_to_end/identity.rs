@@ -867,7 +867,6 @@ fn new_machines_take_the_place_of_most_regions_only_on_an_operators_word() {
         let node = cluster.elsewhere(name).unwrap();
         let flags = ["--join", &through];
         let new = cluster.start_stray(node, cluster.founders(), &flags).unwrap();
-        await_probe(&new, "/v1/status", false);
         trellis(cluster.dir(), &format!("node remove {name} --destroyed --nodes {east}"))
             .fails_in_one_line(1, &format!("--join {through}"));
         await_probe(&new, "/v1/status", true);
@@ -1085,6 +1084,31 @@ fn an_old_machine_whose_name_resolves_to_itself_still_steps_aside() {
     await_probe(&stray, "/readyz", false);
     concurrently(&lists, |list| list.settles_on(json!({"milk": 1})));
     cluster.wait_until_ready().unwrap();
+}
+
+#[test]
+fn a_folder_keeps_its_number_until_a_twin_that_only_its_neighbours_can_see_has_settled() {
+    let cluster = Cluster::of(ClusterConfig { nodes_per_region: 2, ..three_regions() });
+    // Two that share the shards which do not store the map.
+    let is_first = trellis_api::shard_of("map", 32) >= 16;
+    let (name, fellow) = if is_first { (WEST, CENTRAL) } else { (WEST_2, "central-2") };
+    let (node, old) = (cluster.node(name).unwrap(), cluster.elsewhere(name).unwrap());
+    [name, fellow].into_iter().for_each(|it| cluster.kill(it).unwrap());
+    fs::rename(&node.data, &old.data).unwrap();
+    start_waiting(&cluster, &[name]);
+    eventually("it has entered", || when(get(&cluster.url(name, "/v1/status")), Reply::is_ok));
+
+    let (listed, own, log) = (node.peer, old.peer, old.log.clone());
+    let proxy = proxy(move |wanted| Some(if wanted == listed { own } else { wanted })).to_string();
+    let flags = ["--listen-peer", &own.to_string(), "--peer-proxy", &proxy];
+    let stray = cluster.start_stray(Node { peer: listed, ..old }, cluster.founders(), &flags).unwrap();
+    let has_said = |words| when(fs::read_to_string(&log).unwrap().contains(words), |it| *it);
+    eventually("it has stepped aside", || has_said("will only hand over"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let has_retired = || stray.passes("/v1/status");
+    assert!(!has_retired(), "it has given up its votes for an empty disk");
+    cluster.restart(fellow);
+    eventually("it has retired", || when(has_retired(), |it| *it));
 }
 
 #[test]

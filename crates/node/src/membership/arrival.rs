@@ -205,7 +205,7 @@ impl Arrival<'_> {
         }
         if twin.is_none()
             && !crate::serve::has_started_as_a_copy()
-            && !self.has_left_a_twin_behind(&place).await
+            && self.twin_left_behind(&place.map, place.node).await.is_none()
         {
             return Ok((place, None));
         }
@@ -243,11 +243,21 @@ impl Arrival<'_> {
 
     /// A node may be copied when it has just moved, and then neither it nor the copy is at the map's address. A copy
     /// that is there must not ask: the other would step aside for it, and it for the other.
-    async fn has_left_a_twin_behind(&self, Place { node, map, .. }: &Place) -> bool {
-        let (here, listed) = (&self.intent.me.peer, map.member(*node).map(|member| &member.peer));
+    async fn twin_left_behind(&self, map: &ClusterMap, node: NodeId) -> Option<Answer> {
+        let (here, listed) = (&self.intent.me.peer, map.member(node).map(|member| &member.peer));
         let is_worth_asking = |last: &String| last != here && listed != Some(last) && listed != Some(here);
-        let Some(last) = disk::last_address(self.data).filter(is_worth_asking) else { return false };
-        twin_at(self.reception, last, map, *node).await.is_some()
+        twin_at(self.reception, disk::last_address(self.data).filter(is_worth_asking)?, map, node).await
+    }
+
+    /// For a twin that does not answer at the map's address. This machine's name may resolve to itself, so that only
+    /// the neighbours can see the twin.
+    async fn has_hidden_twin_settled(&self, map: &ClusterMap, node: NodeId) -> bool {
+        if let Some(twin) = self.twin_left_behind(map, node).await {
+            return twin.has_settled;
+        }
+        let (contacts, plea) = (with_neighbours(&[], map, node), Plea::LookForSettledTwin(node));
+        let answers = self.reception.plead_with_all(&contacts, Some(&plea), ASK_PATIENCE);
+        answers.any(async |(_, answer)| answer.is_ok_and(|it| it.has_seen_twin)).await
     }
 
     /// This folder may have edits that the other copy lacks. Under a number of its own it hands them over, as any
@@ -268,9 +278,12 @@ impl Arrival<'_> {
             self.wait_because(awaiting_twin(&me.name));
         }
         let change = Change::Retire(Member { name: name.clone(), ..me.clone() });
-        let mut is_needed = false;
+        let mut is_needed = true;
         loop {
-            is_needed = twin.map_or(is_needed, |it| !it.has_settled);
+            is_needed = match twin {
+                Some(twin) => !twin.has_settled,
+                None => is_needed && !self.has_hidden_twin_settled(&map, node).await,
+            };
             if is_needed {
                 tokio::time::sleep(BETWEEN_ROUNDS.1 / 2).await;
             } else {

@@ -55,6 +55,8 @@ pub enum Plea {
     Change(Change),
     /// Of any member: see whether another process answers as the asker, at the asker's own address.
     LookForTwin,
+    /// The same from a folder that has stepped aside from this number. Only a twin that has settled counts.
+    LookForSettledTwin(NodeId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -296,9 +298,12 @@ impl Reception {
     /// Grants each [`Plea::LookForTwin`]. The plea comes before the look, so a restart is never taken for a copy.
     pub async fn look_for_twins(&self, patience: Duration) {
         let look = async |(node, suspect): (NodeId, Introduction)| {
-            let Some(cluster) = suspect.cluster() else { return };
+            let (Role::Member { cluster, .. } | Role::Aside { cluster }) = suspect.role else { return };
+            let must_have_settled = suspect.cluster().is_none();
             let answer = self.ask(&Contact::Peer(suspect.member.peer), None, patience).await;
-            if answer.is_ok_and(|it| it.from.is_twin_of(suspect.process, cluster, node)) {
+            if answer.is_ok_and(|it| {
+                it.from.is_twin_of(suspect.process, cluster, node) && (it.has_settled || !must_have_settled)
+            }) {
                 lock(&self.state).copies.insert(node, suspect.process);
             }
         };
@@ -331,7 +336,10 @@ impl Reception {
             state.visitor = Some(asker.member.peer.clone());
             self.has_news.notify_one();
         }
-        let number = if let Role::Member { node, .. } = asker.role { Some(node) } else { None };
+        let number = match (asker.role, &plea) {
+            (Role::Member { node, .. }, _) | (_, &Some(Plea::LookForSettledTwin(node))) => Some(node),
+            _ => None,
+        };
         let change = match plea {
             Some(Plea::Found(backup)) => {
                 state.asked_to_found = Some(backup);
@@ -343,7 +351,7 @@ impl Reception {
                 None
             }
             Some(Plea::Change(change)) if is_ours => Some(change),
-            Some(Plea::LookForTwin) if is_ours => {
+            Some(Plea::LookForTwin | Plea::LookForSettledTwin(_)) if is_ours => {
                 state.suspects.extend(number.map(|node| (node, asker.clone())));
                 self.has_suspects.notify_one();
                 None
