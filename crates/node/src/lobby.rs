@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use tokio::runtime::Handle;
@@ -125,7 +125,10 @@ fn http_routes(lobby: &Lobby) -> Router {
         .route("/readyz", unready.clone())
         .route("/readyz/ordered", unready)
         .route("/v1/admin/init", post(init))
-        .fallback(async |State(lobby): State<Lobby>| Failure::from(lobby.refusal()))
+        // An unread body may end the connection. A client that reused it could not tell whether its next request was taken.
+        .fallback(async |State(lobby): State<Lobby>| {
+            ([(header::CONNECTION, "close")], Failure::from(lobby.refusal()))
+        })
         .with_state(lobby.clone());
     let router = lobby.protect(router, |error| Failure::from(error).into_response());
     crate::http::labelled(router, Arc::new(unix_millis))

@@ -111,6 +111,21 @@ fn members_wait_for_one_init_which_needs_them_all() {
 }
 
 #[test]
+fn a_waiting_node_says_that_it_closes_the_connection_of_a_request_that_it_has_not_read() {
+    let cluster = Cluster::of(three_regions());
+    wipe(&cluster, &[WEST, CENTRAL, EAST]);
+    start_waiting(&cluster, &[WEST]);
+    let (address, body) = (cluster.node(WEST).unwrap().http, json!({"item": "milk"}).to_string());
+    let mut stream = TcpStream::connect(address).unwrap();
+    let head =
+        format!("POST /v1/lists/picnic/add HTTP/1.1\r\nhost: {address}\r\ncontent-length: {}", body.len());
+    stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    let lines = BufReader::new(stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+    let head = Vec::from_iter(lines);
+    assert!(head[0].contains("503") && head.contains(&"connection: close".into()), "{head:?}");
+}
+
+#[test]
 fn an_init_that_is_interrupted_at_any_moment_can_be_run_again() {
     for delay_ms in [100, 250, 400] {
         let cluster = Cluster::prepare(three_regions());
