@@ -1,0 +1,28 @@
+# A heal filled a disk that had room for all it fetched
+
+Status: fixed
+
+## How it showed
+
+A node with 42 MiB of room beyond the log's reserve fetched a backlog that takes 34 MiB in its store. It refused 8 of 26
+edits with `disk_full` meanwhile.
+
+## Cause
+
+A catch-up writes each list to the log, and a checkpoint copies it to the store up to 30 s later. Only a disk that was
+already full brought checkpoints forward. [An earlier attempt](disk-stalls.md) failed because the log was then kept for 65 s
+whatever the store had, which is no longer so.
+
+## Fix
+
+The log is *crowded* while it holds more than a quarter of the room that is left beyond its reserve. Shards then checkpoint
+at once, and catch-ups ask for nothing more until that has freed the log.
+
+## Test
+
+`tests/cases/disks-07-heal-fills-the-disk`.
+
+## Cost
+
+None on a disk with room for four times its log. On a fuller one, checkpoints are more frequent and a heal takes longer.
+With room for only a few seconds of ordinary traffic, a catch-up may wait until room is made. Not measured under load.

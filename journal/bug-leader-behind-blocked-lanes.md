@@ -1,0 +1,37 @@
+# A leader kept its shard while only its heartbeats got through
+
+Status: open in part
+
+## How it showed
+
+In the simulator, a leader's frames were dropped, or crawled at 500 bytes a second, while its heartbeats passed. The other
+four regions were connected, and every claim ended as `unknown` for as long as that lasted.
+
+## Cause
+
+Heartbeats have a connection of their own, and only they decided whether a leader was gone.
+
+## Fix
+
+A replica whose request is undecided after 700 ms probes the order lane to its leader, and so does one that is asked for a
+pre-vote. A leader whose probe takes two seconds more than the round trip counts as failed, if a majority remains without
+the blocked seats. A follower that hears the leader well also gives its vote once an entry has gone uncommitted for three
+seconds. Only the timing of elections changes, on which safety never rests.
+
+**What is still open.** If the leader can still commit, a replica that is cut off from it in this way orders nothing. Its
+clients get `unknown` or `no_majority`, and must ask another node. Another leader is no cure, since each may have such a
+replica. It takes a route round the link, and the mesh chooses routes by heartbeats alone. So the simulator still ends such
+faults before it demands claims at every replica of a bare majority. Without that, 1 of 1,500 seeds failed, in this way.
+
+## Test
+
+In `crates/sim/tests/bugs/ordering.rs`: `a_leader_whose_frames_are_lost_while_its_heartbeats_pass_is_replaced`,
+`a_leader_whose_lanes_crawl_while_its_heartbeats_pass_is_replaced` and
+`a_follower_that_still_hears_a_leader_without_a_majority_votes_for_another`.
+`known_issue_a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader` shows what is open.
+
+## Cost
+
+Up to ten small probes a second from each worker to a leader, while claims are slow or an election is asked for. Such a
+failover takes five to eight seconds, so the first claim ends as `unknown`. A leader whose queues an overload holds above
+two seconds may now be replaced too. Not measured on real processes.
