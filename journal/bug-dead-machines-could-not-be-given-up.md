@@ -19,7 +19,7 @@ A machine at a new address needed a new number, which only a majority of the map
 A removal with `--destroyed` skips that check, and `accept-loss` does not ask a destroyed node. The successors take the
 seats, and still order nothing until the loss is accepted.
 
-If most of the map's nodes are silent, the node that gets that command cannot change the map, and does not try. It lets
+If the map's shard has no majority, the node that gets that command cannot change the map, and does not try. It lets
 one empty folder of that name take the old number instead, at any address. That is the same as an empty disk at the old
 address which then moves, so no rule of the protocol changes, and there is still one map. The word lapses when the old node
 is heard, when the map changes, and at a restart. `accept-loss` finds such nodes where they last said that they were.

@@ -26,3 +26,5 @@ at once, and catch-ups ask for nothing more until that has freed the log.
 
 None on a disk with room for four times its log. On a fuller one, checkpoints are more frequent and a heal takes longer.
 With room for only a few seconds of ordinary traffic, a catch-up may wait until room is made. Not measured under load.
+Lists that were already asked for still come, so there must be room for one window of them twice. With 2,000 lists of 14 KB
+in place of the test's short ones, that is much of the backlog, and the same disk still filled in two runs of three.

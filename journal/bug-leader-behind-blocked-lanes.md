@@ -15,8 +15,8 @@ Heartbeats have a connection of their own, and only they decided whether a leade
 
 A replica whose request is undecided after 700 ms probes the order lane to its leader, and so does one that is asked for a
 pre-vote. A leader whose probe takes two seconds more than the round trip counts as failed, if a majority remains without
-the blocked seats. A follower that hears the leader well also gives its vote once an entry has gone uncommitted for three
-seconds. Only the timing of elections changes, on which safety never rests.
+the blocked seats. A follower that hears the leader well gives it up too, if it is asked for a pre-vote and then waits three
+seconds for a commit. Only the timing of elections changes, on which safety never rests.
 
 **What is still open.** If the leader can still commit, a replica that is cut off from it in this way orders nothing. Its
 clients get `unknown` or `no_majority`, and must ask another node. Another leader is no cure, since each may have such a

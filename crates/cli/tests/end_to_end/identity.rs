@@ -880,7 +880,10 @@ fn new_machines_take_the_place_of_most_regions_only_on_an_operators_word() {
     let (east, through) = (cluster.grpc(EAST), cluster.node(EAST).unwrap().http.to_string());
     let new = [WEST, CENTRAL].map(|name| {
         let node = cluster.elsewhere(name).unwrap();
-        let flags = ["--join", &through];
+        let flags = ["--join", &through, "--region", &node.region.clone()];
+        let [http, grpc, peer] = [node.http, node.grpc, node.peer].map(|it| it.to_string());
+        let flags =
+            [&flags[..], &["--listen-http", &http, "--listen-grpc", &grpc, "--listen-peer", &peer]].concat();
         let new = cluster.start_stray(node, cluster.founders(), &flags).unwrap();
         trellis(cluster.dir(), &format!("node remove {name} --destroyed --nodes {east}"))
             .fails_in_one_line(1, &format!("--join {through}"));

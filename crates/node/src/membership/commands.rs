@@ -1,6 +1,5 @@
 //! What an operator asks of any node about the members, and the answer to "how far has it come?".
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -98,7 +97,7 @@ impl MemberCommand {
     /// Returns once the map has it. The shards follow by themselves.
     pub(crate) async fn run(&self, node: &Node) -> Result<ClusterStatus, Error> {
         let (Self::Add { name } | Self::Remove { name, .. }) = self;
-        let map = latest(node).await;
+        let (map, has_majority) = latest(node).await;
         // A later node may have taken the name of the one whose disk is meant.
         let is_named = |node: &NodeId| map.member(*node).is_some_and(|member| member.name == *name);
         let awaited = map
@@ -117,16 +116,10 @@ impl MemberCommand {
             }
             Self::Add { .. } => Change::Readmit(subject),
             Self::Remove { destroyed, .. } => {
-                let stewards =
-                    BTreeSet::from_iter(map.tenants(register::shard(&map)).iter().map(|it| it.node));
-                let answering =
-                    probe(node, &(&map.neighbours(subject) | &stewards) | &[subject].into()).await;
-                let is_map_stuck = 2 * (&stewards & &answering).len() <= stewards.len();
-                if destroyed
-                    && is_map_stuck
-                    && !answering.contains(&subject)
-                    && !map.standing(subject).is_out()
-                {
+                let answering = probe(node, &map.neighbours(subject) | &[subject].into()).await;
+                let is_gone = destroyed && !answering.contains(&subject) && !map.standing(subject).is_out();
+                // The first read may only have met an election.
+                if is_gone && !has_majority && register::read(node).await.is_err() {
                     node.membership.reception.give_up(subject, map.epoch);
                     return Err(awaiting_new_machine(name, &node.membership.config().me().http));
                 }
@@ -165,20 +158,23 @@ pub fn already_founded(name: &str, map: &ClusterMap) -> Error {
 }
 
 /// An operator may know of a change sooner than gossip brings it here. Without a majority, this node's map must do.
-async fn latest(node: &Node) -> Arc<ClusterMap> {
-    if let Ok((_, bytes)) = register::read(node).await
+/// Also says whether there was one.
+async fn latest(node: &Node) -> (Arc<ClusterMap>, bool) {
+    let read = register::read(node).await;
+    let has_majority = read.is_ok();
+    if let Ok((_, bytes)) = read
         && let Ok(stored) = ClusterMap::decode(&bytes)
     {
         Message::Map(bytes.into()).send(node, [node.id]);
         let _ = timeout(WISH_EVERY, node.map.subscribe().wait_for(|map| map.epoch >= stored.epoch)).await;
     }
-    current(node)
+    (current(node), has_majority)
 }
 
 fn awaiting_new_machine(name: &str, here: &str) -> Error {
     let message = format!(
-        "{name} cannot be removed yet, since most of the nodes that store the cluster's map do not answer. If they are \
-         only cut off, wait for them. If they are gone for good, start a new machine as {name}, on an empty folder and \
+        "{name} cannot be removed yet, since the nodes that store the cluster's map have no majority. If they are \
+         only cut off or restarting, wait for them. If they are gone for good, start a new machine as {name}, on an empty folder and \
          with `--join {here}`, which now takes its place. Do the same for the others, and run `trellis accept-loss`"
     );
     Error::new(ErrorCode::Unknown, message)

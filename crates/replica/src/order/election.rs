@@ -49,8 +49,8 @@ pub struct Election {
     outdid_in: Option<u64>,
     /// For each follower, how far it had come, and when it last moved or was prodded.
     followers: [((u64, u64), Duration); Seat::MOST],
-    /// While a follower has entries beyond its commit: its term and that commit, and since when it has had those.
-    uncommitted: Option<((u64, u64), Duration)>,
+    /// A follower's lagging commit when another replica asked for a pre-vote, and when that first was.
+    timed_commit: Option<((u64, u64), Duration)>,
     last_proposal: Duration,
     first_fit_since: Option<Duration>,
     /// When bids were stopped for a handover, and when Raft was asked to make it.
@@ -106,19 +106,30 @@ impl Replica {
         }
         // The candidate may be the only one whose clients have noticed that the leader's frames do not arrive.
         self.doubt_leader(cx);
+        self.time_commit(cx);
         // One replica that has lost sight of a sound leader must not unseat it.
-        let has_failed = !self.is_sound(cx, leader) || self.is_commit_overdue(cx);
-        term > self.group.term() + 1 || has_failed && self.is_worth_a_term(cx, candidate)
+        term > self.group.term() + 1 || !self.is_sound(cx, leader) && self.is_worth_a_term(cx, candidate)
     }
 
-    /// The leader's frames may reach this follower and too few others, who then need its vote.
-    fn is_commit_overdue(&mut self, cx: &Context) -> bool {
+    /// The term and the commit of a follower that has entries beyond it.
+    fn lagging_commit(&self) -> Option<(u64, u64)> {
         let log = &self.group.raft().raft_log;
-        let awaited = (self.group.term(), log.committed);
         let is_waiting = log.last_index() > log.committed && self.group.leading_term().is_none();
-        let uncommitted = &mut self.election.uncommitted;
-        uncommitted.take_if(|(known, _)| *known != awaited);
-        is_waiting && cx.since(uncommitted.get_or_insert((awaited, cx.now())).1) > COMMIT_TIMEOUT
+        is_waiting.then_some((self.group.term(), log.committed))
+    }
+
+    fn time_commit(&mut self, cx: &Context) {
+        let commit = self.lagging_commit();
+        if commit != self.election.timed_commit.map(|(timed, _)| timed) {
+            self.election.timed_commit = commit.map(|commit| (commit, cx.now()));
+        }
+    }
+
+    /// The leader's frames may reach this follower and too few others. Those need its vote, and its longer log.
+    fn is_commit_overdue(&self, cx: &Context) -> bool {
+        let is_overdue =
+            |(timed, since)| cx.since(since) > COMMIT_TIMEOUT && self.lagging_commit() == Some(timed);
+        self.election.timed_commit.is_some_and(is_overdue)
     }
 
     /// A candidate that ails may never hear its votes, and would keep starting terms. So the well go first.
@@ -164,7 +175,7 @@ impl Replica {
     /// A leader is sound if it is well, or if it ails and no majority is better off.
     fn is_sound(&self, cx: &Context, leader: Seat) -> bool {
         match cx.health(self.tenancy.node(leader)) {
-            _ if self.blocked(cx).has(leader) => false,
+            _ if self.blocked(cx).has(leader) || self.is_commit_overdue(cx) => false,
             Health::Well => true,
             Health::Ailing => self.voters(cx, Health::Well).is_empty(),
             Health::Down => false,
