@@ -36,8 +36,8 @@ fn a_leader_whose_frames_are_lost_while_its_heartbeats_pass_is_replaced() {
             wait 1000
             {fault}
             ann@east claim milk  -> unknown
-            wait 3000
-            ann@east again       -> won 1 | won 1, unheard west
+            wait 5000
+            ann@east again       -> won 1
             wait 30000
             bob@south claim milk -> lost to ann, unheard west
         "
@@ -54,8 +54,8 @@ fn a_follower_that_still_hears_a_leader_without_a_majority_votes_for_another() {
         crash north
         drop order west from south east
         ann@east claim milk  -> unknown
-        wait 5000
-        ann@east again       -> won 1, unheard west north | won 1, unheard north
+        wait 8000
+        ann@east again       -> won 1
     ",
     );
 }
