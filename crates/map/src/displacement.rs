@@ -57,13 +57,6 @@ impl ClusterMap {
         !is_in_use && (listed.any(|(_, it)| is_there(it)) || self.vacated.iter().any(|(_, it)| it == peer))
     }
 
-    /// Whether a present or former member has this peer or HTTP address, or has lately moved away from it.
-    pub fn knows_address(&self, address: &str) -> bool {
-        let mut listed = self.members.values().chain(self.former.iter().map(|(_, it)| it));
-        listed.any(|it| it.peer == address || it.http == address)
-            || self.vacated.iter().any(|(_, peer)| peer == address)
-    }
-
     /// The oldest members of each region, which a restore is likeliest to use. A removed node's machine is free for any use.
     pub fn landmarks(&self) -> impl Iterator<Item = &Member> {
         self.regions.iter().flat_map(move |region| {

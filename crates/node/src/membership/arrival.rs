@@ -594,13 +594,6 @@ pub fn configured_contacts(config: &Config) -> Vec<Contact> {
     contacts
 }
 
-/// Whether the config names other nodes, and `map` knows none of their addresses.
-pub fn names_only_strangers(config: &Config, map: &ClusterMap) -> bool {
-    let peers = configured_peers(config).map(|member| &member.peer);
-    let mut addresses = peers.chain(configured_joins(config)).peekable();
-    addresses.peek().is_some() && !addresses.any(|address| map.knows_address(address))
-}
-
 fn configured_peers(config: &Config) -> impl Iterator<Item = &Member> {
     config.members.iter().chain(&config.others).filter(|member| member.name != config.name)
 }
