@@ -49,6 +49,9 @@ an edit that all were known to have.
 and the last tests of `names.rs`. The sessions of the random histories carry these names too.
 `known_issue_an_add_that_no_token_has_room_to_name_shows_through_its_twin` shows the open part, with one edit more than a token holds.
 
+In one run each of `tests/audit/run --profile cuts --seed 61 --seconds 150`, `copies_go_together` was broken 8 times when tokens named only
+their own edits, and once with the newest too. That one was not traced.
+
 ## Cost
 
 A token grows by 11 characters for each name: up to 87 for a session that edits, and up to 343 on a list that is busy, or while a region is away.
