@@ -38,8 +38,8 @@ unless a third was still applying old entries in between. Comparing would then f
 - With all logs lost, terms began again below those of the holds that had been saved, and nobody ever ended those.
 - A retried claim whose turn was given up could get the outcome that had since taken its position.
 - A replica on an empty disk may take the old entries from the log while the others give them up. It must then drop their outcomes with them.
-  What it agreed in them may not merge into the others' copy, so it takes that as it is. If it has also taken an edit
-  of its own on top, it still cannot, and its catch-up shows as stalled.
+  What it agreed in them may not merge into the others' copy, so it takes that as it is. An edit
+  of its own on top [is salvaged](bug-edit-on-given-up-turns.md).
 - Replicas with no store had rejoined under a bar, began new lives at the operator's word, and then waited for another word.
 - A replica that had lost its base and mended its holes still had no progress, so an empty disk matched it and passed for filled.
 - A peer's last progress said "filled", and its next incarnation answered a fetch from an empty disk, so a list read as empty. The answer now says itself whether its disk is being refilled.
@@ -79,8 +79,7 @@ since the map has no majority until it has taken effect. The price is the edits 
 
 ## Still open
 
-- If every replica that has a list's retirement has lost its progress, a retired edit may still be merged again: when those replicas' own rows are whole, so that none repairs the list,
-  or when the edit is replayed from a log onto the older row. Both follow from the code. No seed has shown either.
+If every replica that has a list's retirement has lost its progress, [a retired edit may still be merged again](bug-retired-edits-return-after-a-loss.md).
 
 ## "Nobody has it" is not for ever
 

@@ -57,7 +57,7 @@ A version vector cannot say "this edit, and not the one before it". Three ways w
   uncovered, so its sessions get `session_lost`, and a late original is a twin by its name. This was built.
 
 Two replicas that make shadows of one origin must make the same ones. So each first hears from all, and each answer carries the changes that wait there.
-The price: while a region is away such a list answers `behind` at the damaged node. And an edit with no id or number counts twice if its original turns up after its shadow was made.
+The price: while a region is away such a list answers `behind` at the damaged node. A node gives an id to every edit that has no number, so a late original always has a name.
 The same path saves edits that built on a row which the store has lost.
 
 A fetched difference is merged whole or not at all, so one that built on a lost edit used to be dropped. It is now taken apart into changes, which wait and are pooled like any.
@@ -117,9 +117,6 @@ fetched records and in stores too, and excuses an edit only when the last of the
 - *A sound replica should refuse reads while the damaged ones know of more.* It shows nothing older than it did before.
 
 ## Still open
-
-A replica keeps silent for at most 20 s while pieced entries await their commit. If a majority has lost its bases and takes longer to refill, a loss is reported meanwhile
-although there is none. It must not be accepted while the shard is catching up.
 
 An entry that is in no log stops the piecing for every list, also if its own list has a whole row that includes it. Applying the later entries list by list would
 mend that, but nothing would then tell which list had missed one.

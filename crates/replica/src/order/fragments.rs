@@ -37,7 +37,7 @@ const MAX_DOUBLINGS: u32 = 5;
 /// From the end of the pooling, for a leader to commit the entries or to offer a snapshot.
 const TIME_TO_COMMIT: Duration = Duration::from_secs(3);
 /// The same once this log has the entries. Their commit may wait for a majority to copy the shard, and that may never
-/// end before a loss is accepted.
+/// end before a loss is accepted. So it counts from when a peer last said that it was getting on.
 const TIME_TO_REFILL: Duration = Duration::from_secs(20);
 
 /// One entry, apart from its log.
@@ -226,6 +226,12 @@ impl Replica {
             // The pooling has left nothing to commit.
             self.fragments.last_hopeful = None;
         }
+        if self.awaits_commit(cx)
+            && let Some(at) = &mut self.fragments.last_hopeful
+        {
+            let copying = self.sources.known.iter().filter(|it| it.progress.is_copying);
+            *at = copying.map(|it| it.heard).fold(*at, Duration::max);
+        }
         if !self.may_piece_together(cx) {
             return self.fragments.next_ask = None;
         }
@@ -276,9 +282,12 @@ impl Replica {
     /// Whether entries from behind holes may be about to reach its objects. A damaged peer must not take this replica's
     /// word until then, or it would report as lost, or even give up, what is still whole.
     pub fn may_yet_regain_entries(&self, cx: &Context) -> bool {
-        let awaits_commit = self.can_order(cx) && !self.has_applied_its_bar();
-        let limit = if awaits_commit { TIME_TO_REFILL } else { TIME_TO_COMMIT };
+        let limit = if self.awaits_commit(cx) { TIME_TO_REFILL } else { TIME_TO_COMMIT };
         self.fragments.last_hopeful.is_some_and(|at| cx.since(at) < limit)
+    }
+
+    fn awaits_commit(&self, cx: &Context) -> bool {
+        self.can_order(cx) && !self.has_applied_its_bar()
     }
 
     pub fn on_ask_links(&mut self, cx: &mut Context, from: NodeId, after: u64) {

@@ -8,10 +8,12 @@
 //! turns is then simply old, and any other copy gives way to this one as to any that is turns ahead. An empty edit
 //! makes every replica fetch it.
 
-use trellis_lattice::{Object, Point, Seen};
+use trellis_lattice::{Dot, Malformed, Object, Point, Seen, changes_of_delta};
 
+use super::losses::Span;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
+use crate::spread::stream::Change;
 
 /// At 500 turns a second, an object would take 70 years for so many.
 const TURNS_PER_LINEAGE: u64 = 1 << 40;
@@ -30,10 +32,89 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// A replica on an empty disk may have taken old turns while the others gave them up. What it agreed in them
-    /// cannot be merged into their copy, and is given up too. Any other edit of its own must not be.
-    pub fn has_only_turns_given_up_beyond(&self, head: &Head, seen: &Seen) -> bool {
+    /// cannot be merged into their copy, which has `seen`, and is given up too. Its other edits must not be. They build
+    /// on what is given up, so they are [salvaged](crate::disk::salvage).
+    pub fn give_way_to_lineage(&mut self, head: &Head, seen: &Seen) -> Result<(), Malformed> {
+        if lineage_of(head.turn) <= lineage_of(self.slot.head.turn) {
+            return Err(Malformed);
+        }
         let agreed = self.slot.object.seen(Point::Agreed);
-        lineage_of(head.turn) > lineage_of(self.slot.head.turn)
-            && self.slot.seen().iter().all(|dot| agreed.has(dot) || seen.has(dot))
+        if self.slot.seen().iter().all(|dot| agreed.has(dot) || seen.has(dot)) {
+            return Ok(());
+        }
+        let (key, author) = (self.slot.key.clone(), self.slot.frontier(Point::Merged));
+        let changes = changes_of_delta(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &author.seen)?;
+        for (dot, payload) in changes.iter().filter(|(dot, _)| !seen.has(*dot)) {
+            self.replica.salvage(&Change { key: key.clone(), dot: *dot, author: author.clone(), payload });
+        }
+        // The shard's `have` goes on counting them, so they would pass for merged.
+        let spans = author.seen.iter().filter(Dot::is_edit);
+        let spans = spans.filter_map(|last| Span::between(seen.get(last.origin), last));
+        self.replica.losses.note_lost(self.cx.clock.wall_micros / 1000, &key, spans);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use trellis_lattice::list::{Edit, List};
+    use trellis_mesh::NodeId;
+
+    use super::*;
+    use crate::object::task::Task;
+    use crate::rig::{ME, Rig, edits, key};
+    use crate::spread::fetch::{Body, Caveats, Echo, Fetched};
+    use crate::{Action, Frontier, RequestId, Tenant, Ticket};
+
+    fn add(rig: &mut Rig, item: &str) {
+        let edit = Edit::Add { item, quantity: 1 }.encode();
+        let action = Action::edit(RequestId([item.as_bytes()[0]; 16]), edit);
+        let task = Task::request(Ticket(0), Frontier::default(), action, rig.cx.now());
+        rig.visit().run(task);
+    }
+
+    #[test]
+    fn an_edit_on_top_of_turns_that_were_given_up_is_kept_and_stalls_nothing() {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        (rig.replica().standing.disk.filled, rig.replica().standing.verified) = (true, true);
+        rig.replica().standing.rejoined = crate::Seats::first(5);
+        add(&mut rig, "milk");
+        let (delta, _) = rig.visit().unagreed();
+        rig.slot.object.agree(&delta).unwrap();
+        rig.slot.head.turn = 1;
+        add(&mut rig, "eggs");
+
+        let (head, mut object) = (Head { turn: TURNS_PER_LINEAGE, ..Head::default() }, Vec::new());
+        List::empty(&key()).encode(&mut object);
+        for peer in [1, 1, 2, 3, 4].map(NodeId) {
+            let fetched = Fetched {
+                key: key(),
+                echo: Echo { asker: rig.replica().origin, sent: Duration::from_secs(1), bulk: false },
+                server: edits(peer, 1).iter().next().unwrap().origin,
+                seen: Seen::default(),
+                is_abridged: false,
+                baselines: Default::default(),
+                turn: head.turn,
+                index: 0,
+                forgotten: Default::default(),
+                is_partial: false,
+                is_refilling: false,
+                body: Body::Whole {
+                    head: head.clone(),
+                    object: object.clone().into(),
+                    beyond: None,
+                    after: 0,
+                    outcomes: Vec::new(),
+                },
+            };
+            rig.visit().on_fetched(peer, Box::new(fetched), Caveats::default());
+            assert_eq!(rig.slot.head.turn, TURNS_PER_LINEAGE);
+            rig.visit().begin_salvage();
+        }
+        let mut view = Vec::new();
+        rig.slot.object.view(Point::Merged, &mut view);
+        assert!(view.windows(4).any(|it| it == b"eggs") && !rig.visit().awaits_salvage());
     }
 }

@@ -66,6 +66,8 @@ pub struct CatchUp {
     behind_at: Option<Duration>,
     /// When the last page or object came, or nothing was needed.
     moved: Duration,
+    /// See [`Progress::is_copying`](super::progress::Progress::is_copying).
+    pub is_copying: bool,
 }
 
 impl CatchUp {
@@ -159,6 +161,11 @@ impl Replica {
         if !self.catch_up.active.as_ref().map_or(admitted, has_turn) {
             self.catch_up.moved = self.catch_up.moved.max(cx.window.last_progress());
         }
+        self.catch_up.is_copying = self.group.awaited_snapshot().is_some_and(|index| {
+            let mut sound =
+                self.sources.known.iter().filter(|it| cx.reaches(it.node) && !it.progress.damaged);
+            sound.any(|it| it.progress.copied >= index) && self.catch_up_stalled_for(cx) < PROGRESS_TIMEOUT
+        });
         if self.catch_up.active.is_some() {
             self.log_bookmark(cx);
             self.watch_source(cx);

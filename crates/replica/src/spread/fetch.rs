@@ -471,8 +471,8 @@ impl<O: Object> Visit<'_, O> {
                 let mut retired = self.dots_of_baselines(fetched).ok_or(Malformed)?;
                 retired.join(&fetched.seen);
                 let merged = theirs.merge(&self.cx.bytes(|out| self.slot.object.unagreed(out)), &retired);
-                if merged.is_err() && !self.has_only_turns_given_up_beyond(head, &fetched.seen) {
-                    return Err(Malformed);
+                if merged.is_err() {
+                    self.give_way_to_lineage(head, &fetched.seen)?;
                 }
                 self.slot.object = theirs;
                 Ok(())

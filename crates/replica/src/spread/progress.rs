@@ -25,6 +25,8 @@ pub struct Progress {
     pub copied: u64,
     /// It gets this far by catching up, and needs the entries that follow.
     pub copying_to: Option<u64>,
+    /// It is copying a snapshot from a sound peer, and getting on with that.
+    pub is_copying: bool,
     /// The oldest of its own changes that it can send again.
     pub resends_from: Option<Dot>,
     pub lives: Digest,
@@ -108,6 +110,7 @@ impl Replica {
             have: self.streams.have(),
             copied: self.copied(),
             copying_to: self.catch_up.target_index().or(is_ahead_of_log.then_some(self.sources.copied)),
+            is_copying: self.catch_up.is_copying,
             resends_from: self.sent.oldest(self.origin),
             lives: self.lives.digest(),
             seated: self.tenancy.seat.is_some(),

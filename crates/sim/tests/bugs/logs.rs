@@ -549,6 +549,44 @@ fn whole_checkpoints_are_brought_up_to_date_from_the_logs_though_a_rotten_one_le
     with_rotten_checkpoints("heal\nwait 15000");
 }
 
+/// South has the only whole row, and leads. The claim that it lacks is committed only once a third replica has refilled.
+#[test]
+fn no_loss_is_reported_while_a_majority_refills_however_long_that_takes() {
+    const LISTS: usize = 150;
+    let others: String = (1..LISTS).map(|n| format!("n{n}@west:{n} add tea 1 -> ok\n")).collect();
+    let nothing_is_lost = "wait 1000\nexpect east not lost\n".repeat(45);
+    trellis_sim::tell_times(
+        2,
+        &format!(
+            "
+            with log holes
+            with {LISTS} lists
+            annie@west add milk 1    -> ok
+            {others}
+            n1@west:1 claim tea      -> won 1
+            wait 1000
+            checkpoint west central north south east
+            annie@west claim milk    -> won 1
+            wait 1500
+            checkpoint east
+            wait 600
+            crash west central north south east
+            erase annie south
+            rot-rows milk east
+            ruin west central north
+            drop Raft.RequestPreVote Raft.RequestVote from west central north east
+            narrow 600 west central north
+            mend west central north south east
+            gus@east read
+            {nothing_is_lost}
+            heal
+            wait 15000
+            eve@east claim milk      -> lost to annie
+        "
+        ),
+    );
+}
+
 #[test]
 fn an_operator_who_is_early_gives_up_no_claim_that_can_be_pieced_together() {
     with_rotten_checkpoints(
