@@ -20,13 +20,14 @@ repaired also names the lists with edits that only it had, so a backup that begi
 The backup is still taken, with all that is left, and exits with 3.
 
 After each checkpoint, the log names the lists that it has stored with edits which no peer has (`repair/unspread_edits.rs`). A repair that ends without such an edit
-notes it as missing, and so does a salvage that merges an edit without its predecessor. The note ends when the edit turns up, or with `accept-loss`.
+notes it as missing, and so does a salvage that merges an edit without its predecessor, or finds a gap in its own node's numbers that no peer can fill. The note ends when the edit turns up, or with `accept-loss`.
 `trellis status` shows it. The list serves, and its shard counts as settled.
 
 Where the names do not reach, a repair assumes the worst if some stored edit is at no sound peer: beyond 1,024 lists of a shard, when the log is lost too,
 or when the edit had spread only to another damaged replica.
 
-A loss of which no trace is left is not noted: an emptied disk, or a hole in the log that took a list's last edits.
+A loss of which no trace is left is not noted: an emptied disk, or a hole in the log after which its node made no edit in that shard.
+A gap is forgotten if the node checkpoints and restarts again before every peer has answered.
 
 ## Test
 

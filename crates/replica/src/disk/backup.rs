@@ -71,7 +71,7 @@ impl<O: Object> Shard<O> {
             strays: replica.strays.to_vec().into_iter().chain(unspread).collect(),
             log: replica.group.log().end(),
             held: held.map(|offer| Held { term: offer.term, turn: offer.turn(), key: offer.key }).collect(),
-            knows_of_loss: replica.losses.is_unaccepted(),
+            knows_of_loss: replica.losses.is_unaccepted() || replica.checkpoints.salvage.has_gaps(),
         })
     }
 

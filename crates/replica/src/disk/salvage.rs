@@ -96,11 +96,20 @@ pub struct Salvage {
     /// Where in the Raft log each term began, as far as the salvaged records show.
     terms: Vec<LogEnd>,
     pub(super) lost_holds: Vec<HoldName>,
+    /// This node's latest edits behind the hole.
+    own_edits: Seen,
+    /// The last dot of each stretch of this node's edits that the log skips, until the peers have said whether they have it.
+    gaps: Vec<Dot>,
 }
 
 impl Salvage {
     pub fn is_done(&self) -> bool {
         self.objects.is_empty()
+    }
+
+    /// Whether acknowledged edits were in the hole, and it is not yet known whether a peer has them.
+    pub fn has_gaps(&self) -> bool {
+        !self.gaps.is_empty()
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
@@ -249,7 +258,10 @@ impl Replica {
         }
         self.checkpoints.note_write(BatchId(0));
         match record {
-            Record::Change(change) => self.salvage(&change),
+            Record::Change(change) => {
+                self.look_for_gap(cx, change.dot);
+                self.salvage(&change);
+            }
             Record::History(key, run) => self.checkpoints.logged_runs.add(key, run),
             Record::Baseline(dots) => self.baselines.restore(dots),
             Record::Fetched(mut fetched) => {
@@ -288,6 +300,37 @@ impl Replica {
         }
     }
 
+    /// A node numbers its edits across the shard. So a gap shows lost edits even of objects that have no later one.
+    fn look_for_gap(&mut self, cx: &Context, dot: Dot) {
+        if node_of(dot.origin) != cx.settings.node || dot.origin.is_shadow() {
+            return;
+        }
+        let Salvage { own_edits, gaps, .. } = &mut self.checkpoints.salvage;
+        let last = own_edits.get(dot.origin).max(self.streams.next_of(dot.origin).number - 1);
+        // If the base is lost, the edits before the log's first are in rows, and their repair tells what is lost.
+        if dot.number > last.saturating_add(1) && (last > 0 || !self.damage.exists()) {
+            gaps.push(Dot { number: dot.number - 1, ..dot });
+        }
+        own_edits.add(dot);
+    }
+
+    /// A gap that no peer can fill is a loss, of which backups must know.
+    fn weigh_gaps(&mut self, cx: &Context) {
+        let is_filled = |dot: &Dot| self.sources.known.iter().any(|it| it.progress.have.has(*dot));
+        self.checkpoints.salvage.gaps.retain(|dot| !is_filled(dot));
+        let has_told_all = |seat| {
+            let source = self.sources.get(self.tenancy.node(seat));
+            source.is_some_and(|it| it.progress.rejoined && !it.progress.refilling)
+        };
+        if self.checkpoints.salvage.is_done()
+            && self.tenancy.others().iter().all(has_told_all)
+            && cx.can_write()
+        {
+            self.losses.note_missing(None, std::mem::take(&mut self.checkpoints.salvage.gaps));
+            self.checkpoints.note_write(BatchId(0));
+        }
+    }
+
     /// If every replica forgot a term, it could have a second leader, whose entries would pass for the first one's.
     fn note_term(&mut self, term: u64) {
         let hard = &mut self.group.log_mut().hard;
@@ -322,6 +365,9 @@ impl Replica {
     }
 
     pub fn tick_salvage(&mut self, cx: &Context) {
+        if self.checkpoints.salvage.has_gaps() {
+            self.weigh_gaps(cx);
+        }
         if self.checkpoints.salvage.unbegun.is_empty() || !self.has_caught_up_for_salvage() || !cx.can_write()
         {
             return;

@@ -160,6 +160,7 @@ impl Replica {
     pub fn has_news(&self, cx: &Context) -> bool {
         let mine = self.progress();
         self.sources.known.iter().any(|source| source.owed_reply && cx.reaches(source.node))
+            || self.checkpoints.salvage.has_gaps()
             || self.correspondents(cx).into_iter().any(|node| !self.agrees_with(node, &mine))
     }
 

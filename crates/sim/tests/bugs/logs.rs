@@ -198,24 +198,29 @@ fn a_lost_edit_takes_no_later_one_with_it_and_its_session_is_told() {
 
 #[test]
 fn a_backup_is_not_whole_over_an_edit_that_is_known_to_have_been_in_a_hole() {
-    tell(
+    for (before, list, backup) in
+        [("cut west", 0, "falls short"), ("cut west", 1, "falls short"), ("", 1, "")]
+    {
+        tell(&format!(
+            "
+            with log holes
+            with 2 lists
+            {before}
+            ann@west add apples 1       -> ok
+            wait 200
+            bob@west:{list} add eggs 6  -> ok
+            crash west
+            erase apples west
+            heal
+            settle
+            rest
+            backup {backup}
+            accept-loss west central north south east
+            wait 100
+            backup
         "
-        with log holes
-        cut west
-        ann@west add apples 1  -> ok
-        wait 50
-        bob@west add eggs 6    -> ok
-        crash west
-        erase apples west
-        heal
-        settle
-        rest
-        backup falls short
-        accept-loss west central north south east
-        wait 100
-        backup
-    ",
-    );
+        ));
+    }
 }
 
 #[test]
