@@ -78,6 +78,7 @@ Rot, the operator's slips and the new kinds of edit were not run against the old
 
 - With scans that take seconds and a list in use, each catch-up can end behind the live stream, so that another begins. `slow-refill` rarely fails on that.
 - A lone node whose catalog is damaged in its first unused slot, and whose first write of a shard was cut short, reports that shard as lost.
+  The same bytes are left if rot takes a used slot and the end of that write, so it cannot be sure, and refuses.
 - A leader whose links carry 1 KB a second while its heartbeats pass keeps its shard, and the majority beside it cannot order. As with links that
   drop frames unseen, answers are checked but progress is not demanded.
 - With three regions, a disk that is gone and a restart of another node need `vouch`. The simulated operator gives it after three seconds.

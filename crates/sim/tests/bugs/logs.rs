@@ -658,6 +658,45 @@ fn a_fetched_edit_that_builds_on_a_lost_one_is_saved_as_a_change_would_be() {
     );
 }
 
+/// The decrease comes after the first checkout. Beside it, the eggs are left alone, are bought, or are mostly taken.
+#[test]
+fn a_fetched_decrease_that_is_salvaged_takes_from_its_own_round() {
+    for (meanwhile, left) in [
+        ("", "eggs 4"),
+        ("fay@east checkout 1\nwait 3000\nfay@east add eggs 3 -> ok", "eggs 3"),
+        ("fay@east change eggs -5 -> ok\nfay@east add eggs 3 -> ok", "eggs 2"),
+    ] {
+        tell(&format!(
+            "
+            with log holes
+            bob@west add eggs 5      -> ok
+            bob@west checkout 0      -> won, eggs 5
+            bob@west add eggs 6      -> ok
+            bob@west claim tea       -> absent
+            wait 2000
+            checkpoint west central north south east
+            wait 1000
+            cut west central
+            wait 3000
+            ann@west add apples 1    -> ok
+            wait 500
+            drop Change Resend List from west central
+            bob@west change eggs -2  -> ok
+            bob@central read         -> apples 1, eggs 4
+            wait 500
+            {meanwhile}
+            crash west central
+            erase eggs west
+            erase apples west central
+            heal
+            settle
+            rest
+            cat@east read            -> {left}
+        "
+        ));
+    }
+}
+
 #[test]
 fn a_session_is_not_lost_while_its_edit_waits_behind_a_hole_in_a_third_log() {
     tell(
