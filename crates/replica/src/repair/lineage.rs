@@ -109,7 +109,7 @@ mod tests {
                     outcomes: Vec::new(),
                 },
             };
-            rig.visit().on_fetched(peer, Box::new(fetched), Caveats::default());
+            rig.visit().on_fetched(peer, Box::new(fetched), Caveats::default(), None);
             assert_eq!(rig.slot.head.turn, TURNS_PER_LINEAGE);
             rig.visit().begin_salvage();
         }
