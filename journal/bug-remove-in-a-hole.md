@@ -15,9 +15,13 @@ But a replica with a hole has seen much, and only cannot read it.
 In a hole, a `remove`, `set` or decrease covers the shard's version vector, which names every edit that the replica has merged
 (`replica/src/spread/edit.rs`). So it takes the recent add, and also what lies in the hole. It takes nothing that the replica had not received.
 
+A replica whose base has rotted is refilled like an empty disk, and so had the same fault once its list was repaired, until a peer had also verified it.
+It no longer counts as lacking such a list. If it restarts once more before it is filled, it counts as an empty disk again.
+
 ## Test
 
-`tests/cases/audit-02-remove-in-a-hole-takes-nothing`, and `a_remove_in_a_hole_takes_all_that_its_replica_had_seen` in the simulator.
+`tests/cases/audit-02-remove-in-a-hole-takes-nothing`, and `a_remove_in_a_hole_takes_all_that_its_replica_had_seen` and
+`a_set_at_a_replica_that_has_lost_its_base_takes_what_that_replica_has_seen` in the simulator.
 
 ## Cost
 

@@ -109,6 +109,8 @@ pub struct Checkpoints {
     pub chain: Chain,
     /// The log is damaged between the last generation that was replayed and the next.
     pub has_gap: bool,
+    /// Rot had taken the base when this run began.
+    pub was_base_lost: bool,
     pub logged_runs: LoggedRuns,
     /// The generation whose first record has been written.
     pub opened: Option<u64>,
@@ -152,6 +154,7 @@ impl Checkpoints {
             salvage: Salvage::default(),
             chain: Chain::default(),
             has_gap: false,
+            was_base_lost: false,
             logged_runs: LoggedRuns::default(),
             opened: None,
             repaired_by: 0,

@@ -463,6 +463,9 @@ impl<O: Object> Shard<O> {
             return;
         }
         cx.counters.holes_found += new.len() as u64;
+        let checkpoints = &mut self.replica.checkpoints;
+        checkpoints.was_base_lost |=
+            checkpoints.stored == 0 && new.values().flatten().any(|hole| hole.table == Table::Bases);
         // The copy in memory may be the only one left.
         let is_hit = |key: &&Key| {
             let key = object_key(self.replica.id, key.as_bytes());

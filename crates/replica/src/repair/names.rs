@@ -275,7 +275,9 @@ impl<O: Object> Shard<O> {
             return;
         }
 
-        search.asking.take_if(|asking| !cx.reaches(asking.node));
+        // One that has lost its seat may never answer, and its answer would not count.
+        let has_left = |node| node != me && replica.tenancy.seat_of(node).is_none();
+        search.asking.take_if(|asking| !cx.reaches(asking.node) || has_left(asking.node));
         if let Some(silent) =
             search.asking.as_mut().filter(|it| it.node != me && it.retry.is_in_vain() && it.retry.is_due(cx))
         {
@@ -357,6 +359,20 @@ impl<O: Object> Shard<O> {
         }
         self.replica.damage.name_search = Some(search);
     }
+}
+
+#[test]
+fn a_search_does_not_wait_for_a_node_that_has_lost_its_seat() {
+    use crate::rig::{ME, NEIGHBOUR, Rig};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    let hole = Hole { id: 1, table: Table::Objects, keys: vec![0]..vec![9], fingerprints: None };
+    let mut search = NameSearch::new(vec![hole.clone()], false);
+    (search.has_own_names, search.answered) = (true, rig.replica().tenancy.others());
+    search.asking = Some(Asking { node: NEIGHBOUR, from: Vec::new(), retry: Retry::default(), told: None });
+    rig.replica().damage.holes.insert(1, vec![hole]);
+    rig.replica().damage.name_search = Some(search);
+    rig.shard.tick_name_search(&mut rig.cx, Case(1), &Mark::default());
+    assert!(rig.replica().damage.name_search.as_ref().is_some_and(|it| it.asking.is_none()));
 }
 
 #[test]

@@ -146,7 +146,8 @@ impl<O: Object> Visit<'_, O> {
 
     /// Whether the disk is empty or has lost the object, and no peer has supplied it.
     pub fn lacks_object(&self) -> bool {
-        self.replica.is_refilling() && self.slot.verified.is_none()
+        // A disk that has lost its base is refilled too, but is not empty: its objects come back by their repair.
+        self.replica.is_refilling() && self.slot.verified.is_none() && !self.replica.checkpoints.was_base_lost
             || self.replica.is_unusable(&self.slot.key)
     }
 

@@ -510,6 +510,31 @@ fn a_remove_in_a_hole_takes_all_that_its_replica_had_seen() {
     );
 }
 
+/// West is repaired, but no peer can supply the list, so it cannot verify its copy or finish its refill.
+#[test]
+fn a_set_at_a_replica_that_has_lost_its_base_takes_what_that_replica_has_seen() {
+    tell(
+        "
+        with 2 lists
+        with checkpoints every 150
+        ann@west add milk 1    -> ok
+        wait 2000
+        crash west
+        rot-bases west
+        drop Fetched to west
+        drop Change Resend Listed from east
+        eve@east:1 add tea 1   -> ok
+        mend west
+        wait 4000
+        bob@west add milk 27   -> ok
+        cat@west set milk 81   -> ok
+        heal
+        settle
+        dan@east read ordered  -> milk 81
+    ",
+    );
+}
+
 #[test]
 fn a_session_is_told_of_its_lost_edit_though_more_lists_lost_one_than_the_record_names() {
     const LISTS: usize = 600;
