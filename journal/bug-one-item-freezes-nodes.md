@@ -24,7 +24,8 @@ they are, and one more edit costs in proportion to the edits that knew it before
   that count for an offer are then a suffix of each lane, and the higher numbers of its own writer.
 - Blind decreases are settled in the order of the dots that they saw, which has no cycles. Each tries a few likely
   offers in its past, not all.
-- Decreases that came after the same removals share one pass over the removed rows (`bag/shrink.rs`). That is exact.
+- Decreases that came after the same removals share one pass over the removed rows (`bag/shrink.rs`), and
+  [others share most of it](bug-decreases-among-removes-froze-nodes.md). That is exact.
 - A fold is left undone if one of its checks would compare over a million pairs, and a few for each edit. The count depends on the agreed rows
   alone, so all replicas decide alike.
 

@@ -537,6 +537,18 @@ mod tests {
                 assert_eq!(pile.value(cx, point), whole.value(), "{point:?}");
                 assert!(point == Point::Agreed || summary == Summary::of(&whole));
             }
+            if rows.len().is_multiple_of(8) {
+                let (scene, blind) =
+                    (Scene { rows: &rows, cx }, rows.iter().filter(|row| row.blind().is_some()));
+                let (whole, blind) = (Tally::uncounted(scene, 0..rows.len()), Vec::from_iter(blind));
+                let one_by_one =
+                    Vec::from_iter(blind.iter().map(|row| whole.removed_since(scene, row, |_| true)));
+                assert_eq!(
+                    whole.removed_since_each(scene, &blind, |_| true),
+                    one_by_one,
+                    "chains change a sum"
+                );
+            }
             if let Pile::Tall(tall) = pile
                 && rows.len().is_multiple_of(4)
             {

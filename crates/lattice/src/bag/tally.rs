@@ -181,7 +181,7 @@ impl Tally {
     }
 
     /// A removal as it counts beside its other copies.
-    fn narrowed<'a>(&self, scene: Scene<'a>, removal: &'a Row) -> Cow<'a, Row> {
+    pub fn narrowed<'a>(&self, scene: Scene<'a>, removal: &'a Row) -> Cow<'a, Row> {
         let overtaken = (!self.overtaken.is_empty()).then(|| self.as_overtaken(scene, removal)).flatten();
         overtaken.map_or(Cow::Borrowed(removal), |it| Cow::Owned(it.narrowed(scene.cx)))
     }

@@ -289,3 +289,13 @@ fn a_blind_decrease_from_one_side_of_a_cut_unpacks_neither_backlog() {
         assert!(each < 80, "{each} bytes for each edit");
     }
 }
+
+/// See journal/bug-one-edit-recounts-its-item.md. The memory shows how many rows that one step has unpacked and counted.
+#[test]
+#[should_panic(expected = "one edit has unpacked every add")]
+fn known_issue_one_decrease_counts_all_the_adds_of_its_item_in_one_step() {
+    let mut list = after_an_absence(20_000, &[Edit::Add { item: "milk", quantity: 1 }]);
+    let before = list.object.heap_bytes();
+    list.edit(&Edit::Change { item: "milk", by: -1 }.encode());
+    assert!(list.object.heap_bytes() < 2 * before, "one edit has unpacked every add");
+}

@@ -2,7 +2,7 @@
 //! proportion to its edits, and must give the same quantity at every replica.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit};
@@ -355,4 +355,62 @@ fn nor_is_a_checkout_after_thousands_of_repeated_removes() {
         all.collect(Replica::whole_cut);
         assert_eq!(milk(&all), 0);
     });
+}
+
+/// Each decrease came after other removes than the last did, and ends with the add that it saw.
+#[test]
+fn nor_is_a_merge_of_decreases_that_roamed_between_thousands_of_removes() {
+    within_minutes(|| {
+        for writers in [0, 1, 7] {
+            let [mut west, mut east] = [1, 2].map(|origin| Replica::new(list::KIND, origin));
+            let remove = Edit::Remove { item: "milk" }.encode();
+            for round in 0..40_000 {
+                let manner = |step: u64, token| {
+                    let number = 3 * round + step;
+                    let numbered = round.checked_rem(writers).map(|writer| Numbered { writer, number });
+                    Manner {
+                        name: EditName::new(Some(&number.to_le_bytes()), numbered),
+                        token,
+                        ..Manner::default()
+                    }
+                };
+                west.try_edit(&change(1), &manner(1, Token::default())).unwrap();
+                // Another session's, which no remove at the other replica follows by its number.
+                east.try_edit(&change(-1), &Manner { token: west.token(), ..Manner::under(!round) }).unwrap();
+                west.try_edit(&remove, &manner(3, Token::default())).unwrap();
+            }
+            west.edit(&change(5));
+            let mut all = west.join(&east);
+            assert_eq!(milk(&all), 5);
+            all.collect(Replica::whole_cut);
+            assert_eq!(milk(&all), 5);
+        }
+    });
+}
+
+/// See journal/bug-decreases-among-removes-froze-nodes.md. It takes dozens of times as long.
+#[test]
+#[should_panic(expected = "each decrease passes over all the adds")]
+fn known_issue_huge_decreases_between_removes_cost_the_square_of_their_number() {
+    const EDITS: u64 = 6000;
+    let merge = |by: i64, tries| {
+        let [mut west, mut east, mut north] = [1, 2, 3].map(|origin| Replica::new(list::KIND, origin));
+        let remove = Edit::Remove { item: "milk" }.encode();
+        (0..EDITS).for_each(|_| drop(west.edit(&change(1))));
+        for id in 0..EDITS {
+            let mut token = west.token();
+            north.edit(&remove);
+            token.join(&north.token());
+            east.try_edit(&change(by), &Manner { token, ..Manner::under(id) }).unwrap();
+        }
+        west.edit(&remove);
+        west.merge(&north);
+        let timed = |_| {
+            let began = Instant::now();
+            west.join(&east);
+            began.elapsed()
+        };
+        (0..tries).map(timed).min().unwrap()
+    };
+    assert!(merge(-1_000_000, 1) < 3 * merge(-1, 10), "each decrease passes over all the adds");
 }
