@@ -28,6 +28,10 @@ Four rules follow from an entry that is committed and not yet taken:
 - A repair is not told that this replica is behind, if a collection may be the only reason.
 - A claim whose entry would collect such an object goes by the leader, since a confirmed offer cannot wait for a job.
 
+The list's own claims wait for each collection, so a large list gets few. The leader puts no cut in an entry while another with one
+is on its way, and a fold waits for the pass that the next edits will need anyway. For a list that is being claimed, the job
+also counts the agreed edits, which the next claim would do on the thread.
+
 | Set aside | Because |
 |---|---|
 | Moving the cut a little in each entry | Every pass still reads the young rows, and a fold must know all that is concurrent with it. |
@@ -36,9 +40,11 @@ Four rules follow from an entry that is committed and not yet taken:
 
 ## Test
 
-The tests of `order/collecting.rs`, and the stories `a_long_collection_holds_up_no_other_list_and_no_edit` and
+The tests of `order/collecting.rs`, the two of a large list in `order/tidy.rs`, and the stories `a_long_collection_holds_up_no_other_list_and_no_edit` and
 `a_new_leader_that_is_still_collecting_recovers_the_claim_that_followed`. Seeds with a small cache collect small lists by jobs too.
-On real processes: `tests/cases/run security-04`.
+On real processes: `tests/cases/run security-04`. The longest turn of a worker in its three variants is now a checkpoint, at under 80 ms
+of processor time. On two cores that it shared with other work, at four to six runnable threads for each core, it passed nine times
+in ten. In the tenth a neighbour's add got `overloaded`, and no record shows why. It passed three times in three on one such core.
 
 ## Cost
 
@@ -46,6 +52,7 @@ On real processes: `tests/cases/run security-04`.
 - A list is in memory twice while it is collected. A worker makes no further copy while its jobs have 8 MiB.
 - The copy is made on the worker's thread. That is a copy of bytes, except for the rows of an item with standing decreases.
 - The list's own claims still wait for its collection, and those that carry one take a second round trip.
+- While a large list is being edited, its older edits are summed one collection later, which is mostly 8 s.
 - A peer that finishes first makes edits which this replica shows only once it has finished too.
 - The thread still collects by itself while a start replays the log, while the object is being repaired, and at a new leader that
   has offers of that very object to recover.

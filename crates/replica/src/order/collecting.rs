@@ -14,6 +14,9 @@ use crate::disk::job::{Job, Work};
 use crate::object::visit::Visit;
 use crate::spread::backlog::BYTES_PER_EDIT;
 
+/// An object that had an ordered operation so lately will probably have another before its next collection.
+const STEPS_ARE_RECENT_MICROS: u64 = 10_000_000;
+
 /// An object that has taken the next entry, all but its operations.
 pub struct TidiedCopy {
     job: u64,
@@ -61,10 +64,16 @@ impl<O: Object> Visit<'_, O> {
         let early = &mut self.slot.busy().early;
         early.job = Some(job);
         let entry = early.first().expect("an entry waits for the job").clone();
+        let since_last_step = self.cx.clock.wall_micros.saturating_sub(self.slot.head.stamp);
+        let expects_steps = !entry.operations.is_empty() || since_last_step < STEPS_ARE_RECENT_MICROS;
         let collect = move || {
             let tidied = entry.agree_and_tidy(&mut object);
             entry.retires.iter().filter(|_| tidied.has_retired).for_each(|dots| _ = retired.join(dots));
             object.warm_up();
+            if expects_steps {
+                // The first view of `agreed` counts every much-edited item, and later ones go on from there.
+                object.view(Point::Agreed, &mut Vec::new());
+            }
             Box::new(TidiedCopy { job, bytes, object: Box::new(object), tidied, had, retired })
         };
         let work = Work::Collect(self.slot.key.clone(), Box::new(collect));

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
-use trellis_lattice::{Object, Seen};
+use trellis_lattice::{Cut, Object, Seen};
 use trellis_mesh::Health;
 
 use super::entry::{Entry, Operation};
@@ -46,6 +47,8 @@ pub struct Desk {
     retiring: u64,
     /// The turn of the last entry with a long delta. Until that is taken, each further entry would repeat it.
     long: u64,
+    /// The turn of the last entry with a cut. Until that is taken, each further entry would have the same.
+    pub(super) collecting: u64,
 }
 
 #[derive(Default)]
@@ -179,7 +182,7 @@ impl<O: Object> Visit<'_, O> {
             if free
                 && (!operations.is_empty() || retires.is_some() || desk.wants_entry && desk.tail.0 <= turn)
             {
-                let (delta, cut) = self.unagreed();
+                let (delta, cut) = self.unagreed_at(&desk);
                 let is_for_itself = operations.is_empty() && retires.is_none();
                 self.cx.counters.settles += u64::from(is_for_itself && cut.is_none());
                 self.cx.counters.collecting_entries += u64::from(is_for_itself && cut.is_some());
@@ -196,6 +199,13 @@ impl<O: Object> Visit<'_, O> {
             && !desk.wants_entry
             && desk.before_retiring.is_none();
         self.slot.busy().desk = (!idle).then_some(desk);
+    }
+
+    /// Every entry with a cut costs a pass over the object, and later claims wait for that even if it drops nothing.
+    pub(super) fn unagreed_at(&mut self, desk: &Desk) -> (Bytes, Option<Box<Cut>>) {
+        let is_repeat = desk.collecting > self.slot.head.turn && self.is_too_large_to_collect_here();
+        let (delta, cut) = self.unagreed();
+        (delta, cut.filter(|_| !is_repeat))
     }
 
     fn propose_held(&mut self, desk: &mut Desk, patience: Patience) {
@@ -299,6 +309,9 @@ impl<O: Object> Visit<'_, O> {
         }
         if entry.delta.len() > self.cx.settings.limits.message_bytes / 2 {
             desk.long = entry.turn;
+        }
+        if entry.cut.is_some() {
+            desk.collecting = entry.turn;
         }
         desk.tail = desk.tail.max((entry.turn, entry.tip));
         (desk.last_proposed, desk.wants_entry) = (self.cx.now(), false);

@@ -223,7 +223,17 @@ impl<O: Object> Visit<'_, O> {
         // A dot that the shard has long had, and the object does not name, was retired.
         let is_ended = |dot: Dot| aged.seen.has(dot) || self.cx.destroyed.contains(&node_of(dot.origin));
         let cut = slot.object.cut(&stable, is_ended)?;
-        (self.cx.settings.limits.collects_little || slot.object.is_ripe(&cut)).then_some(cut)
+        let is_ripe = self.cx.settings.limits.collects_little || slot.object.is_ripe(&cut);
+        (is_ripe && !self.can_wait_for_more_to_age(&cut, &stable.seen)).then_some(cut)
+    }
+
+    /// A pass over a large object holds up its claims. So what is left to do of the last one, such as a fold, waits for
+    /// the pass that the object's next edits will need anyway.
+    fn can_wait_for_more_to_age(&self, cut: &Cut, aged: &Seen) -> bool {
+        cut.seen.is_empty()
+            && self.is_too_large_to_collect_here()
+            && self.replica.stability.is_ageing()
+            && self.slot.seen().iter().any(|dot| dot.is_edit() && !aged.has(dot))
     }
 
     /// An object that once had much garbage is collected to the end. That waits until its edits have stopped, or each
@@ -398,6 +408,36 @@ mod tests {
         add_items(&mut rig, 1);
         assert!(!gets_entry(&mut rig));
         assert!(cut_in_time(&mut rig).is_some() && gets_entry(&mut rig));
+    }
+
+    #[test]
+    fn a_large_list_is_not_collected_again_while_its_collection_is_on_its_way() {
+        let (mut rig, mut desk) = (member(), crate::order::lead::Desk::default());
+        rig.cx.settings.limits.collected_apart_bytes = 0;
+        assert!(cut_in_time(&mut rig).is_some() && rig.visit().unagreed_at(&desk).1.is_some());
+        desk.collecting = 1;
+        assert_eq!(rig.visit().unagreed_at(&desk).1, None);
+    }
+
+    #[test]
+    fn a_large_lists_fold_waits_for_its_next_collection_if_there_will_be_one() {
+        let add_milk = |rig: &mut Rig, count| {
+            (0..count).for_each(|_| edit(rig, Edit::Add { item: "milk", quantity: 1 }, Seen::default()));
+            (1..5).for_each(|node| rig.hear(NodeId(node), |_| ()));
+        };
+        let mut rig = member();
+        rig.cx.settings.limits.collected_apart_bytes = 0;
+        add_milk(&mut rig, 100);
+        let cut = cut_in_time(&mut rig).unwrap();
+        let (delta, _) = rig.visit().unagreed();
+        rig.slot.object.agree(&delta).unwrap();
+        rig.slot.object.collect(1, &cut);
+        (rig.slot.head.turn, rig.slot.head.indexed_turn) = (1, 1);
+        assert!(rig.visit().cut().is_some_and(|cut| cut.seen.is_empty()), "it has sealed edits to fold");
+        add_milk(&mut rig, 1);
+        rig.shard.replica.tick_tidying(&rig.cx);
+        assert_eq!(rig.visit().cut(), None);
+        assert!(cut_in_time(&mut rig).is_some());
     }
 
     #[test]
