@@ -176,6 +176,9 @@ impl<O: Object> Visit<'_, O> {
             let is_clear = desk.held.is_empty() && desk.retiring.max(desk.long) <= turn;
             let can_commit =
                 self.replica.has_majority(self.cx) && !self.replica.group.is_congested(patience.now);
+            // The wish keeps the object in memory, for as long as a cut or a jam lasts. Its next edit, the sweep of
+            // untidy objects, or the holder of a stale offer asks again.
+            desk.wants_entry &= can_commit || self.cx.cache_excess() == 0;
             let free = can_propose && is_clear && can_commit;
             let operations = self.gathered(&mut desk, patience, free);
             let retires = self.advance_retiring(&mut desk.before_retiring, free);
@@ -345,4 +348,18 @@ fn a_held_offer_waits_while_its_object_is_being_fetched_anew() {
     rig.visit()
         .propose_held(&mut desk, Patience { now: Duration::ZERO, limit: Duration::ZERO, well: Seats::NONE });
     assert_eq!(desk.held.len(), 1);
+}
+
+#[test]
+fn a_leader_that_cannot_commit_keeps_no_list_in_a_full_cache_for_the_sake_of_tidying_it() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    let raft = rig.replica().group.raft_mut();
+    raft.become_candidate();
+    raft.become_leader();
+    rig.visit().desk().unwrap().wants_entry = true;
+    rig.visit().advance();
+    assert!(rig.slot.busy.is_some());
+    rig.cx.pinned_bytes = 2 * rig.cx.settings.cache_bytes;
+    rig.visit().advance();
+    assert!(rig.slot.busy.is_none(), "the list cannot be evicted");
 }
