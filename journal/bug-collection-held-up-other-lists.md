@@ -43,8 +43,12 @@ also counts the agreed edits, which the next claim would do on the thread.
 The tests of `order/collecting.rs`, the two of a large list in `order/tidy.rs`, and the stories `a_long_collection_holds_up_no_other_list_and_no_edit` and
 `a_new_leader_that_is_still_collecting_recovers_the_claim_that_followed`. Seeds with a small cache collect small lists by jobs too.
 On real processes: `tests/cases/run security-04`. The longest turn of a worker in its three variants is now a checkpoint, at under 80 ms
-of processor time. On two cores that it shared with other work, at four to six runnable threads for each core, it passed nine times
-in ten. In the tenth a neighbour's add got `overloaded`, and no record shows why. It passed three times in three on one such core.
+of processor time.
+
+The case can still fail where its processes are starved. Confined to two cores that it shared with other work, it passed nine times in
+ten with four to six runnable threads for each core, and twelve times in sixteen with up to nine. Of the two failures that were timed,
+one came 12 s in, long before any collection, and one while the five nodes collected. Claims were slow then, while few adds were.
+That points to the traffic between the nodes, which all passes through the case's one proxy, but it is not proven.
 
 ## Cost
 
