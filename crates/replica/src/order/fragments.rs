@@ -217,7 +217,9 @@ impl Replica {
         // One round shows that no peer has a link to give.
         let is_pooled =
             self.fragments.rounds >= if self.fragments.links.is_empty() { 1 } else { ROUNDS_TO_POOL };
-        let will_pool = !self.is_rejoined() && self.knows_of_fragments() && !self.awaits_acceptance(cx);
+        // A node without a seat never rejoins. If it kept silent, its damaged heir would wait for it for ever.
+        let will_rejoin = self.tenancy.seat.is_some() && !self.is_rejoined();
+        let will_pool = will_rejoin && self.knows_of_fragments() && !self.awaits_acceptance(cx);
         // An empty disk can gain only what some peer has, and that one will keep silent for it.
         let has_a_stake = !self.fragments.is_empty() || self.group.log().end().index > 0;
         if has_a_stake && !is_pooled && (will_pool || self.may_piece_together(cx)) {
@@ -389,5 +391,21 @@ mod tests {
         log.era = 4;
         fragments.prune(&log);
         assert!(fragments.is_empty());
+    }
+
+    #[test]
+    fn a_node_that_has_left_its_seat_does_not_wait_to_regain_entries() {
+        use crate::rig::{ME, NEIGHBOUR, Rig, passed};
+        let hopes = |rig: &mut Rig| {
+            rig.replica().standing.rejoined = Seats::NONE;
+            rig.replica().fragments.note_reached(end(1, 9));
+            rig.wait(TIME_TO_REFILL.as_secs() + 1);
+            rig.shard.replica.tick_fragments(&mut rig.cx);
+            rig.shard.replica.may_yet_regain_entries(&rig.cx)
+        };
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        assert!(hopes(&mut rig));
+        rig.place(passed(ME, NEIGHBOUR, 7));
+        assert!(!hopes(&mut rig));
     }
 }
