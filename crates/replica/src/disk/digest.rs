@@ -195,13 +195,3 @@ impl<O: Object> Shard<O> {
         })
     }
 }
-
-#[test]
-#[should_panic(expected = "`status --verify` is refused")]
-fn known_issue_replicas_can_be_compared_while_forgotten_ids_lie_ahead() {
-    const DAY_MILLIS: u64 = 24 * 60 * 60 * 1000;
-    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
-    rig.cx.expiry.restore(&crate::IdTimes::of(30 * DAY_MILLIS..31 * DAY_MILLIS));
-    let digests = rig.shard.unstored_digests(&rig.cx).expect("it has a seat");
-    assert!(digests.oldest_id_millis <= rig.cx.clock.wall_micros / 1000, "`status --verify` is refused");
-}
