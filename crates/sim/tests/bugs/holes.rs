@@ -489,6 +489,32 @@ fn a_backup_is_not_whole_while_a_lost_list_awaits_the_operator() {
 }
 
 #[test]
+#[should_panic(expected = "but it was: milk 1, tea 2")]
+fn known_issue_a_remove_takes_nothing_after_a_lost_base_and_a_second_restart() {
+    tell(
+        "
+        with checkpoints every 150
+        ann@west add milk 1    -> ok
+        wait 5000
+        crash south north west
+        rot-bases south
+        drop Fetched from central east  # so that the list is repaired, and yet not verified
+        mend south
+        wait 3000
+        crash south
+        mend south
+        wait 1500
+        bob@south add tea 2    -> ok
+        cat@south remove tea   -> ok
+        pass Fetched
+        heal
+        wait 5000
+        dan@west read          -> milk 1
+    ",
+    );
+}
+
+#[test]
 fn a_remove_in_a_hole_takes_all_that_its_replica_had_seen() {
     tell(
         "
