@@ -22,8 +22,10 @@ they are, and one more edit costs in proportion to the edits that knew it before
 
 - Each origin's increases lie in up to four *lanes*, in each of which a later one saw at least as much. The increases
   that count for an offer are then a suffix of each lane, and the higher numbers of its own writer.
-- Blind decreases are settled in the order of the dots that they saw, which has no cycles. Each tries a few likely
+- Blind decreases are settled in the order of the dots that they saw, which has no cycles. Each tries the most likely
   offers in its past, not all.
+- The first 256 edits, the *head*, keep to the exact rules (`bag/long/head.rs`). At first all changed rules at once, and
+  the add of 1 that made an item long could move it from 31 to 48. An edit that saw all others is never in the head.
 - Decreases that came after the same removals share one pass over the removed rows (`bag/shrink.rs`), and
   [others share most of it](bug-decreases-among-removes-froze-nodes.md). That is exact.
 - A fold is left undone if one of its checks would compare over a million pairs, and a few for each edit. The count depends on the agreed rows
@@ -40,15 +42,17 @@ they are, and one more edit costs in proportion to the edits that knew it before
 
 `crates/lattice/tests/lattice/long.rs` has the loads above at up to 40,000 edits. It also requires one quantity whatever
 the order and the batches in which edits arrive. `histories.rs` tells its stories, the contract's table among them, on a
-long item too. On real processes: `tests/cases/run edits-01 edits-08 security-01`.
+long item too. `long_promises.rs` holds random long items to each promise about quantities, where it leaves one answer. On real processes: `tests/cases/run edits-01 edits-08 security-01`.
 
 ## Cost
 
 No format changes. An item that is not long shows what it did. A long one shows the same where its edits came one after
 another, or where its changes never went below zero. It can differ from the exact rule if it went below zero while over
-three sessions were ahead of one replica, if blind decreases raced near zero, or if over 32 of its edits have twins. The
-quantity can then move by that difference at the edit that makes the item long or short, and a node of an earlier
-version shows another. A fold never changes the agreed quantity.
+three sessions were ahead of one replica, or if blind decreases raced near zero. An earlier version then shows another
+quantity, and so may a late edit that pushes another out of the head. A fold never changes the agreed quantity.
+
+An edit that changes the head has the item counted anew, which can happen a few hundred times. With the longer search for offers, the
+tests of blind decreases near zero take up to twice the processor time that they did when the following was measured.
 
 On one core of a busy machine, an item with 100,000 plain changes on two sides merges in 0.2 s, and its two
 collections take 0.7 s together. With five origins, thirty roaming sessions and blind `only_seen` decreases, that is 3 s and 5 s.
@@ -56,8 +60,13 @@ Collections of that size run [on another thread](bug-collection-held-up-other-li
 
 ## Still open
 
-It has a test in `long.rs` whose name begins with `known_issue_`.
+**A blind decrease with `only_seen` can take too little.** It takes at most the quantity that it saw, which is the best of all
+offers in its past, and it tries no more than 32 of them. In 500 random histories near zero, with forty such changes each, one
+decrease left 1 where 0 was due. A history that hides the best offer behind hundreds of others leaves more:
+`known_issue_a_late_decrease_can_take_too_little_of_a_long_item_that_raced_below_zero` in `long_promises.rs`.
 
-- **The edit that makes an item long can move its quantity by more than its amount**, if blind decreases raced near zero. In random
-  histories of that kind about one state in eight showed more than the exact rule, at worst 48 for 31. All replicas show the same.
-  A cure needs one rule for items of every size, and so new proofs for folds around gaps.
+| Tried or weighed | |
+|---|---|
+| Try every offer | No such history failed, but it costs the square of the edits. |
+| Try the last and the deepest offer of each lane | That was the rule before. One history in ten failed. |
+| Take the most that it could have seen | It could then take a concurrent add, which is the worse mistake. |

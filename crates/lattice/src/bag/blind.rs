@@ -9,14 +9,13 @@
 use super::forget::Earliest;
 use super::order::Order;
 use super::past::Pasts;
-use super::row::Row;
 use super::sum::{Knowledge, Scene, Standing};
 
 /// The bounds in a cycle mostly meet at once, but could also close in by one unit in each round.
 const MAX_ROUNDS: usize = 32;
 /// Each round looks at every edit for each of them. So with a cycle among more than this, an item counts as
 /// [long](super::long).
-const MAX_BESIDE_A_CYCLE: usize = 24;
+pub(super) const MAX_BESIDE_A_CYCLE: usize = 24;
 
 /// A part that one standing edit names of another, by their places.
 pub(super) struct Taking {
@@ -56,7 +55,13 @@ enum Progress {
 }
 
 impl Blinds {
-    pub fn include(&mut self, scene: Scene, at: usize, decrease: &Row, has_shrunk: bool, rest: i64) {
+    /// `rest` is what the decrease asked for, less what it has shrunk by. Returns its worth until it is settled.
+    pub fn include(&mut self, scene: Scene, standing: &[Standing], at: usize, mut rest: i64) -> i64 {
+        let decrease = &scene.rows[standing[at].row];
+        let has_shrunk = rest < decrease.asked();
+        if decrease.only_seen {
+            rest = scene.increases_known(decrease, standing.iter(), rest);
+        }
         if has_shrunk {
             self.known_to_shrunk.include(scene.cx, decrease);
         }
@@ -64,6 +69,7 @@ impl Blinds {
             self.known.include(scene.cx, decrease);
             self.pending.extend((has_shrunk || rest > 0).then_some(Pending { at, has_shrunk, rest }));
         }
+        -rest
     }
 
     pub fn has_pending(&self) -> bool {

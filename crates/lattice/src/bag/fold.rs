@@ -217,8 +217,9 @@ struct Whole<'a> {
 impl<'a> Whole<'a> {
     fn of(scene: Scene, edits: &[&'a Standing]) -> Self {
         let (value, offer) = if edits.len() > LONG {
-            let sum = LongSum::of(scene, &Vec::from_iter(edits.iter().map(|edit| (*edit).clone())));
-            (sum.value(), sum.best_offer().map(|at| edits[at].clone()))
+            let all = Vec::from_iter(edits.iter().map(|edit| (*edit).clone()));
+            let sum = LongSum::of(scene, &all);
+            (sum.value(), sum.best_offer(&all).map(|at| edits[at].clone()))
         } else {
             let sum = Sum::of(scene, edits.iter().copied());
             (sum.value(), sum.best_offer().cloned())

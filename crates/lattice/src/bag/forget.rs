@@ -297,10 +297,14 @@ impl Earliest {
     }
 
     pub fn may_be_known_to(&self, cx: Context, row: &Row) -> bool {
+        self.may_be_seen_or_followed_by(cx, row) || !row.named().is_empty() && !self.dots.is_empty()
+    }
+
+    /// The same, but for the edits that a removal takes by their ids.
+    pub fn may_be_seen_or_followed_by(&self, cx: Context, row: &Row) -> bool {
         let follows =
             |it: crate::Numbered| self.numbers.get(&it.writer).is_some_and(|lowest| *lowest < it.number);
         self.dots.iter().any(|dot| cx.reach(&row.saw, dot.origin) >= dot.number)
             || row.name.numbered.is_some_and(follows)
-            || !row.named().is_empty() && !self.dots.is_empty()
     }
 }

@@ -257,7 +257,18 @@ impl Sum {
 
     /// Below zero if decreases outweigh what they decreased.
     pub fn value(&self) -> i128 {
-        self.plain + self.offers.last().map_or(0, |offer| offer.best)
+        self.plain + self.best_bonus()
+    }
+
+    pub fn best_bonus(&self) -> i128 {
+        self.offers.last().map_or(0, |offer| offer.best)
+    }
+
+    /// Lowers the offers for which an increase outside the sum does not count. No decrease may be pushed afterwards.
+    pub fn lower_offers_by(&mut self, scene: Scene, increase: &Standing) {
+        if !self.offers.is_empty() {
+            self.lower_offers(&self.locate(scene, increase));
+        }
     }
 
     /// The increases that count in the plain sum.

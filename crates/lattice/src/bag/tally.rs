@@ -341,19 +341,21 @@ impl Tally {
     }
 
     fn settle_blinds(&mut self, scene: Scene) {
-        if !self.blinds.has_pending() {
-            return;
+        if self.blinds.has_pending() {
+            let takings = if self.blinds.may_regain() { self.takings(scene) } else { Vec::new() };
+            self.blinds.settle(scene, &mut self.standing, &takings);
         }
+    }
+
+    fn takings(&self, scene: Scene) -> Vec<Taking> {
         let named = |edit: &Standing| {
             let parts = scene.rows[edit.row].parts().iter();
             parts.filter_map(|(dot, part)| Some((self.increase(scene, *dot)?, *part)))
         };
-        let edits =
-            self.standing.iter().enumerate().take(if self.blinds.may_regain() { usize::MAX } else { 0 });
-        let takings: Vec<_> = edits
+        let edits = self.standing.iter().enumerate();
+        edits
             .flat_map(|(by, edit)| named(edit).map(move |(from, amount)| Taking { by, from, amount }))
-            .collect();
-        self.blinds.settle(scene, &mut self.standing, &takings);
+            .collect()
     }
 
     /// Says whether that could be done without counting anew.
@@ -401,7 +403,8 @@ impl Tally {
         }
         if self.standing.len() > LONG || self.blinds.is_tangled() {
             self.weigh_anew(scene, true);
-            let long = LongSum::settling(scene, &mut self.standing);
+            let takings = if self.blind.is_empty() { Vec::new() } else { self.takings(scene) };
+            let long = LongSum::settling(scene, &mut self.standing, &takings);
             let counted = (0..self.standing.len()).filter(|at| long.counts(scene, &self.standing, *at));
             self.spare = self.places_of(scene, counted.map(|at| &self.standing[at]));
             self.long = Some(Box::new(long));
@@ -516,15 +519,8 @@ impl Tally {
                 self.known_to_blind.include(scene.cx, row);
                 self.blind.push(at);
                 let shrunk = blind.shrunk.saturating_add(removed.next().unwrap_or(0));
-                let mut rest = row.asked().saturating_sub(shrunk).max(0);
-                let has_shrunk = rest < row.asked();
-                if !self.is_long() {
-                    if row.only_seen {
-                        rest = scene.increases_known(row, self.standing.iter(), rest);
-                    }
-                    self.blinds.include(scene, at, row, has_shrunk, rest);
-                }
-                -rest
+                let rest = row.asked().saturating_sub(shrunk).max(0);
+                if self.is_long() { -rest } else { self.blinds.include(scene, &self.standing, at, rest) }
             }
         };
     }

@@ -321,10 +321,8 @@ fn one_that_is_still_being_changed_after_the_heal_is_summed_too() {
     });
 }
 
-/// See journal/bug-one-item-freezes-nodes.md.
 #[test]
-#[should_panic(expected = "an add of 1 moved the quantity")]
-fn known_issue_the_edit_that_makes_an_item_long_can_move_its_quantity() {
+fn the_edit_that_makes_an_item_long_moves_its_quantity_by_its_amount() {
     let load = Load { replicas: 4, sessions: 12, roams: 1., only_seen: 1., ..CUT };
     for seed in 0..20 {
         let mut all = World::new(load, seed).run(240).healed();

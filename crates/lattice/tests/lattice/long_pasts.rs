@@ -242,10 +242,8 @@ fn a_decrease_takes_what_it_saw_of_hundreds_of_repeated_edits_and_no_more() {
     assert_eq!(milk(west.join(&east).join(&blind_decrease(200, east.token())).items()), 7);
 }
 
-/// See journal/bug-decrease-lost-among-repeats.md.
 #[test]
-#[should_panic(expected = "the add was swallowed")]
-fn known_issue_an_add_is_swallowed_by_hundreds_of_repeated_decreases_below_zero() {
+fn an_add_is_not_swallowed_by_hundreds_of_repeated_decreases_below_zero() {
     let [west, mut east] = with_twins(std::iter::repeat_n(-1, 300));
     east.edit(&change(1));
     assert_eq!(milk(west.join(&east).items()), 1, "the add was swallowed");

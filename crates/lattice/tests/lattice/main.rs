@@ -10,6 +10,7 @@ mod large;
 mod laws;
 mod long;
 mod long_pasts;
+mod long_promises;
 mod names;
 mod oracle;
 mod replica;

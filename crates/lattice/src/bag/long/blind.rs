@@ -5,21 +5,24 @@
 //! One that is known without its dot is supposed to take the most that it could.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
 
-use smallvec::SmallVec;
+use foldhash::HashSet;
 
 use super::super::forget::Earliest;
+use super::super::row::Row;
 use super::index::Past;
 use super::offer::{Within, knows, same_writer};
 use super::run::Column;
-use super::twins::OtherCopies;
 use super::{Edits, LongSum};
 use crate::wire::clamp;
-use crate::{Dot, Numbered};
+use crate::{Numbered, Seen};
 
-/// Of the lanes' increases, a blind decrease tries the offers of so many with the largest debts, and of so many of the
-/// latest.
-const OFFERS_TRIED: usize = 3;
+/// A blind decrease tries the offers of so many of the lanes' increases at most.
+const MAX_OFFERS_TRIED: usize = 32;
+/// Where it has no hope of a better one, it tries fewer if little is at stake.
+const TRIES_FOR_EACH_UNIT: usize = 8;
 
 /// The decreases that one edit came after.
 struct Earlier {
@@ -39,6 +42,7 @@ impl LongSum {
         increases: &[usize],
         decreases: &[usize],
         news: &mut Earliest,
+        is_first: bool,
     ) -> Vec<usize> {
         let mut blinds = self.affected(edits, false, decreases, news);
         blinds.retain(|at| self.notes[*at].rest.is_some());
@@ -59,10 +63,18 @@ impl LongSum {
 
         blinds.extend(self.affected(edits, false, &[], news));
         let mut later = self.all_after(edits, &blinds, news);
+        if is_first {
+            self.twinned_decreases.forget_totals();
+        } else if later.iter().any(|at| self.is_twinned(*at) && self.needs_settling(edits, *at)) {
+            self.is_stale = true;
+            return Vec::new();
+        }
         later.iter().for_each(|at| self.touch(edits, *at, news));
-        later.sort_unstable_by_key(|at| edits.face(*at).dot);
         self.settle_in_order(edits, &later);
         self.sum_up(edits);
+        if is_first {
+            self.twinned_decreases.sum_up_anew(&self.figures);
+        }
         later.retain(|at| self.notes[*at].rest.is_some());
         later
     }
@@ -107,23 +119,50 @@ impl LongSum {
         filed.chain(odd().filter(|at| first.may_include(dot(*at)))).collect()
     }
 
-    /// Takes each origin's edits in order, and each only once those that it saw are done. `later` is sorted by dots.
+    fn needs_settling(&self, edits: Edits, at: usize) -> bool {
+        edits.all[at].worth > 0 || self.notes[at].rest.is_some()
+    }
+
+    fn is_twinned(&self, at: usize) -> bool {
+        self.twinned_increases.has(at) || self.twinned_decreases.has(at)
+    }
+
+    /// The copies by which an edit can be known. The first is the one that counts.
+    fn copies<'a>(&self, edits: Edits<'a>, at: usize) -> impl Iterator<Item = &'a Row> + use<'a> {
+        edits.scene.faces(&edits.all[at]).take(if self.is_twinned(at) { usize::MAX } else { 1 })
+    }
+
+    /// What all its copies saw. One copy may have seen an edit that saw another, and that would be a cycle.
+    fn common_past(&self, edits: Edits, at: usize) -> Past {
+        let others = self.copies(edits, at).skip(1).map(|copy| Past::of(edits.scene.cx, copy));
+        others.fold(edits.past(at), |past, other| Past { dots: past.dots.meet(&other.dots), ..past })
+    }
+
+    /// Takes each origin's rows in order, and each only once those that its edit saw are done.
     fn settle_in_order(&mut self, edits: Edits, later: &[usize]) {
-        let dot = |at: usize| edits.face(at).dot;
-        let mut queues = Vec::from_iter(later.chunk_by(|a, b| dot(*a).origin == dot(*b).origin));
+        let copies = later.iter().flat_map(|at| self.copies(edits, *at).map(|copy| (copy.dot, *at)));
+        let (mut copies, mut settled) = (Vec::from_iter(copies), HashSet::default());
+        copies.sort_unstable();
+        let mut queues = Vec::from_iter(copies.chunk_by(|a, b| a.0.origin == b.0.origin));
         let (mut turn, mut waiting) = (0, 0);
         while !queues.is_empty() {
             turn %= queues.len();
-            let (at, past) = (queues[turn][0], edits.past(queues[turn][0]));
-            let is_awaited = |next: Dot| past.dots.has(next);
-            if queues.iter().any(|queue| is_awaited(dot(queue[0]))) {
+            let (copy, at) = queues[turn][0];
+            let past = self.common_past(edits, at);
+            if queues.iter().any(|queue| past.dots.has(queue[0].0)) {
                 if waiting < queues.len() {
                     (turn, waiting) = (turn + 1, waiting + 1);
                     continue;
                 }
-                self.has_cycle = true;
+                self.is_stale = true;
             }
-            self.settle_one(edits, at, past);
+            if !self.is_twinned(at) || settled.insert(at) {
+                self.settle_one(edits, at, past);
+            }
+            self.twinned_decreases.sum_up_through(edits, at, copy, &self.figures);
+            let index = if edits.all[at].worth > 0 { &mut self.increases } else { &mut self.decreases };
+            let lane = self.notes[at].lane.filter(|_| copy == edits.face(at).dot);
+            lane.inspect(|lane| index.sum_up_lane(*lane as usize, edits.face(at), &self.figures));
             (queues[turn], waiting) = (&queues[turn][1..], 0);
             if queues[turn].is_empty() {
                 queues.remove(turn);
@@ -133,7 +172,7 @@ impl LongSum {
 
     fn settle_one(&mut self, edits: Edits, at: usize, past: Past) {
         let is_increase = edits.all[at].worth > 0;
-        if is_increase || self.notes[at].rest.is_some() {
+        if self.needs_settling(edits, at) {
             let earlier = self.earlier(edits, at, past);
             earlier.settled_below.inspect(|it| self.decreases.sum_up_writer(*it, &self.figures));
             let decreased = self.decreased_in(&earlier, &earlier.past, earlier.odd);
@@ -141,14 +180,11 @@ impl LongSum {
             if is_increase {
                 self.figures[at].debts[Column::Taken as usize] = clamp(-plain);
             } else {
-                let [added, gone] = self.known_by_other_copies(edits, at);
-                let taken = self.taken_by(edits, at, &earlier, plain + added - gone, decreased);
+                let taken = self.taken_by(edits, at, &earlier, plain, decreased);
                 self.plain += i128::from(self.figures[at].amounts[Column::Taken as usize] - taken);
                 self.figures[at].amounts[Column::Taken as usize] = taken;
             }
         }
-        let index = if is_increase { &mut self.increases } else { &mut self.decreases };
-        self.notes[at].lane.inspect(|lane| index.sum_up_lane(*lane as usize, edits.face(at), &self.figures));
     }
 
     fn earlier(&self, edits: Edits, at: usize, past: Past) -> Earlier {
@@ -166,6 +202,7 @@ impl LongSum {
         let settled = Past { dots: past.dots.clone(), numbered: unsettled.map(|it| it.1).or(past.numbered) };
         let most_below = |it: Numbered| self.decreases.total_below(it, Column::Most);
         self.decreases.total_in(&settled, Column::Taken)
+            + self.twinned_decreases.total_in(past, Column::Taken, &self.figures)
             + unsettled.map_or(0, |(end, first)| most_below(end) - most_below(first))
             + self.total_of_odd(odd & earlier.settled_odd, Column::Taken)
             + self.total_of_odd(odd & !earlier.settled_odd, Column::Most)
@@ -180,21 +217,12 @@ impl LongSum {
     /// The total of the increases that an edit knows.
     fn increased_in(&self, edits: Edits, at: usize, past: &Past) -> i128 {
         let odd = self.odd_increases_known(edits, at).map(|other| i128::from(edits.all[other].worth));
-        self.increases.total_in(past, Column::Most) + odd.sum::<i128>()
+        self.filed_increases_in(past) + odd.sum::<i128>()
     }
 
-    /// The filed increases and decreases that a blind decrease knows, though not by the copies that count.
-    fn known_by_other_copies(&self, edits: Edits, at: usize) -> [i128; 2] {
-        let of = |increases: bool| {
-            let filed = self.filed_with_twins.iter().filter(|at| (edits.face(**at).amount > 0) == increases);
-            let most = |at: usize| match self.notes[at].rest {
-                Some(_) => edits.face(at).asked(),
-                None => edits.all[at].worth.saturating_abs(),
-            };
-            OtherCopies::of(edits, filed.map(|at| (*at, most(*at))))
-        };
-        let copies = self.other_copies.get_or_init(|| [true, false].map(of));
-        copies.each_ref().map(|it| it.known_to(edits.scene.cx, edits.face(at)))
+    fn filed_increases_in(&self, past: &Past) -> i128 {
+        self.increases.total_in(past, Column::Most)
+            + self.twinned_increases.total_in(past, Column::Most, &self.figures)
     }
 
     /// A blind decrease takes at most the increases that it saw. Only without `only_seen` can it also be overdrawn.
@@ -202,9 +230,8 @@ impl LongSum {
         let row = edits.face(at);
         let others = self.odd_increases.iter().map(|odd| odd.at).filter(|at| !self.folds.contains(at));
         let odd = others.chain(self.folds.iter().copied()).map(|at| &edits.all[at]);
-        let mut known = self.increases.total_in(&edits.past(at), Column::Most);
+        let mut known = self.filed_increases_in(&edits.past(at));
         if known < row.asked().into() {
-            known += self.known_by_other_copies(edits, at)[0];
             known += i128::from(edits.scene.increases_known(row, odd, row.asked()));
         }
         clamp(known).min(row.asked()).max(self.least_taken_by(edits, at))
@@ -215,47 +242,70 @@ impl LongSum {
     }
 
     /// `plain` is the plain sum of what it saw, of which the decreases took `decreased`.
-    fn taken_by(&self, edits: Edits, at: usize, earlier: &Earlier, plain: i128, decreased: i128) -> i64 {
+    fn taken_by(&mut self, edits: Edits, at: usize, earlier: &Earlier, plain: i128, decreased: i128) -> i64 {
         let (least, most) = (self.least_taken_by(edits, at), self.figures[at].amounts[Column::Most as usize]);
         let mut found = plain.max(least.into());
         if found < most.into() {
-            let within = Within {
-                decrease: at,
-                past: &earlier.past,
-                increases: self.increases.surely_in(&earlier.past),
-            };
-            let mut offers = self.likely_offers(edits, &within).into_iter();
-            while let Some(offer) = offers.next().filter(|_| found < most.into()) {
-                found = found.max(self.offer_within(edits, offer, earlier, &within) - decreased);
-            }
+            let raised = Past { dots: self.twinned_increases.raised(&earlier.past.dots), ..earlier.past };
+            self.increases.sum_up_lanes(&raised.dots, &self.figures);
+            let within =
+                Within { decrease: at, past: &earlier.past, increases: self.increases.surely_in(&raised) };
+            let bonus = |offer| self.offer_within(edits, offer, earlier, &within) - decreased - plain;
+            let (least, enough) = (found - plain, i128::from(most) - plain);
+            found = plain + self.best_bonus(edits, &within, &raised.dots, least..enough, bonus);
         }
         clamp(found).min(most)
     }
 
-    /// Where each edit came after the last, the best offer is that of the increase with the largest debt.
-    fn likely_offers(&self, edits: Edits, within: &Within) -> SmallVec<[usize; 16]> {
-        let by_debt = |offers: &mut dyn Iterator<Item = usize>, column: Column| {
-            let debt = |at: usize| self.figures[at].debts[column as usize];
-            let mut offers: SmallVec<[usize; 16]> =
-                offers.filter(|at| debt(*at) > 0 && knows(edits, within.decrease, *at)).collect();
-            offers.sort_unstable_by_key(|at| Reverse((debt(*at), edits.rank(*at))));
-            offers.dedup();
-            offers
+    /// The best `bonus` that it finds among the increases up to `dots`. Only one in the `wanted` range is of interest.
+    ///
+    /// An offer gains at most its increase's debt, and less by the increases that were concurrent with it. Neighbours in a
+    /// lane lose about as much. So it tries the largest debt in each lane, and goes on to either side where most is hoped for.
+    fn best_bonus(
+        &self,
+        edits: Edits,
+        within: &Within,
+        dots: &Seen,
+        wanted: Range<i128>,
+        bonus: impl Fn(usize) -> i128,
+    ) -> i128 {
+        let lanes = Vec::from_iter(self.increases.lanes_through(dots));
+        let debt = |at: usize, column: Column| i128::from(self.figures[at].debts[column as usize]);
+        let deepest = |lane: usize, places: Range<usize>, loss: i128| {
+            let place = lanes[lane].0.deepest(places.clone(), &self.figures, Column::Taken)?;
+            let at = lanes[lane].0.edit(place);
+            Some((debt(at, Column::Taken) - loss, edits.rank(at), lane, place, (places.start, places.end)))
         };
-        let mut offers = by_debt(&mut self.increases.last_and_deepest(&within.past.dots), Column::Taken);
-        if let Some(others) = offers.get_mut(OFFERS_TRIED..) {
-            others.sort_unstable_by_key(|at| Reverse(edits.rank(*at)));
-        }
-        offers.truncate(2 * OFFERS_TRIED);
-        let own = within.past.numbered.into_iter().flat_map(|it| self.increases.last_and_deepest_below(it));
-        let mut odd =
-            self.odd_increases_known(edits, within.decrease).filter(|at| self.makes_offer(edits, *at));
-        for at in own.chain(by_debt(&mut odd, Column::Most).into_iter().take(2)) {
-            if !offers.contains(&at) {
-                offers.push(at);
+        let mut hopes =
+            BinaryHeap::from_iter((0..lanes.len()).filter_map(|it| deepest(it, 0..lanes[it].1, 0)));
+        let (mut best, mut tries) = (wanted.start, 0);
+        while tries < MAX_OFFERS_TRIED
+            && best < wanted.end
+            && let Some((hope, _, lane, place, (start, end))) = hopes.pop()
+            && (hope > best || ((tries / TRIES_FOR_EACH_UNIT) as i128) < wanted.end - best)
+        {
+            let at = lanes[lane].0.edit(place);
+            if debt(at, Column::Taken) > best {
+                let gain = knows(edits, within.decrease, at).then(|| bonus(at));
+                (best, tries) = (best.max(gain.unwrap_or(best)), tries + 1);
+                let loss = debt(at, Column::Taken) - gain.unwrap_or(hope);
+                hopes.extend(
+                    [start..place, place + 1..end].into_iter().filter_map(|it| deepest(lane, it, loss)),
+                );
             }
         }
-        offers
+
+        let own = within.past.numbered.into_iter();
+        let own = own.flat_map(|it| self.increases.last_and_deepest_below(it, &self.figures));
+        let odd = self.odd_increases_known(edits, within.decrease).filter(|at| self.makes_offer(edits, *at));
+        let mut odd = Vec::from_iter(odd);
+        odd.sort_unstable_by_key(|at| Reverse((debt(*at, Column::Most), edits.rank(*at))));
+        for at in own.chain(odd.into_iter().filter(|at| debt(*at, Column::Most) > 0).take(2)) {
+            if best < wanted.end {
+                best = best.max(bonus(at));
+            }
+        }
+        best
     }
 
     /// What an offer counts and forgives among the edits that a blind decrease knows.
@@ -264,7 +314,10 @@ impl LongSum {
         let common = match same_writer(within.past, &past) {
             Some(_) => Past { dots: past.dots.meet(&within.past.dots), numbered: past.numbered },
             None => {
-                let [own, theirs] = [&past, within.past].map(|past| self.decreases.surely_in(past));
+                let others = self.twinned_decreases.others();
+                let surely_in =
+                    |past| others.surely_in(&Past { dots: self.decreases.surely_in(past), ..*past });
+                let [own, theirs] = [&past, within.past].map(surely_in);
                 Past { dots: own.meet(&theirs), numbered: None }
             }
         };

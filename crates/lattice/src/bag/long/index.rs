@@ -96,7 +96,7 @@ impl Index {
         self.touch(number, row);
         let lane = &mut self.lanes[number];
         let (place, mut lowered) = (lane.run.len(), lane.run.len());
-        for Dot { origin, .. } in dots.iter() {
+        for Dot { origin, .. } in dots.iter().chain(sure.iter()) {
             if !lane.saw.iter().any(|saw| saw.origin == origin) {
                 lane.saw.push(Saw { origin, at_most: Highs::default(), at_least: Lows::default() });
             }
@@ -152,6 +152,13 @@ impl Index {
         self.sum_through(RunName::Lane(lane), row.dot.number, figures);
         if let Some(it) = row.name.numbered {
             self.sum_through(RunName::Own(it.writer, lane), row.dot.number, figures);
+        }
+    }
+
+    /// The same for every lane as far as these dots, but only to find the largest debts.
+    pub fn sum_up_lanes(&mut self, dots: &Seen, figures: &[Figures]) {
+        for lane in &mut self.lanes {
+            lane.run.sum_through(dots.get(lane.origin), figures, Column::Taken);
         }
     }
 
@@ -261,19 +268,18 @@ impl Index {
         (total, has_mark)
     }
 
-    /// In each lane, the last edit that these dots cover and the one with the largest debt.
-    pub fn last_and_deepest(&self, dots: &Seen) -> impl Iterator<Item = usize> {
-        self.lanes
-            .iter()
-            .flat_map(|lane| lane.run.last_and_deepest(lane.run.count_through(dots.get(lane.origin))))
+    /// Each lane, and how many of its edits these dots cover.
+    pub fn lanes_through(&self, dots: &Seen) -> impl Iterator<Item = (&Run, usize)> {
+        self.lanes.iter().map(|lane| (&lane.run, lane.run.count_through(dots.get(lane.origin))))
     }
 
-    /// The same among a writer's edits below a number.
-    pub fn last_and_deepest_below(&self, it: Numbered) -> impl Iterator<Item = usize> {
-        self.writers
-            .get(&it.writer)
-            .into_iter()
-            .flat_map(move |run| run.last_and_deepest(run.count_below(it.number)))
+    /// Among a writer's edits below a number, the last and the one with the largest debt.
+    pub fn last_and_deepest_below(&self, it: Numbered, figures: &[Figures]) -> impl Iterator<Item = usize> {
+        self.writers.get(&it.writer).into_iter().flat_map(move |run| {
+            let count = run.count_below(it.number);
+            let places = count.checked_sub(1).into_iter().chain(run.deepest(0..count, figures, Column::Most));
+            places.map(|place| run.edit(place))
+        })
     }
 
     /// The edits of an origin from this dot on.
@@ -310,17 +316,12 @@ pub(in crate::bag) struct Totals(Index);
 
 impl Totals {
     pub fn of<'a>(rows: impl Iterator<Item = &'a Row>) -> Self {
-        Self::of_amounts(rows.map(|row| (row, row.increases())))
-    }
-
-    /// Of any rows, each with its amount.
-    pub(super) fn of_amounts<'a>(rows: impl Iterator<Item = (&'a Row, i64)>) -> Self {
         let (mut index, mut rows) = (Index::default(), Vec::from_iter(rows));
-        rows.sort_unstable_by_key(|(row, _)| row.dot);
-        rows.iter().enumerate().for_each(|(at, (row, _))| _ = index.push(at, row, &Seen::NONE, &Seen::NONE));
+        rows.sort_unstable_by_key(|row| row.dot);
+        rows.iter().enumerate().for_each(|(at, row)| _ = index.push(at, row, &Seen::NONE, &Seen::NONE));
         let figures =
-            Vec::from_iter(rows.iter().map(|(_, amount)| Figures { amounts: [*amount; 2], debts: [0; 2] }));
-        index.sum_up(&figures, |at| rows[at].0.dot);
+            Vec::from_iter(rows.iter().map(|row| Figures { amounts: [row.increases(); 2], debts: [0; 2] }));
+        index.sum_up(&figures, |at| rows[at].dot);
         Self(index)
     }
 

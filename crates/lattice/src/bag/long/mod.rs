@@ -3,30 +3,33 @@
 //!
 //! A merge cannot refuse, and the rules of [`sum`](super::sum) and [`blind`](super::blind) cost up to the fourth power of
 //! an item's edits. So a long item follows the same rules only as far as prefix sums can, at a cost that is near linear
-//! whatever the edits are. It departs from them in two ways, which matter only near zero. The first can make it show less,
-//! and the second more:
+//! whatever the edits are. Its earliest edits, the [`head`], keep to the exact rules. For the others it departs from them
+//! in two ways, which matter only near zero. The first can make it show less, and the second more:
 //!
 //! - An offer counts the later increases of its own writer, and of each [lane](index) those from where on all came after
 //!   its decreases. That is every one that should count, unless over three sessions at once are ahead of one replica.
-//! - A [`blind`] decrease tries only a few likely offers among the edits that it saw, and does not yield to later ones.
+//! - A [`blind`] decrease tries only the most likely offers among the edits that it saw, and does not yield to later ones.
 //!
 //! The result must be a function of the standing edits alone, whatever the order or the batches in which they came.
 //! Every figure of an edit therefore depends only on the edits that it knows, and is worked out again when one arrives.
+//! An edit that changes the head, or has [`twins`], has all counted anew.
 
 mod blind;
+mod head;
 mod index;
 mod offer;
 mod run;
 mod twins;
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
+use head::Head;
 pub(super) use index::Totals;
 use index::{Index, Past, stop_before};
 use run::{Column, Figures};
-use twins::OtherCopies;
+use twins::Twins;
 
+use super::blind::Taking;
 use super::forget::Earliest;
 use super::row::{Kind, Row};
 use super::sum::{Scene, Standing};
@@ -34,22 +37,19 @@ use crate::Seen;
 
 /// Every replica must have the same value, since quantities can depend on it.
 pub(super) const LONG: usize = 256;
-/// So many edits with twins are compared one by one. Of any further ones, only a blind decrease can know
-/// [another copy](twins) than the one that counts.
-const MAX_TWINNED: usize = 32;
 /// Of concurrent sets, a blind decrease finds only the largest so many.
 const MAX_SETS: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct LongSum {
+    head: Head,
     increases: Index,
     decreases: Index,
-    /// Folds and their shares, sets, and edits with twins. To know one is not just to have seen one dot.
+    /// Folds, their shares, and sets. To know one is not just to have seen one dot.
     odd_increases: Vec<OddIncrease>,
     odd_decreases: Vec<usize>,
-    filed_with_twins: Vec<usize>,
-    /// Of the increases among those, and of the decreases. Worked out when a blind decrease first needs them.
-    other_copies: OnceCell<[OtherCopies; 2]>,
+    twinned_increases: Twins,
+    twinned_decreases: Twins,
     /// The fold's own row, if its increases are not counted by it.
     folds: Vec<usize>,
     /// Of the sets, only this one counts.
@@ -59,8 +59,9 @@ pub(super) struct LongSum {
     figures: Vec<Figures>,
     /// Whether what some decrease takes is worked out here.
     has_blinds: bool,
-    /// Some edits saw each other's dots. What they take then depends on where the cycle is broken.
-    has_cycle: bool,
+    /// It can only be counted all at once: some edits saw each other's dots, so that what they take depends on where
+    /// the cycle is broken, or one with twins would have to be settled again.
+    is_stale: bool,
     increased: i128,
     plain: i128,
     /// The increases whose bonus may be above zero, each under an upper bound. The highest bound is exact.
@@ -116,20 +117,26 @@ impl<'a> Edits<'a> {
 
 impl LongSum {
     /// Each blind decrease comes with what it asked for, less what it has shrunk by. It leaves with what it takes.
-    pub fn settling(scene: Scene, standing: &mut [Standing]) -> Self {
-        let mut sum = Self::default();
-        let new = sum.note(Edits { scene, all: standing }, true);
-        sum.count(Edits { scene, all: standing }, &new, true)
-            .into_iter()
-            .for_each(|it| sum.write(standing, it));
-        sum
+    pub fn settling(scene: Scene, standing: &mut [Standing], takings: &[Taking]) -> Self {
+        Self::counted(scene, standing, Some(takings))
     }
 
     /// Of edits whose worths are settled.
     pub fn of(scene: Scene, standing: &[Standing]) -> Self {
-        let (mut sum, edits) = (Self::default(), Edits { scene, all: standing });
-        let new = sum.note(edits, false);
-        sum.count(edits, &new, true);
+        Self::counted(scene, &mut standing.to_vec(), None)
+    }
+
+    fn counted(scene: Scene, standing: &mut [Standing], takings: Option<&[Taking]>) -> Self {
+        let mut sum = Self { head: Head::of(scene, standing, takings), ..Self::default() };
+        let edits = Edits { scene, all: standing };
+        let new = sum.note(edits, takings.is_some());
+        let filed =
+            |of_increases| new.iter().copied().filter(move |at| (edits.all[*at].worth > 0) == of_increases);
+        sum.twinned_increases = Twins::of(edits, filed(true), &sum.figures);
+        sum.twinned_decreases =
+            Twins::of(edits, filed(false).chain(sum.odd_decreases.iter().copied()), &sum.figures);
+        sum.head.make_offers(edits, sum.largest_set);
+        sum.count(edits, &new, true).into_iter().for_each(|at| sum.write(standing, at));
         sum
     }
 
@@ -137,23 +144,33 @@ impl LongSum {
     /// If it says no, it must be made anew.
     pub fn extend(&mut self, scene: Scene, standing: &mut [Standing]) -> bool {
         let (edits, had_blinds) = (Edits { scene, all: standing }, self.has_blinds);
+        if !(self.notes.len()..standing.len()).all(|at| self.head.survives(edits, at)) {
+            return false;
+        }
         let new = self.note(edits, true);
         let is_next = |at: &usize| self.index(standing[*at].worth > 0).is_next(edits.face(*at).dot);
         if had_blinds != self.has_blinds || !new.iter().all(is_next) || self.unsettles_a_lane(edits, &new) {
             return false;
         }
         self.count(edits, &new, false).into_iter().for_each(|at| self.write(standing, at));
-        !self.has_cycle
+        !self.is_stale
     }
 
     /// Below zero if decreases outweigh what they decreased.
     pub fn value(&self) -> i128 {
-        self.plain + self.offers.last().map_or(0, |(bonus, _)| *bonus)
+        self.plain + self.bonus_beyond_head().max(self.head.bonus())
+    }
+
+    fn bonus_beyond_head(&self) -> i128 {
+        self.offers.last().map_or(0, |(bonus, _)| *bonus)
     }
 
     /// The increase whose offer gives the value.
-    pub fn best_offer(&self) -> Option<usize> {
-        self.offers.last().map(|(_, at)| *at)
+    pub fn best_offer(&self, standing: &[Standing]) -> Option<usize> {
+        match self.bonus_beyond_head() > self.head.bonus() {
+            true => self.offers.last().map(|(_, at)| *at),
+            false => self.head.best_offer(standing),
+        }
     }
 
     /// Whether the edit is an increase that counts in the plain sum.
@@ -172,10 +189,13 @@ impl LongSum {
 
     /// Gives each new edit its note and its figures, and returns those to be filed, in the order of their dots.
     fn note(&mut self, edits: Edits, settles: bool) -> Vec<usize> {
-        let (mut filed, mut twinned, mut sets) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut filed, mut sets) = (Vec::new(), Vec::new());
         for (at, edit) in edits.all.iter().enumerate().skip(self.notes.len()) {
             let (row, amount) = (&edits.scene.rows[edit.row], edit.worth.saturating_abs());
-            let is_open = settles && row.blind().is_some() && (row.only_seen || amount < row.asked());
+            let is_open = settles
+                && row.blind().is_some()
+                && (row.only_seen || amount < row.asked())
+                && !self.head.has(at);
             self.has_blinds |= is_open;
             self.notes.push(Note { rest: is_open.then_some(amount), ..Note::default() });
             self.figures.push(Figures { amounts: [amount; 2], debts: [0; 2] });
@@ -187,16 +207,12 @@ impl LongSum {
                     self.add_odd(edits, at);
                 }
                 _ if amount == 0 && !is_open => {}
-                _ if !edit.twins.is_empty() => twinned.push(at),
                 _ => filed.push(at),
             }
         }
         sets.sort_unstable_by_key(|at| std::cmp::Reverse((edits.all[*at].worth, edits.face(*at).dot)));
         self.largest_set = self.largest_set.or(sets.first().copied());
-        twinned.sort_unstable_by_key(|at| std::cmp::Reverse(edits.rank(*at)));
-        self.filed_with_twins.extend(twinned.iter().skip(MAX_TWINNED));
-        filed.extend(twinned.drain(MAX_TWINNED.min(twinned.len())..));
-        sets.into_iter().take(MAX_SETS).chain(twinned).for_each(|at| self.add_odd(edits, at));
+        sets.into_iter().take(MAX_SETS).for_each(|at| self.add_odd(edits, at));
         filed.sort_unstable_by_key(|at| edits.face(*at).dot);
         filed
     }
@@ -249,16 +265,24 @@ impl LongSum {
             increases.extend(self.odd_increases.iter().map(|odd| odd.at));
             decreases.extend(&self.odd_decreases);
         }
+        for at in increases.iter().filter(|at| !edits.is_set(**at) || self.largest_set == Some(**at)) {
+            self.head.lower_offers(edits, *at);
+        }
         for odd in 0..self.odd_increases.len() {
             let at = self.odd_increases[odd].at;
             if is_first || news.may_be_known_to(edits.scene.cx, edits.face(at)) {
-                let (sure, forgives) =
-                    (self.sure_of(edits, &self.past_of_increase(edits, at)), self.forgiven_odd(edits, at));
+                let (sure, forgives) = (
+                    self.sure_of(edits, at, &self.past_of_increase(edits, at)),
+                    self.forgiven_odd(edits, at),
+                );
                 self.odd_increases[odd] = OddIncrease { at, sure, forgives };
             }
         }
-        let settled =
-            if self.has_blinds { self.settle(edits, &increases, &decreases, &mut news) } else { vec![] };
+        let settled = if self.has_blinds {
+            self.settle(edits, &increases, &decreases, &mut news, is_first)
+        } else {
+            vec![]
+        };
         let may_forgive_more = self.has_blinds || !decreases.is_empty();
         for at in if may_forgive_more { self.affected(edits, true, &increases, &news) } else { increases } {
             self.weigh_offer(edits, at);
@@ -273,7 +297,7 @@ impl LongSum {
     fn file(&mut self, edits: Edits, at: usize, news: &mut Earliest) {
         let (row, past, worth) = (edits.face(at), edits.past(at), edits.all[at].worth);
         let (lane, lowered) = match worth > 0 {
-            true => self.increases.push(at, row, &past.dots, &self.sure_of(edits, &past)),
+            true => self.increases.push(at, row, &past.dots, &self.sure_of(edits, at, &past)),
             false => self.decreases.push(at, row, &past.dots, &Seen::NONE),
         };
         self.notes[at].lane = Some(lane as u32);
@@ -294,9 +318,20 @@ impl LongSum {
         past
     }
 
-    /// Dots up to which every decrease is in this past.
-    fn sure_of(&self, edits: Edits, past: &Past) -> Seen {
-        let mut sure = self.decreases.surely_in(past);
+    /// Dots up to which every copy of a filed decrease stands for one that is in this past.
+    fn surely_in(&self, past: &Past) -> Seen {
+        let raised = Past { dots: self.twinned_decreases.raised(&past.dots), ..*past };
+        self.twinned_decreases.others().surely_in(&Past { dots: self.decreases.surely_in(&raised), ..*past })
+    }
+
+    /// The same for all decreases, and the past of an increase.
+    fn sure_of(&self, edits: Edits, at: usize, past: &Past) -> Seen {
+        let mut sure = self.surely_in(past);
+        // Through their copies, two edits may each have seen the other. The head takes neither to have come after.
+        let head = if self.head.has(at) { self.head.members() } else { &[] };
+        for decrease in head.iter().filter(|it| edits.all[**it].worth < 0 && !edits.is_after(at, **it)) {
+            edits.scene.faces(&edits.all[*decrease]).for_each(|face| stop_before(&mut sure, face.dot));
+        }
         let odd = self.odd_decreases.iter().flat_map(|at| edits.scene.faces(&edits.all[*at]));
         let is_later = |row: &&Row| {
             row.name

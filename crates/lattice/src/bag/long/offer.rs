@@ -16,11 +16,16 @@ pub(super) struct Within<'a> {
 impl LongSum {
     /// What the increase forgives, less the increases that then do not count.
     pub(super) fn bonus(&self, edits: Edits, at: usize) -> i128 {
-        if !self.makes_offer(edits, at) || edits.is_set(at) && self.largest_set != Some(at) {
+        if self.head.has(at)
+            || !self.makes_offer(edits, at)
+            || edits.is_set(at) && self.largest_set != Some(at)
+        {
             return 0;
         }
         let (past, odd) = (self.past_of_increase(edits, at), self.forgiven_odd(edits, at));
-        let forgiven = self.decreases.total_in(&past, Column::Taken) + self.total_of_odd(odd, Column::Taken);
+        let forgiven = self.decreases.total_in(&past, Column::Taken)
+            + self.twinned_decreases.total_in(&past, Column::Taken, &self.figures)
+            + self.total_of_odd(odd, Column::Taken);
         if forgiven == 0 {
             return 0;
         }
@@ -58,7 +63,10 @@ impl LongSum {
         within: Option<&Within>,
     ) -> i128 {
         let (scene, face) = (edits.scene, edits.face(at));
-        let filed = self.decreases.covering(past);
+        let mut filed = self.decreases.covering(past);
+        filed.join(
+            &self.twinned_decreases.others().covering(&Past { dots: past.dots.clone(), numbered: None }),
+        );
         let mut all = filed.clone();
         for decrease in self.odd_among(odd).map(|at| &edits.all[at]) {
             let known = scene.faces(decrease).find(|copy| scene.cx.covers(&face.saw, copy));

@@ -1,5 +1,7 @@
 //! Prefix sums over edits, and the two monotonic stacks that say where in a sequence a number is reached.
 
+use std::ops::Range;
+
 /// Which of a decrease's two amounts to add up. For an increase they are the same.
 #[derive(Clone, Copy)]
 pub(super) enum Column {
@@ -29,9 +31,15 @@ pub(super) struct Run {
 struct Entry {
     key: u64,
     at: u32,
-    /// The edit with the largest debt, and the totals, up to and including this one.
+    /// The place with the largest debt in the [`span`] that ends here, as in a Fenwick tree.
     deepest: u32,
+    /// Up to and including this one.
     totals: [i64; 2],
+}
+
+/// How many entries the `deepest` at a place is chosen from.
+fn span(place: usize) -> usize {
+    1 << place.trailing_ones()
 }
 
 impl Run {
@@ -72,10 +80,19 @@ impl Run {
         self.total(self.count_through(key), column)
     }
 
-    /// Among the first `count` edits, the last and the one with the largest debt.
-    pub fn last_and_deepest(&self, count: usize) -> impl Iterator<Item = usize> {
-        let last = count.checked_sub(1).map(|last| self.entries[last]);
-        last.into_iter().flat_map(|entry| [entry.at as usize, entry.deepest as usize])
+    /// The last of the places with the largest debt. The column must be the one that they were summed up by.
+    pub fn deepest(&self, places: Range<usize>, figures: &[Figures], debts: Column) -> Option<usize> {
+        let debt = |place: usize| figures[self.edit(place)].debts[debts as usize];
+        let (mut end, mut deepest) = (places.end, None);
+        while end > places.start {
+            let (next, length) = match span(end - 1) {
+                length if end - length >= places.start => (self.entries[end - 1].deepest as usize, length),
+                _ => (end - 1, 1),
+            };
+            deepest = deepest.filter(|place| debt(*place) >= debt(next)).or(Some(next));
+            end -= length;
+        }
+        deepest
     }
 
     /// Notes that the edit with this key has new figures, or is about to be pushed. Says whether all was summed so far.
@@ -100,13 +117,14 @@ impl Run {
 
     /// Brings the totals up to date as far as a key. The largest debt goes by the column `debts`.
     pub fn sum_through(&mut self, key: u64, figures: &[Figures], debts: Column) {
-        let debt = |at: u32| figures[at as usize].debts[debts as usize];
+        let debt = |at: usize| figures[at].debts[debts as usize];
         while let Some(entry) = self.entries.get(self.summed).copied().filter(|entry| entry.key <= key) {
             let before = self.summed.checked_sub(1).map(|last| self.entries[last]);
             let (totals, own) = (before.map_or([0; 2], |it| it.totals), figures[entry.at as usize].amounts);
-            let deeper = before.map(|it| it.deepest).filter(|at| debt(*at) > debt(entry.at));
+            let earlier = self.deepest(self.summed + 1 - span(self.summed)..self.summed, figures, debts);
+            let deeper = earlier.filter(|place| debt(self.edit(*place)) > debt(entry.at as usize));
             self.entries[self.summed] = Entry {
-                deepest: deeper.unwrap_or(entry.at),
+                deepest: deeper.unwrap_or(self.summed) as u32,
                 totals: [0, 1].map(|column| totals[column].saturating_add(own[column])),
                 ..entry
             };
