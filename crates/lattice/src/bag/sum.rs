@@ -102,12 +102,22 @@ impl<'a> Scene<'a> {
         }
     }
 
-    /// Through their copies, two edits may each have seen the other. Then neither came after.
+    /// Through their copies, two edits may each have seen the other. A late repeat must not undo their order, so the one
+    /// came after whose every copy saw the other. If that holds for both or for neither, neither came after.
     pub fn is_after(self, edit: &Standing, other: &Standing) -> bool {
         match self.share(edit).zip(other.share) {
             Some((share, other)) => share.forgives >> other & 1 == 1,
-            None => self.knows(self.face(edit), other) && !self.knows(self.face(other), edit),
+            None => {
+                let was_later = || self.always_knows(edit, other) && !self.always_knows(other, edit);
+                self.knows(self.face(edit), other) && (!self.knows(self.face(other), edit) || was_later())
+            }
         }
+    }
+
+    /// Whether each copy of the edit knows the other. Those of a fold are only echoes.
+    fn always_knows(self, edit: &Standing, other: &Standing) -> bool {
+        let twins = if self.rows[edit.row].kind == Kind::Fold { &[][..] } else { &edit.twins };
+        self.knows(self.face(edit), other) && twins.iter().all(|at| self.knows(&self.rows[*at], other))
     }
 }
 

@@ -191,13 +191,22 @@ fn changes_add_up_if_the_order_in_which_they_were_made_stays_at_or_above_zero() 
 
 #[test]
 fn one_sessions_changes_act_in_its_order_however_often_and_wherever_they_are_sent() {
-    try_seeds(30, |seed| {
-        let repeats = |habits: &Habits| if habits.numbers { habits.repeats } else { 0. };
-        let mut world =
-            World::new(seed, |it| Habits { sessions: 1, removes: 0., repeats: repeats(&it), ..it });
-        world.run(600, unbounded);
-        expect(&world, "healed", milk(&world.healed()), world.in_turn)
-    });
+    for (seeds, edits) in [(6000, 12), (60, 200), (30, 600)] {
+        try_seeds(seeds, |seed| {
+            // In a long item, a decrease with `only_seen` can take too little among repeats that have no numbers.
+            let mut world = World::new(seed, |it| {
+                let is_in_doubt = edits > 256 && !it.numbers && it.repeats > 0.;
+                Habits {
+                    sessions: 1,
+                    removes: 0.,
+                    only_seen: if is_in_doubt { 0. } else { it.only_seen },
+                    ..it
+                }
+            });
+            world.run(edits, unbounded);
+            expect(&world, "healed", milk(&world.healed()), world.in_turn)
+        });
+    }
 }
 
 /// Two replicas that have the same edits, by whichever copies, each take an add.

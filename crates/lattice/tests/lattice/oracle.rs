@@ -67,7 +67,9 @@ impl Counted<'_> {
     }
 
     fn is_after(&self, other: &Self) -> bool {
-        other.is_known_to(self.copies[0]) && !self.is_known_to(other.copies[0])
+        let always_knows = |one: &Self, known: &Self| one.copies.iter().all(|copy| known.is_known_to(copy));
+        let was_later = always_knows(self, other) && !always_knows(other, self);
+        other.is_known_to(self.copies[0]) && (!self.is_known_to(other.copies[0]) || was_later)
     }
 
     fn has(&self, dot: Dot) -> bool {
