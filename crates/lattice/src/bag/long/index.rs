@@ -293,6 +293,13 @@ impl Index {
         self.lanes.iter().filter_map(|lane| Some(lane.run.edit(lane.first_to_see(news)?)))
     }
 
+    /// Their dots.
+    pub fn first_dots_to_see(&self, news: &Earliest) -> impl Iterator<Item = Dot> {
+        let first =
+            |lane: &Lane| Some(Dot { origin: lane.origin, number: lane.run.key(lane.first_to_see(news)?) });
+        self.lanes.iter().filter_map(first)
+    }
+
     /// At least the edits that know one of the `news`.
     pub fn may_know(&self, news: &Earliest) -> impl Iterator<Item = usize> {
         let by_dot = self

@@ -235,22 +235,29 @@ impl LongSum {
     }
 
     /// Whether an increase saw one of these decreases before it arrived, and yet comes before it by their writer's
-    /// numbers. That increase was filed as if it had come after.
+    /// numbers, or by another copy of itself. That increase was filed as if it had come after.
     fn unsettles_a_lane(&self, edits: Edits, new: &[usize]) -> bool {
         let (mut dots, mut highest) = (Earliest::default(), foldhash::HashMap::default());
         for row in new.iter().filter(|at| edits.all[**at].worth <= 0).map(|at| edits.face(*at)) {
-            if let Some(it) = row.name.numbered {
+            if row.name.numbered.is_some() || !self.twinned_increases.is_empty() {
                 dots.include_dot(row.dot);
+            }
+            if let Some(it) = row.name.numbered {
                 let (number, own): &mut (u64, Earliest) = highest.entry(it.writer).or_default();
                 *number = it.number.max(*number);
                 own.include_dot(row.dot);
             }
         }
-        self.increases.may_know(&dots).map(|at| edits.face(at)).any(|row| {
+        self.increases.may_know(&dots).any(|at| {
+            let row = edits.face(at);
             let is_lower = |(number, own): &(u64, Earliest), it: crate::Numbered| {
                 it.number <= *number && own.may_be_known_to(edits.scene.cx, row)
             };
-            row.name.numbered.is_some_and(|it| highest.get(&it.writer).is_some_and(|own| is_lower(own, it)))
+            !edits.all[at].twins.is_empty() && dots.may_be_known_to(edits.scene.cx, row)
+                || row
+                    .name
+                    .numbered
+                    .is_some_and(|it| highest.get(&it.writer).is_some_and(|own| is_lower(own, it)))
         })
     }
 
@@ -297,7 +304,12 @@ impl LongSum {
     fn file(&mut self, edits: Edits, at: usize, news: &mut Earliest) {
         let (row, past, worth) = (edits.face(at), edits.past(at), edits.all[at].worth);
         let (lane, lowered) = match worth > 0 {
-            true => self.increases.push(at, row, &past.dots, &self.sure_of(edits, at, &past)),
+            true => self.increases.push(
+                at,
+                row,
+                &past.dots,
+                &self.sure_of(edits, at, &self.past_of_increase(edits, at)),
+            ),
             false => self.decreases.push(at, row, &past.dots, &Seen::NONE),
         };
         self.notes[at].lane = Some(lane as u32);
@@ -311,9 +323,9 @@ impl LongSum {
         let (mut past, mut twins) = (edits.past(at), Earliest::default());
         if !edits.all[at].twins.is_empty() && edits.all[at].share.is_none() {
             edits.all[at].twins.iter().for_each(|twin| _ = twins.include_dot(edits.scene.rows[*twin].dot));
-            self.decreases
-                .first_to_see(&twins)
-                .for_each(|it| stop_before(&mut past.dots, edits.face(it).dot));
+            for index in [&self.decreases, self.twinned_decreases.others()] {
+                index.first_dots_to_see(&twins).for_each(|dot| stop_before(&mut past.dots, dot));
+            }
         }
         past
     }

@@ -88,7 +88,9 @@ impl Twins {
         let others = members().flat_map(|(_, member)| edits.scene.copies(&edits.all[member.at]).skip(1));
         let mut others = Vec::from_iter(others);
         others.sort_unstable_by_key(|copy| copy.dot);
-        others.into_iter().for_each(|copy| _ = twins.others.push(0, copy, &Seen::NONE, &Seen::NONE));
+        for copy in others {
+            twins.others.push(0, copy, &Past::of(edits.scene.cx, copy).dots, &Seen::NONE);
+        }
 
         let last: Seen = members().flat_map(|(_, member)| member.dots.iter().copied()).collect();
         let alone = all.filter(|at| !twins.has(*at)).flat_map(|at| edits.scene.faces(&edits.all[at]));
@@ -100,8 +102,12 @@ impl Twins {
         twins
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
     pub fn has(&self, at: usize) -> bool {
-        !self.groups.is_empty() && self.group_of.contains_key(&at)
+        !self.is_empty() && self.group_of.contains_key(&at)
     }
 
     /// Must follow when their figures have changed.
@@ -154,7 +160,7 @@ impl Twins {
         raised
     }
 
-    /// The copies that do not count, only for their dots and numbers.
+    /// The copies that do not count, only for their dots, their numbers and what they saw.
     pub fn others(&self) -> &Index {
         &self.others
     }
