@@ -61,12 +61,13 @@ Collections of that size run [on another thread](bug-collection-held-up-other-li
 ## Still open
 
 **A blind decrease with `only_seen` can take too little.** It takes at most the quantity that it saw, which is the best of all
-offers in its past, and it tries no more than 32 of them. In 500 random histories near zero, with forty such changes each, one
-decrease left 1 where 0 was due. A history that hides the best offer behind hundreds of others leaves more:
+offers in its past, and it tries no more than 32 of them. Where a random history near zero leaves one answer, that is rare. It is
+likeliest among many repeats of a session without a `writer`: about one such history in a hundred ended 1 too high. A history that hides the best offer behind hundreds of others leaves more:
 `known_issue_a_late_decrease_can_take_too_little_of_a_long_item_that_raced_below_zero` in `long_promises.rs`.
 
 | Tried or weighed | |
 |---|---|
 | Try every offer | No such history failed, but it costs the square of the edits. |
 | Try the last and the deepest offer of each lane | That was the rule before. One history in ten failed. |
+| Also try the increases that it knows only by another copy | It was built, and cured one of three such histories. |
 | Take the most that it could have seen | It could then take a concurrent add, which is the worse mistake. |

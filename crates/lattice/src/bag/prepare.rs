@@ -199,12 +199,12 @@ impl Bag {
         mut edits: impl Iterator<Item = &'a Row>,
     ) -> bool {
         let (cx, is_own) = (self.context(), |row: &Row| decrease.name.follows(row.name) == Some(true));
-        let may_be_repeat = removal.only_seen && is_own(removal);
+        let may_have_copies = is_own(removal);
         let may_know_twins = !cx.merged.covers(&removal.saw);
         let is_in_doubt = |edit: &Row| {
-            (may_be_repeat && !cx.knows(edit, removal) || may_know_twins && is_own(edit))
+            (may_have_copies && !cx.knows(edit, removal) || may_know_twins && is_own(edit))
                 && !edit.name.is_same(removal.name)
         };
-        (may_be_repeat || may_know_twins) && !self.collected().is_old(removal.dot) && edits.any(is_in_doubt)
+        (may_have_copies || may_know_twins) && !self.collected().is_old(removal.dot) && edits.any(is_in_doubt)
     }
 }

@@ -619,6 +619,8 @@ const STORIES: &[(&str, &[i64])] = &[
     ("library +1 b; again 0 c; read bob c; ann +2 a; bob +4 a; bob remove a; sync b a; checkout a", &[0, 0]),
     // The token names a higher number of the removal's own writer, which stays.
     ("phone remove outbox; phone +1 b; again 1 c; again 0 a; sync b a; checkout a", &[1, 0]),
+    // A second copy of a set, which does not say `only_seen` either, takes an add that the writer's decrease found.
+    ("ann +5 a; library =2 b; sync a abc; library -1 b; first 1 a", &[1]),
     // What the repeat's replica had is older than its answer, and stays removed.
     ("bob +5 a; heal; ann remove a; again 1 c", &[0]),
     // The token names a retirement that the replica has yet to take.
