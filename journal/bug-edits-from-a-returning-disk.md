@@ -35,7 +35,8 @@ first increase that it saw. The removed amount then partly stays on the list. Th
 2. Add 5; the disk is copied; change -5; add 5; a hundred times add 1. The decrease dies with the first add, so 105 is due.
 
 Both give 105, since taking an add that nobody removed is the worse mistake. More detail in a sum would tell these two apart, but
-[no bounded amount tells all such pairs apart](late-copies-and-gaps.md#what-an-old-disk-cannot-do).
+[no bounded amount tells all such pairs apart](late-copies-and-gaps.md#what-an-old-disk-cannot-do). That holds for decreases as it does for removals:
+let each of *k* adds be undone at once, or not. What is due for a disk that was copied after the *j*-th add is the number of later ones that were not.
 
 **A decrease may outlive an add that only its session had seen.** Its row has a token that covers a dot of west, and nothing else:
 
@@ -47,7 +48,7 @@ The lists are equal when it arrives, unless they keep a mark for every item that
 ## Test
 
 `tests/cases/edits-05-removal-at-an-old-disk-is-undone` and `members-03-destroyed-disk-turns-up`, with their variants.
-`crates/lattice/tests/lattice/stale.rs`, where two tests named `known_issue_…` show what is open.
+`crates/lattice/tests/lattice/stale.rs`, where two tests named `known_issue_…` show what is open, and another that histories like those above leave the same bytes.
 `a_remove_without_a_token_at_an_old_disk_first_gets_the_list` in the simulator.
 
 ## Cost

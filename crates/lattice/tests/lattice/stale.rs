@@ -209,3 +209,26 @@ fn known_issue_a_stale_decrease_outlives_a_forgotten_add_that_only_its_session_s
     change(&mut list, 7, 1);
     assert_eq!(after_return(&mut list, &away), 7, "the decrease swallowed a later add");
 }
+
+/// In each pair another quantity is due for the same stale edit, so no rule can cure the two faults above.
+#[test]
+fn the_histories_that_a_stale_edit_would_have_to_tell_apart_leave_the_same_list() {
+    let collected = |edits: &[Edit], adds| {
+        let mut list = Replica::new(list::KIND, 1);
+        for (id, edit) in (0..).zip(edits) {
+            list.try_edit(&edit.encode(), &Manner::under(id)).unwrap();
+        }
+        change(&mut list, 1, adds);
+        list.collect(Replica::whole_cut);
+        list.bytes()
+    };
+    let by = |by| Edit::Change { item: "milk", by };
+    assert_eq!(collected(&[by(5), by(5), by(-5)], 100), collected(&[by(5), by(-5), by(5)], 100));
+    let gone = |item| {
+        collected(
+            &[Edit::Change { item, by: 5 }, Edit::Remove { item }, Edit::Add { item: "tea", quantity: 1 }],
+            0,
+        )
+    };
+    assert_eq!(gone("milk"), gone("rice"));
+}
