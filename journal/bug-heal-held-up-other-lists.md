@@ -14,6 +14,8 @@ edits got `overloaded` (`list_time`). `FULL=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS
 2. Ordinary edits were dear after the merge. A backlog was archived as one segment, which was unpacked whole to find a few recent rows.
    It was also unpacked for every blind decrease that had seen only one side of the cut, and then stayed so.
 3. Clients were refused for the time that merging their peers' edits took, and for a single slow edit.
+4. A window of pages for a peer can be 4 MiB, and waits for the log like any frame. With twenty workers, writes get `log_behind` at 2.8 MiB.
+   That would explain the four such refusals in a ten-minute run, though they were not traced.
 
 ## Fix
 
@@ -23,12 +25,13 @@ edits got `overloaded` (`list_time`). `FULL=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS
    unpacks nothing if a removal before it took all the archived rows that it knows (`lattice/src/bag/archive.rs`).
 3. A client is refused only for the time that its node's own clients took, less one slow edit in 30 s (`host/time_share.rs`).
    So that a dear list cannot take the thread through its peers instead, its fetches are merged by a job while it is out of time.
+4. Pages have a limit of their own (`host/outbox.rs`).
 
 ## Test
 
 The tests in `spread/backlog.rs`; the simulator's seeds with tiny limits take those paths for every eight edits.
 `a_blind_decrease_from_one_side_of_a_cut_unpacks_neither_backlog`, `the_time_that_a_peers_edits_take_gets_no_clients_edit_refused` and
-`one_slow_edit_gets_none_refused_but_a_second_does`.
+`one_slow_edit_gets_none_refused_but_a_second_does`. `a_window_of_pages_that_waits_for_a_sync_is_no_backlog`.
 
 ## Cost
 

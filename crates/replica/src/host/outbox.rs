@@ -12,8 +12,8 @@ use trellis_lattice::Key;
 use trellis_mesh::{Lane, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::paging::Topic;
 use super::paging::upload::Uploads;
+use super::paging::{Paging, Topic};
 use super::queues::Queues;
 use crate::disk::record::Record;
 use crate::message::Message;
@@ -47,8 +47,9 @@ struct Gated {
     answers: Vec<(Ticket, Answer, Duration)>,
     jobs: Vec<Job>,
     bytes: usize,
-    /// The part of that in long records.
+    /// The parts of that in long records, and in pages of long messages.
     long_bytes: usize,
+    page_bytes: usize,
 }
 
 pub struct Outbox {
@@ -64,6 +65,7 @@ pub struct Outbox {
     waiting: VecDeque<(BatchId, Gated)>,
     waiting_bytes: usize,
     waiting_long_bytes: usize,
+    waiting_page_bytes: usize,
     ready: Output,
     piece: Vec<u8>,
 }
@@ -84,6 +86,7 @@ impl Outbox {
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             waiting_long_bytes: 0,
+            waiting_page_bytes: 0,
             ready: Output::default(),
             piece: Vec::new(),
         }
@@ -105,6 +108,7 @@ impl Outbox {
         let is_object = matches!(message, Message::Fetched { fetched, .. } if wire::size(&fetched.body) > self.limits.message_bytes / 4);
         let longest = if is_object { 0 } else { self.limits.message_bytes };
         let topic = || message.topic(is_object);
+        let is_page = lane == Lane::Bulk && matches!(message, Message::Paging(Paging::Page { .. }));
         let (mut piece, mut long) = (std::mem::take(&mut self.piece), None);
         piece.clear();
         for node in to {
@@ -122,7 +126,10 @@ impl Outbox {
             match &long {
                 Some(_) if is_object && !self.uploads.has_room_for(node) => {}
                 Some(long) => self.announce(node, lane, shard, topic(), long),
-                None => self.append(node, lane, &piece),
+                None => {
+                    self.append(node, lane, &piece);
+                    self.open.page_bytes += if is_page { piece.len() } else { 0 };
+                }
             }
         }
         self.piece = piece;
@@ -210,8 +217,13 @@ impl Outbox {
 
     /// The same without long records, one of which may exceed any limit, and would then get every edit refused.
     /// Those come in pages, and are held back until all that is unsynced is within the limit.
+    /// It also leaves out the pages that peers have asked for, of which one window can be as large.
     pub fn backlog(&self) -> usize {
-        self.unsynced_bytes() - self.waiting_long_bytes - self.open.long_bytes
+        self.unsynced_bytes() - self.waiting_long_bytes - self.open.long_bytes - self.unsent_page_bytes()
+    }
+
+    pub fn unsent_page_bytes(&self) -> usize {
+        self.waiting_page_bytes + self.open.page_bytes
     }
 
     /// Gives up on answers that a stalled disk has kept too long, and on long messages that nobody takes.
@@ -242,6 +254,7 @@ impl Outbox {
         if gated.bytes > 0 || !gated.answers.is_empty() || !gated.jobs.is_empty() {
             self.waiting_bytes += gated.bytes;
             self.waiting_long_bytes += gated.long_bytes;
+            self.waiting_page_bytes += gated.page_bytes;
             self.waiting.push_back((self.sealed, gated));
         }
         self.release(out);
@@ -252,6 +265,7 @@ impl Outbox {
             let (_, gated) = self.waiting.pop_front().expect("just seen");
             self.waiting_bytes -= gated.bytes;
             self.waiting_long_bytes -= gated.long_bytes;
+            self.waiting_page_bytes -= gated.page_bytes;
             gated
                 .frames
                 .iter()
@@ -344,6 +358,20 @@ mod tests {
         outbox.expire(DEADLINE);
         assert_eq!(flush(&mut outbox).answers, [(Ticket(7), Answer::Unknown)]);
         assert!(sync(&mut outbox, batch).answers.is_empty());
+    }
+
+    #[test]
+    fn a_window_of_pages_that_waits_for_a_sync_is_no_backlog() {
+        let mut outbox = outbox();
+        let (batch, backlog) = (write(&mut outbox), outbox.backlog());
+        for page in 0..128 {
+            let page = Paging::Page { id: 0, page, bytes: vec![0; 32 << 10].into() };
+            outbox.send([NodeId(1)].into_iter(), Lane::Bulk, SHARD, &Message::Paging(page));
+        }
+        flush(&mut outbox);
+        assert!(outbox.backlog() == backlog && outbox.unsent_page_bytes() > 4 << 20);
+        sync(&mut outbox, batch);
+        assert_eq!((outbox.backlog(), outbox.unsent_page_bytes()), (0, 0));
     }
 
     #[test]

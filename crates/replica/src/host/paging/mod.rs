@@ -75,6 +75,9 @@ impl Context {
         let answer = match message {
             // The answer could not leave, and would only take memory.
             Paging::Want { .. } | Paging::Poll { .. } if self.is_backlogged() => return,
+            Paging::Want { .. } if self.outbox.unsent_page_bytes() > self.settings.limits.unsynced_bytes => {
+                return;
+            }
             Paging::Want { id, page } => self.outbox.uploads.page(from, id, page),
             Paging::Poll { id, sent } => self.outbox.uploads.poll(from, id, sent),
             Paging::End { id } => return self.outbox.uploads.end(from, id),
