@@ -1,6 +1,6 @@
 # While a region was away, busy lists outgrew a node's memory and shut out every other list
 
-Status: fixed for lists whose items are removed now and then, or only added to. [Two parts are open](#what-is-open).
+Status: open in part; fixed for lists whose items are removed now and then, or only added to. [Two parts are open](#what-is-open).
 
 ## How it showed
 
@@ -54,5 +54,16 @@ took more than 562 MiB of 1,024, and the replicas ended alike, 92 s and 140 s af
 1. **An item that is decreased and never removed still takes 700 bytes an edit.** What a decrease takes depends on single increases, so
    those cannot be put away. With `MIX=changes` the nodes had taken 880 MiB after five and a half minutes, and were still growing.
    `known_issue_an_item_that_is_decreased_and_never_removed_takes_much_memory`.
+
+   A cure was built and left out. From 2,048 standing edits on, an item archived all its rows, and kept just enough to prove that each new
+   edit only adds its worth. It matched the tally on random edits, and the four lists shrank from 150 MiB to 32. But a blind decrease made
+   the item take its rows back and count them, which is dear. After six requests had timed out on a very busy machine, their sessions had gaps in
+   their numbers, and so made blind decreases. Each refusal for time left another gap, and 13,000 requests failed in 90 s.
+   Such a proof must take blind decreases in, and make them, without the rows.
 2. **A list in use is in memory whole**, at about 75 bytes an edit. Those four lists would fill the default memory in an absence of
    an hour or so (worked out). `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.
+
+   `remember_mib` is no true bound. It counts 32 bytes an edit on disk, and its default is far above any memory. Set low, it bounds the
+   items that are removed now and then, at about two and a half times its size. But nothing is folded for a replica that was given up, so
+   other items still grow, and that replica's edits may count twice. A true bound needs archives that stay in the store, with their
+   fingerprints and the index of names, and an edit that can wait for them. That was not built.
