@@ -16,10 +16,13 @@ The node took the seat for a new one and threw away what it knew of the hole. It
 
 If the map says that the move is over, the node keeps what it knows of the hole, as one that has lost its checkpoint already did.
 
+That first let a copy from an earlier tenancy pass for a disk of this one, if it had a hole too. Beside two empty disks, a claim got a second winner.
+So a record behind the hole must now name the present tenancy.
+
 ## Test
 
-`a_shard_whose_seats_moved_as_its_logs_rotted_goes_on_by_itself`, in `crates/sim/tests/bugs/moving.rs`.
+`a_shard_whose_seats_moved_as_its_logs_rotted_goes_on_by_itself` and `a_log_from_an_earlier_tenancy_is_no_sounder_for_having_a_hole`, in `crates/sim/tests/bugs/moving.rs`.
 
 ## Cost
 
-A copy of a disk from an earlier tenancy that also has a hole now passes for a damaged disk of this one. It is then one more old disk that shows no sign of it.
+If holes have taken every such record too, the disk still counts as empty.

@@ -24,6 +24,7 @@ Raft entries behind a hole no longer stand in for that note, since they do not t
 named an entry that they had lost, the third was an old one, and the shard went on. Both now go by one rule, `may_be_lost` in `life/doubt.rs`:
 what no disk has any more may have been decided if the disks that are known to be harmed, and one more that has only restarted, make up its quorum.
 At least two must be known, so that one fault never stops a shard. A disk that is known to be old now counts as harmed for both.
+An heir that has inherited a whole log does not, or one hole would stop a shard in mid-move (`one_hole_stops_no_shard_…` in `crates/sim/tests/bugs/moving.rs`).
 
 For that, a restarted replica that hears of a lost hold tells of all the offers that it still has. And an heir gets no credit for a log that has lost a hold, whose name it would not know.
 
@@ -47,4 +48,4 @@ If a majority's logs have holes in their last quarter second, with no note after
 if entries follow those holes.
 
 A shard now waits for `accept-loss` if two disks are harmed, one has lost the only copy of an entry, and the replicas need all five answers to rejoin. That entry may never have been committed.
-The same goes for an offer, with three of its four witnesses.
+The same goes for an offer, with three of its four witnesses. See [the wait that this leaves](bug-two-harmed-disks-stop-a-shard.md).

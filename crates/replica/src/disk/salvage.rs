@@ -26,6 +26,7 @@ use trellis_lattice::{
 use super::lost_holds::HoldName;
 use super::record::Record;
 use crate::host::context::Context;
+use crate::life::lives::Life;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::order::fragments::Link;
@@ -35,7 +36,7 @@ use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::fetch::{Body, Fetched};
 use crate::spread::stream::Change;
-use crate::{BatchId, Frontier, wire};
+use crate::{BatchId, Frontier, Seat, wire};
 
 const OBJECTS_AT_ONCE: usize = 1024;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -96,6 +97,8 @@ pub struct Salvage {
     /// Where in the Raft log each term began, as far as the salvaged records show.
     terms: Vec<LogEnd>,
     pub(super) lost_holds: Vec<HoldName>,
+    /// As the last salvaged record of them has it.
+    lives: Vec<Life>,
     /// This node's latest edits behind the hole.
     own_edits: Seen,
     /// The last dot of each stretch of this node's edits that the log skips, until the peers have said whether they have it.
@@ -118,6 +121,11 @@ impl Salvage {
 
     pub fn to_vec(&self) -> Vec<(Key, Remains)> {
         self.objects.iter().map(|(key, remains)| (key.clone(), remains.clone())).collect()
+    }
+
+    /// Whether what follows the hole shows that the log went on into this tenancy. A copy from an earlier one may have a hole too.
+    pub fn reaches_tenancy(&self, seat: Seat, since: u64) -> bool {
+        self.lives.get(seat.index()).is_some_and(|life| life.since == since)
     }
 
     /// For a shard of which nothing comes before the hole, in the store or the log.
@@ -264,6 +272,7 @@ impl Replica {
             }
             Record::History(key, run) => self.checkpoints.logged_runs.add(key, run),
             Record::Baseline(dots) => self.baselines.restore(dots),
+            Record::Lives(lives) => self.checkpoints.salvage.lives = lives,
             Record::Fetched(mut fetched) => {
                 self.checkpoints.logged_runs.complete(&mut fetched);
                 self.remains_of(&fetched.key.clone()).fetched.push(*fetched);

@@ -61,6 +61,11 @@ impl Life {
         if are_rivals { Self::first(greater.since, greater.count + 1, greater.origin) } else { greater }
     }
 
+    /// Whether no earlier life of its tenancy has rejoined, or run on another disk.
+    pub fn is_of_first_branch(self) -> bool {
+        self.branch.count == 1
+    }
+
     pub fn node(self) -> Option<NodeId> {
         (self.count > 0).then(|| node_of(self.origin))
     }

@@ -195,7 +195,9 @@ impl Replica {
                 let filled = self.sources.has_copy && self.follows_streams();
                 // So is what follows a hole from before the move. Without that, the disk would count as an empty one.
                 let DiskState { forgot, is_open_ended, .. } = self.standing.disk;
-                let forgot = forgot.filter(|_| succession.is_none() && !self.tenancy.ahead_of_map.has(seat));
+                let is_over = succession.is_none() && !self.tenancy.ahead_of_map.has(seat);
+                let forgot =
+                    forgot.filter(|_| is_over && self.checkpoints.salvage.reaches_tenancy(seat, since));
                 let is_open_ended = is_open_ended && forgot.is_some();
                 self.set_disk_state(cx, DiskState { filled, forgot, is_open_ended, ..DiskState::default() });
             }

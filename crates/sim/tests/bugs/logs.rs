@@ -998,3 +998,55 @@ fn a_lost_hold_is_not_forgotten_when_its_seat_passes_on() {
     ",
     );
 }
+
+/// Only west had annie's entry, so it was never committed. But the answers would be the same if north were on an old disk, and
+/// the entry had been committed with central's help and its own.
+#[test]
+#[should_panic(expected = "but it was: no_majority")]
+fn known_issue_a_shard_goes_on_though_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft Offer Report Confirmed from west
+        annie@west claim milk session
+        wait 2000
+        cat@west:1 add eggs 1  -> ok
+        wait 400
+        crash west central north
+        erase annie west
+        wipe central
+        heal
+        wait 15000
+        eve@east claim milk    -> won 1
+    ",
+    );
+}
+
+/// The same story, with the operator's word.
+#[test]
+fn accept_loss_ends_the_wait_for_an_entry_that_was_never_committed() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft Offer Report Confirmed from west
+        annie@west claim milk session
+        wait 2000
+        cat@west:1 add eggs 1  -> ok
+        wait 400
+        crash west central north
+        erase annie west
+        wipe central
+        heal
+        wait 15000
+        accept-loss west central north south east
+        wait 15000
+        eve@east claim milk    -> won 1
+    ",
+    );
+}
