@@ -30,7 +30,7 @@ use crate::spread::baseline::Baselines;
 use crate::spread::catch_up::CatchUp;
 use crate::spread::history::StoredAhead;
 use crate::spread::listing::Listings;
-use crate::spread::lost::Disowned;
+use crate::spread::lost::EndedOrigins;
 use crate::spread::progress::Sources;
 use crate::spread::resend::Sent;
 use crate::spread::strays::Strays;
@@ -59,7 +59,10 @@ pub struct Replica {
     pub listings: Listings,
     pub stored_ahead: StoredAhead,
     pub strays: Strays,
-    pub disowned: Disowned,
+    /// Those whose nodes have said that they hold nothing of the shard.
+    pub disowned: EndedOrigins,
+    /// Those that a session has needed, and whose disks were gone for any reason.
+    pub ended: EndedOrigins,
 
     pub group: Group,
     pub fragments: Fragments,
@@ -105,7 +108,8 @@ impl Replica {
             listings: Listings::default(),
             stored_ahead: StoredAhead::default(),
             strays: Strays::default(),
-            disowned: Disowned::default(),
+            disowned: EndedOrigins::default(),
+            ended: EndedOrigins::default(),
             group: Group::new(cx.settings.regions, &cx.settings.limits),
             fragments: Fragments::default(),
             election: Election::default(),

@@ -11,7 +11,7 @@ use crate::message::Message;
 use crate::object::cache::Cache;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::replica::Replica;
+use crate::replica::{Replica, node_of};
 use crate::{Answer, BatchId, Refusal, Request, Seats, ShardId, ShardStatus};
 
 /// How often a shard with nothing waiting looks after its peers, its log and its checkpoint.
@@ -113,7 +113,8 @@ impl<O: Object> Shard<O> {
                 self.visit(cx, &key, |visit| visit.on_surveyed(seat, question, frontier));
             }
             (Message::Repair(message), _) => self.on_repair(cx, from, *message),
-            (Message::Disowned(origin), _) => replica.disowned.note(cx, from, origin),
+            (Message::Disowned(origin), _) if node_of(origin) != from => {}
+            (Message::Disowned(origin), _) => replica.disowned.note(origin, cx.now()),
 
             // Whatever follows would be written to the log.
             _ if !cx.can_write() => {}

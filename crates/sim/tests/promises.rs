@@ -297,6 +297,59 @@ fn a_seat_moves_with_its_claims() {
     );
 }
 
+/// The others say that they lack the edit while it is on its way. Its node is asked again, and has lost it by then.
+#[test]
+fn a_session_is_not_lost_by_answers_from_before_its_node_lost_its_disk() {
+    tell(
+        "
+        hold Change from east
+        drop Fetched Progress from east
+        ann@east add milk 2  -> ok
+        ann@west read
+        await Fetched from central north south to west
+        drop Change Progress List Listed Fetch from central north south
+        deliver Change from east to south
+        drop Change from east
+        crash east
+        wipe east
+        drop Fetch List from east
+        mend east
+        wait 100
+        pass Fetched from east
+        ann                  -> milk 2 | behind
+        heal
+        settle
+        ann@west read        -> milk 2
+    ",
+    );
+}
+
+/// South has the second edit, and cannot merge it before the first, which is of another list.
+#[test]
+fn a_session_is_not_lost_while_its_edit_waits_behind_a_gap() {
+    tell(
+        "
+        with 2 lists
+        drop Change Progress Fetched Listed from east
+        hold Change from east to south
+        bob@east:1 add tea 1 -> ok
+        wait 10
+        ann@east add milk 2  -> ok
+        wait 200
+        deliver last Change from east to south
+        crash east
+        wipe east
+        mend east
+        pass Fetched from east
+        wait 500
+        ann@west read        -> behind
+        heal
+        settle
+        ann@west read        -> milk 2
+    ",
+    );
+}
+
 #[test]
 fn a_session_is_lost_only_once_its_node_is_back_without_its_edits() {
     tell(

@@ -5,7 +5,7 @@
 //! been handed to its object takes no room here: all of those together are a few ranges of numbers.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,6 +46,11 @@ impl Early {
 
     pub fn has(&self, dot: Dot) -> bool {
         self.kept.contains_key(&dot) || self.range_with(dot).is_some()
+    }
+
+    /// The first kept change at `from` or beyond.
+    pub fn first_kept(&self, from: Bound<Dot>) -> Option<Dot> {
+        self.kept.range((from, Bound::Unbounded)).next().map(|(dot, _)| *dot)
     }
 
     pub fn last_of(&self, origin: Origin) -> u64 {

@@ -69,7 +69,7 @@ pub struct Fetched {
     pub body: Body,
 }
 
-/// What holes in logs, or an old disk, may have kept out of an answer.
+/// What holes in logs, an old disk or a gap in a stream may have kept out of an answer.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Caveats {
     /// It has edits of this object from behind the damage, which are not in it yet. These are the ones that the asker lacks.
@@ -78,6 +78,8 @@ pub struct Caveats {
     pub is_set_back: bool,
     /// It has restarted and not yet caught up, so its disk may be an old one.
     pub is_unverified: bool,
+    /// Changes from these origins have reached it, and wait for earlier ones. They may be of any object.
+    pub waiting_origins: Vec<Origin>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,6 +146,8 @@ pub struct Fetching {
     pub set_back: Seats,
     /// Those whose last answers were [unverified](Caveats::is_unverified).
     pub unverified: Seats,
+    /// The [waiting origins](Caveats::waiting_origins) of the seats' last answers.
+    pub waiting_origins: Vec<(Seat, Origin)>,
     wanted: Seats,
     /// An ordered operation or a session waits for one of those.
     is_urgent: bool,
@@ -294,7 +298,9 @@ impl<O: Object> Visit<'_, O> {
         });
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
         let is_unverified = !self.replica.standing.verified || self.replica.is_refilling();
-        let caveats = Caveats { salvaging, is_set_back: self.replica.may_be_set_back(), is_unverified };
+        let (is_set_back, waiting_origins) =
+            (self.replica.may_be_set_back(), self.replica.streams.waiting_origins());
+        let caveats = Caveats { salvaging, is_set_back, is_unverified, waiting_origins };
         if is_backlog && fetched.body.object_bytes().is_some() {
             return self.answer_apart(Answer { peer: to, fetched, caveats }, fetch.lane);
         }
@@ -333,7 +339,7 @@ impl<O: Object> Visit<'_, O> {
         caveats: Caveats,
         copy: Option<MergedCopy>,
     ) {
-        let Caveats { salvaging, is_set_back, is_unverified } = caveats;
+        let Caveats { salvaging, is_set_back, is_unverified, waiting_origins } = caveats;
         self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
         if let (true, Body::Whole { object, .. }) = (std::mem::take(&mut fetched.is_abridged), &fetched.body)
         {
@@ -381,6 +387,8 @@ impl<O: Object> Visit<'_, O> {
                 fetching.set_back = if is_set_back { set_back.with(seat) } else { set_back };
                 let unverified = fetching.unverified.without(seat);
                 fetching.unverified = if is_unverified { unverified.with(seat) } else { unverified };
+                fetching.waiting_origins.retain(|(other, _)| *other != seat);
+                fetching.waiting_origins.extend(waiting_origins.into_iter().map(|origin| (seat, origin)));
             }
             self.note_for_retiring(seat, echo.sent, fetched.turn, &fetched.seen);
         }

@@ -11,29 +11,28 @@ use trellis_lattice::{Dot, Object, Origin};
 use trellis_mesh::{Lane, NodeId};
 
 use crate::Refusal;
-use crate::host::context::Context;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::replica::node_of;
 
-/// One that is forgotten is asked about again.
-const MOST_DISOWNED: usize = 16;
+/// One that is forgotten is found out again.
+const MOST_ENDED: usize = 16;
 
-/// Origins whose nodes have said that they hold nothing of the shard, and when that was heard.
+/// Origins whose nodes can no longer send their edits, and when that was found.
 #[derive(Default)]
-pub struct Disowned(VecDeque<(Origin, Duration)>);
+pub struct EndedOrigins(VecDeque<(Origin, Duration)>);
 
-impl Disowned {
-    pub fn note(&mut self, cx: &Context, from: NodeId, origin: Origin) {
-        if node_of(origin) == from && !self.was_by(origin, cx.now()) {
-            self.0.push_front((origin, cx.now()));
-            self.0.truncate(MOST_DISOWNED);
+impl EndedOrigins {
+    pub fn note(&mut self, origin: Origin, now: Duration) {
+        if self.since(origin).is_none() {
+            self.0.push_front((origin, now));
+            self.0.truncate(MOST_ENDED);
         }
     }
 
-    fn was_by(&self, origin: Origin, time: Duration) -> bool {
-        self.0.iter().any(|(known, at)| *known == origin && *at <= time)
+    fn since(&self, origin: Origin) -> Option<Duration> {
+        self.0.iter().find(|(known, _)| *known == origin).map(|(_, at)| *at)
     }
 }
 
@@ -43,9 +42,14 @@ impl<O: Object> Visit<'_, O> {
         let missing: Vec<_> =
             caller.session.seen.iter().filter(|dot| dot.is_edit() && !self.can_show(*dot)).collect();
         let in_reach = self.replica.peers_in_reach(self.cx);
-        let heard = match missing.iter().any(|dot| !self.cx.reaches(node_of(dot.origin))) {
-            true => self.survey(in_reach, caller.arrived, &caller.session),
-            false => self.hear_from(in_reach, caller.arrived),
+        let ended = missing.iter().filter_map(|dot| self.replica.ended.since(dot.origin)).max();
+        let heard = match ended {
+            // An earlier answer says nothing of an edit that was still on its way.
+            Some(ended) => self.hear_from(in_reach, ended.max(caller.arrived)),
+            None if missing.iter().any(|dot| !self.cx.reaches(node_of(dot.origin))) => {
+                self.survey(in_reach, caller.arrived, &caller.session)
+            }
+            None => self.hear_from(in_reach, caller.arrived),
         };
         if !self.when_all_are_heard(caller, in_reach, heard)?.covers(self.replica.tenancy.others()) {
             return Some(out_of_reach);
@@ -62,10 +66,18 @@ impl<O: Object> Visit<'_, O> {
         for Dot { origin, .. } in missing {
             // The seats must have answered after it was disowned, or its node may have handed over in between.
             if self.has_lost_its_disk(origin, caller.arrived)
-                || self.replica.disowned.was_by(origin, caller.arrived)
+                || self.replica.disowned.since(origin).is_some_and(|at| at <= caller.arrived)
                 || self.had_departed(node_of(origin), caller.arrived)
             {
-                return Some(Refusal::SessionLost);
+                if self.replica.ended.since(origin).is_none() {
+                    self.replica.ended.note(origin, self.cx.now());
+                    return self.seek_session(caller, out_of_reach);
+                }
+                return Some(if self.may_wait_in_a_stream(origin) {
+                    out_of_reach
+                } else {
+                    Refusal::SessionLost
+                });
             }
             if self.replica.tenancy.seat_of(node_of(origin)).is_none() {
                 // It may be no neighbour any more, so nothing is known of its health.
@@ -74,6 +86,12 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         Some(out_of_reach)
+    }
+
+    /// A change that waits for earlier ones is merged when they come, and given up after some seconds if they do not.
+    fn may_wait_in_a_stream(&mut self, origin: Origin) -> bool {
+        self.slot.busy().fetching.waiting_origins.iter().any(|(_, waiting)| *waiting == origin)
+            || self.replica.streams.waiting_origins().contains(&origin)
     }
 
     /// A node that has been taken back may be known here as a tenant before the map says so.

@@ -5,6 +5,8 @@
 //! state is closed under "happened before".
 
 use std::collections::BTreeSet;
+use std::iter::successors;
+use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -129,6 +131,15 @@ impl Streams {
 
     pub fn next_of(&self, origin: Origin) -> Dot {
         Dot { origin, number: self.received.get(origin).saturating_add(1) }
+    }
+
+    /// The origins of the changes that have come, and are in no object yet.
+    pub fn waiting_origins(&self) -> Vec<Origin> {
+        let first = |from| {
+            let unmerged = self.unmerged.range((from, Bound::Unbounded)).next().copied();
+            unmerged.into_iter().chain(self.early.first_kept(from)).min().map(|dot| dot.origin)
+        };
+        successors(first(Bound::Unbounded), |origin| first(Bound::Excluded(*all_of(*origin).end()))).collect()
     }
 
     pub fn has_gap(&self) -> bool {
