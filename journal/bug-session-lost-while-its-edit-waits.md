@@ -1,24 +1,35 @@
-# A session is called lost while its edit waits at a peer
+# A session was called lost while its edit was reaching a peer
 
-Status: open. No fix has been tried.
+Status: fixed, but for an edit that is on the wire for longer than its node takes to restart and be asked twice.
 
 ## How it showed
 
-In one seed of 600, a node took an edit and came back on another disk. A read with the edit's token got `session_lost`, and a peer had the edit a moment later.
+The simulator began to demand that no session is called lost while a replica has all its edits. About one seed in 700 failed.
+In each, a node took an edit and came back on an old or empty disk. A read with the edit's token got `session_lost`, though the edit survived.
 
 ## Cause
 
-That peer had received the change, but lacked something that it builds on, so the change waited beside the list. An answer to a fetch tells of changes that wait
-behind a hole in the log, and not of these. So every seat seemed to lack the edit.
+There were two.
+
+1. The seats' answers could be older than the loss. They said that they lacked the edit while it was on its way. Its node was asked again
+   later, and had lost it by then.
+2. A peer had received the change, but lacked one that came before it. So the change waited beside the list, and the peer's answer left it out.
 
 ## Fix
 
-None yet. The edit is not lost, but the session drops its token. An answer could say that changes wait, and `seek_session` then give `behind`.
+1. Once a replica finds that the disk behind an edit is gone, it asks every seat again. Only those answers count (`spread/lost.rs`).
+2. An answer names the origins whose changes wait at its sender. While any seat names the edit's origin, the session gets `behind`.
+
+**What is left.** A frame of the lost disk's last life may reach a peer even after that second question. The session is then called lost, and
+its edit still shows. Refusing such a frame would make the answer true, by losing an acknowledged edit that could have been kept.
 
 ## Test
 
-`known_issue_a_session_is_called_lost_while_its_edit_waits_for_another_at_a_peer`, in `crates/sim/tests/bugs/holes.rs`.
+`a_session_is_not_lost_by_answers_from_before_its_node_lost_its_disk` and `a_session_is_not_lost_while_its_edit_waits_behind_a_gap` in
+`crates/sim/tests/promises.rs`, and `a_session_is_not_called_lost_while_its_edit_waits_for_another_at_a_peer`.
+`known_issue_a_session_is_called_lost_if_its_edit_outlasts_its_disk_on_the_wire` shows what is left.
 
 ## Cost
 
-None so far.
+The first `session_lost` for a disk takes one more round trip, and may come some seconds later while changes wait.
+An answer to a fetch is one byte longer, and about eight for each origin with waiting changes.

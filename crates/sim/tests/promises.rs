@@ -310,13 +310,37 @@ fn a_session_is_not_lost_by_answers_from_before_its_node_lost_its_disk() {
         drop Change Progress List Listed Fetch from central north south
         deliver Change from east to south
         drop Change from east
+        pause west
         crash east
         wipe east
         drop Fetch List from east
         mend east
-        wait 100
+        wait 400
+        mend west
         pass Fetched from east
         ann                  -> milk 2 | behind
+        heal
+        settle
+        ann@west read        -> milk 2
+    ",
+    );
+}
+
+#[test]
+#[should_panic(expected = "but it was: session_lost")]
+fn known_issue_a_session_is_called_lost_if_its_edit_outlasts_its_disk_on_the_wire() {
+    tell(
+        "
+        hold Change from east
+        drop Fetched Progress from east
+        ann@east add milk 2  -> ok
+        wait 200
+        crash east
+        wipe east
+        mend east
+        pass Fetched Progress from east
+        wait 2000
+        ann@west read        -> behind
         heal
         settle
         ann@west read        -> milk 2

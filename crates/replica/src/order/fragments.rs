@@ -106,6 +106,7 @@ pub struct Fragments {
     asks_beside_leader: u32,
     /// When it was last on its way to pooling, or had rounds of it left.
     last_hopeful: Option<Duration>,
+    first_tick: Option<Duration>,
 }
 
 impl Fragments {
@@ -203,6 +204,7 @@ impl Fragments {
 impl Replica {
     /// While no leader can bring this log further, asks the peers for links.
     pub fn tick_fragments(&mut self, cx: &mut Context) {
+        self.fragments.first_tick.get_or_insert(cx.now());
         if !self.fragments.is_empty() {
             self.fragments.prune(self.group.log());
         }
@@ -281,11 +283,14 @@ impl Replica {
         })
     }
 
-    /// Whether entries from behind holes may be about to reach its objects. A damaged peer must not take this replica's
+    /// Whether entries from behind holes, or from the end of its log, may be about to reach its objects. A damaged peer must not take this replica's
     /// word until then, or it would report as lost, or even give up, what is still whole.
     pub fn may_yet_regain_entries(&self, cx: &Context) -> bool {
         let limit = if self.awaits_commit(cx) { TIME_TO_REFILL } else { TIME_TO_COMMIT };
-        self.fragments.last_hopeful.is_some_and(|at| cx.since(at) < limit)
+        // A restart forgets how far the log is committed, until a leader says so again.
+        let has_just_started = self.fragments.first_tick.is_none_or(|at| cx.since(at) < TIME_TO_COMMIT);
+        has_just_started && self.group.log().end().index > self.copied()
+            || self.fragments.last_hopeful.is_some_and(|at| cx.since(at) < limit)
     }
 
     fn awaits_commit(&self, cx: &Context) -> bool {

@@ -905,8 +905,7 @@ fn a_session_is_not_called_lost_over_a_surviving_edit_however_many_lists_lost_on
 
 /// Central has the eggs, but cannot merge them before the tea, and so answers without them.
 #[test]
-#[should_panic(expected = "but it was: session_lost")]
-fn known_issue_a_session_is_called_lost_while_its_edit_waits_for_another_at_a_peer() {
+fn a_session_is_not_called_lost_while_its_edit_waits_for_another_at_a_peer() {
     tell(
         "
         drop Change Resend Listed Fetched to central

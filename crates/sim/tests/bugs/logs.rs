@@ -592,6 +592,37 @@ fn no_loss_is_reported_while_a_majority_refills_however_long_that_takes() {
     );
 }
 
+/// South has the only whole row, and the last claim in its log. It has yet to hear that the claim is committed.
+#[test]
+fn no_loss_is_reported_while_a_restarted_replica_waits_to_apply_its_own_log() {
+    let nothing_is_lost = "wait 100\nexpect east not lost\n".repeat(20);
+    tell(&format!(
+        "
+        elect west
+        annie@west add milk 1    -> ok
+        wait 1000
+        checkpoint south
+        drop Confirmed to south
+        hold Raft to south
+        annie@west claim milk    -> won 1
+        wait 600
+        deliver first Raft.Append to south
+        drop Raft to south
+        wait 300
+        checkpoint west central north east
+        wait 600
+        crash west central north south east
+        rot-rows milk west central north east
+        mend west central north south east
+        gus@east read
+        {nothing_is_lost}
+        heal
+        wait 15000
+        eve@east claim milk      -> lost to annie
+    "
+    ));
+}
+
 #[test]
 fn an_operator_who_is_early_gives_up_no_claim_that_can_be_pieced_together() {
     with_rotten_checkpoints(
