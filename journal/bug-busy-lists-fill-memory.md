@@ -45,11 +45,17 @@ Without any cut, one household's adds to one item took every node past its budge
 
 ## What is open
 
-`FULL=1 tests/cases/memory-02-busy-lists-through-a-cut` sends four lists 500 edits a second each through a ten-minute cut. It has not
-yet passed. It was run only on a machine with three to four times more work than cores. There no request failed during the cut, no node
-took more than 562 MiB of 1,024, and the replicas ended alike, 92 s and 140 s after the heal. But 33 requests failed in one run and over
-160 in the other, nearly all by timing out while the backlog was merged or collected. [Merging](bug-heal-held-up-other-lists.md) and
-[collecting](bug-collection-held-up-other-lists.md) have since moved to other threads.
+`FULL=1 tests/cases/memory-02-busy-lists-through-a-cut` sends four lists 500 edits a second each through a ten-minute cut. Its first runs
+failed dozens of requests while the backlog was [merged](bug-heal-held-up-other-lists.md) or [collected](bug-collection-held-up-other-lists.md).
+These are all the runs since. The machine had 30 cores, and a load of 75 to 200 from other work.
+
+| Run | Failed, of 1.37 million edits and the neighbours' requests | Most memory, of 1,024 MiB | Alike after |
+|---|---|---|---|
+| Before pages had a limit of their own | 4 edits got `log_behind` at the heal | 468 | 91 s |
+| After | 1 neighbour's claim timed out in the cut's first 30 s, at the highest load. Not traced | 529 | 94 s |
+| After, with `WIPE=1` | none | 522 | 91 s |
+
+The load ends 90 s after the heal, and only then are the replicas compared. The backlog's collection had only just begun by then.
 
 1. **An item that is decreased and never removed still takes 700 bytes an edit.** What a decrease takes depends on single increases, so
    those cannot be put away. With `MIX=changes` the nodes had taken 880 MiB after five and a half minutes, and were still growing.
