@@ -55,6 +55,8 @@ their own edits, and once with the newest too. That one was not traced.
 ## Cost
 
 A token grows by 11 characters for each name: up to 87 for a session that edits, and up to 343 on a list that is busy, or while a region is away.
+The tokens of 32 concurrent answers could then make a URL of 13 KB, which proxies refuse. So the Python and TypeScript libraries have a node join them
+beyond 6,000 characters (`tests/test_past.py`, `test/tokens.mjs`).
 Such a removal's row grows by 8 bytes for each name of its item, for a minute. An answer about a list with edits that some replica may lack
 looks at that list's rows once more. A list over 4 KiB keeps its newest edits apart instead, at under 1 KiB for each origin. Speed was not measured.
 Tokens of `861fd06` stay valid. A request that is passed on to another node has a new field.

@@ -9,9 +9,11 @@ import { randomHex } from "./clock.js";
 export const NOTHING_SENT = 0;
 /**
  * Every concurrent answer leaves a token, and every later request would carry them all. Beyond this many, a node is
- * first asked to make one of them. They stay well within the 8 KiB of URL that proxies commonly allow.
+ * first asked to make one of them.
  */
 const MAX_TOKENS_SENT = 32;
+/** So it is beyond this length, since proxies commonly refuse a URL of over 8 KiB. A busy list's tokens are long. */
+const MAX_CHARACTERS_SENT = 6000;
 /** These stay well under the limit of a request. */
 const MAX_TOKENS_JOINED = 1024;
 const MAX_WATCH_TURN_MS = 1000;
@@ -80,8 +82,9 @@ export class Past {
 
   /** A short text that covers all the answers so far. `join` asks a node for one token in place of many. */
   async toSend(join: (many: Carried) => Promise<string>): Promise<Carried> {
-    const needed = this.#mark;
-    if (this.#marks.size <= MAX_TOKENS_SENT) return { token: this.token, sent: needed };
+    const [needed, count] = [this.#mark, this.#marks.size];
+    const isShort = count <= 1 || (count <= MAX_TOKENS_SENT && this.token.length <= MAX_CHARACTERS_SENT);
+    if (isShort) return { token: this.token, sent: needed };
     for (;;) {
       this.#joining ??= this.#joinAll(join).finally(() => (this.#joining = undefined));
       const joined = await this.#joining;

@@ -19,8 +19,10 @@ from .errors import Failed
 
 NOTHING_SENT = 0
 # Every concurrent answer leaves a token, and every later request would carry them all. Beyond this many, a node is
-# first asked to make one of them. They stay well within the 8 KiB of URL that proxies commonly allow.
+# first asked to make one of them.
 MAX_TOKENS_SENT = 32
+# So it is beyond this length, since proxies commonly refuse a URL of over 8 KiB. A busy list's tokens are long.
+MAX_CHARACTERS_SENT = 6000
 # These stay well under the limit of a request.
 MAX_TOKENS_JOINED = 1024
 MAX_WATCH_TURN_SECONDS = 1.0
@@ -89,8 +91,8 @@ class Past:
     def to_send(self, join: Callable[[str, int], str], until: float) -> tuple[str, int]:
         """A short text that covers all the answers so far, and its mark. `join` asks a node for one token for many."""
         with self._lock:
-            needed = self._mark
-            if len(self._marks) <= MAX_TOKENS_SENT:
+            needed, count = self._mark, len(self._marks)
+            if count <= 1 or count <= MAX_TOKENS_SENT and len(self.token()) <= MAX_CHARACTERS_SENT:
                 return self.token(), needed
         with _held(self._joining, until) as is_held:
             if not is_held:
