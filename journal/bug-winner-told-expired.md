@@ -1,6 +1,6 @@
 # A winner's repeat was told `id_expired`
 
-Status: fixed.
+Status: fixed. It is open for a replica that restarts in a cut with a slow clock.
 
 ## How it showed
 
@@ -22,21 +22,29 @@ The record comes first, and is searched again behind the barrier (`order/lookup.
 and its stamp are behind the horizon, by as much as lets a store drop it. Without that, replicas would disagree for hours on which
 old ids have an outcome, since each store drops them when it suits it.
 
-A replica that may have dropped an outcome says so in the barrier that expires the id, and every replica withholds that outcome from then on.
-No clock has a say in that. A replica that merely lags does not say so, and finds the outcome behind its barrier.
+A replica that may have dropped an outcome says so in a second barrier, and every replica withholds that outcome from then on.
+No clock has a say in that. The first barrier must not do it: a replica that merely lags cannot tell, and finds the outcome behind that barrier.
 One that has the outcome of an old id shows it only behind a barrier of its own, since it may have missed the other's.
 
 ## Test
 
 In `crates/sim/tests/bugs/ids.rs`: `a_winner_whose_id_has_just_grown_old_is_told_that_it_has_won`,
-`a_replica_that_missed_a_claim_finds_its_outcome_behind_the_barrier_that_expires_its_id`,
+`a_replica_that_missed_a_claim_finds_its_outcome_behind_the_barrier_that_expires_its_id`, `so_does_one_that_cannot_tell_a_missed_outcome_from_a_dropped_one`,
 `an_id_that_was_old_when_it_ran_stays_expired_at_replicas_that_still_have_its_outcome` and `so_it_does_at_a_replica_that_was_cut_off_when_it_expired`.
 On real processes, `clocks-02-winner-told-expired`.
 
 ## Cost
 
 An old id now costs up to two reads of the store, and a replica that lags must catch up on the list before it says `id_expired`.
+On a list that may have run the id, that answer takes two round trips.
 The outcome of an id that is over an hour old, by the replica's own clock too, takes a round trip, and a minority answers `no_majority`.
 While a store has a hole where the outcome would be, the answer waits for the repair. Not measured. No format changed: a barrier says that it withholds by the time in its own id.
 
-The rule needs one clock to be about right. A replica that is cut off, and whose own clock is over half a minute behind, can still show an outcome for which the others have just said `id_expired`.
+## What remains
+
+A replica that is cut off goes by the clocks that it last heard, so its own may be wrong (`and_at_one_whose_clock_fell_behind_in_that_cut`).
+One that restarts in the cut has only its own. If that is over half a minute behind, it can show an outcome for which the others have said `id_expired`
+(`known_issue_a_replica_that_restarts_in_a_cut_with_a_slow_clock_shows_an_outcome_that_has_expired`). The outcome is the true one, and the id does not run again.
+
+Such a replica cannot tell two histories apart: it was down for a second and its clock is right, or it was down for two hours and its clock is two hours behind.
+In the first a repeat is promised its outcome, and in the second it must not get it. Answering `no_majority` in both would mend the rare one at the price of the usual one.

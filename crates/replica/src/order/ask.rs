@@ -197,7 +197,7 @@ impl<O: Object> Visit<'_, O> {
                 Judgement::TooOld if !self.replica.can_order(self.cx) => {}
                 judgement @ (Judgement::TooOld | Judgement::MayBeWithheld(_)) => {
                     let repeat = Some(Repeat { fingerprint: fingerprint(step), brief: ask.brief });
-                    let barrier = self.barrier_for(ask.id, &judgement, repeat);
+                    let barrier = Barrier::first(ask.id, &judgement, repeat);
                     *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
                 }
             }

@@ -9,7 +9,7 @@
 //! once the barrier has passed.
 //!
 //! Stores drop old outcomes when it suits them, so one replica may lack an outcome that another still has. Before it says
-//! `IdExpired`, its barrier makes every replica *withhold* that outcome. And a replica shows so old an outcome only
+//! `IdExpired`, a second barrier makes every replica *withhold* that outcome. And a replica shows so old an outcome only
 //! behind a barrier of its own, which brings it any such word.
 
 use std::time::Duration;
@@ -40,6 +40,12 @@ pub struct Repeat {
 }
 
 impl Barrier {
+    /// The first that must pass before such a judgement may be given. It withholds nothing: a replica that merely lags
+    /// would take from a winner the outcome that the barrier is about to bring.
+    pub fn first(id: RequestId, judgement: &Judgement, repeat: Option<Repeat>) -> Self {
+        Self { id, expires: matches!(judgement, Judgement::TooOld), withholds: false, repeat }
+    }
+
     /// Not the earlier times too: if the clocks are ahead, right ids are still to come from those.
     pub fn expired_times(self) -> IdTimes {
         IdTimes::of(self.id.unix_millis()..self.id.unix_millis() + u64::from(self.expires))
@@ -89,13 +95,6 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    /// The barrier that must pass before such a judgement may be given.
-    pub fn barrier_for(&self, id: RequestId, judgement: &Judgement, repeat: Option<Repeat>) -> Barrier {
-        let expires = matches!(judgement, Judgement::TooOld);
-        let withholds = expires && self.slot.head.may_lack_outcome(id, self.cx.expiry.forgotten());
-        Barrier { id, expires, withholds, repeat }
-    }
-
     /// Whether a new id is from too far ahead to run. Clocks that are in doubt may be behind, so they allow a day.
     pub fn is_too_far_ahead(&self, id: RequestId) -> bool {
         let least = if self.cx.expiry.is_trusted() { Duration::ZERO } else { Duration::from_secs(24 * 3600) };
@@ -123,7 +122,10 @@ impl<O: Object> Visit<'_, O> {
         }
         let barrier = passed.map(|passed| passed.barrier);
         let (judgement, repeat) = (self.judge_id(id), barrier.and_then(|it| it.repeat));
-        let needed = self.barrier_for(id, &judgement, repeat);
+        let mut needed = Barrier::first(id, &judgement, repeat);
+        needed.withholds = needed.expires
+            && barrier.is_some()
+            && self.slot.head.may_lack_outcome(id, self.cx.expiry.forgotten());
         let has_passed =
             barrier.is_some_and(|it| it.expires >= needed.expires && it.withholds >= needed.withholds);
         match judgement {

@@ -138,6 +138,28 @@ fn a_replica_that_missed_a_claim_finds_its_outcome_behind_the_barrier_that_expir
     );
 }
 
+/// Bob's many claims leave east unsure whether Ann's id has run. It is 40 s past its life, so no store has dropped it yet.
+#[test]
+fn so_does_one_that_cannot_tell_a_missed_outcome_from_a_dropped_one() {
+    let claims = "bob@west claim tea -> absent \n wait 5000 \n".repeat(45);
+    tell(&format!(
+        "
+        with outcomes for 100000
+        ann@west add milk 1    -> ok
+        {claims}
+        drop Offer Confirmed Listed Fetched to east
+        hold Raft.Append to east
+        ann@west claim milk session aged 98 -> won 1
+        wait 42000
+        ann@east again
+        await Offer from east to west
+        pass Any
+        ann -> won 1
+        ann@north again        -> won 1
+    "
+    ));
+}
+
 #[test]
 fn an_outcome_that_stores_may_drop_is_shown_by_none() {
     tell(
@@ -378,6 +400,36 @@ fn so_it_does_at_a_replica_that_was_cut_off_when_it_expired() {
         wait 3000
         ann@north again              -> id_expired
         bob@north outcome ann        -> id_expired
+    ",
+    );
+}
+
+#[test]
+fn and_at_one_whose_clock_fell_behind_in_that_cut() {
+    when_one_store_has_dropped_an_outcome(
+        "
+        cut north
+        skew -600 north
+        wait 3000
+        ann@west again               -> id_expired
+        ann@north again              -> no_majority
+    ",
+    );
+}
+
+/// North has heard no other clock since its start. See journal/bug-winner-told-expired.md.
+#[test]
+#[should_panic(expected = "but it was: won 1")]
+fn known_issue_a_replica_that_restarts_in_a_cut_with_a_slow_clock_shows_an_outcome_that_has_expired() {
+    when_one_store_has_dropped_an_outcome(
+        "
+        cut north
+        crash north
+        mend north
+        skew -600 north
+        wait 3000
+        ann@west again               -> id_expired
+        ann@north again              -> no_majority
     ",
     );
 }
