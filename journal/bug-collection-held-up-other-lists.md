@@ -20,12 +20,15 @@ retirements. The job takes the entry with a copy of the object, and rebuilds the
 showing edits, like that of a replica which has yet to hear of the entry. In the end the copy merges those edits and takes its place.
 No rule of the lattice changes, so no quantity can.
 
-Four rules follow from an entry that is committed and not yet taken:
+Six rules follow from an entry that is committed and not yet taken:
 
 - A new leader takes the waiting entries of an object at once, before it recovers that object's held offers. A decided offer would
   otherwise seem to skip a turn, and its item could get a second winner.
 - The object is not fetched meanwhile. A peer that is done would send it whole, and reading that is as slow as collecting it.
 - A repair is not told that this replica is behind, if a collection may be the only reason.
+- A repair of another list [asks for the later entries too](bug-repair-during-a-collection.md).
+- An entry that a start finds committed in its own log gets no job. A node without peers would otherwise show the list from before a
+  checkout that it had acknowledged: `a_node_that_starts_again_does_not_show_a_list_from_before_its_collection`.
 - A claim whose entry would collect such an object goes by the leader, since a confirmed offer cannot wait for a job.
 
 The list's own claims wait for each collection, so a large list gets few. The leader puts no cut in an entry while another with one

@@ -129,7 +129,8 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn on_committed(&mut self, index: u64, entry: Box<Entry>) {
-        if entry.skips_from(self.slot.head.turn) || self.lacks_a_turn() || self.needs_job(&entry) {
+        let goes_to_job = index > self.replica.group.replayed && self.needs_job(&entry);
+        if entry.skips_from(self.slot.head.turn) || self.lacks_a_turn() || goes_to_job {
             let (turn, early) = (self.slot.head.turn, &mut self.slot.busy().early);
             early.entries.push_back((index, entry));
             self.cx.counters.entries_out_of_turn += u64::from(early.entries[0].1.skips_from(turn));

@@ -136,7 +136,9 @@ pub struct Group {
     deferred: (u64, Vec<eraftpb::Entry>),
     /// Committed entries up to here have been handed to their objects.
     pub dispatched: u64,
-    /// Of those, the ones whose objects are still being read in.
+    /// Up to here they came from this node's own log at the start, so an earlier run may have shown what they did.
+    pub replayed: u64,
+    /// Of the dispatched ones, those whose objects are still being read in or [collected](super::collecting).
     pub unapplied: BTreeSet<u64>,
     /// Entries whose commit the followers must be told of at once. Others ride on the next message.
     awaited: VecDeque<u64>,
@@ -160,6 +162,7 @@ impl Group {
             append_bytes,
             deferred: (0, Vec::new()),
             dispatched: 0,
+            replayed: 0,
             unapplied: BTreeSet::new(),
             awaited: VecDeque::new(),
             congestion: Congestion::default(),
@@ -531,6 +534,9 @@ impl Replica {
                 (_, Err(_)) => {}
             }
             self.group.dispatched = index;
+            if !self.is_open() {
+                self.group.replayed = index;
+            }
         }
     }
 

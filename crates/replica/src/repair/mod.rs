@@ -426,6 +426,9 @@ impl Replica {
         self.damage.case.take_if(|(_, mark)| mark.index == 0 && has_more);
         if self.damage.case.is_none() && self.checkpoints.replaying == 0 && self.knows_shard() {
             let mut mark = self.mark();
+            // While one object's entry waits for a job, others take later ones. A peer that lacks those would pass for
+            // having all that was lost, and their turns would be given again.
+            mark.index = mark.index.max(self.group.dispatched);
             mark.have.join(&self.damage.strays);
             self.damage.case = Some((Case(cx.rng.random()), mark));
             self.damage.objects.values_mut().for_each(Provisional::forget_answers);

@@ -158,3 +158,54 @@ fn a_new_leader_that_is_still_collecting_recovers_the_claim_that_followed() {
     ",
     );
 }
+
+/// Otherwise west takes central's copy of the second list for whole, and bob wins the tea too.
+#[test]
+fn a_list_that_rots_while_another_is_being_collected_is_not_repaired_from_a_peer_that_lacks_its_claim() {
+    tell(
+        "
+        with tiny limits
+        with no cache
+        with 2 lists
+        with checkpoints every 150
+        ann@west add milk 1           -> ok
+        overwork west
+        wait 80000
+        ann@east claim eggs session   -> absent    # its entry collects
+        eve@north:1 add tea 1         -> ok
+        wait 500
+        drop Raft Offer Confirmed Listed Fetched to central
+        eve@west:1 claim tea session  -> won 1
+        wait 1500
+        drop Repair from north south east to west
+        ruin west
+        cat@west:1 read
+        wait 1000
+        bob@west:1 claim tea session
+        wait 500
+        heal
+        wait 5000
+        dan@west:1 claim tea session  -> lost to eve
+    ",
+    );
+}
+
+#[test]
+fn a_node_that_starts_again_does_not_show_a_list_from_before_its_collection() {
+    tell(
+        "
+        with 1 regions
+        with tiny limits
+        with no cache
+        with checkpoints every 600000
+        ann@west add milk 1  -> ok
+        wait 80000
+        ann@west checkout 0  -> won, milk 1    # its entry collects
+        crash west
+        mend west
+        overwork west
+        wait 500
+        bob@west read        -> empty
+    ",
+    );
+}

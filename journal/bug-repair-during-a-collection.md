@@ -1,0 +1,26 @@
+# A repair during another list's collection could give a second winner
+
+Status: fixed.
+
+## How it showed
+
+By simulated seeds in which jobs took up to 1.5 s, and then by a story. While the leader [collects one list in a job](bug-collection-held-up-other-lists.md),
+an item of another list in the shard is claimed. That list is stored, leaves memory, and rots. It is repaired from a peer that has yet to
+hear of the claim, and the leader lets a second shopper win the item.
+
+## Cause
+
+A repair accepts the copy of any peer that has come as far as its *mark*. The mark was the index up to which *every* entry had been
+taken. That stands still while one entry is in a job, although other lists go on taking later ones.
+
+## Fix
+
+The mark now covers every entry that has been handed to its list.
+
+## Test
+
+The story `a_list_that_rots_while_another_is_being_collected_is_not_repaired_from_a_peer_that_lacks_its_claim`.
+
+## Cost
+
+A repair that begins during a collection waits until some peer has finished that collection. Not measured. No format changed.
