@@ -141,9 +141,15 @@ impl<'a> List<'a> {
         for node in &nodes {
             self.reaches(node, &items);
         }
-        let written = self.written.lock().unwrap().join(",");
-        let query = if written.is_empty() { String::new() } else { format!("?token={written}") };
+        // All the tokens may not fit in one URL. A node that has covered some goes on covering them.
+        let written = self.written.lock().unwrap().clone();
+        let mut queries =
+            Vec::from_iter(written.chunks(100).map(|some| format!("?token={}", some.join(","))));
+        let query = queries.pop().unwrap_or_default();
         let stranger = Self::new(self.cluster, self.name.clone());
+        for node in &nodes {
+            queries.iter().for_each(|query| drop(stranger.get_patiently(node, query).expect_ok()));
+        }
         let read = |node: &&str| stranger.get_patiently(node, &query).expect_ok().bytes_of("list");
         let list = eventually("all replicas are identical", || {
             when(nodes.iter().map(read).collect::<Vec<_>>(), |lists| lists.iter().all(|l| *l == lists[0]))
