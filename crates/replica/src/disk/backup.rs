@@ -230,6 +230,7 @@ impl Founding {
                     passed_edits: 0,
                     loss_details: Default::default(),
                     former_have: Seen::default(),
+                    was_base_lost: false,
                 };
                 let base = Base { shard: self.shard, generation: 1, forgotten, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

@@ -75,6 +75,9 @@ pub struct State {
     /// While a lost base is being made up for: the `have` of the older one that this replaces.
     #[serde(deserialize_with = "wire::unless_ended")]
     pub former_have: Seen,
+    /// See [`Checkpoints::was_base_lost`].
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub was_base_lost: bool,
 }
 
 impl Base {
@@ -109,7 +112,7 @@ pub struct Checkpoints {
     pub chain: Chain,
     /// The log is damaged between the last generation that was replayed and the next.
     pub has_gap: bool,
-    /// Rot had taken the base when this run began.
+    /// The refill is for a base that rot has taken, and not for an empty disk.
     pub was_base_lost: bool,
     pub logged_runs: LoggedRuns,
     /// The generation whose first record has been written.
@@ -368,6 +371,7 @@ impl<O: Object> Shard<O> {
             passed_edits: replica.stability.passed_edits(),
             loss_details: replica.losses.details().clone(),
             former_have: replica.damage.former_have().clone(),
+            was_base_lost: replica.checkpoints.was_base_lost && replica.is_refilling(),
         };
         let base = Base {
             shard: id,

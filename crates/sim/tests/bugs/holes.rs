@@ -489,8 +489,7 @@ fn a_backup_is_not_whole_while_a_lost_list_awaits_the_operator() {
 }
 
 #[test]
-#[should_panic(expected = "but it was: milk 1, tea 2")]
-fn known_issue_a_remove_takes_nothing_after_a_lost_base_and_a_second_restart() {
+fn a_remove_takes_what_its_replica_has_seen_after_a_lost_base_and_a_second_restart() {
     tell(
         "
         with checkpoints every 150
