@@ -471,6 +471,8 @@ mod tests {
         }
         assert_eq!(rising.digest(), falling.digest());
         assert!(rising.may_include(&key("a"), dot(1)) && !rising.may_include(&key("b"), dot(1)));
+        assert!(!rising.may_include(&key("b"), dot(2)));
+        assert!(!rising.may_include(&key("a"), dot(MAX_NOTES as u64 + 2)));
         assert!(!rising.includes(&key("a"), dot(1)) && rising.includes(&key("a"), dot(2)));
         assert!(
             !rising.includes(&key("b"), dot(2)) && !rising.includes(&key("a"), dot(MAX_NOTES as u64 + 2))
