@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use trellis_client::api::{Member, Shard};
-use trellis_node::{Loss, NodeStatus};
+use trellis_node::{ClusterStatus, Loss, NodeStatus};
 use trellis_replica::ShardId;
 
 use crate::admin::Admin;
@@ -86,21 +86,12 @@ pub fn run(args: LossArgs) -> Result<()> {
         2 * shard.replicas.iter().filter(|at| has_forgotten(**at, id)).count() > shard.replicas.len()
     };
     let shards = (0..).map(ShardId).zip(&admin.map.shards).filter(is_given_up);
-    let epoch = statuses.iter().flatten().map(|it| it.epoch + 1).max().unwrap_or_default();
-    let loss =
-        Some(Loss { epoch, shards: shards.map(|(id, _)| id).collect() }).filter(|it| !it.shards.is_empty());
+    let shards = Vec::from_iter(shards.map(|(id, _)| id));
     let members = admin.map.members.iter().filter(|it| !is_destroyed(it));
-    // A folder with no note of the loss erases those shards at its next start, and may have their last copy. So all
-    // make the note before any gives up a shard.
-    if loss.is_some() {
-        let notice = Loss { epoch, shards: Vec::new() };
-        for member in members.clone() {
-            let noted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &notice);
-            noted.with_context(|| {
-                format!("nothing is given up, since {} was not told; run this again", member.name)
-            })?;
-        }
-    }
+    let loss = match shards.is_empty() {
+        true => None,
+        false => Some(Loss { epoch: announce(&admin, &Vec::from_iter(members.clone()))?, shards }),
+    };
     // A sound node too may be waiting for entries that only a damaged one has told it of.
     for member in members {
         let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &loss);
@@ -108,6 +99,27 @@ pub fn run(args: LossArgs) -> Result<()> {
     }
     println!("Accepted. `trellis status` shows when the damage is gone.");
     Ok(())
+}
+
+/// Has every folder note the loss before any gives up a shard, and returns its epoch. A folder with no note erases those
+/// shards at its next start, and may have their last copy.
+///
+/// A run that fails leaves notes behind. If a later run took the same epoch, a folder that had gone away meanwhile would
+/// pass for having been in view, and bring its old claims back. So the epoch is announced twice, and only the second time
+/// counts as a note. By then every other folder makes a later run go beyond it.
+fn announce(admin: &Admin, members: &[&Member]) -> Result<u64> {
+    let untold = |name: &str| format!("nothing is given up, since {name} was not told; run this again");
+    let mut latest = 0;
+    for member in members {
+        let view: ClusterStatus = admin.get(member, "/v1/cluster").with_context(|| untold(&member.name))?;
+        latest = latest.max(view.epoch).max(view.last_loss).max(view.announced_loss);
+    }
+    let notice = Loss { epoch: latest + 1, shards: Vec::new() };
+    for member in members.iter().chain(members) {
+        let noted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &notice);
+        noted.with_context(|| untold(&member.name))?;
+    }
+    Ok(notice.epoch)
 }
 
 /// One that has lost its store rejoins, and then votes for no log that lacks what the store had.

@@ -12,7 +12,7 @@ use crate::ClusterMap;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Loss {
-    /// The epoch that the next map was to have at the time.
+    /// Above the map's epoch at the time, and above that of every loss announced before.
     pub epoch: u64,
     pub shards: Vec<ShardId>,
 }

@@ -21,7 +21,7 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// Nodes whose disks are known to be gone for good.
     pub destroyed: Vec<NodeId>,
-    /// Names the last time that an operator gave up what a majority had lost, by the next epoch at that time, or is 0.
+    /// Names the last time that an operator gave up what a majority had lost, by a number above the epoch at that time, or is 0.
     /// Terms and turns have since been used again, so no copy from before may return of a shard that was given up.
     pub last_loss: u64,
     /// For each shard, one tenant for each region.

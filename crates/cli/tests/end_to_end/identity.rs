@@ -300,6 +300,42 @@ fn no_shard_is_given_up_until_the_folder_with_its_last_copy_has_noted_the_loss()
 }
 
 #[test]
+fn a_folder_that_noted_only_a_failed_accept_loss_is_void_after_the_next() {
+    let cluster = Cluster::of(three_regions());
+    let list = cluster.list();
+    list.add(WEST, "milk", 1);
+    list.claim(WEST, "milk", "ann");
+    wipe(&cluster, &[CENTRAL, EAST]);
+    start_waiting(&cluster, &[CENTRAL, EAST]);
+    for node in [CENTRAL, EAST] {
+        eventually("it knows", || {
+            when(get(&cluster.url(node, "/v1/status")), |it| it.is_ok() && it["forgetful"] == 32)
+        });
+    }
+    let accept = || trellis(cluster.dir(), &format!("accept-loss --yes --nodes {}", cluster.grpc(WEST)));
+    let draft = cluster.node(CENTRAL).unwrap().data.join("accepted.state.new");
+    fs::create_dir(&draft).unwrap();
+    for _ in 0..3 {
+        accept().fails_in_one_line(1, "nothing is given up");
+    }
+    fs::remove_dir(&draft).unwrap();
+    cluster.kill(WEST).unwrap();
+    cluster.save_disk(WEST, "away").unwrap();
+
+    cluster.wipe_disk(WEST).unwrap();
+    start_waiting(&cluster, &[WEST]);
+    eventually("the map has the loss", || {
+        accept();
+        let knows = |node| get(&cluster.url(node, "/v1/cluster"))["last_loss"].as_u64() > Some(0);
+        when([CENTRAL, EAST].map(knows), |it| *it == [true; 2])
+    });
+    cluster.kill(WEST).unwrap();
+    cluster.restore_disk(WEST, "away").unwrap();
+    let west = cluster.node(WEST).unwrap().clone();
+    expect_refusal(cluster.start_stray(west, cluster.founders(), &[]).unwrap(), "accept-loss");
+}
+
+#[test]
 fn a_restored_folder_founds_its_own_cluster_or_is_refused() {
     let cluster = Cluster::of(three_regions());
     let list = cluster.list();

@@ -109,7 +109,7 @@ async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
 /// An operator's word that what is damaged here, and has no copy left, is to be given up.
 ///
 /// The body is empty or `null`, or a [`trellis_map::Loss`] if most replicas of some shards have forgotten what they had decided.
-/// One with no shards gives up nothing. It only notes that this folder is in view, and so must not be void.
+/// One with no shards gives up nothing. Sent twice, it notes that this folder is in view, and so must not be void.
 async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus>, Failure> {
     let loss: Result<Option<trellis_map::Loss>, _> =
         if body.is_empty() { Ok(None) } else { serde_json::from_slice(&body) };

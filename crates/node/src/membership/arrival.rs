@@ -221,7 +221,7 @@ impl Arrival<'_> {
     /// Must come before `map` is saved. Erases the folder's copies of the shards that were given up without it, so that
     /// its other shards can return with their edits. A folder with no other shard is refused, and left as it is.
     fn drop_what_was_given_up(&self, known: &Place, map: &ClusterMap) -> Result<()> {
-        let void = map.given_up_since(known.map.last_loss.max(disk::last_loss(self.data, map).epoch));
+        let void = map.given_up_since(known.map.last_loss.max(disk::notices(self.data, map).in_view_through));
         if void.is_empty() {
             return Ok(());
         }

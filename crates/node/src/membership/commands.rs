@@ -1,6 +1,7 @@
 //! What an operator asks of any node about the members, and the answer to "how far has it come?".
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,9 @@ pub struct ClusterStatus {
     pub epoch: u64,
     /// Not 0 once an accepted loss has made older copies of some shard void.
     pub last_loss: u64,
+    /// The latest loss that was announced to this node, even if it was never accepted.
+    #[serde(default)]
+    pub announced_loss: u64,
     /// Every shard is where it ought to be.
     pub at_rest: bool,
     pub members: Vec<MemberStatus>,
@@ -86,6 +90,7 @@ impl ClusterStatus {
             id: map.charter.id.to_string(),
             epoch: map.epoch,
             last_loss: map.last_loss,
+            announced_loss: node.membership.announced_loss.load(Relaxed),
             at_rest: map.is_at_rest(),
             members: members.collect(),
             awaited,

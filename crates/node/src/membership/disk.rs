@@ -106,15 +106,33 @@ pub fn note_entry(data: &DataFolder) {
 
 /// The last loss that was accepted with this folder in view. Its map may have yet to learn of it.
 pub fn last_loss(data: &DataFolder, map: &ClusterMap) -> Loss {
-    let bytes = data.read_file(LOSS_FILE).ok().flatten().unwrap_or_default();
-    let Some((epoch, shards)) = bytes.split_first_chunk() else { return Loss::default() };
-    // Older builds wrote only the epoch, which stood for every shard.
-    let shards = postcard::from_bytes(shards).unwrap_or_else(|_| map.shard_ids().collect());
-    Loss { epoch: u64::from_le_bytes(*epoch), shards }
+    read_losses(data, map).0
 }
 
-pub fn note_loss(data: &DataFolder, loss: &Loss) -> Result<(), FolderError> {
-    let bytes = postcard::to_extend(&loss.shards, loss.epoch.to_le_bytes().to_vec());
+/// What `trellis accept-loss` has told a folder before giving anything up. It announces each epoch twice.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub struct Notices {
+    /// The latest that was announced at all. A later loss takes a higher one.
+    pub announced: u64,
+    /// The latest that was announced twice, or accepted. No loss up to it makes this folder void.
+    pub in_view_through: u64,
+}
+
+pub fn notices(data: &DataFolder, map: &ClusterMap) -> Notices {
+    let (Loss { epoch, .. }, Notices { announced, in_view_through }) = read_losses(data, map);
+    Notices { announced: announced.max(epoch), in_view_through: in_view_through.max(epoch) }
+}
+
+fn read_losses(data: &DataFolder, map: &ClusterMap) -> (Loss, Notices) {
+    let bytes = data.read_file(LOSS_FILE).ok().flatten().unwrap_or_default();
+    let Some((epoch, rest)) = bytes.split_first_chunk() else { return Default::default() };
+    // Older builds wrote only the epoch, which stood for every shard.
+    let (shards, rest) = postcard::take_from_bytes(rest).unwrap_or_else(|_| (map.shard_ids().collect(), &[]));
+    (Loss { epoch: u64::from_le_bytes(*epoch), shards }, postcard::from_bytes(rest).unwrap_or_default())
+}
+
+pub fn note_loss(data: &DataFolder, loss: &Loss, notices: Notices) -> Result<(), FolderError> {
+    let bytes = postcard::to_extend(&(&loss.shards, notices), loss.epoch.to_le_bytes().to_vec());
     let bytes = bytes.expect("it can be written to memory");
     with_reserve(data, || data.replace_file(LOSS_FILE, &bytes))
 }

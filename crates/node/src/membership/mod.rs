@@ -22,7 +22,7 @@ mod scout;
 mod steward;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -69,6 +69,8 @@ pub struct Membership {
     is_unconfirmed: AtomicBool,
     /// See [`scout::confirm_cluster`].
     is_unmet: AtomicBool,
+    /// See [`disk::Notices::announced`].
+    announced_loss: AtomicU64,
     files: FilesId,
     /// It is out of the cluster, and another machine has its name.
     is_superseded: AtomicBool,
@@ -92,6 +94,7 @@ impl Membership {
         let has_moved = map.member(*node).is_some_and(|it| it.peer != reception.config().me().peer);
         let is_unconfirmed = AtomicBool::new(has_moved && !disk::has_served_on(&folder, files));
         let may_be_foreign = disk::has_served_under_other_secret(&folder, &reception.secret_digest);
+        let announced_loss = AtomicU64::new(disk::notices(&folder, map).announced);
         let (sender, mailbox) = mpsc::channel(QUEUED_MESSAGES);
         let replace_after = Duration::from_secs(reception.config().replace_after_s);
         let membership = Self {
@@ -101,6 +104,7 @@ impl Membership {
             is_astray: AtomicBool::new(false),
             is_unconfirmed,
             is_unmet: AtomicBool::new(may_be_foreign && map.regions.len() > 1),
+            announced_loss,
             files,
             is_superseded: AtomicBool::new(false),
             mailbox: sender,
@@ -197,14 +201,23 @@ async fn end_founding(node: &Node) {
 /// Waits for the disk.
 pub fn note_loss(node: &Node, mut loss: Loss) -> Result<(), trellis_storage::FolderError> {
     let (Membership { folder, has_accepted_a_loss, .. }, map) = (&node.membership, current(node));
+    let mut notices = disk::notices(folder, &map);
+    if loss.epoch == notices.announced {
+        notices.in_view_through = loss.epoch;
+    }
+    notices.announced = notices.announced.max(loss.epoch);
     let earlier = disk::last_loss(folder, &map);
     loss.epoch = loss.epoch.max(earlier.epoch);
-    if !map.has_noted(&earlier) {
+    if loss.shards.is_empty() {
+        // Other folders may not have this announcement yet, so nothing may be published under its epoch.
+        loss = earlier;
+    } else if !map.has_noted(&earlier) {
         loss.shards.extend(earlier.shards);
         loss.shards.sort_unstable();
         loss.shards.dedup();
     }
-    disk::note_loss(folder, &loss)?;
+    disk::note_loss(folder, &loss, notices)?;
+    node.membership.announced_loss.fetch_max(notices.announced, Relaxed);
     has_accepted_a_loss.notify_one();
     Ok(())
 }

@@ -192,7 +192,7 @@ async fn look_around(
         note_address(node, &answer.from);
         // A way that frames do not take says nothing of whether this node is cut off.
         if let (Contact::Peer(_), Some(map)) = (&contacts[at], answer.map()) {
-            let accepted = disk::last_loss(&node.membership.folder, &map).epoch;
+            let accepted = disk::notices(&node.membership.folder, &map).in_view_through;
             if map.last_loss <= current(node).last_loss.max(accepted) {
                 let encoded = map.encode().into();
                 gossip::adopt(node, map, encoded);
