@@ -24,6 +24,9 @@ one empty folder of that name take the old number instead, at any address. That 
 address which then moves, so no rule of the protocol changes, and there is still one map. The word lapses when the old node
 is heard, when the map changes, and at a restart. `accept-loss` finds such nodes where they last said that they were.
 
+Each node keeps that word for itself. If two are given it, two new machines can take one number. On real processes that stopped claims
+while both ran, and gave no second winner.
+
 A node that the map had already removed cannot be replaced in this way. If its seats had yet to pass on when the map
 lost its majority, a restore remains.
 

@@ -1,6 +1,6 @@
 # A heal filled a disk that had room for all it fetched
 
-Status: fixed
+Status: open in part, for long lists
 
 ## How it showed
 
@@ -28,3 +28,4 @@ None on a disk with room for four times its log. On a fuller one, checkpoints ar
 With room for only a few seconds of ordinary traffic, a catch-up may wait until room is made. Not measured under load.
 Lists that were already asked for still come, so there must be room for one window of them twice. With 2,000 lists of 14 KB
 in place of the test's short ones, that is much of the backlog, and the same disk still filled in two runs of three.
+With 200 lists of 140 KB (`LISTS=200`) it filled in four runs of four. A window that counts bytes, and not lists, has not been tried.

@@ -255,6 +255,24 @@ mod tests {
         assert_eq!(add(&mut rig, 1000), Ok(()));
     }
 
+    /// The log syncs nothing meanwhile. The peer's edits could wait, since it sends them again.
+    #[test]
+    #[should_panic(expected = "the peers' edits have left no room")]
+    fn known_issue_a_flood_of_edits_from_peers_gets_a_clients_edit_refused() {
+        let (rig, peer) = (&mut Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
+        rig.cx.settings.limits.unsynced_bytes = 1 << 12;
+        assert_eq!(add(rig, 1), Ok(()));
+        // The same bound as in `Shard::on_change`.
+        for number in 1..1000 {
+            if rig.cx.can_write() {
+                let dot = edits(peer, number).iter().next().unwrap();
+                let change = Change { key: key(), dot, author: Frontier::default(), payload: &[] };
+                rig.visit().on_change(&change);
+            }
+        }
+        assert_eq!(add(rig, 2), Ok(()), "the peers' edits have left no room");
+    }
+
     #[test]
     fn repeats_take_one_dot_between_them_until_the_list_gains_an_edit() {
         let (rig, peer) = (&mut Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
