@@ -17,6 +17,8 @@ it [did not count as empty](bug-old-tenants-log-hid-a-loss.md).
 An inherited log counts only if no earlier life of the heir has rejoined or run on another disk, and stops counting when the heir learns of such a disk.
 A life that has counted is known to the last tenant or to three peers, so some disk that is left knows of it.
 
+A snapshot of the heir's disk from its first life, before it counted, did the same. It now counts as an old disk if a peer knows that the heir has counted.
+
 ## Test
 
 `an_heir_that_has_lost_its_disk_does_not_pass_for_sound_by_inheriting_again`, in `crates/sim/tests/bugs/moving.rs`.
