@@ -17,9 +17,13 @@ taken. That stands still while one entry is in a job, although other lists go on
 
 The mark now covers every entry that has been handed to its list.
 
+An entry that has waited for a repair already counts as taken, so a checkpoint would not keep it in the log. It is therefore never left
+to a job when the repair ends. That was found by reading, and needs an `accept-loss`.
+
 ## Test
 
-The story `a_list_that_rots_while_another_is_being_collected_is_not_repaired_from_a_peer_that_lacks_its_claim`.
+The story `a_list_that_rots_while_another_is_being_collected_is_not_repaired_from_a_peer_that_lacks_its_claim`, and
+`an_entry_that_has_waited_for_a_repair_gets_no_job`.
 
 ## Cost
 

@@ -19,6 +19,7 @@ There were two.
 
 1. Once a replica finds that the disk behind an edit is gone, it asks every seat again. Only those answers count (`spread/lost.rs`).
 2. An answer names the origins whose changes wait at its sender. While any seat names the edit's origin, the session gets `behind`.
+3. So it does while any seat merges a large answer or takes an entry [in a job](bug-heal-held-up-other-lists.md), since that may bring the edit.
 
 **What is left.** A frame of the lost disk's last life may reach a peer even after that second question. The session is then called lost, and
 its edit still shows. Refusing such a frame would make the answer true, by losing an acknowledged edit that could have been kept.
@@ -27,9 +28,10 @@ its edit still shows. Refusing such a frame would make the answer true, by losin
 
 `a_session_is_not_lost_by_answers_from_before_its_node_lost_its_disk` and `a_session_is_not_lost_while_its_edit_waits_behind_a_gap` in
 `crates/sim/tests/promises.rs`, and `a_session_is_not_called_lost_while_its_edit_waits_for_another_at_a_peer`.
+The third rule has `a_session_is_not_lost_while_a_job_merges_its_edits`.
 `known_issue_a_session_is_called_lost_if_its_edit_outlasts_its_disk_on_the_wire` shows what is left.
 
 ## Cost
 
-The first `session_lost` for a disk takes one more round trip, and may come some seconds later while changes wait.
-An answer to a fetch is one byte longer, and about eight for each origin with waiting changes.
+The first `session_lost` for a disk takes one more round trip, and may come some seconds later while changes wait or a job runs.
+An answer to a fetch is two bytes longer, and about eight for each origin with waiting changes.

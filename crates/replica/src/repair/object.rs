@@ -548,6 +548,8 @@ impl<O: Object> Visit<'_, O> {
             self.touch();
         }
         own.entries.into_iter().for_each(|(index, entry)| self.on_committed(index, entry));
+        // They count as applied already, so no checkpoint would keep one that waited for a job.
+        self.take_early_entries_at_once();
         self.begin_salvage();
         own.waiting.into_iter().for_each(|(_, task)| self.run(task));
     }
@@ -608,4 +610,18 @@ impl<O: Object> Visit<'_, O> {
         }
         self.slot.busy().has_waiters_for_repair = !self.provisional().waiting.is_empty();
     }
+}
+
+#[test]
+fn an_entry_that_has_waited_for_a_repair_gets_no_job() {
+    use crate::rig::{ME, Rig, key};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    rig.cx.settings.limits.collected_apart_bytes = 0;
+    let (delta, cut, operations) = (rig.visit().unagreed().0, Some(Box::default()), Default::default());
+    let entry = Entry { key: key(), turn: 1, tip: None, delta, cut, retires: None, operations };
+    rig.visit().doubt(false);
+    rig.visit().run(Task::Apply(1, Box::new(entry)));
+    assert_eq!(rig.slot.head.turn, 0);
+    rig.visit().finish_repair();
+    assert_eq!(rig.slot.head.turn, 1, "a checkpoint would have it neither in the row nor in the log");
 }

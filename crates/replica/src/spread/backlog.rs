@@ -97,6 +97,11 @@ impl<O: Object> Visit<'_, O> {
         self.slot.busy.as_ref().is_some_and(|busy| busy.backlog.is_merging || busy.backlog.unmerged.is_some())
     }
 
+    /// An answer or an entry has come that the object does not show yet. It may have the last copy of an edit.
+    pub fn may_have_edits_in_a_job(&self) -> bool {
+        self.is_merging_backlog() || self.is_being_collected()
+    }
+
     pub fn serve_later(&mut self, to: NodeId, fetch: Box<Fetch>) {
         let unserved = &mut self.slot.busy().backlog.unserved;
         unserved.retain(|(peer, _)| *peer != to);

@@ -57,7 +57,10 @@ impl<O: Object> Visit<'_, O> {
         // The edit's last copy may wait behind a hole in any seat's log, not only in that of the node which took it.
         let may_be_salvaged =
             self.awaits_salvage() || self.slot.busy().fetching.has_heard_of_salvage(caller.arrived);
+        let may_be_in_a_job =
+            self.may_have_edits_in_a_job() || !self.slot.busy().fetching.with_jobs.is_empty();
         if may_be_salvaged
+            || may_be_in_a_job
             || self.may_yet_take(caller.session.turn)
             || self.replica.have_all_forgotten(self.cx)
         {

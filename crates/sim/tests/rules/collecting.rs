@@ -209,3 +209,35 @@ fn a_node_that_starts_again_does_not_show_a_list_from_before_its_collection() {
     ",
     );
 }
+
+/// Only central has got east's answer, and it is still merging that when east has lost its disk.
+#[test]
+fn a_session_is_not_lost_while_a_job_merges_its_edits() {
+    let edits = "bob@east add milk 1 -> ok\n".repeat(12);
+    tell(&format!(
+        "
+        with tiny limits
+        with no cache
+        ann@west add tea 1  -> ok
+        wait 1000
+        cut east
+        {edits}
+        wait 3000
+        drop Change Resend from east
+        drop Fetched from east to west north south
+        overwork central
+        reconnect
+        wait 3000
+        crash east
+        wipe east
+        wait 500
+        mend east
+        pass Fetched
+        wait 3000
+        bob@west read       -> behind
+        heal
+        wait 3000
+        bob@west read       -> milk 12, tea 1
+    "
+    ));
+}
