@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 
 use foldhash::{HashMap, HashSet};
 
-use super::long::Totals;
+use super::long::{LONG, Totals};
 use super::row::{Context, Detail, Kind, Row};
 use super::stale::note_outliving;
 use super::sum::{Knowledge, Scene, Standing};
@@ -120,10 +120,18 @@ impl Pass<'_> {
             row.blind().is_some()
                 && increases.get_or_init(|| Increases::of(scene, &tally)).has_any_known_to(scene, row)
         };
+        let mut fewer = stays.clone();
         for edit in tally.standing().iter().filter(|edit| is_worthless[edit.row]) {
             if edit.copies().all(|at| self.is_settled(&rows[at])) && !may_regain(&rows[edit.row]) {
-                edit.copies().for_each(|at| stays[at] = false);
+                edit.copies().for_each(|at| fewer[at] = false);
             }
+        }
+        // Even a decrease of nothing can move the quantity of a long item, since it decides which edits are counted
+        // exactly. It is then left to the fold.
+        let quantity =
+            |stays: &[bool]| Tally::of(scene, (0..rows.len()).filter(|at| stays[*at])).value().max(0);
+        if tally.standing().len() <= LONG || fewer == stays || quantity(&fewer) == quantity(&stays) {
+            stays = fewer;
         }
         // Twins need their ids to count once.
         // So do a row and the removal that took it by its id, or may yet.

@@ -253,6 +253,19 @@ fn a_removal_takes_what_it_saw_and_nothing_else() {
     });
 }
 
+/// Many of these decreases found nothing, and a collection would like to forget them.
+#[test]
+fn a_collection_leaves_the_agreed_quantity_as_it_was() {
+    try_seeds(100, |seed| {
+        let mut world = World::new(seed, |it| Habits { amounts: &[1, -2], only_seen: 1., removes: 0., ..it });
+        world.run(300, unbounded);
+        let mut all = world.healed();
+        let before = milk(&all);
+        all.collect(Replica::whole_cut);
+        expect(&world, "collected", milk(&all), before)
+    });
+}
+
 /// The item shows 100, by an offer that hundreds with larger debts hide.
 fn with_a_hidden_offer() -> Replica {
     let mut west = Replica::new(list::KIND, 1);
@@ -273,4 +286,17 @@ fn known_issue_a_late_decrease_can_take_too_little_of_a_long_item_that_raced_bel
     let manner = Manner { token: all.token(), only_seen: true, ..Manner::under(u64::MAX) };
     behind.try_edit(&change(-100), &manner).unwrap();
     assert_eq!(milk(&all.join(&behind)), 0, "the decrease took too little");
+}
+
+/// The fold makes the item short, and the decrease is then counted exactly. See journal/bug-collection-moved-a-long-item.md.
+#[test]
+#[should_panic(expected = "the fold moved the quantity")]
+fn known_issue_a_fold_can_move_a_long_item_that_has_edits_on_their_way() {
+    let (mut all, mut behind) = (with_a_hidden_offer(), Replica::new(list::KIND, 3));
+    (0..40).for_each(|_| drop(all.edit(&change(1))));
+    let manner = Manner { token: all.token(), only_seen: true, ..Manner::under(u64::MAX) };
+    behind.try_edit(&change(-140), &manner).unwrap();
+    let before = milk(&all.join(&behind));
+    all.collect(Replica::whole_cut);
+    assert_eq!(milk(&all.join(&behind)), before, "the fold moved the quantity");
 }
