@@ -23,6 +23,8 @@ After each checkpoint, the log names the lists that it has stored with edits whi
 notes it as missing, and so does a salvage that merges an edit without its predecessor, or finds a gap in its own node's numbers that no peer can fill. The note ends when the edit turns up, or with `accept-loss`.
 `trellis status` shows it. The list serves, and its shard counts as settled.
 
+A store that was removed, or replaced by an older one, has no hole and so no repair. The edits that the log names and that store lacks count as such a gap.
+
 Where the names do not reach, a repair assumes the worst if some stored edit is at no sound peer: beyond 1,024 lists of a shard, when the log is lost too,
 or when the edit had spread only to another damaged replica.
 

@@ -180,7 +180,10 @@ impl Replica {
             Record::Holding(names) => self.note_holding(generation, names),
             Record::FormerHave(have) => self.damage.note_former_have(&have),
             Record::UnspreadEdits(named) if generation >= self.checkpoints.stored => {
-                self.unspread_edits.restore(named)
+                self.unspread_edits.restore(named);
+                if self.has_met_a_hole() {
+                    self.look_for_unstored_edits();
+                }
             }
             other => return Some(other),
         }
@@ -321,6 +324,18 @@ impl Replica {
             gaps.push(Dot { number: dot.number - 1, ..dot });
         }
         own_edits.add(dot);
+    }
+
+    /// A store that was removed or put back has no hole to repair. Only the log tells which edits a later one had.
+    fn look_for_unstored_edits(&mut self) {
+        let named: Seen = self.unspread_edits.all().map(|(_, dot)| dot).collect();
+        let Salvage { own_edits, gaps, .. } = &mut self.checkpoints.salvage;
+        for dot in named.iter().filter(|dot| !dot.origin.is_shadow() && !self.damage.exists()) {
+            if !own_edits.has(dot) && dot.number >= self.streams.next_of(dot.origin).number {
+                gaps.push(dot);
+                own_edits.add(dot);
+            }
+        }
     }
 
     /// A gap that no peer can fill is a loss, of which backups must know.

@@ -847,6 +847,34 @@ fn a_backup_is_whole_again_once_lost_edits_are_accepted() {
 }
 
 #[test]
+fn a_backup_is_not_whole_over_an_edit_that_only_a_removed_or_later_store_had() {
+    for damage in ["unstore", "oldstore"] {
+        for (cut, backup) in [("cut south", "falls short"), ("cut south east", "")] {
+            tell(&format!(
+                "
+                with checkpoints every 150
+                ann@west add milk 1    -> ok
+                wait 2000
+                copy south
+                {cut}
+                wait 3000
+                bob@south add tea 1    -> ok
+                wait 5000
+                crash south
+                {damage} south
+                heal
+                wait 20000
+                backup {backup}
+                accept-loss west central north south east
+                wait 100
+                backup
+            "
+            ));
+        }
+    }
+}
+
+#[test]
 fn a_backup_is_whole_if_the_rot_has_spared_every_unspread_edit() {
     let then = "
         crash south
