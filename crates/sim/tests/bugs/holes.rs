@@ -888,6 +888,22 @@ fn a_backup_is_whole_if_the_rot_has_spared_every_unspread_edit() {
     with_an_unspread_edit("south", then);
 }
 
+/// East has stored south's edit, but names only its own. So it takes the lost row for one that may have had it.
+#[test]
+#[should_panic(expected = "the backup is not whole")]
+fn known_issue_a_backup_falls_short_though_rot_in_two_cut_off_stores_has_spared_every_edit() {
+    let then = "
+        crash south east
+        rot-rows milk south east
+        heal
+        wait 20000
+        cat@west:1 read  -> tea 1, zebra 1
+        dan@south read   -> milk 1
+        backup
+    ";
+    with_an_unspread_edit("south east", then);
+}
+
 /// The lists whose names sort next to the first one's, or last, get bread, so that the rot spares the first.
 #[test]
 fn a_session_is_not_called_lost_over_a_surviving_edit_however_many_lists_lost_one() {
