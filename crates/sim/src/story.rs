@@ -26,6 +26,7 @@
 //! | `skew SECONDS NODE…` | their clocks are so far ahead, until `mend` |
 //! | `scans MILLISECONDS NODE…`, `narrow BYTES NODE…` | each scan takes about so long; the bulk lane to them carries so much a second |
 //! | `position NODE N` | a read of the first list there, without a token, shows that position |
+//! | `agreed NODE` | the first list has taken a turn there, so that its next claim need not carry all its edits |
 //! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
 //! | `overwork NODE…` | until then too, no collection of a large list ends there; `with no cache`, every list is large |
@@ -333,6 +334,11 @@ impl Teller {
                     "the story went otherwise",
                     "{bytes:?} bytes"
                 );
+                return Ok(());
+            }
+            ["agreed", node] => {
+                let copy = self.world.copy_at(self.node(node)?, &self.world.clients.keys[0]);
+                demand!(copy.is_some_and(|it| it.turn > 0), "the story went otherwise", "nothing is agreed");
                 return Ok(());
             }
             ["position", node, position] => {

@@ -93,9 +93,7 @@ impl Replica {
             return;
         }
         let due = self.untidy.sweep(cx.now(), cx.settings.limits.edit_id_life / SWEEPS_PER_LIFE);
-        if self.stability.cut(self.lives.digest()).is_some() {
-            self.tasks.extend(due.into_iter().map(|key| (key, Task::Collect)));
-        }
+        self.tasks.extend(due.into_iter().map(|key| (key, Task::Collect)));
 
         // A witness that is behind a retirement would report the retired dots as news, and slow down every claim.
         let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some();
@@ -250,7 +248,8 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn start_collecting(&mut self) {
-        self.note_untidiness();
+        // Its edits may have come while another replica led, which did not get to settle them.
+        self.consider_tidying();
         if self.needs_own_entry()
             && self.cut().is_some()
             && let Some(desk) = self.desk()
