@@ -68,45 +68,57 @@ Start with the first two.
 One file for each bug that has been found since `861fd06`: how it showed, its cause, the fix, its test and its cost. Where a file
 above says otherwise, these are the later word. [The README](../README.md#known-issues) has what is still open, in a user's words.
 
-### Fixed in part
+### Open, wholly or in part
 
 Each says what is left, and whether a fix for that was tried and failed, cannot exist, or has not been tried.
 
-- [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
 - [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
+- [A collection moved the quantity of a long item](bug-collection-moved-a-long-item.md)
 - [`sync: all` missed the edits of a second copy of a node](bug-copied-folder-took-unseen-edits.md)
-- [Dead machines could not be given up](bug-dead-machines-could-not-be-given-up.md)
-- [A decrease was lost among hundreds of repeated adds](bug-decrease-lost-among-repeats.md)
+- [Decreases that roamed between removes took the square of their number](bug-decreases-among-removes-froze-nodes.md)
 - [Edits from a restored or returning disk were undone, or swallowed later adds](bug-edits-from-a-returning-disk.md)
+- [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
+- [Another cluster's folder acknowledged edits behind a cut](bug-foreign-folder-took-edits.md)
+- [A heal filled a disk that had room for all it fetched](bug-heal-filled-the-disk.md)
 - [A held claim that was in a hole on every disk got a second winner](bug-held-claim-in-every-hole.md)
+- [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
 - [The first copy of a remove came last, and took later adds for good](bug-late-first-copy.md)
+- [A leader kept its shard while only its heartbeats got through](bug-leader-behind-blocked-lanes.md)
 - [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md)
+- [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
 - [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
+- [A node serves its peers before its own clients](bug-peers-before-clients.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
-- [Losses were forgotten when there were too many to name](bug-too-many-losses-to-name.md)
+- [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
+- [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
 - [A winner's repeat was told `id_expired`](bug-winner-told-expired.md)
 
 ### Not tried yet
 
-- [A shard waits for an operator after its logs rotted in mid-move](bug-heir-of-a-rotten-log-counts-as-empty.md)
-- [Two empty disks and a hole in a third give a second winner](bug-two-empty-disks-and-a-hole.md)
-- [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
-- [Two new tenants of one shard wait for each other after a power cut](bug-two-heirs-wait-for-each-other.md)
 - Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and have not been reproduced.
+- [The seeds that have failed and are not yet stories](../docs/testing.md#the-simulators-last-long-run).
 - The limits that the guarantees and the older files here admit, but that no test shows yet.
 
 ### Fixed
 
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
+- [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
 - [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)
+- [Collecting one busy list failed the claims of other lists](bug-collection-held-up-other-lists.md)
+- [A folder gave up its votes for an empty twin that it could not see](bug-copy-retired-beside-an-empty-twin.md)
 - [Every user of the machine could read a node's data](bug-data-folder-readable-by-all.md)
+- [Dead machines could not be given up](bug-dead-machines-could-not-be-given-up.md)
 - [Edits that took milliseconds were priced at 80 µs](bug-dear-edits-at-a-flat-price.md)
+- [A session's decrease was undone by a second copy of its own set](bug-decrease-died-with-a-second-copy-of-a-set.md)
+- [Edits were lost among hundreds of repeated ones](bug-decrease-lost-among-repeats.md)
+- [An edit on top of turns that were given up stalled its replica](bug-edit-on-given-up-turns.md)
 - [Emptied founders entered the cluster that a restore was to replace](bug-emptied-founders-entered-the-old-cluster.md)
+- [An emptied heir inherited again, and hid the loss of a majority](bug-emptied-heir-inherited-again.md)
 - [Expired outcomes were reported as lost](bug-expired-outcomes-pass-for-lost.md)
 - [A start trusted what a failed sync had left in memory](bug-failed-sync-is-forgotten.md)
 - [A device whose clock is fast resent an edit after nodes had forgotten it](bug-fast-device-resends-too-long.md)
@@ -114,26 +126,38 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A lost list that turned up was still reported as lost](bug-found-list-stays-lost.md)
 - [A full node never erased the shards that had left it](bug-full-node-never-let-go.md)
 - [A full node handed over on a map that it could not save](bug-handed-over-on-an-unsaved-map.md)
+- [Merging a backlog held up other lists, and got the busy lists' own edits refused](bug-heal-held-up-other-lists.md)
 - [A new tenant forgot the lives that the last one knew](bug-heir-forgot-lives.md)
+- [A shard waited for an operator after its logs rotted soon after a move](bug-heir-of-a-rotten-log-counts-as-empty.md)
 - [A new leader skipped a claim that was held on a lost list](bug-held-claim-on-a-lost-list.md)
 - [Ids from ahead: edits were refused for them, and outcomes kept for a day](bug-ids-from-ahead.md)
+- [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
 - [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
+- [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)
 - [A late scrub closed a hole that was not repaired](bug-late-scrub-closes-a-hole.md)
 - [Libraries sent removes that could take later adds, or nothing](bug-library-remove-without-only-seen.md)
 - [A batch of lookups loaded every receipt at once](bug-lookups-load-every-receipt.md)
+- [A loss was reported during a slow refill](bug-loss-reported-during-a-slow-refill.md)
+- [A loss was reported just after a start, though a whole copy was left](bug-loss-reported-just-after-a-start.md)
 - [Moved folders gave up their seats to empty machines](bug-moved-folders-gave-up-their-seats.md)
+- [A repair waited for ever for a node that had lost its seat](bug-names-asked-of-a-node-that-had-left.md)
 - [A new gap in a writer's numbers was given up with an old one](bug-new-gap-given-up-with-an-old-one.md)
+- [After a change of leader, a claim could carry thousands of edits](bug-new-leader-left-a-churn-unagreed.md)
 - [Rust's bare calls counted a numbered edit once for each resend](bug-numbered-edit-gets-a-new-id.md)
 - [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)
 - [Two old disks verified each other's reads](bug-old-disks-verified-each-other.md)
 - [Folders from before an accepted loss served on together](bug-old-folders-returned-together.md)
+- [A damaged new tenant and the node that it had replaced waited for each other](bug-old-tenant-kept-silent.md)
 - [A log from an earlier tenancy hid the loss of a majority](bug-old-tenants-log-hid-a-loss.md)
 - [A claim ran twice under one id](bug-one-horizon-for-all-shards.md)
+- [One shard in mid-move kept a whole node from being vouched for](bug-one-new-seat-barred-a-vouch.md)
 - [One word was taken for two disks](bug-one-word-for-two-disks.md)
+- [A large list went back further than its damage called for](bug-patches-beneath-a-hole.md)
 - [A Python call outlived its deadline](bug-python-outlives-its-deadline.md)
 - [A restore on a removed machine closed a healthy node](bug-rehearsal-closed-a-healthy-node.md)
 - [A remove in a store's hole took nothing](bug-remove-in-a-hole.md)
 - [Removes behind a gap had no bound](bug-removes-behind-a-gap.md)
+- [A repair during another list's collection could give a second winner](bug-repair-during-a-collection.md)
 - [A `set` repeated in another process left its own session's add](bug-repeat-elsewhere-misses-own-add.md)
 - [One household's repeats made a shard give up on an absent replica](bug-repeats-make-a-shard-forget.md)
 - [An answered checkout was lost, though three disks held it](bug-restarted-peer-refuted-a-hold.md)
@@ -143,9 +167,15 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A session waited for ever for a node that had left](bug-session-waited-for-a-node-that-had-left.md)
 - [A graceful stop panicked while clients were connected](bug-sigterm-panicked.md)
 - [Small HTTP/2 frames pinned read buffers](bug-small-frames-pin-buffers.md)
+- [Losses were forgotten when there were too many to name](bug-too-many-losses-to-name.md)
+- [Two empty disks and a hole in a third gave a second winner](bug-two-empty-disks-and-a-hole.md)
+- [Two new tenants of one shard waited for each other after a power cut](bug-two-heirs-wait-for-each-other.md)
 - [Two households could shut everybody out of a node](bug-two-households-shut-out-all.md)
 - [Two old disks forked every list](bug-two-old-disks-forked-lists.md)
+- [A leader that could not commit kept lists in memory](bug-untidy-lists-pinned-by-a-jam.md)
+- [A node that `accept-loss` failed to tell could erase the last copy](bug-untold-folder-erased-its-copies.md)
 - [An operator's word overruled what peers knew](bug-vouch-overruled-the-peers.md)
 - [A vouched life outlived its disk](bug-vouched-life-outlived-its-disk.md)
 - [A joiner that waited took connections and answered nothing](bug-waiting-joiner-answered-nothing.md)
+- [A waiting node closed connections without saying so](bug-waiting-node-closed-connections.md)
 - [A watch went silent when its shard left and came back](bug-watch-deaf-after-a-reversed-move.md)
