@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-`a_long_past_adds_nothing_to_a_claim_or_to_the_disk` failed about one run in eight. The first claim on a list that had just been churned
+`a_long_past_adds_nothing_to_a_claim_or_to_the_disk` failed in 2 runs of 27. The first claim on a list that had just been churned
 sent 25 to 44 KB to each region, where 4 KB are allowed.
 
 ## Cause

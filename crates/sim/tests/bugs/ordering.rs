@@ -290,19 +290,20 @@ fn worse_logs_do_not_keep_the_only_one_that_can_win_from_standing() {
 /// North has merged every edit by the time it leads, so no edit comes to remind it.
 #[test]
 fn a_new_leader_agrees_on_the_churn_that_the_last_one_left() {
-    let churn: String = (0..100)
-        .map(|n| format!("ann@north add item{n} 1 -> ok\nann@north remove item{n} -> ok\n"))
-        .collect();
-    tell(&format!(
+    for (first, second) in [("add item{n} 1", "remove item{n}"), ("change milk 1", "change milk -1")] {
+        let pair = format!("ann@north {first} -> ok\nann@north {second} -> ok\n");
+        let churn: String = (0..100).map(|n| pair.replace("{n}", &n.to_string())).collect();
+        tell(&format!(
+            "
+            elect west
+            drop Raft from west
+            {churn}
+            wait 500
+            crash west
+            elect north
+            wait 5000
+            agreed north
         "
-        elect west
-        drop Raft from west
-        {churn}
-        wait 500
-        crash west
-        elect north
-        wait 5000
-        agreed north
-    "
-    ));
+        ));
+    }
 }
