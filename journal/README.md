@@ -129,6 +129,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Merging a backlog held up other lists, and got the busy lists' own edits refused](bug-heal-held-up-other-lists.md)
 - [A new tenant forgot the lives that the last one knew](bug-heir-forgot-lives.md)
 - [A shard waited for an operator after its logs rotted soon after a move](bug-heir-of-a-rotten-log-counts-as-empty.md)
+- [An heir's snapshot passed for sound beside a hole](bug-heirs-snapshot-passed-for-sound.md)
 - [A new leader skipped a claim that was held on a lost list](bug-held-claim-on-a-lost-list.md)
 - [Ids from ahead: edits were refused for them, and outcomes kept for a day](bug-ids-from-ahead.md)
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)

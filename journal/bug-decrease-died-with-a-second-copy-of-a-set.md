@@ -18,7 +18,8 @@ It expects one of any removal of its writer that is not yet old (`may_have_taken
 
 ## Test
 
-That history is a story in `crates/lattice/tests/lattice/histories.rs`.
+That history is a story in `crates/lattice/tests/lattice/histories.rs`. The oracle in `oracle.rs` restates when a decrease goes blind, and follows the new rule.
+While it did not, it failed now and then; that input is among its saved regressions.
 
 ## Cost
 

@@ -314,7 +314,7 @@ impl Oracle {
                 let is_relied_on = |it: &&Counted| dot.map_or(*part > 0 && it.worth < 0, |dot| it.has(dot));
                 item.standing.iter().filter(is_relied_on).map(|it| it.copies[0]).all(|up| {
                     !removals.iter().filter(|it| it.name != up.name).any(|it| {
-                        it.only_seen && is_own(it) && fact.knows(it) && !up.knows(it)
+                        is_own(it) && fact.knows(it) && !up.knows(it)
                             || is_own(up) && fact.knows(up) && !author.covers(&it.saw)
                     })
                 })
