@@ -12,7 +12,7 @@ The map had one `last_loss` for the whole cluster, and refused every folder from
 ## Fix
 
 `accept-loss` names the shards of which most replicas are on stuck nodes, and the map keeps the last loss for each
-shard. A folder that returns erases its copies of just those shards, before it saves the new map, and hands over or
+shard. A folder that returns sets aside its copies of just those shards, before it saves the new map, and hands over or
 serves the rest. A running node that learns of such a loss starts itself again to do that. A folder that holds nothing
 else is still refused.
 

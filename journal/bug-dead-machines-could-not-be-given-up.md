@@ -21,7 +21,7 @@ seats, and still order nothing until the loss is accepted.
 
 If the map's shard has no majority, the node that gets that command cannot change the map, and does not try. It lets
 one empty folder of that name take the old number instead, at any address. That is the same as an empty disk at the old
-address which then moves, so no rule of the protocol changes, and there is still one map. The word lapses when the old node
+address which then moves, so no rule of the protocol changes. That node's map [may be stale](bug-stale-map-forked.md). The word lapses when the old node
 is heard, when the map changes, and at a restart. `accept-loss` finds such nodes where they last said that they were.
 
 Each node keeps that word for itself. If two are given it, two new machines can take one number. On real processes that stopped claims

@@ -1,14 +1,18 @@
 //! `trellis accept-loss`: giving up what the disks have lost and no replica has any more.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use trellis_client::api::{Member, Shard};
 use trellis_node::{ClusterStatus, Loss, NodeStatus};
 use trellis_replica::ShardId;
 
 use crate::admin::Admin;
 use crate::target::Target;
+
+/// Nodes that reach each other share a new map sooner.
+const GOSSIP_TIMEOUT: Duration = Duration::from_secs(6);
 
 const WHAT_IT_DOES: &str = "\
 A list whose every copy is damaged answers with an error until this is run. It then goes on from the best that any
@@ -101,7 +105,7 @@ pub fn run(args: LossArgs) -> Result<()> {
     Ok(())
 }
 
-/// Has every folder note the loss before any gives up a shard, and returns its epoch. A folder with no note erases those
+/// Has every folder note the loss before any gives up a shard, and returns its epoch. A folder with no note drops those
 /// shards at its next start, and may have their last copy.
 ///
 /// A run that fails leaves notes behind. If a later run took the same epoch, a folder that had gone away meanwhile would
@@ -109,17 +113,34 @@ pub fn run(args: LossArgs) -> Result<()> {
 /// counts as a note. By then every other folder makes a later run go beyond it.
 fn announce(admin: &Admin, members: &[&Member]) -> Result<u64> {
     let untold = |name: &str| format!("nothing is given up, since {name} was not told; run this again");
-    let mut latest = 0;
-    for member in members {
-        let view: ClusterStatus = admin.get(member, "/v1/cluster").with_context(|| untold(&member.name))?;
-        latest = latest.max(view.epoch).max(view.last_loss).max(view.announced_loss);
-    }
-    let notice = Loss { epoch: latest + 1, shards: Vec::new() };
+    let view_of = |member: &&Member| admin.get(member, "/v1/cluster").with_context(|| untold(&member.name));
+    let views: Vec<ClusterStatus> = members.iter().map(view_of).collect::<Result<_>>()?;
+    require_one_map(admin, members, &views)?;
+    let latest = views.iter().map(|view| view.epoch.max(view.last_loss).max(view.announced_loss)).max();
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let notice = Loss { epoch: Loss::epoch_after(latest.unwrap_or(0), now), shards: Vec::new() };
     for member in members.iter().chain(members) {
         let noted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &notice);
         noted.with_context(|| untold(&member.name))?;
     }
     Ok(notice.epoch)
+}
+
+/// The nodes that count as lost may only be cut off from the one that gave the map. If another member knows a later
+/// map, a majority may be at work under that one, and both sides would name winners.
+fn require_one_map(admin: &Admin, members: &[&Member], views: &[ClusterStatus]) -> Result<()> {
+    let deadline = Instant::now() + GOSSIP_TIMEOUT;
+    for (member, view) in members.iter().zip(views) {
+        while view.epoch > admin.map.epoch && view.epoch > admin.cluster()?.epoch {
+            ensure!(
+                Instant::now() < deadline,
+                "nothing is given up, since {} has a later map of the cluster; run `trellis status` through that node",
+                member.name
+            );
+            std::thread::sleep(GOSSIP_TIMEOUT / 50);
+        }
+    }
+    Ok(())
 }
 
 /// One that has lost its store rejoins, and then votes for no log that lacks what the store had.

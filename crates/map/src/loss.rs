@@ -2,22 +2,49 @@
 //!
 //! A shard that was given up uses its terms and sequence numbers again, so an older copy of it would clash with all that
 //! has been decided since. The same folder's other shards are sound, and may hold edits that exist nowhere else.
+//!
+//! The map may have gone on among the machines that were given up, with other members under the same numbers. No count
+//! tells which of two such maps is the later. So a loss takes the map's epoch far ahead, and all those maps are simply old.
 
 use serde::{Deserialize, Serialize};
+use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
 
 use crate::ClusterMap;
+
+/// In case the clock is behind.
+const MIN_EPOCHS_SKIPPED: u64 = 1_000_000;
 
 /// An operator's word that these shards go on without what most of their replicas have lost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Loss {
-    /// Above the map's epoch at the time, and above that of every loss announced before.
+    /// See [`Self::epoch_after`].
     pub epoch: u64,
     pub shards: Vec<ShardId>,
 }
 
+impl Loss {
+    /// The epoch for a new loss, given the `latest` of any map or announcement in reach.
+    ///
+    /// It must also be beyond those out of reach, where another loss may have been accepted. No cluster makes a map every
+    /// microsecond, so the time is.
+    pub fn epoch_after(latest: u64, unix_micros: u64) -> u64 {
+        (latest + MIN_EPOCHS_SKIPPED).max(unix_micros)
+    }
+}
+
 impl ClusterMap {
+    /// Whether `node` has its number from a map that a later loss has made void. Here that number is free, or another's.
+    pub fn disowns(&self, node: NodeId, its_map: &Self) -> bool {
+        let name_in = |map: &Self| {
+            // A node that was replaced has been renamed.
+            map.member(node).filter(|_| !map.is_superseded(node)).map(|member| member.name.clone())
+        };
+        let is_anothers = name_in(self).zip(name_in(its_map)).is_some_and(|(now, then)| now != then);
+        self.last_loss > its_map.last_loss && (node.0 >= self.next_id || is_anothers)
+    }
+
     /// The shards that were given up by a later loss than the one of this epoch.
     pub fn given_up_since(&self, epoch: u64) -> Vec<ShardId> {
         self.shard_ids().filter(|&shard| self.last_loss_of(shard) > epoch).collect()
@@ -38,6 +65,7 @@ impl ClusterMap {
             }
         }
         self.last_loss = self.last_loss.max(loss.epoch);
+        self.epoch = self.epoch.max(loss.epoch);
         true
     }
 
@@ -61,4 +89,48 @@ fn a_loss_voids_only_its_own_shards_but_one_in_an_older_map_voids_all() {
     assert!(map.note_loss(&loss) && !map.note_loss(&loss));
     let map = ClusterMap::decode(&map.encode()).unwrap();
     assert_eq!([3, 4, 9].map(|epoch| map.given_up_since(epoch).len()), [3, 1, 0]);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Change;
+
+    fn founded() -> ClusterMap {
+        ClusterMap::found(&["a,west,h:1,h:2,h:3", "b,east,h:4,h:5,h:6"].map(|it| it.parse().unwrap()), 3)
+    }
+
+    fn after(map: &ClusterMap, change: Change) -> ClusterMap {
+        let mut next = map.draft();
+        assert_eq!(next.apply(&change), Ok(true));
+        next
+    }
+
+    fn after_join(map: &ClusterMap, name: &str) -> ClusterMap {
+        after(map, Change::Join(format!("{name},west,{name}:1,{name}:2,{name}:3").parse().unwrap()))
+    }
+
+    fn after_loss(map: &ClusterMap, unix_micros: u64) -> ClusterMap {
+        let epoch = Loss::epoch_after(map.epoch, unix_micros);
+        after(map, Change::NoteLoss(Loss { epoch, shards: vec![ShardId(0)] }))
+    }
+
+    #[test]
+    fn a_loss_on_a_stale_map_outranks_all_maps_made_without_it_and_the_later_of_two_wins() {
+        let elsewhere = after_join(&after_join(&founded(), "c"), "d");
+        assert!(after_loss(&founded(), 0).succeeds(&elsewhere));
+        let now = 1_800_000_000_000_000;
+        assert!(after_loss(&founded(), now + 1000).succeeds(&after_join(&after_loss(&elsewhere, now), "e")));
+    }
+
+    #[test]
+    fn a_number_from_a_map_that_a_loss_has_made_void_is_disowned() {
+        let (elsewhere, lost) = (after_join(&founded(), "c"), after_loss(&founded(), 0));
+        assert!(lost.disowns(NodeId(2), &elsewhere), "the next to join would get it too");
+        assert!(after_join(&lost, "d").disowns(NodeId(2), &elsewhere));
+        assert!(!lost.disowns(NodeId(0), &elsewhere));
+        let replaced =
+            after(&lost, Change::Replace { node: NodeId(0), by: "a,west,g:1,g:2,g:3".parse().unwrap() });
+        assert!(!replaced.disowns(NodeId(0), &elsewhere), "it must hand over its edits");
+    }
 }

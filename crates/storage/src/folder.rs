@@ -5,6 +5,7 @@
 //! log/             the shared log
 //! store/           the object store, and an empty `owner-SALT` that ties it to this folder
 //! */*.damaged      what is left of files that lost data; only an operator deletes them
+//! given-up-N/      a data folder with shards that were dropped from this one; only an operator deletes it
 //! NAME.state       the node's small files
 //! reserve          room that the node keeps back for a full disk; its contents mean nothing
 //! ```
@@ -24,7 +25,7 @@ use std::time::SystemTime;
 use crate::disk::FileDisk;
 use crate::log::{Log, LogError, LogOptions, Reading, Recovery, TAIL};
 use crate::small_file::{self, Found};
-use crate::store::{ObjectStore, StoreError, StoreOptions};
+use crate::store::{ObjectStore, StoreError, StoreOptions, shard_of_file};
 
 const FORMAT: u32 = 3;
 /// A folder of this format is read as it is, and marked as of the present one: the build that wrote it would take the new
@@ -33,6 +34,7 @@ const PREVIOUS_FORMAT: u32 = 2;
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOG: &str = "log";
 const STORE: &str = "store";
+const KEPT_PREFIX: &str = "given-up";
 const OWNER_PREFIX: &str = "owner-";
 /// A write sets a file's two times together, though not on every file system to the nanosecond.
 const TIMES_ALIKE_NANOS: u64 = 10_000_000;
@@ -211,6 +213,43 @@ impl DataFolder {
         Ok(store)
     }
 
+    pub fn stores_any_of(&self, shards: &[u32]) -> Result<bool, FolderError> {
+        let files = files_in(&self.path.join(STORE)).map_err(|cause| self.failed(cause))?;
+        Ok(files.iter().filter_map(|name| shard_of_file(name)).any(|shard| shards.contains(&shard)))
+    }
+
+    /// Makes a data folder inside this one, with the log and these shards of the store. Neither may be open.
+    /// It is whole and durable once it has its name, which this returns.
+    pub fn keep_copy_of(&self, shards: &[u32]) -> Result<PathBuf, FolderError> {
+        let draft = self.path.join(format!("{KEPT_PREFIX}{}", small_file::DRAFT));
+        let is_wanted = |name: &String| match shard_of_file(name) {
+            Some(shard) => shards.contains(&shard),
+            None => name != "reserve",
+        };
+        let copy = || {
+            for part in [LOG, STORE, ""] {
+                let (from, to) = (self.path.join(part), draft.join(part));
+                for name in files_in(&from)?.into_iter().filter(is_wanted) {
+                    fs::create_dir_all(&to)?;
+                    fs::copy(from.join(&name), to.join(&name))?;
+                    File::open(to.join(&name))?.sync_all()?;
+                }
+                if to.exists() {
+                    File::open(&to)?.sync_all()?;
+                }
+            }
+            let mut names = (1..).map(|number| self.path.join(format!("{KEPT_PREFIX}-{number}")));
+            let kept = names.find(|name| !name.exists()).expect("there is no end of numbers");
+            fs::rename(&draft, &kept)?;
+            small_file::sync_parent(&kept).map(|()| kept)
+        };
+        let _ = fs::remove_dir_all(&draft);
+        copy().map_err(|cause| {
+            let _ = fs::remove_dir_all(&draft);
+            self.failed(cause)
+        })
+    }
+
     /// A number that stays the same until the folder is copied, or a copy is put back over it. `chown` changes it too.
     ///
     /// It is the time at which the identity file's inode last changed, which no copy can keep. A tool that skips that
@@ -327,6 +366,16 @@ impl DataFolder {
     fn failed(&self, cause: io::Error) -> FolderError {
         FolderError::Io { path: self.path.clone(), cause }
     }
+}
+
+/// A missing folder has none.
+fn files_in(path: &Path) -> io::Result<Vec<String>> {
+    if !path.exists() {
+        return Ok(Vec::new());
+    }
+    let entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
+    let files = entries.into_iter().filter(|entry| entry.path().is_file());
+    Ok(files.filter_map(|entry| entry.file_name().into_string().ok()).collect())
 }
 
 /// The small files go first, so that no crash leaves them to a new owner.

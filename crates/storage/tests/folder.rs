@@ -242,3 +242,13 @@ fn a_folder_is_closed_to_other_users_whoever_made_it() {
     drop(open(&path, "demo", "west-1").unwrap());
     assert_eq!(mode(), 0o750);
 }
+
+#[test]
+fn a_kept_copy_is_a_data_folder_and_never_replaces_an_earlier_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = used_folder(dir.path());
+    assert!(folder.stores_any_of(&[0]).unwrap() && !folder.stores_any_of(&[1]).unwrap());
+    let (kept, other) = (folder.keep_copy_of(&[0]).unwrap(), folder.keep_copy_of(&[1]).unwrap());
+    assert_ne!(kept, other);
+    assert_eq!(start(&open(&kept, "demo", "west-1").unwrap()), start(&folder));
+}

@@ -271,6 +271,17 @@ fn a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_
         concurrently(&lists, |list| list.decide(EAST, "claim", claim.clone())["outcome"]["verdict"] == "won");
     assert!(kept.contains(&true) && kept.contains(&false), "{kept:?}");
     trellis(cluster.dir(), &format!("status --verify --nodes {}", cluster.grpc(EAST))).prints(0, " 0 differ");
+
+    // What it has dropped can still be read, by a process that reaches no other.
+    cluster.kill(WEST).unwrap();
+    let west = cluster.node(WEST).unwrap().clone();
+    let set_aside = Node { data: west.data.join("given-up-1"), ..west };
+    assert!(set_aside.data.exists(), "acknowledged edits were erased");
+    let reader =
+        cluster.start_stray(set_aside, cluster.founders(), &["--peer-proxy", "127.0.0.1:1"]).unwrap();
+    await_probe(&reader, "/v1/status", true);
+    let dropped = lists.iter().zip(kept).filter(|(_, is_kept)| !is_kept);
+    concurrently(dropped, |(list, _)| list.reaches(WEST, &json!({"milk": 1, "tea": 1})));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use futures_util::StreamExt;
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
@@ -218,9 +218,12 @@ impl Arrival<'_> {
         Ok((retired, outranked))
     }
 
-    /// Must come before `map` is saved. Erases the folder's copies of the shards that were given up without it, so that
+    /// Must come before `map` is saved. Sets aside the folder's copies of the shards that were given up without it, so that
     /// its other shards can return with their edits. A folder with no other shard is refused, and left as it is.
     fn drop_what_was_given_up(&self, known: &Place, map: &ClusterMap) -> Result<()> {
+        if map.disowns(known.node, &known.map) {
+            return Err(self.unfit(Unfit::GivenUp));
+        }
         let void = map.given_up_since(known.map.last_loss.max(disk::notices(self.data, map).in_view_through));
         if void.is_empty() {
             return Ok(());
@@ -231,13 +234,18 @@ impl Arrival<'_> {
         if own_void > 0 && own_void == own.len() {
             return Err(self.unfit(Unfit::GivenUp));
         }
-        if own_void > 0 {
+        // It may also hold shards in which its map no longer names it.
+        let numbers = Vec::from_iter(void.iter().map(|shard| shard.0));
+        if own_void > 0 || self.data.stores_any_of(&numbers)? {
+            let kept = self.data.keep_copy_of(&numbers).context(
+                "cannot set aside the shards that `trellis accept-loss` gave up, which may have edits that no other \
+                 folder has; make room, or move the folder aside and give this node an empty one",
+            )?;
             tracing::warn!(
-                shards = own_void,
-                "erasing the shards that `trellis accept-loss` gave up in this node's absence"
+                kept = %kept.display(),
+                "setting aside the shards that `trellis accept-loss` gave up in this node's absence"
             );
         }
-        // It may also hold shards in which its map no longer names it.
         disk::discard(self.data, &void)
     }
 

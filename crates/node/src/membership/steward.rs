@@ -89,7 +89,7 @@ pub async fn run(node: &Node) {
     let (desk, mut maps) = (&node.membership.desk, node.map.subscribe());
     let mut steward = Steward {
         node,
-        lead: 0,
+        written: None,
         crowd: None,
         pace: Pace::new(node.membership.reception.config().moves_per_s),
     };
@@ -113,11 +113,18 @@ pub async fn run(node: &Node) {
 
 struct Steward<'a> {
     node: &'a Node,
-    /// The register's version less the map's epoch. Zero, unless the register was lost with all its replicas.
-    lead: u64,
+    written: Option<Written>,
     /// The uptimes of the first and the last in a run of changes.
     crowd: Option<(Duration, Duration)>,
     pace: Pace,
+}
+
+/// This steward's latest write.
+#[derive(Clone, Copy)]
+struct Written {
+    version: u64,
+    epoch: u64,
+    at: Duration,
 }
 
 impl Steward<'_> {
@@ -136,10 +143,12 @@ impl Steward<'_> {
         if granted.is_empty() && !has_moved {
             return Ok(());
         }
+        let Some(version) = self.version_to_replace(&map).await? else { return Ok(()) };
         let encoded = next.encode();
-        if !register::replace(node, map.epoch.wrapping_add(self.lead), &encoded).await? {
-            return self.catch_up(&map).await;
+        if !register::replace(node, version, &encoded).await? {
+            return Ok(());
         }
+        self.written = Some(Written { version: version + 1, epoch: next.epoch, at: uptime() });
         granted.iter().for_each(|change| log(&next, change));
         let (epoch, encoded) = (next.epoch, Bytes::from(encoded));
         gossip::adopt(node, next, encoded.clone());
@@ -150,14 +159,20 @@ impl Steward<'_> {
         Ok(())
     }
 
-    async fn catch_up(&mut self, known: &ClusterMap) -> Result<(), Error> {
-        let (version, bytes) = register::read(self.node).await?;
-        let stored = ClusterMap::decode(&bytes).ok().filter(|stored| stored.epoch > known.epoch);
-        self.lead = version.wrapping_sub(stored.as_ref().unwrap_or(known).epoch);
-        if let Some(stored) = stored {
-            gossip::adopt(self.node, stored, bytes.into());
+    /// The register's version, unless it holds a later map than `known`. That one is then adopted.
+    ///
+    /// An accepted loss takes the version back, and the epoch ahead. A steward that reckoned one from the other could
+    /// then overwrite a map that it has not seen, with another of the same epoch.
+    async fn version_to_replace(&mut self, known: &ClusterMap) -> Result<Option<u64>, Error> {
+        if let Some(last) = self.written.take().filter(|it| it.epoch == known.epoch && is_fresh(it.at)) {
+            return Ok(Some(last.version));
         }
-        Ok(())
+        let (version, bytes) = register::read(self.node).await?;
+        let Some(later) = ClusterMap::decode(&bytes).ok().filter(|stored| stored.epoch > known.epoch) else {
+            return Ok(Some(version));
+        };
+        gossip::adopt(self.node, later, bytes.into());
+        Ok(None)
     }
 }
 

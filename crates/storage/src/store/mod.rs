@@ -60,6 +60,11 @@ const MOST_LEEWAY: f64 = 5.0;
 /// For each unit of leeway, how many times as long as a rewrite took the disk is then left alone.
 const REST_FOR_LEEWAY: f64 = 3.0;
 
+/// The shard that a file in the store's folder holds, if any.
+pub(crate) fn shard_of_file(name: &str) -> Option<u32> {
+    FileId::from_name(name).map(|file| file.shard)
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct StoreOptions {
     /// For indexes; about ten bytes for each row hold them all. With less, a read may cost several.
