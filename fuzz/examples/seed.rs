@@ -48,7 +48,7 @@ fn main() {
     for (_, answer) in &alone.answers {
         if let Answer::Edited { token } = answer {
             let mut text = Vec::new();
-            door::seal().token(&Key::new('l', "home"), token).write_text(&mut text);
+            door::seal().token(&Key::new('l', "home"), token, &Default::default()).write_text(&mut text);
             keep("token", text);
             keep("token", postcard::to_stdvec(token).unwrap());
         }

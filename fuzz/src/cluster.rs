@@ -11,7 +11,7 @@ use bytes::Bytes;
 use trellis_lattice::AnyObject;
 use trellis_mesh::{Clock, Health, Link, NodeId, Peers};
 use trellis_replica::store::{Hole, Row, Scrubbed, Store, Table, Visitor};
-use trellis_replica::{Answer, Limits, Output, Request, Settings, ShardId, Tenant, Ticket};
+use trellis_replica::{Answer, IdTimes, Limits, Output, Request, Settings, ShardId, Tenant, Ticket};
 
 use crate::call::Call;
 
@@ -55,6 +55,7 @@ impl Cluster {
                 checkpoint_every: Duration::from_secs(1),
                 outcome_life: Duration::from_secs(3600),
                 limits: Limits::tiny(),
+                thread_time: Default::default,
             };
             Host::new(settings, clock(Duration::ZERO))
         };
@@ -172,7 +173,7 @@ impl Store for MemoryStore {
         self.write(vec![row])
     }
 
-    fn expire_outcomes(&self, _: u64) {}
+    fn expire_outcomes(&self, _: u32, _: IdTimes) {}
 
     fn holes_behind(error: Infallible) -> Result<Vec<Hole>, Infallible> {
         Err(error)

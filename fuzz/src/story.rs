@@ -37,9 +37,9 @@ pub fn parse(line: &[u8]) -> Option<request::Call> {
     let (verb, body) = line.split_at(line.iter().position(|byte| *byte == b' ')?);
     match str::from_utf8(verb).ok()? {
         verb if verb.starts_with(char::is_uppercase) => {
-            requests::counter_request("stock".into(), &verb.to_lowercase(), body).ok()
+            requests::counter_request("stock".into(), &verb.to_lowercase(), body, 0).ok()
         }
-        verb => requests::request("home".into(), verb, body).ok(),
+        verb => requests::request("home".into(), verb, body, 0).ok(),
     }
 }
 

@@ -36,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     ahead: &Seen::default(),
                     turn: 1,
                     covers_session: true,
-                    own_edits: &Default::default(),
+                    named_edits: &Default::default(),
                     lacks_object: false,
                     origin,
                 };

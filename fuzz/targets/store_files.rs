@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 
 use tempfile::TempDir;
 use trellis_fuzz::patch::{Files, damaged};
+use trellis_replica::IdTimes;
 use trellis_replica::store::{Row, Store, Table};
 use trellis_storage::{DataFolder, FolderError, Identity, ObjectStore, StoreOptions};
 
@@ -48,6 +49,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let _ = store.get(table, &key);
         let _ = store.scan(table, &[0][..]..&[1][..], key[4] % 2 == 0, &mut |_, _| ControlFlow::Continue(()));
     }
-    store.expire_outcomes(u64::MAX);
+    store.expire_outcomes(0, IdTimes::of(0..u64::MAX));
     let _ = (3..6).try_for_each(|round| store.write(rows(round))).and_then(|()| store.tidy());
 });
