@@ -24,6 +24,12 @@ There were two.
 **What is left.** A frame of the lost disk's last life may reach a peer even after that second question. The session is then called lost, and
 its edit still shows. Refusing such a frame would make the answer true, by losing an acknowledged edit that could have been kept.
 
+**A disk that is put back.** About one seed in 3,000 then still failed the demand. In each, an operator put the true disk back while the request was open,
+after its stand-in had answered. The asker hears exactly what it would hear if the disk had stayed away, so no store can answer otherwise, and
+[the guarantees](../docs/guarantees.md#sessions) say that such a disk's edits still merge. The demand was wrong. It now lets an answer pass if it was true
+at the moment when a disk came back, the request was open then, and that disk has the edits. `a_session_is_lost_only_to_requests_from_before_its_disk_came_back`
+tells both runs, and shows that a later request finds the edit.
+
 ## Test
 
 `a_session_is_not_lost_by_answers_from_before_its_node_lost_its_disk` and `a_session_is_not_lost_while_its_edit_waits_behind_a_gap` in

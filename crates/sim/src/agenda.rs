@@ -28,6 +28,13 @@ impl<E> Agenda<E> {
         self.at(self.now + wait, event);
     }
 
+    /// Moves time on, and every event with it.
+    pub fn skip(&mut self, span: Duration) {
+        self.now += span;
+        let delay = |Entry { due: (time, number), event }| Entry { due: (time + span, number), event };
+        self.entries = self.entries.drain().map(delay).collect();
+    }
+
     /// Brings the chosen events forward to `latest`, if they are due after it. They keep their order.
     pub fn hasten(&mut self, latest: Duration, is_chosen: impl Fn(&E) -> bool) {
         let (mut late, rest): (Vec<_>, Vec<_>) =

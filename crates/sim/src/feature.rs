@@ -45,6 +45,8 @@ pub enum Feature {
     OldDisks,
     /// Queues and caches are so short that the storm fills them, and requests and messages are shed.
     Overload,
+    /// Syncs of logs and stores fail. What they were to save can still be read, until the power goes.
+    FailedSyncs,
 }
 
 impl Feature {
@@ -69,7 +71,9 @@ impl Feature {
             Self::TotalLoss => 0.05,
             Self::LogHoles => 0.1,
             Self::OldDisks => 0.1,
-            Self::Overload => 0.08,
+            // Shedding is an answer that other seeds must never give, so CI runs these seeds besides, and not in their place.
+            Self::Overload => 0.0,
+            Self::FailedSyncs => 0.08,
         }
     }
 

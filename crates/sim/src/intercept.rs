@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use trellis_mesh::NodeId;
+use trellis_replica::ShardId;
 
 use crate::lies::Liar;
 
@@ -17,6 +18,7 @@ pub struct Envelope {
     pub name: String,
     pub from: NodeId,
     pub to: NodeId,
+    pub shard: ShardId,
 }
 
 /// Matches some messages. An empty list matches anything.
@@ -25,6 +27,7 @@ pub struct Pattern {
     pub names: Vec<String>,
     pub from: Vec<NodeId>,
     pub to: Vec<NodeId>,
+    pub shard: Option<ShardId>,
 }
 
 impl Pattern {
@@ -34,6 +37,7 @@ impl Pattern {
         (self.names.is_empty() || self.names.iter().any(|name| *name == envelope.name || name == family))
             && (self.from.is_empty() || self.from.contains(&envelope.from))
             && (self.to.is_empty() || self.to.contains(&envelope.to))
+            && self.shard.is_none_or(|shard| shard == envelope.shard)
     }
 
     /// One pattern for each name, sender and receiver that this one spells out.
@@ -45,7 +49,7 @@ impl Pattern {
         for names in singly(&self.names) {
             for from in singly(&self.from) {
                 let others = singly(&self.to).into_iter().filter(|to| to.is_empty() || *to != from);
-                each.extend(others.map(|to| Self { names: names.clone(), from: from.clone(), to }));
+                each.extend(others.map(|to| Self { names: names.clone(), from: from.clone(), to, ..*self }));
             }
         }
         each
@@ -87,8 +91,8 @@ impl Interceptor {
         }
         let Ok(pieces) = trellis_replica::split(&frame).collect::<Result<Vec<_>, _>>() else { return frame };
         let mut rest = Vec::new();
-        for (_, piece) in pieces {
-            let envelope = Envelope { name: trellis_replica::message_name(piece), from, to };
+        for (shard, piece) in pieces {
+            let envelope = Envelope { name: trellis_replica::message_name(piece), from, to, shard };
             *self.arrivals.entry(envelope.clone()).or_default() += 1;
             match self.rules.iter().rfind(|(pattern, _)| pattern.matches(&envelope)) {
                 Some((_, Fate::Hold)) => self.held.push((envelope, piece.to_vec())),

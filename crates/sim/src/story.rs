@@ -13,6 +13,7 @@
 //! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
+//! | an `add`, then `numbered N` | names it by that number of its session, and by no id |
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
 //! | `-> ANSWER \| ANSWER` | either is right |
@@ -35,6 +36,9 @@
 //! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch\|accept-loss NODE` | the map's other changes; the operator's word for a disk, or for a loss |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
+//! | `sleep DAYS` | every node is down for so long, and all troubles then end |
+//! | `fail-sync NODE` | one of its next syncs fails, which stops it for a moment. What it had written stays readable until the power goes |
+//! | `black-out NODE` | a crashed node loses power, if it had not |
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
 //! | `rot NODE` | spoils what a crashed node has written to its store since `copy`, which leaves the older rows beneath a hole |
 //! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text, or all for `*` |
@@ -49,6 +53,7 @@
 //! | `with no head start` | opens a story that begins as the nodes first start, with no leader |
 //! | `with skew SECONDS NODE…` | opens a story whose cluster is founded under such clocks |
 //! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
+//! | `with N shards\|a log queue of BYTES\|ids for MS` | opens a story |
 //! | `with tiny limits\|small pages\|no cache\|a full cache\|dear edits\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
@@ -127,6 +132,9 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
             ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,
             [sessions, "sessions"] => shape.sessions_per_object = number(sessions)?,
             [lists, "lists"] => shape.lists = number(lists)?,
+            [shards, "shards"] => shape.shards = number(shards)?,
+            ["a", "log", "queue", "of", bytes] => shape.shorten_log_queue(number(bytes)?),
+            ["ids", "for", millis] => shape.edit_id_life = ms(number(millis)?),
             [regions, "regions"] => shape.regions = number(regions)?,
             ["checkpoints", "every", millis] => shape.checkpoint_every = ms(number(millis)?),
             ["outcomes", "for", millis] => shape.outcome_life = ms(number(millis)?),
@@ -227,6 +235,15 @@ impl Teller {
                 quantity: Some(number(amount)?),
                 ..Default::default()
             }),
+            ["add", _, amount, "numbered", nth] => Call::Add(api::AddRequest {
+                list,
+                token,
+                item,
+                quantity: Some(number(amount)?),
+                writer: shopper,
+                number: number(nth)?,
+                ..Default::default()
+            }),
             ["change", _, by] => Call::Change(api::ChangeRequest {
                 list,
                 id,
@@ -280,6 +297,13 @@ impl Teller {
         }
         match words {
             ["wait", millis] => return self.world.run_for(ms(number(millis)?)),
+            ["sleep", days] => {
+                for node in self.world.shape.nodes() {
+                    self.befall_node("crash", node)?;
+                }
+                self.world.agenda.skip(Duration::from_secs(number::<u64>(days)? * 24 * 3600));
+                return self.world.heal();
+            }
             ["settle"] => return self.world.demand_settling(),
             ["election"] => {
                 let old = self.world.leader_of(ShardId(0));
@@ -432,6 +456,8 @@ impl Teller {
             "stall" => drop(world.begin(Trouble::Node(node, Ailment::StalledDisk))?),
             "overwork" => drop(world.begin(Trouble::Node(node, Ailment::Overworked))?),
             "fill" => drop(world.begin(Trouble::Node(node, Ailment::FullDisk))?),
+            "fail-sync" => drop(world.begin(Trouble::Node(node, Ailment::FailingSync))?),
+            "black-out" => world.machine_mut(node).lose_power(),
             "mend" => {
                 for (id, trouble) in world.troubles.all() {
                     if matches!(trouble, Trouble::Node(sufferer, _) if sufferer == node) {

@@ -348,6 +348,38 @@ fn known_issue_a_session_is_called_lost_if_its_edit_outlasts_its_disk_on_the_wir
     );
 }
 
+/// West hears the very same whether or not the disk has come back, so no store could spare Ann's first read.
+/// One that is sent afterwards must find the edit, though west has noted that disk as gone.
+#[test]
+fn a_session_is_lost_only_to_requests_from_before_its_disk_came_back() {
+    for (meanwhile, afterwards) in [("", "session_lost"), ("rollforward east", "milk 2")] {
+        tell(&format!(
+            "
+            copy east
+            cut east
+            ann@east add milk 2  -> ok
+            crash east
+            rollback east
+            heal
+            settle
+            ann@west read        -> session_lost
+            wait 100
+            hold Fetched from east to west
+            ann@west read
+            await Fetched from east to west
+            crash east
+            {meanwhile}
+            mend east
+            deliver Fetched
+            ann                  -> session_lost
+            pass Fetched
+            settle
+            ann@west read        -> {afterwards}
+        "
+        ));
+    }
+}
+
 /// South has the second edit, and cannot merge it before the first, which is of another list.
 #[test]
 fn a_session_is_not_lost_while_its_edit_waits_behind_a_gap() {
@@ -437,6 +469,63 @@ fn a_token_that_names_no_retired_origin_still_removes_their_items_at_an_empty_di
         heal
         settle
         bob@west read          -> empty
+    ",
+    );
+}
+
+/// In each stay a claim bears out the date, and later ones collect the list by it. The last shows that the days do count.
+#[test]
+fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
+    let visit = "
+        wait 12000
+        cat@west add figs 1    -> ok
+        cat@west claim figs    -> won 1
+        cat@west release figs  -> released
+        cat@west remove figs   -> ok
+        wait 1000
+    ";
+    let stay = visit.repeat(3);
+    tell(&format!(
+        "
+        with tiny limits
+        with ids for 2000
+        with outcomes for 4000
+        ann@east add milk 2 numbered 1   -> ok
+        bob@east add tea 1 numbered 2    -> ok
+        ann@east remove milk             -> ok
+        {stay}
+        sleep 30
+        {stay}
+        ann@south add milk 2 numbered 1  -> ok
+        bob@south add tea 1 numbered 2   -> ok
+        bob@south add tea 4 numbered 1   -> ok
+        wait 1000
+        ann@north read                   -> tea 5
+        sleep 3
+        {stay}
+        ann@south add milk 2 numbered 1  -> ok
+        ann@south read                   -> milk 2, tea 5
+    "
+    ));
+}
+
+/// The first copy is read back from pages that never reached the disk, so the repeat finds it there.
+#[test]
+fn a_repeat_that_is_acknowledged_after_a_failed_sync_survives_a_loss_of_power() {
+    tell(
+        "
+        cut east
+        wait 4000
+        fail-sync east
+        ann@east add milk 2  -> ok | unknown
+        wait 1100
+        mend east
+        ann@east again       -> ok
+        crash east
+        black-out east
+        heal
+        settle
+        ann@west read        -> milk 2
     ",
     );
 }

@@ -3,6 +3,8 @@
 //! An operator who vouched at every delay would hide a replica that fails to rejoin by itself. So the world gives no word
 //! unless a majority has been down or rejoining at once, and some node that must answer never will.
 
+use std::time::Duration;
+
 use trellis_mesh::NodeId;
 use trellis_replica::{ShardId, ShardStatus};
 
@@ -11,7 +13,47 @@ use crate::dice::ms;
 use crate::failure::{Checked, demand};
 use crate::world::{Ailment, Trouble, World};
 
+/// For a replica and enough peers that count, once nothing is wrong with them or between them.
+const TIME_TO_REJOIN: Duration = ms(5000);
+
 impl World {
+    /// [`review_outages`](Self::review_outages) goes by the replicas' own word. One that failed to rejoin would make an
+    /// outage of the next restarts, and get the operator's help. So each must count in time, if enough peers do.
+    pub fn demand_rejoining(&mut self) -> Checked {
+        let earlier = std::mem::take(&mut self.could_rejoin_since);
+        for shard in self.map.shard_ids() {
+            for node in self.could_rejoin(shard) {
+                let life = (shard, node, self.machine(node).life);
+                let since = earlier.get(&life).copied().unwrap_or(self.now());
+                self.could_rejoin_since.insert(life, since);
+                demand!(
+                    self.now() < since + TIME_TO_REJOIN,
+                    "a node did not rejoin three that count",
+                    "n{} {shard:?}\n{}",
+                    node.0,
+                    self.describe_nodes()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// The healthy replicas that do not count, though they have sound links to enough healthy peers that do.
+    fn could_rejoin(&self, shard: ShardId) -> Vec<NodeId> {
+        let counts = |node: NodeId| {
+            let is_healthy = self.troubles.ailments(node).next().is_none() && self.interceptor.is_idle();
+            Some((node, self.shard_status(node, shard).filter(|_| is_healthy)?.rejoined))
+        };
+        let (counting, waiting): (Vec<_>, Vec<_>) =
+            self.map.tenants(shard).iter().filter_map(|it| counts(it.node)).partition(|(_, counts)| *counts);
+        let are_linked =
+            |a, b| self.troubles.hazards(a, b).chain(self.troubles.hazards(b, a)).next().is_none();
+        let needed = self.shape.regions - self.shape.majority() + 1;
+        let has_enough =
+            |node: &NodeId| counting.iter().filter(|(peer, _)| are_linked(*node, *peer)).count() >= needed;
+        waiting.into_iter().map(|(node, _)| node).filter(has_enough).collect()
+    }
+
     /// Notes the shards in which a majority does not count, until all that are left of them have settled.
     pub fn review_outages(&mut self) {
         for shard in self.map.shard_ids() {
@@ -42,7 +84,9 @@ impl World {
                     || it.damage.holes + it.damage.objects > 0
                     || it.damage.is_lost
             };
-            if shards.iter().any(|it| it.awaits_word) && !shards.iter().any(is_obstacle) {
+            let needs_word =
+                |it: &ShardStatus| it.awaits_word && !self.could_rejoin(it.shard).contains(&node);
+            if shards.iter().any(needs_word) && !shards.iter().any(is_obstacle) {
                 self.trace.counts.add("world: words that a shard needed", 1);
                 self.vouch_for(node);
             }

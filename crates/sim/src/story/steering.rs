@@ -10,7 +10,7 @@
 //! ann -> won 1
 //! ```
 //!
-//! `MESSAGES` is `NAME… [from NODE…] [to NODE…]`. A name is a variant of the replica's `Message`, such as `Offer`,
+//! `MESSAGES` is `NAME… [from NODE…] [to NODE…] [of SHARD]`. A name is a variant of the replica's `Message`, such as `Offer`,
 //! or `Any`. `Raft` has the kinds `Raft.Append`, `Raft.AppendResponse`, `Raft.RequestVote` and so on.
 //!
 //! | Line | Meaning |
@@ -21,7 +21,7 @@
 //! | `await MESSAGES` | lets time pass until one of each name, on each link named, is held or has newly come |
 //! | `forge OLD as NEW in MESSAGES` | in those held, replaces a word with another as long: their sender lies |
 //! | `expect no MESSAGES` | none is held |
-//! | `await NODE leads\|rejoined\|settled\|stalled\|behind\|damaged\|lost`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
+//! | `await NODE leads\|rejoined\|settled\|stalled\|behind\|damaged\|lost [of SHARD]`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
 //! | `campaign NODE`, `elect NODE` | it stands for election now, whoever leads; and time passes until it has won |
 //!
 //! Of two rules for one message the later counts. `heal` passes everything.
@@ -31,7 +31,7 @@ use std::time::Duration;
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
 
-use super::{Teller, nonsense};
+use super::{Teller, nonsense, number};
 use crate::dice::ms;
 use crate::failure::{Checked, demand};
 use crate::intercept::{Fate, Pattern, Which};
@@ -53,6 +53,8 @@ impl Teller {
             ["deliver", ..] => self.deliver(&words[1..], Which::All),
             ["await", name, ..] if is_name(name) => self.await_messages(&words[1..]),
             ["await", node, state] => self.await_state(node, state, true, TIMEOUT),
+            ["await", node, state, "of", shard] => number(shard)
+                .and_then(|shard| self.await_shard_state(ShardId(shard), node, state, true, TIMEOUT)),
             ["forge", old, "as", new, "in", ..] if old.len() == new.len() => {
                 let pattern = self.pattern(&words[5..]);
                 pattern.map(|it| self.world.interceptor.forge(&it, old.as_bytes(), new.as_bytes()))
@@ -130,6 +132,17 @@ impl Teller {
     }
 
     fn await_state(&mut self, name: &str, state: &str, wanted: bool, timeout: Duration) -> Checked {
+        self.await_shard_state(ShardId(0), name, state, wanted, timeout)
+    }
+
+    fn await_shard_state(
+        &mut self,
+        shard: ShardId,
+        name: &str,
+        state: &str,
+        wanted: bool,
+        timeout: Duration,
+    ) -> Checked {
         let is_so: fn(&trellis_replica::ShardStatus) -> bool = match state {
             "leads" => |status| status.seat.is_some() && status.leader == status.seat,
             "rejoined" => |status| status.rejoined,
@@ -141,8 +154,7 @@ impl Teller {
             _ => return Err(nonsense(state)),
         };
         let node = self.node(name)?;
-        let is_met =
-            |world: &World| world.shard_status(node, ShardId(0)).as_ref().is_some_and(is_so) == wanted;
+        let is_met = |world: &World| world.shard_status(node, shard).as_ref().is_some_and(is_so) == wanted;
         let met = self.world.run_until(ms(1), timeout, is_met)?;
         demand!(
             met,
@@ -155,6 +167,10 @@ impl Teller {
     }
 
     fn pattern(&self, words: &[&str]) -> Checked<Pattern> {
+        let (words, shard) = match words {
+            [words @ .., "of", shard] => (words, Some(ShardId(number(shard)?))),
+            _ => (words, None),
+        };
         let before =
             |word: &str, words: &[&str]| words.iter().position(|it| *it == word).unwrap_or(words.len());
         let (words, to) = words.split_at(before("to", words));
@@ -168,6 +184,6 @@ impl Teller {
             return Err(nonsense(&names.join(" ")));
         }
         let names = names.iter().filter(|name| **name != "Any").map(|name| name.to_string()).collect();
-        Ok(Pattern { names, from: nodes(from)?, to: nodes(to)? })
+        Ok(Pattern { names, from: nodes(from)?, to: nodes(to)?, shard })
     }
 }

@@ -12,7 +12,7 @@ mod troubles;
 mod turn;
 mod uptime;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -90,6 +90,8 @@ pub struct World {
     pub forgetful: BTreeSet<NodeId>,
     /// The shards in which a majority has been down or rejoining at once, until the rest are settled.
     pub outages: BTreeSet<ShardId>,
+    /// Since when each life of a replica that does not count has had all that it needs to rejoin.
+    pub could_rejoin_since: BTreeMap<(ShardId, NodeId, u64), Duration>,
     pub last_frame_at: Duration,
     /// Every shard has once been settled everywhere. Until then each founder is needed, with its number.
     pub is_founded: bool,
@@ -164,6 +166,7 @@ impl World {
             map_delay: ms(100),
             forgetful: BTreeSet::new(),
             outages: BTreeSet::new(),
+            could_rejoin_since: BTreeMap::new(),
             log_holes: Default::default(),
             last_frame_at: Duration::ZERO,
             is_founded: false,
@@ -242,6 +245,7 @@ impl World {
             Event::Review => {
                 self.review_disks();
                 self.review_outages();
+                self.demand_rejoining()?;
                 self.compare_leaders()?;
                 self.review_calm();
                 self.review_heirs();

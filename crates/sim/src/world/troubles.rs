@@ -91,6 +91,8 @@ pub enum Ailment {
     /// No job that collects a large object ends.
     Overworked,
     FullDisk,
+    /// The next sync of the log or write to the store fails, which ends this trouble and the process.
+    FailingSync,
     WrongConfig(Slip),
     /// It runs on a copy of that node's folder, where no other node can reach it.
     Twin(NodeId),

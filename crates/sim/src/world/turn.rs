@@ -54,6 +54,14 @@ impl World {
             self.plan(node, STALL_POLL, step);
             return Ok(());
         }
+        if self.is_running(node) && self.troubles.suffers(node, Ailment::FailingSync) {
+            // The log syncs far more often, and would leave the store no turn.
+            match step {
+                Step::SyncEnds if self.dice.chance(0.5) => return self.fail_sync(node),
+                Step::WriteEnds { .. } => return self.fail_sync(node),
+                _ => {}
+            }
+        }
         let now = self.now();
         let Some(process) = self.machine_mut(node).process_mut() else { return Ok(()) };
         match step {
