@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use trellis_lattice::{Key, Malformed, NamedEdits, Object, Point};
 use trellis_mesh::{Clock, Lane, NodeId, Peers};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::context::Context;
 use self::prefetch::{Batch, Input, Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
@@ -663,6 +664,10 @@ impl<O: Object> Host<O> {
                 due.push(at);
             }
         }
+        // What the shards send may fill the log's queue, here or at a peer, and the rest is then dropped. In a fixed
+        // order the same shards would lose at every try, for as long as the first ones ask in vain.
+        let first = xxh3_64(&now.as_nanos().to_le_bytes()) as usize % due.len().max(1);
+        due.rotate_left(first);
         restless |= !due.is_empty() || self.cx.outbox.queues.is_watching() || !self.cx.downloads.is_idle();
         for due in due.chunks(PREFETCHED / 4) {
             let shards = due.iter().filter_map(|at| self.shards[*at].as_deref());

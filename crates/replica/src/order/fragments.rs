@@ -100,13 +100,15 @@ pub struct Fragments {
     reached: LogEnd,
     acceptance: Acceptance,
     next_ask: Option<Duration>,
-    /// Who has answered the last question, and how many all have answered since this log last grew.
+    /// Who has answered in this round, and how many rounds all have answered since this log last grew.
     answered: Seats,
     rounds: u32,
     asks_beside_leader: u32,
     /// When it was last on its way to pooling, or had rounds of it left.
     last_hopeful: Option<Duration>,
     first_tick: Option<Duration>,
+    /// Since when it has had a leader, and all seats have counted.
+    ordering_since: Option<Duration>,
 }
 
 impl Fragments {
@@ -205,6 +207,9 @@ impl Replica {
     /// While no leader can bring this log further, asks the peers for links.
     pub fn tick_fragments(&mut self, cx: &mut Context) {
         self.fragments.first_tick.get_or_insert(cx.now());
+        let is_ordering = self.is_ordering_with_all(cx);
+        self.fragments.ordering_since =
+            is_ordering.then(|| self.fragments.ordering_since.unwrap_or(cx.now()));
         if !self.fragments.is_empty() {
             self.fragments.prune(self.group.log());
         }
@@ -237,7 +242,7 @@ impl Replica {
             *at = copying.map(|it| it.heard).fold(*at, Duration::max);
         }
         if !self.may_piece_together(cx) {
-            return self.fragments.next_ask = None;
+            return (self.fragments.next_ask, self.fragments.answered) = (None, Seats::default());
         }
         if cx.now() >= *self.fragments.next_ask.get_or_insert(cx.now() + ASK_EVERY) {
             let others = self.tenancy.others();
@@ -246,8 +251,12 @@ impl Replica {
             let doublings = self.fragments.asks_beside_leader.saturating_sub(ROUNDS_TO_POOL + 1);
             let pause = ASK_EVERY * (1 << if self.can_order(cx) { doublings.min(MAX_DOUBLINGS) } else { 0 });
             self.fragments.next_ask = Some(cx.now() + pause + self.round_trip(cx, others));
-            let answered = std::mem::take(&mut self.fragments.answered);
-            self.fragments.rounds += u32::from(answered.and(self.standing.rejoined).covers(others));
+            // An answer may be a whole log, and take longer than the pause. So a round lasts until all have answered.
+            self.fragments.answered = self.fragments.answered.and(self.standing.rejoined);
+            if self.fragments.answered.covers(others) {
+                (self.fragments.answered, self.fragments.rounds) =
+                    (Seats::default(), self.fragments.rounds + 1);
+            }
             self.tell(cx, others, &Message::AskLinks(self.group.log().hard.commit));
             self.piece_together(cx);
         }
@@ -293,6 +302,16 @@ impl Replica {
             || self.fragments.last_hopeful.is_some_and(|at| cx.since(at) < limit)
     }
 
+    /// Whether every seat has had the time to apply what was in any log.
+    pub fn has_had_time_to_commit(&self, cx: &Context) -> bool {
+        self.is_ordering_with_all(cx)
+            && self.fragments.ordering_since.is_some_and(|at| cx.since(at) >= TIME_TO_COMMIT)
+    }
+
+    fn is_ordering_with_all(&self, cx: &Context) -> bool {
+        self.can_order(cx) && self.standing.rejoined.covers(self.tenancy.seats())
+    }
+
     fn awaits_commit(&self, cx: &Context) -> bool {
         self.can_order(cx) && !self.has_applied_its_bar()
     }
@@ -321,7 +340,7 @@ impl Replica {
         else {
             return;
         };
-        self.fragments.rounds = 0;
+        (self.fragments.answered, self.fragments.rounds) = (Seats::default(), 0);
         cx.counters.entries_pieced_together += entries.len() as u64;
         // What is overwritten may be the last copy of a part of a still better chain.
         self.fragments.extend(Link::of_log(self.group.log(), after.index));

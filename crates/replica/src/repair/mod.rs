@@ -60,6 +60,9 @@ use crate::{Seat, Seats, ShardId};
 /// Beyond the round trip. Each further time that a question is asked, the wait is doubled, up to the longest.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 const MAX_DOUBLINGS: u32 = 5;
+/// From an operator's word, for all replicas to rejoin, pool their logs and elect a leader. Some shards can do that only
+/// once their damage is given up.
+const TIME_TO_RESUME: Duration = Duration::from_secs(12);
 const MAX_KEYS_SHOWN: usize = 32;
 
 /// Tells the answers about the present damage from those about an earlier state of it.
@@ -253,6 +256,8 @@ pub struct Damage {
     base_rewritten_by: Option<u64>,
     is_narrowing: bool,
     is_accepted: bool,
+    /// When an operator's word made it so.
+    accepted_at: Duration,
     comparison: Comparison,
 }
 
@@ -362,9 +367,28 @@ impl Replica {
             self.want_checkpoint(cx);
         }
         if self.damage.exists() {
+            if !self.damage.is_accepted {
+                self.damage.accepted_at = cx.now();
+            }
             (self.damage.is_accepted, self.damage.case) = (true, None);
             self.damage.orphaned_holes.clear();
         }
+    }
+
+    /// The word that accepts damage may also end the shard's wait for its logs. Peers then apply turns that they could
+    /// not show before, and to give those up would let their items be won again. So nothing is given up meanwhile.
+    fn awaits_peers_logs(&self, cx: &Context) -> bool {
+        let Some((_, mark)) = self.damage.case.as_ref().filter(|_| self.damage.is_accepted) else {
+            return false;
+        };
+        // An empty disk has no log to commit.
+        let is_behind = |seat| {
+            let source = self.sources.get(self.tenancy.node(seat));
+            source.is_none_or(|it| !it.progress.refilling && it.progress.copied < mark.index)
+        };
+        cx.since(self.damage.accepted_at) < TIME_TO_RESUME
+            && !self.has_had_time_to_commit(cx)
+            && self.tenancy.others().iter().any(is_behind)
     }
 
     /// The base has it too, but a store that has rotted once may well lose that again.
@@ -526,7 +550,7 @@ impl<O: Object> Shard<O> {
         self.replica.open_case(cx);
         self.replica.tick_provisional_objects(cx);
         let Some((case, mark)) = self.replica.damage.case.clone() else { return };
-        if cx.can_write() && !self.replica.damage.is_narrowing {
+        if cx.can_write() && !self.replica.damage.is_narrowing && !self.replica.awaits_peers_logs(cx) {
             self.tick_name_search(cx, case, &mark);
             self.tick_outcome_search(cx, case);
             self.replace_lost_base(cx, case);

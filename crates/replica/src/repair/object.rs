@@ -335,6 +335,10 @@ impl<O: Object> Visit<'_, O> {
             match self.weigh_testimonies() {
                 Finding::Pending => self.ask_for_testimonies(),
                 Finding::Whole => return self.finish_repair(),
+                Finding::GivenUp if self.replica.awaits_peers_logs(self.cx) => {
+                    // They may be out of date by the time that the wait ends.
+                    self.provisional().testimonies = Default::default();
+                }
                 Finding::GivenUp => {
                     self.give_up_lost_turns();
                     return self.finish_repair();

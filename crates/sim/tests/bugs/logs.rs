@@ -1081,3 +1081,43 @@ fn accept_loss_ends_the_wait_for_an_entry_that_was_never_committed() {
     ",
     );
 }
+
+/// Only west has applied the claim, and its row has rotted. The others have the entry, and cannot commit it before the
+/// operator has spoken for their logs. That word must not give up the claim as well.
+#[test]
+fn an_accepted_loss_does_not_give_up_a_claim_that_it_lets_the_logs_commit() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        with no cache
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Confirmed Released Fetched Listed
+        drop Report to central north south east
+        hold Raft.AppendResponse
+        annie@west claim milk  -> won 1
+        wait 600
+        drop Raft.Append
+        pass Raft.AppendResponse
+        wait 100
+        checkpoint west
+        cat@central:1 add apples 1  -> ok
+        wait 25
+        cat@central:1 add eggs 1    -> ok
+        wait 25
+        cat@central:1 add tea 1     -> ok
+        wait 60
+        crash west central north south east
+        erase eggs central north south
+        rot-rows annie west
+        heal
+        wait 8000
+        eve@east claim milk    -> no_majority
+        accept-loss west central north south east
+        settle
+        rest
+        fay@east claim milk    -> lost to annie
+    ",
+    );
+}

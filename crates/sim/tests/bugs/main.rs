@@ -6,4 +6,5 @@ mod ids;
 mod logs;
 mod moving;
 mod ordering;
+mod queues;
 mod spreading;

@@ -1,0 +1,57 @@
+//! Exchanges that a full queue or a slow link defeated in the same way at every try.
+
+use trellis_sim::tell;
+
+/// The first shards never hear an answer, so they ask for ever. Their questions, and the answers to them, fill a queue.
+#[test]
+fn shards_that_cannot_rejoin_do_not_keep_a_later_one_from_it() {
+    for bytes in [500, 1500] {
+        tell(&format!(
+            "
+            with 8 shards
+            with a log queue of {bytes}
+            crash east
+            drop Rejoined to east
+            pass Rejoined to east of 7
+            mend east
+            await east rejoined of 7
+            "
+        ));
+    }
+}
+
+/// Each answer may be a whole log, so on a slow link the answers to one question come seconds apart.
+#[test]
+fn an_accepted_loss_ends_though_the_peers_never_answer_within_one_round() {
+    let in_turns = "
+        pass Links from west central
+        hold Links
+        wait 2000
+        pass Links from north south east
+        hold Links
+        wait 2000
+    ";
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft.Append Confirmed
+        drop Report to east
+        annie@west claim milk  -> won 1
+        wait 600
+        cat@west:1 add eggs 1  -> ok
+        wait 300
+        crash west central north south east
+        erase annie west central north south
+        heal
+        hold Links
+        wait 8000
+        accept-loss west central north south east
+        {}
+        fay@east claim milk    -> lost to annie
+    ",
+        in_turns.repeat(8)
+    ));
+}

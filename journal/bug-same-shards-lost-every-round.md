@@ -1,0 +1,29 @@
+# A full queue or a slow link defeated an exchange in the same way at every try
+
+Status: fixed.
+
+## How it showed
+
+With a short log queue, seeds did not settle: a shard never rejoined, or an accepted loss never ended. The simulator's
+shortest queue was then raised from 1,500 to 5,000 bytes, which hid most of it. It is 1,500 again.
+
+## Cause
+
+1. A host ticked its shards in a fixed order. What does not fit the log's queue is dropped, and asked for again later. If the first
+   shards asked in vain, their questions, or the answers to them, filled the queue every time, and the later shards were never heard.
+2. Replicas pool their logs in rounds, and a round counted only if every peer answered between two questions, about a second apart.
+   An answer may be a whole log. If some took longer, no round ever counted, and the operator's word never took effect.
+
+## Fix
+
+1. Each tick begins at another shard (`host/mod.rs`).
+2. A round lasts until every peer has answered (`order/fragments.rs`).
+
+## Test
+
+`shards_that_cannot_rejoin_do_not_keep_a_later_one_from_it` and `an_accepted_loss_ends_though_the_peers_never_answer_within_one_round`
+in `crates/sim/tests/bugs/queues.rs`.
+
+## Cost
+
+One hash for each tick, which was not measured. No format or message changes.
