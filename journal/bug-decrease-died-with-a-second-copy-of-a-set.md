@@ -15,6 +15,7 @@ expected such a copy only if the removal that it knew said `only_seen`.
 ## Fix
 
 It expects one of any removal of its writer that is not yet old (`may_have_taken` in `lattice/src/bag/prepare.rs`).
+The first fix missed the removals that a busy item has archived, so the same happened there (`Archive::may_have_taken`).
 
 ## Test
 

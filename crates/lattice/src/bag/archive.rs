@@ -50,9 +50,9 @@ pub(super) struct Segment {
     /// What its removals saw, and the highest number of each of their writers.
     removed: Seen,
     removed_below: HashMap<u64, u64>,
-    /// What its removals saw by name, and the dots of those that say `only_seen`.
+    /// What its removals saw by name, and the dots of those that have a writer. Any of those may have another copy.
     named: Seen,
-    repeats: Seen,
+    numbered: Seen,
     /// Of its spent increases: each writer's highest number and dots, and the dots of the folds.
     writers: HashMap<u64, (u64, Seen)>,
     folds: Seen,
@@ -135,8 +135,8 @@ impl Segment {
             cx.saw(removal).for_each(|dot| _ = segment.removed.add(dot));
             segment.named.join(&removal.saw);
             segment.note_number(removal.name.numbered);
-            if removal.only_seen {
-                segment.repeats.add(removal.dot);
+            if removal.name.numbered.is_some() {
+                segment.numbered.add(removal.dot);
             }
         }
         segment.folds = dots_of(rows.iter().copied().filter(|row| row.kind == Kind::Fold));
@@ -257,7 +257,7 @@ impl Segment {
             self.note_number(Some(Numbered { writer, number }));
         });
         self.named.join(&later.named);
-        self.repeats.join(&later.repeats);
+        self.numbered.join(&later.numbered);
         for (writer, (number, dots)) in later.writers {
             self.note_increase(Numbered { writer, number }).join(&dots);
         }
@@ -386,8 +386,7 @@ impl Archive {
     pub fn may_have_taken_any(&self, cx: Context, decrease: &Row) -> bool {
         let Some(it) = decrease.name.numbered else { return false };
         self.0.iter().any(|segment| {
-            segment.removed_below.contains_key(&it.writer) && !segment.repeats.is_empty()
-                || !cx.merged.covers(&segment.named)
+            segment.removed_below.contains_key(&it.writer) || !cx.merged.covers(&segment.named)
         })
     }
 
@@ -399,7 +398,7 @@ impl Archive {
             let has_own =
                 decrease.name.numbered.is_some_and(|it| segment.removed_below.contains_key(&it.writer));
             let knows = |dot: Dot| cx.reach(&edit.saw, dot.origin) >= dot.number;
-            has_own && !segment.repeats.iter().all(knows) || is_own && !cx.merged.covers(&segment.named)
+            has_own && !segment.numbered.iter().all(knows) || is_own && !cx.merged.covers(&segment.named)
         })
     }
 }

@@ -201,6 +201,8 @@ impl World {
             ["ballast", at] => (0..33).for_each(|_| {
                 drop(self.states[place(at)].it.edit(&Edit::Change { item: "milk", by: 0 }.encode()))
             }),
+            // Many more have its spent rows archived.
+            ["backlog", at] => (0..6).for_each(|_| self.make(&["ballast", at])),
             // Changes that undo each other make it long.
             ["padding", at] => (0..300).for_each(|count| {
                 let by = if count % 2 == 0 { 1 } else { -1 };
@@ -621,6 +623,11 @@ const STORIES: &[(&str, &[i64])] = &[
     ("phone remove outbox; phone +1 b; again 1 c; again 0 a; sync b a; checkout a", &[1, 0]),
     // A second copy of a set, which does not say `only_seen` either, takes an add that the writer's decrease found.
     ("ann +5 a; library =2 b; sync a abc; library -1 b; first 1 a", &[1]),
+    // The same, once the first copy is archived.
+    (
+        "library remove b; backlog b; library +2 b; backlog a; backlog a; ann +5 a; sync a b; library -1 b; first 0 a",
+        &[1],
+    ),
     // What the repeat's replica had is older than its answer, and stays removed.
     ("bob +5 a; heal; ann remove a; again 1 c", &[0]),
     // The token names a retirement that the replica has yet to take.
@@ -670,6 +677,24 @@ fn so_does_every_story_without_a_collection_if_its_item_is_long() {
     for (story, results) in STORIES.iter().filter(|(it, _)| !it.contains("tidy") && !it.contains("collect")) {
         assert_eq!(tell(&format!("padding a; heal; {story}")), *results, "{story}");
     }
+}
+
+#[test]
+fn so_does_every_story_if_its_spent_rows_are_archived_after_each_move() {
+    for (story, results) in STORIES {
+        let moves = with_backlogs(story.split("; ").map(str::to_owned), || true);
+        assert_eq!(World::run(&moves).results, *results, "{story}");
+    }
+}
+
+/// After some of the moves, as `is_due` has it, the replica that the move names last takes a backlog.
+fn with_backlogs(moves: impl IntoIterator<Item = String>, mut is_due: impl FnMut() -> bool) -> Vec<String> {
+    let with_backlog = |next: String| {
+        let at = next.split(' ').rfind(|word| ["a", "b", "c"].contains(word)).unwrap_or("a");
+        let backlog = is_due().then(|| format!("backlog {at}"));
+        [next].into_iter().chain(backlog)
+    };
+    moves.into_iter().flat_map(with_backlog).collect()
 }
 
 /// Each word is one of its alternatives, and `_` is none.
@@ -727,10 +752,16 @@ enum Plot {
     PartialRemoval,
     LateFirstCopy,
     OldDisk,
+    /// One of the others, with its spent rows archived now and then.
+    Backlogs,
 }
 
 fn random_history(seed: u64, plot: Plot) -> Vec<String> {
     let random = &mut SmallRng::seed_from_u64(seed);
+    if plot == Plot::Backlogs {
+        let plot = [Plot::None, Plot::PartialRemoval, Plot::LateFirstCopy].choose(random).unwrap();
+        return with_backlogs(random_history(random.random(), *plot), || random.random_bool(0.3));
+    }
     let who = ["ann|bob", "ann|bob|phone", "ann|library|phone", "ann|library"].choose(random).unwrap();
     let changes = ["-3|-2|-1|+1|+2|+5", "-1|-1|+1|+1|+2|+0"].choose(random).unwrap();
     let removals = ["", "|remove", "|remove|=1|=3"].choose(random).unwrap();
@@ -800,6 +831,11 @@ fn so_do_those_in_which_the_first_copy_of_a_removal_comes_last() {
 #[test]
 fn so_do_those_with_edits_at_an_old_disk() {
     try_histories(5000, Plot::OldDisk);
+}
+
+#[test]
+fn so_do_those_whose_spent_rows_are_archived() {
+    try_histories(200, Plot::Backlogs);
 }
 
 /// `HISTORIES=1000000` tries more.
