@@ -516,6 +516,8 @@ const STORIES: &[(&str, &[i64])] = &[
     ("ann +1 a; heal; ann =5 a; ann -1 b", &[4]),
     // A repeat saw the add that came after its first copy.
     ("bob +0 a; bob +0 a; ann -1 a; ann +1 b; again 2 b", &[1]),
+    // The same, where the repeat counts and takes more than the first copy did.
+    ("bob +1 a; ann -3 a only_seen; ann +1 b; again 1 c", &[1]),
     ("ann +5 a; again 0 b; checkout b; heal; checkout a", &[5, 0, 0]),
     ("ann +5 a; again 0 b; bob -1 a; phone -2 b", &[2]),
     ("phone +5 a; heal; phone -1 outbox; checkout a; bob +1 a; again 1 a only_seen", &[5, 1]),

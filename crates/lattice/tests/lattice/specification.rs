@@ -183,8 +183,12 @@ fn allows_with(history: &[Row], edits: &[Edit], rows: &[Row], winner: Option<usi
     let worths =
         rows.iter().map(|row| if row.amount < 0 { bounded_worth(row, history, edits) } else { (0, 0) });
     let (least, most): (Vec<i64>, Vec<i64>) = worths.unzip();
-    let is_after =
-        |i: usize, j: usize| knows(&rows[i], &edits[j]) && !(gain[i] > 0 && knows(&rows[j], &edits[i]));
+    // A repeat of a decrease may have seen an increase that came after its first copy. That does not undo their order.
+    let all_know = |i: usize, j: usize| edits[i].iter().all(|copy| knows(copy, &edits[j]));
+    let is_repeated_after =
+        |i: usize, j: usize| rows[i].amount < 0 && gain[j] > 0 && all_know(j, i) && !all_know(i, j);
+    let saw = |i: usize, j: usize| knows(&rows[i], &edits[j]) && !is_repeated_after(i, j);
+    let is_after = |i: usize, j: usize| saw(i, j) && !(gain[i] > 0 && saw(j, i));
     let past: Vec<u32> = every().map(|i| every().filter(|j| is_after(i, *j)).map(|j| 1 << j).sum()).collect();
 
     // No increase is swallowed by decreases that it saw.
