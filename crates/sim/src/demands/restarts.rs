@@ -46,8 +46,7 @@ impl World {
         };
         let (counting, waiting): (Vec<_>, Vec<_>) =
             self.map.tenants(shard).iter().filter_map(|it| counts(it.node)).partition(|(_, counts)| *counts);
-        let are_linked =
-            |a, b| self.troubles.hazards(a, b).chain(self.troubles.hazards(b, a)).next().is_none();
+        let are_linked = |a, b| self.is_link_sound(a, b) && self.is_link_sound(b, a);
         let needed = self.shape.regions - self.shape.majority() + 1;
         let has_enough =
             |node: &NodeId| counting.iter().filter(|(peer, _)| are_linked(*node, *peer)).count() >= needed;

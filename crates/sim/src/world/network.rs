@@ -108,6 +108,13 @@ impl World {
         }
     }
 
+    /// Whether nothing is wrong with the link, and no frames still queue on it from when something was.
+    pub fn is_link_sound(&self, from: NodeId, to: NodeId) -> bool {
+        let lanes = &self.last_arrivals[usize::from(from.0) * MAX_NODES + usize::from(to.0)];
+        self.troubles.hazards(from, to).next().is_none()
+            && lanes.iter().all(|last| *last < self.now() + ms(500))
+    }
+
     /// How long it takes until all that has been sent so far has arrived.
     pub fn longest_queue(&self) -> Duration {
         self.last_arrivals
