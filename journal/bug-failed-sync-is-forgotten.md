@@ -26,6 +26,7 @@ none succeeds after one has failed, and a failure after the rename stops the nod
 `tests/cases/disks-01-failed-sync-is-forgotten` on real processes. In `crates/storage/tests`:
 `a_frame_whose_sync_failed_is_durable_once_a_start_has_replayed_it`, `a_write_whose_sync_failed_is_durable_once_a_start_has_shown_it`,
 `no_commit_succeeds_after_a_sync_of_the_catalog_has_failed`, and the log's random crashes, a fifth of which are now failed syncs.
+Seeds with `failed-syncs` draw them too, and `a_repeat_that_is_acknowledged_after_a_failed_sync_survives_a_loss_of_power` is the story.
 The failure after the rename and the sync of the data folder have no test of their own.
 
 The simulated disk used to garble bytes that a write had left unchanged. The `Disk` trait never allowed that, and no
