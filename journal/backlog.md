@@ -48,7 +48,7 @@ claims left the fast path. In west it was 5 claims of 720 in the worst second, a
 - *The rest.* Every claim waits for the healed node, and that node was merging. The answers to a window of fetches arrive
   in a clump of a megabyte, which made one turn of its loop last 10 to 45 ms, twenty times a second. We had limited how many fetches a turn
   *starts*, which does not keep their answers apart. Now bulk frames queue in the worker, and each turn takes 0.6 ms of them
-  (`node/src/worker/bulk.rs`). The window sees that queue and shrinks by itself.
+  (`node/src/worker/lanes.rs`). The window sees that queue and shrinks by itself.
 
 | Scale 0.12 on five machines, one run each ([report](../docs/reports/merge-in-turn.json)) | Claims | Edits | Healed region's claims, p99 | All alike after |
 |---|---|---|---|---|

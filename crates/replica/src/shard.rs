@@ -100,7 +100,7 @@ impl<O: Object> Shard<O> {
                 self.run(cx, &fetch.key.clone(), Task::Serve(from, Box::new(fetch)));
             }
             (Message::Fetched { fetched, caveats }, _)
-                if fetched.echo.asker == replica.origin && !cx.is_backlogged() =>
+                if fetched.echo.asker == replica.origin && cx.has_room_for_answer(fetched.echo) =>
             {
                 self.run(cx, &fetched.key.clone(), Task::Fetched { from, fetched, caveats });
             }

@@ -5,11 +5,11 @@
 //! waits for a disk or a socket, so it can always keep its deadlines. While it sleeps, the log's thread may run an
 //! [`errand`] for it, and under light load a door thread may [`stand_in`] for it.
 
-mod bulk;
 mod delays;
 mod doze;
 mod errand;
 mod inbox;
+mod lanes;
 mod pace;
 mod pass_on;
 mod replies;
@@ -33,12 +33,12 @@ use trellis_mesh::{Lane, NodeId, Peers};
 use trellis_replica::{BatchId, Output, PREFETCHED, ShardId};
 use trellis_transport::Writes;
 
-use self::bulk::Bulk;
 use self::delays::Delays;
 pub use self::delays::agreed_millis;
 pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
+use self::lanes::FrameQueue;
 use self::pace::{Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::replies::Asker;
@@ -56,8 +56,6 @@ use crate::node::Node;
 
 pub type Host = trellis_replica::Host<AnyObject>;
 
-/// A turn takes no more requests after this long, so that those it has taken get their answers.
-const LONGEST_INTAKE: Duration = Duration::from_millis(2);
 /// Further into a frame, the processor sees for itself what will be read next.
 const FRAME_START: usize = 512;
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
@@ -84,9 +82,10 @@ pub struct Worker {
 
     pace: Pace,
     events: Vec<Event>,
-    /// Peers' frames that have come in this turn.
+    /// Peers' frames that this turn takes.
     frames: Vec<(NodeId, Bytes)>,
-    bulk: Bulk,
+    live: FrameQueue,
+    bulk: FrameQueue,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
     shedding: ByClass<Shedding>,
@@ -125,7 +124,8 @@ impl Worker {
             pace: Pace::default(),
             events: Vec::new(),
             frames: Vec::new(),
-            bulk: Bulk::new(limits.bytes),
+            live: FrameQueue::new(limits.bytes),
+            bulk: FrameQueue::new(limits.bytes),
             intake: VecDeque::new(),
             shedding: [Overload::ListShare, Overload::HouseholdShare]
                 .map(|unfair| Shedding::new(unfair, limits.requests)),
@@ -193,8 +193,9 @@ impl Worker {
         if has_read || began >= self.next_expiry {
             self.resume_loaded();
         }
+        self.take_live();
         self.take_frames();
-        deliveries += self.take_requests(inbox);
+        deliveries += self.take_requests(inbox, began);
         self.take_bulk(began);
         for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
             shedding.review_if_due(turnstile, self.now);
@@ -203,8 +204,9 @@ impl Worker {
         self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
         self.hand_to_log();
-        let rests =
-            self.intake.is_empty() && self.pace.rests(deliveries, next_beat, &self.node.inboxes.crowd);
+        let rests = self.intake.is_empty()
+            && self.live.is_empty()
+            && self.pace.rests(deliveries, next_beat, &self.node.inboxes.crowd);
         rests.then_some(next_beat)
     }
 
@@ -216,9 +218,9 @@ impl Worker {
     fn take_event(&mut self, event: Event) {
         match event {
             Event::Frame { from, lane: Lane::Bulk, frame } => self.bulk.push(from, frame),
-            Event::Frame { from, frame, .. } => {
+            Event::Frame { from, lane, frame } => {
                 prefetch(&frame[..frame.len().min(FRAME_START)]);
-                self.frames.push((from, frame));
+                if lane == Lane::Live { self.live.push(from, frame) } else { self.frames.push((from, frame)) }
             }
             Event::Answers { from, responses } => self.take_peer_answers(from, &responses),
             Event::Synced(batch) => self.host.synced(batch),
@@ -253,21 +255,10 @@ impl Worker {
         self.host.set_disk_full(self.node.disk.is_full());
     }
 
-    fn take_frames(&mut self) {
-        for frames in self.frames.chunks(PREFETCHED) {
-            // Otherwise nothing can leave the host anyway, until the disk has caught up.
-            if self.host.backlog() <= self.limits.bytes {
-                for from in self.host.receive_all(frames.iter().map(|(from, frame)| (*from, &frame[..]))) {
-                    self.node.malformed_frames.note(from);
-                }
-            }
-        }
-        self.frames.clear();
-    }
-
     /// Returns how many batches it began.
-    fn take_requests(&mut self, inbox: &Inbox) -> usize {
-        let (until, mut batches) = (uptime() + LONGEST_INTAKE, 0);
+    fn take_requests(&mut self, inbox: &Inbox, began: Duration) -> usize {
+        let now = uptime();
+        let (until, mut batches) = (now + lanes::time_for_requests(now - began), 0);
         loop {
             batches += self.fill_intake(inbox);
             if self.intake.is_empty() {
@@ -369,7 +360,7 @@ impl Worker {
 
     /// How long the worker may sleep if nothing arrives.
     fn patience(&self) -> Duration {
-        if !self.intake.is_empty() || !self.bulk.is_empty() {
+        if !self.intake.is_empty() || !self.live.is_empty() || !self.bulk.is_empty() {
             return Duration::ZERO;
         }
         let own = [(self.owes_answers(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];

@@ -82,7 +82,7 @@ impl Worker {
             2
         };
         let max_unsynced = self.limits.bytes / share;
-        if call.may_take_effect() && self.host.backlog() > max_unsynced {
+        if call.may_take_effect() && self.host.backlog_exceeds(max_unsynced) {
             return Err(Overload::LogBehind);
         }
         let is_own_call = !call.awaits_change && self.replies.is_single(reply);

@@ -17,6 +17,7 @@ use super::time_share::TimeShare;
 use crate::object::grown_views::GrownViews;
 use crate::object::long_reads::LongReads;
 use crate::object::long_view::LongView;
+use crate::spread::fetch::Echo;
 use crate::spread::window::Window;
 use crate::{Counters, Map, Settings};
 
@@ -178,12 +179,29 @@ impl Context {
     }
 
     pub fn is_backlogged(&self) -> bool {
-        self.outbox.backlog() > self.settings.limits.unsynced_bytes
+        self.outbox.exceeds(self.settings.limits.unsynced_bytes)
+    }
+
+    /// Whether peers' edits must be dropped. They are sent again, or fetched.
+    pub fn is_backlogged_for_peers(&self) -> bool {
+        self.outbox.own_backlog() + self.outbox.peers_backlog() > self.settings.limits.unsynced_bytes
     }
 
     /// Whether the log can take work that could as well be dropped or refused.
     pub fn can_write(&self) -> bool {
         !self.disk_full && !self.is_backlogged()
+    }
+
+    /// A claim may wait for the answer to a fetch, unless a catch-up has asked for it.
+    pub fn has_room_for_answer(&self, echo: Echo) -> bool {
+        let most = 2 * self.settings.limits.unsynced_bytes;
+        !self.is_backlogged()
+            && self.outbox.peers_backlog() <= most
+            && !(echo.bulk && self.is_backlogged_for_peers())
+    }
+
+    pub fn can_take_from_peers(&self) -> bool {
+        !self.disk_full && !self.is_backlogged_for_peers()
     }
 
     /// What is cached, without the long objects.

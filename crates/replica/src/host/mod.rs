@@ -543,9 +543,9 @@ impl<O: Object> Host<O> {
         self.cx.outbox.unsynced_bytes()
     }
 
-    /// The part of that by which further work should be refused.
-    pub fn backlog(&self) -> usize {
-        self.cx.outbox.backlog()
+    /// Whether work must be refused for which at most `bound` bytes may wait for the disk.
+    pub fn backlog_exceeds(&self, bound: usize) -> bool {
+        self.cx.outbox.exceeds(bound)
     }
 
     pub fn status(&self) -> Status {
@@ -717,7 +717,7 @@ impl<O: Object> Host<O> {
                 let has_room = pull.is_some_and(|pull| {
                     self.cx.window.admits_object(pull.source(), pull.in_flight(), self.cx.now())
                 });
-                if has_room && self.cx.can_write() && !self.cx.log_crowded && self.cx.can_load() {
+                if has_room && self.cx.can_take_from_peers() && !self.cx.log_crowded && self.cx.can_load() {
                     self.with_index(at, |shard, cx| shard.replica.pull_more(cx, need));
                 }
             }

@@ -47,9 +47,10 @@ struct Gated {
     answers: Vec<(Ticket, Answer, Duration)>,
     jobs: Vec<Job>,
     bytes: usize,
-    /// The parts of that in long records, and in pages of long messages.
+    /// The parts of that in long records, in pages of long messages, and in other records of peers' edits.
     long_bytes: usize,
     page_bytes: usize,
+    peers_bytes: usize,
 }
 
 pub struct Outbox {
@@ -66,6 +67,7 @@ pub struct Outbox {
     waiting_bytes: usize,
     waiting_long_bytes: usize,
     waiting_page_bytes: usize,
+    waiting_peers_bytes: usize,
     ready: Output,
     piece: Vec<u8>,
 }
@@ -87,6 +89,7 @@ impl Outbox {
             waiting_bytes: 0,
             waiting_long_bytes: 0,
             waiting_page_bytes: 0,
+            waiting_peers_bytes: 0,
             ready: Output::default(),
             piece: Vec::new(),
         }
@@ -215,11 +218,28 @@ impl Outbox {
         self.waiting_bytes + self.batch.len() + self.open.bytes
     }
 
-    /// The same without long records, one of which may exceed any limit, and would then get every edit refused.
-    /// Those come in pages, and are held back until all that is unsynced is within the limit.
+    /// The same without peers' edits. Nor does it count long records, one of which may exceed any limit, and would then
+    /// get every edit refused. Those come in pages, and are held back until all that is unsynced is within the limit.
     /// It also leaves out the pages that peers have asked for, of which one window can be as large.
-    pub fn backlog(&self) -> usize {
-        self.unsynced_bytes() - self.waiting_long_bytes - self.open.long_bytes - self.unsent_page_bytes()
+    pub fn own_backlog(&self) -> usize {
+        let long_bytes = self.waiting_long_bytes + self.open.long_bytes;
+        self.unsynced_bytes() - long_bytes - self.unsent_page_bytes() - self.peers_backlog()
+    }
+
+    pub fn peers_backlog(&self) -> usize {
+        self.waiting_peers_bytes + self.open.peers_bytes
+    }
+
+    /// So many bytes of what has just been written are peers' edits.
+    pub fn count_as_peers(&mut self, bytes: usize) {
+        self.open.peers_bytes += bytes;
+    }
+
+    /// Whether work for which the queue may be this long must be refused. A flood of peers' edits would shut out all
+    /// clients and claims, so those edits count for at most three quarters of the bound. The clients' quarter is about
+    /// their share of the edits of five regions: with more, they would make edits faster than the peers can take them.
+    pub fn exceeds(&self, bound: usize) -> bool {
+        self.own_backlog() + self.peers_backlog().min(bound / 4 * 3) > bound
     }
 
     pub fn unsent_page_bytes(&self) -> usize {
@@ -255,6 +275,7 @@ impl Outbox {
             self.waiting_bytes += gated.bytes;
             self.waiting_long_bytes += gated.long_bytes;
             self.waiting_page_bytes += gated.page_bytes;
+            self.waiting_peers_bytes += gated.peers_bytes;
             self.waiting.push_back((self.sealed, gated));
         }
         self.release(out);
@@ -266,6 +287,7 @@ impl Outbox {
             self.waiting_bytes -= gated.bytes;
             self.waiting_long_bytes -= gated.long_bytes;
             self.waiting_page_bytes -= gated.page_bytes;
+            self.waiting_peers_bytes -= gated.peers_bytes;
             gated
                 .frames
                 .iter()
@@ -363,15 +385,15 @@ mod tests {
     #[test]
     fn a_window_of_pages_that_waits_for_a_sync_is_no_backlog() {
         let mut outbox = outbox();
-        let (batch, backlog) = (write(&mut outbox), outbox.backlog());
+        let (batch, backlog) = (write(&mut outbox), outbox.own_backlog());
         for page in 0..128 {
             let page = Paging::Page { id: 0, page, bytes: vec![0; 32 << 10].into() };
             outbox.send([NodeId(1)].into_iter(), Lane::Bulk, SHARD, &Message::Paging(page));
         }
         flush(&mut outbox);
-        assert!(outbox.backlog() == backlog && outbox.unsent_page_bytes() > 4 << 20);
+        assert!(outbox.own_backlog() == backlog && outbox.unsent_page_bytes() > 4 << 20);
         sync(&mut outbox, batch);
-        assert_eq!((outbox.backlog(), outbox.unsent_page_bytes()), (0, 0));
+        assert_eq!((outbox.own_backlog(), outbox.unsent_page_bytes()), (0, 0));
     }
 
     #[test]

@@ -214,6 +214,13 @@ impl<O: Object> Visit<'_, O> {
         self.slot.written_in = self.cx.outbox.newest();
     }
 
+    /// The same for a peer's edits, which may take only a part of the log's queue from clients.
+    pub fn log_from_peer(&mut self, record: &Record) {
+        let before = self.cx.outbox.own_backlog();
+        self.log(record);
+        self.cx.outbox.count_as_peers(self.cx.outbox.own_backlog() - before);
+    }
+
     /// Answers as soon as what the object shows is on disk.
     pub fn answer(&mut self, caller: &Caller, answer: Answer) {
         self.cx.outbox.answer_after(self.slot.written_in, caller.deadline(), caller.ticket, answer);

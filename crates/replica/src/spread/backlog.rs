@@ -184,7 +184,7 @@ impl<O: Object> Visit<'_, O> {
             }
             Finished::Merged(answer, copy) => {
                 self.slot.busy().backlog.is_merging = false;
-                if self.cx.is_backlogged() {
+                if !self.cx.has_room_for_answer(answer.fetched.echo) {
                     // The log has no room for it, so it counts as lost.
                 } else if self.may_be_copied() {
                     self.merge_answer(answer, copy);

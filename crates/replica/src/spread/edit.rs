@@ -257,20 +257,24 @@ mod tests {
 
     /// The log syncs nothing meanwhile. The peer's edits could wait, since it sends them again.
     #[test]
-    #[should_panic(expected = "the peers' edits have left no room")]
-    fn known_issue_a_flood_of_edits_from_peers_gets_a_clients_edit_refused() {
+    fn a_flood_of_edits_from_peers_gets_no_clients_edit_refused() {
         let (rig, peer) = (&mut Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
         rig.cx.settings.limits.unsynced_bytes = 1 << 12;
         assert_eq!(add(rig, 1), Ok(()));
         // The same bound as in `Shard::on_change`.
         for number in 1..1000 {
-            if rig.cx.can_write() {
+            if rig.cx.can_take_from_peers() {
                 let dot = edits(peer, number).iter().next().unwrap();
                 let change = Change { key: key(), dot, author: Frontier::default(), payload: &[] };
                 rig.visit().on_change(&change);
             }
         }
         assert_eq!(add(rig, 2), Ok(()), "the peers' edits have left no room");
+        assert!(!rig.cx.outbox.exceeds(1 << 10), "nor for a credential for all lists");
+        assert_eq!((3..1000).find_map(|id| add(rig, id).err()), Some(Refusal::LogBehind));
+        assert!(rig.cx.outbox.unsynced_bytes() < 3 << 11, "the queue still has a bound");
+        rig.output();
+        assert!(rig.cx.can_take_from_peers());
     }
 
     #[test]

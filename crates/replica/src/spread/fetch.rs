@@ -402,7 +402,7 @@ impl<O: Object> Visit<'_, O> {
         self.replica.catch_up.note_merged_from(from, &fetched);
         if changed {
             self.replica.log_baselines(self.cx, &fetched.baselines);
-            self.log(&Record::Fetched(fetched));
+            self.log_from_peer(&Record::Fetched(fetched));
         }
         self.pulled(from, echo.sent, echo.bulk);
     }

@@ -229,7 +229,7 @@ impl<O: Object> Shard<O> {
     pub fn on_change(&mut self, cx: &mut Context, change: &Change) {
         let (dot, streams) = (change.dot, &mut self.replica.streams);
         let expected = streams.next_of(dot.origin).number;
-        if dot.number < expected || !cx.can_write() {
+        if dot.number < expected || !cx.can_take_from_peers() {
             return;
         }
         if dot.number > expected {
@@ -275,7 +275,7 @@ impl<O: Object> Visit<'_, O> {
         }
         if self.can_merge_now(change) {
             self.cx.counters.changes_merged_ahead += 1;
-            self.log(&Record::Change(change.clone()));
+            self.log_from_peer(&Record::Change(change.clone()));
             self.merge_change(change);
             self.note_strays();
             return true;
@@ -318,7 +318,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn on_change(&mut self, change: &Change) {
         if self.can_merge_now(change) {
             self.cx.counters.changes_merged += 1;
-            self.log(&Record::Change(change.clone()));
+            self.log_from_peer(&Record::Change(change.clone()));
             self.merge_change(change);
             remove_rare(&mut self.replica.streams.unmerged, &change.dot);
             // An earlier change of this stream still waits. If that is never merged, no progress will name this one.

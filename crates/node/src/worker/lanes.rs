@@ -1,0 +1,160 @@
+//! How a worker shares its time between its clients, its peers' live edits and a catch-up.
+//!
+//! If a turn took all the live edits that have come, peers that send more than the worker can merge would make it last
+//! seconds, and the node's own clients would be shed for having waited. So live frames queue here, and each turn takes
+//! a slice. Frames of the order lane are all taken at once.
+//!
+//! The answers to a window of fetches arrive in a clump, and merging all of it would make one turn last tens of
+//! milliseconds. Every claim in every region waits for this node as a witness, so bulk frames queue in the same way.
+//! The window sees that queue, and shrinks to fit.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use trellis_mesh::NodeId;
+use trellis_replica::PREFETCHED;
+
+use super::{Host, Worker, uptime};
+use crate::memory::QueueLimits;
+use crate::node::Node;
+
+/// A turn takes no more requests after this long, so that those it has taken get their answers.
+const REQUESTS_SLICE: Duration = Duration::from_millis(2);
+/// Each edit is merged by four peers. With less time for that, clients could make edits faster than peers take them.
+const PEERS_TO_CLIENTS: u32 = 4;
+/// The clock is read after this many bytes of live frames.
+const LIVE_BYTES_AT_A_TIME: usize = 16 << 10;
+const LEAST_SLICE: Duration = Duration::from_micros(600);
+/// A catch-up must end on a busy node too, so it gets this part of what the turn took for everything else.
+const SHARE_WHEN_BUSY: u32 = 3;
+const MESSAGES_AT_A_TIME: usize = 8;
+
+pub struct FrameQueue {
+    frames: VecDeque<(NodeId, Bytes)>,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+impl FrameQueue {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { frames: VecDeque::new(), bytes: 0, max_bytes }
+    }
+
+    /// A frame is dropped if too many are waiting, as the network might have dropped it.
+    pub fn push(&mut self, from: NodeId, frame: Bytes) {
+        if self.bytes <= self.max_bytes {
+            self.bytes += frame.len();
+            self.frames.push_back((from, frame));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    /// Hands whole frames to `take`, a few at a time, until none is left or the live edits' slice of a turn is over.
+    fn take_slice(&mut self, clock: impl Fn() -> Duration, mut take: impl FnMut(&[(NodeId, Bytes)])) {
+        let until = clock() + REQUESTS_SLICE * PEERS_TO_CLIENTS;
+        while !self.is_empty() && clock() < until {
+            let (frames, mut count, mut bytes) = (self.frames.as_slices().0, 0, 0);
+            while count < frames.len() && bytes < LIVE_BYTES_AT_A_TIME {
+                (count, bytes) = (count + 1, bytes + frames[count].1.len());
+            }
+            take(&frames[..count]);
+            self.frames.drain(..count);
+            self.bytes -= bytes;
+        }
+    }
+
+    /// The next few messages, as a frame of their own.
+    fn pop(&mut self) -> Option<(NodeId, Bytes)> {
+        let (from, mut frame) = self.frames.pop_front()?;
+        let pieces = trellis_replica::split(&frame).take(MESSAGES_AT_A_TIME);
+        let length = pieces.map(|piece| piece.map(|(_, bytes)| bytes.len())).sum::<Result<usize, _>>();
+        let rest = frame.split_off(length.unwrap_or(frame.len()));
+        if !rest.is_empty() {
+            self.frames.push_front((from, rest));
+        }
+        self.bytes -= frame.len();
+        Some((from, frame))
+    }
+}
+
+/// For how long a turn takes requests, once it has `spent` this long on its peers and its store.
+pub fn time_for_requests(spent: Duration) -> Duration {
+    REQUESTS_SLICE.max(spent / PEERS_TO_CLIENTS)
+}
+
+impl Worker {
+    pub(super) fn take_live(&mut self) {
+        self.live.take_slice(uptime, |frames| receive(&mut self.host, &self.node, self.limits, frames));
+    }
+
+    pub(super) fn take_frames(&mut self) {
+        receive(&mut self.host, &self.node, self.limits, &self.frames);
+        self.frames.clear();
+    }
+
+    /// At the end of the intake of a turn that `began` then.
+    pub(super) fn take_bulk(&mut self, began: Duration) {
+        if self.bulk.is_empty() {
+            return;
+        }
+        let now = uptime();
+        let until = now + LEAST_SLICE.max((now - began) / SHARE_WHEN_BUSY);
+        while let Some((from, frame)) = self.bulk.pop() {
+            self.frames.push((from, frame));
+            self.take_frames();
+            if uptime() >= until {
+                break;
+            }
+        }
+    }
+}
+
+fn receive(host: &mut Host, node: &Node, limits: QueueLimits, frames: &[(NodeId, Bytes)]) {
+    for frames in frames.chunks(PREFETCHED) {
+        // Otherwise nothing can leave the host anyway, until the disk has caught up.
+        if !host.backlog_exceeds(limits.bytes) {
+            for from in host.receive_all(frames.iter().map(|(from, frame)| (*from, &frame[..]))) {
+                node.malformed_frames.note(from);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn under_a_flood_of_live_edits_turns_stay_short_and_clients_get_a_fifth_of_each() {
+        let (mut live, now) = (FrameQueue::new(64 << 20), std::cell::Cell::new(Duration::ZERO));
+        (0..5000u16).for_each(|number| live.push(NodeId(number), vec![0; 8 << 10].into()));
+        let mut taken = Vec::new();
+        while !live.is_empty() {
+            let began = now.get();
+            live.take_slice(
+                || now.get(),
+                |frames| {
+                    now.set(now.get() + Duration::from_millis(frames.len() as u64));
+                    taken.extend(frames.iter().map(|(from, _)| from.0));
+                },
+            );
+            let spent = now.get() - began;
+            assert!(spent <= Duration::from_millis(10) && time_for_requests(spent) * 4 >= spent);
+        }
+        assert!(taken.into_iter().eq(0..5000) && live.bytes == 0);
+    }
+
+    #[test]
+    fn a_frame_comes_out_in_order_a_few_messages_at_a_time() {
+        let message = |number: u8| [1, 0, 0, 0, 0, 0, number];
+        let frame: Bytes = (0..20).flat_map(message).collect();
+        let mut bulk = FrameQueue::new(1000);
+        bulk.push(NodeId(1), frame.clone());
+        let slices: Vec<Bytes> = std::iter::from_fn(|| bulk.pop()).map(|(_, slice)| slice).collect();
+        assert_eq!((slices.len(), slices.concat(), bulk.bytes), (3, frame.to_vec(), 0));
+    }
+}
