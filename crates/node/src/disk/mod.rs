@@ -105,6 +105,9 @@ impl LogNews {
             LogEvent::Crowded(is_crowded) => {
                 inboxes.tell_all(|| Event::Visit(Box::new(move |host| host.set_log_crowded(is_crowded))));
             }
+            LogEvent::RoomForBurst(bytes) => {
+                inboxes.tell_all(|| Event::Visit(Box::new(move |host| host.set_room_for_burst(bytes))));
+            }
             LogEvent::Rot(found) => {
                 self.times_damaged.fetch_add(1, Relaxed);
                 if found == Scrubbed::Hole {

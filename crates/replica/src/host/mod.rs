@@ -235,6 +235,11 @@ impl<O: Object> Host<O> {
         self.cx.log_crowded = crowded;
     }
 
+    /// What catch-ups have asked for still comes when the log is crowded. All the node's hosts together may await so many bytes.
+    pub fn set_room_for_burst(&mut self, bytes: u64) {
+        self.cx.window.set_max_bytes(bytes / self.cx.settings.hosts as u64);
+    }
+
     /// What this host takes of the budgets that it shares with the node's other hosts.
     pub fn usage(&self) -> Usage {
         let has_counted = self.next_pinned_count > self.cx.started;
@@ -709,7 +714,7 @@ impl<O: Object> Host<O> {
         self.pulling
             .retain(|at| shards[*at].as_ref().is_some_and(|shard| shard.replica.catch_up.pull().is_some()));
         let pulls = self.pulling.iter().filter_map(|at| shards[*at].as_ref()?.replica.catch_up.pull());
-        self.cx.window.begin_turn(pulls);
+        self.cx.window.begin_turn(pulls, self.cx.outbox.unsynced_bytes());
         for need in [Need::Soon, Need::Someday] {
             for turn in 0..self.pulling.len() {
                 let at = self.pulling[turn];

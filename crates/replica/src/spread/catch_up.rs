@@ -382,10 +382,7 @@ impl Replica {
     /// Starts on as many objects and pages as the window allows.
     pub fn pull_more(&mut self, cx: &mut Context, need: Need) {
         let Some(pull) = &mut self.catch_up.active else { return };
-        while cx.window.admits_object(pull.source(), pull.in_flight(), cx.now())
-            && let Some(key) = pull.start(need)
-        {
-            cx.window.take(pull.source());
+        while let Some(key) = cx.window.start_object(pull, need, cx.clock.uptime) {
             self.tasks.push_back((key, Task::Pull(pull.id())));
         }
         let wants_page = !pull.is_listed() && !pull.awaits_page();

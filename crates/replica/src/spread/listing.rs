@@ -98,11 +98,19 @@ pub struct Summary {
     pub index: u64,
     /// The version vector is left out, so the asker must fetch the object from the lister, whatever it has.
     pub is_abridged: bool,
+    /// About the size of the whole object. The asker's window counts it.
+    pub bytes: u32,
 }
 
 impl Summary {
-    fn new(key: Key, head: &Head, seen: Seen) -> Self {
-        Self { key, frontier: Frontier { turn: head.turn, seen }, index: head.index, is_abridged: false }
+    fn new(key: Key, head: &Head, seen: Seen, bytes: u32) -> Self {
+        Self {
+            key,
+            frontier: Frontier { turn: head.turn, seen },
+            index: head.index,
+            is_abridged: false,
+            bytes,
+        }
     }
 }
 
@@ -275,7 +283,7 @@ impl Scan {
                 if let Some(key) =
                     Key::from_bytes(key).filter(|_| selection.includes(&seen, head.least_index()))
                 {
-                    let summary = Summary::new(key, &head, seen);
+                    let summary = Summary::new(key, &head, seen, row.len().try_into().unwrap_or(u32::MAX));
                     listed += wire::size(&summary);
                     objects.push(summary);
                 }
@@ -359,8 +367,9 @@ impl<O: Object> Shard<O> {
             selection.includes(slot.seen(), slot.head.least_index())
                 && *slot.key.as_bytes() >= *selection.scope.start
         });
-        let mut in_memory: Vec<_> =
-            selected.map(|slot| Summary::new(slot.key.clone(), &slot.head, slot.seen().clone())).collect();
+        let mut in_memory: Vec<_> = selected
+            .map(|slot| Summary::new(slot.key.clone(), &slot.head, slot.seen().clone(), slot.counted_bytes))
+            .collect();
         in_memory.retain(|it| !replica.cannot_share(&it.key, &it.frontier.seen));
         in_memory.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         let only_in_store = [&self.cache.evicted, &replica.checkpoints.restored];

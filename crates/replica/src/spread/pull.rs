@@ -46,6 +46,7 @@ pub struct Pull {
     /// By [`Need`].
     queues: [VecDeque<Summary>; 2],
     in_flight: BTreeMap<Key, InFlight>,
+    bytes_in_flight: u64,
     polled: Duration,
     heard: Duration,
 }
@@ -74,6 +75,7 @@ impl Pull {
             page_asked: None,
             queues: Default::default(),
             in_flight: BTreeMap::new(),
+            bytes_in_flight: 0,
             polled: now,
             heard: now,
             scope: Scope { start, since, in_one_pass: false },
@@ -96,6 +98,10 @@ impl Pull {
 
     pub fn in_flight(&self) -> usize {
         self.in_flight.len()
+    }
+
+    pub fn bytes_in_flight(&self) -> u64 {
+        self.bytes_in_flight
     }
 
     pub fn queued(&self) -> usize {
@@ -153,7 +159,9 @@ impl Pull {
         let queue = &mut self.queues[need as usize];
         let key =
             queue.front().map(|next| next.key.clone()).filter(|key| !self.in_flight.contains_key(key))?;
-        self.in_flight.insert(key.clone(), InFlight { summary: queue.pop_front()?, asked: None });
+        let summary = queue.pop_front()?;
+        self.bytes_in_flight += u64::from(summary.bytes);
+        self.in_flight.insert(key.clone(), InFlight { summary, asked: None });
         Some(key)
     }
 
@@ -192,7 +200,7 @@ impl Pull {
 
     /// This replica now covers the object's summary.
     pub fn note_done(&mut self, key: &Key) {
-        self.in_flight.remove(key);
+        self.bytes_in_flight -= self.in_flight.remove(key).map_or(0, |it| u64::from(it.summary.bytes));
     }
 
     /// When the oldest question was put that has no answer yet.
@@ -245,7 +253,7 @@ impl Pull {
         for (_, it) in std::mem::take(&mut self.in_flight).into_iter().rev() {
             self.queues[Need::Soon as usize].push_front(it.summary);
         }
-        self.page_asked = None;
+        (self.bytes_in_flight, self.page_asked) = (0, None);
     }
 
     pub fn is_done(&self) -> bool {
@@ -302,8 +310,13 @@ mod tests {
     }
 
     fn page(from: Cursor, names: &[&str], next: Option<Cursor>) -> Page {
-        let summary =
-            |name| Summary { key: key(name), frontier: Frontier::default(), index: 0, is_abridged: true };
+        let summary = |name| Summary {
+            key: key(name),
+            frontier: Frontier::default(),
+            index: 0,
+            is_abridged: true,
+            bytes: 100,
+        };
         let heading = Some(Heading {
             to: Mark { index: 9, ..Mark::default() },
             last_pass: Pass::Store,
@@ -332,6 +345,23 @@ mod tests {
             let key = pull.start(Need::Soon).expect("one is queued");
             pull.note_done(&key);
         }
+    }
+
+    #[test]
+    fn a_window_counts_the_bytes_of_the_objects_in_hand() {
+        let (mut pull, mut window) = (halfway(None), crate::spread::window::Window::new((256, 256)));
+        window.set_max_bytes(150);
+        let mut fill = |pull: &mut Pull, unsynced| {
+            window.begin_turn([&*pull].into_iter(), unsynced);
+            std::iter::from_fn(|| window.start_object(pull, Need::Soon, NOW)).collect::<Vec<_>>()
+        };
+        assert_eq!(fill(&mut pull, 0), [key("m"), key("a")]);
+        assert_eq!(fill(&mut pull, 0), []);
+        pull.note_done(&key("m"));
+        assert_eq!(fill(&mut pull, 100), [], "the log has yet to take it");
+        pull.pause();
+        assert_eq!(fill(&mut pull, 1000), [key("a")], "one at a time goes on whatever the room");
+        assert_eq!(fill(&mut pull, 0), [key("c")]);
     }
 
     #[test]

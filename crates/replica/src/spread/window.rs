@@ -3,15 +3,19 @@
 //! The window of objects in flight grows while fetches come back promptly, and shrinks when they queue.
 //! Delay is the one signal that shows a full link, a busy disk and a busy thread, at either end.
 //!
+//! Whatever has been asked for comes, and is written twice: to the log, and to the store. A window of long objects
+//! could so fill a disk that has room for the result. So on a nearly full disk the window also has a bound in bytes.
+//!
 //! A source that has stopped answering would fill the window, and hold up the shards that copy from others, perhaps
 //! with claims waiting for them. So each source has a small share of its own beside it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
-use super::pull::Pull;
+use super::pull::{Need, Pull};
 use crate::host::queues::JAMMED;
 
 /// Queueing beyond this would be felt by live requests.
@@ -34,6 +38,9 @@ pub struct Window {
     bounds: (usize, usize),
     size: f64,
     in_flight: usize,
+    /// Of the objects in flight, and of all that has yet to reach the disk.
+    bytes: u64,
+    max_bytes: u64,
     queued: usize,
     /// Listings that are asked for and have not come.
     listings: usize,
@@ -51,6 +58,8 @@ impl Window {
             bounds,
             size: bounds.0 as f64,
             in_flight: 0,
+            bytes: 0,
+            max_bytes: u64::MAX,
             queued: 0,
             listings: 0,
             by_source: BTreeMap::new(),
@@ -61,11 +70,16 @@ impl Window {
         }
     }
 
+    pub fn set_max_bytes(&mut self, bytes: u64) {
+        self.max_bytes = bytes;
+    }
+
     pub fn begin_tick(&mut self) {
         (self.listed_in_tick, self.extras_in_tick) = (0, 0);
     }
 
-    pub fn begin_turn<'a>(&mut self, pulls: impl Iterator<Item = &'a Pull>) {
+    pub fn begin_turn<'a>(&mut self, pulls: impl Iterator<Item = &'a Pull>, unsynced_bytes: usize) {
+        self.bytes = unsynced_bytes as u64;
         (self.in_flight, self.queued, self.listings, self.taken_in_turn) = (0, 0, 0, 0);
         self.by_source.clear();
         for pull in pulls {
@@ -73,6 +87,7 @@ impl Window {
             (*objects, *listings) =
                 (*objects + pull.in_flight(), *listings + usize::from(pull.awaits_page()));
             self.in_flight += pull.in_flight();
+            self.bytes += pull.bytes_in_flight();
             self.queued += pull.queued();
             self.listings += usize::from(pull.awaits_page());
         }
@@ -81,7 +96,9 @@ impl Window {
     fn has_room(&self, source: NodeId) -> bool {
         let (size, own) =
             (self.size as usize, self.by_source.get(&source).map_or(0, |(objects, _)| *objects));
-        (self.in_flight < size || own * SHARES_FOR_SOURCES < size) && self.taken_in_turn < MOST_IN_A_TURN
+        (self.in_flight < size || own * SHARES_FOR_SOURCES < size)
+            && (self.bytes < self.max_bytes || own == 0)
+            && self.taken_in_turn < MOST_IN_A_TURN
     }
 
     /// A source may be unable to give one object for long, as when it is repairing that one itself. If such objects
@@ -101,7 +118,16 @@ impl Window {
         self.extras_in_tick += 1;
     }
 
-    pub fn take(&mut self, source: NodeId) {
+    /// Takes a catch-up's next object in hand, if there is room for it.
+    pub fn start_object(&mut self, pull: &mut Pull, need: Need, now: Duration) -> Option<Key> {
+        let before = pull.bytes_in_flight();
+        let key = self.admits_object(pull.source(), pull.in_flight(), now).then(|| pull.start(need))??;
+        self.bytes += pull.bytes_in_flight() - before;
+        self.take(pull.source());
+        Some(key)
+    }
+
+    fn take(&mut self, source: NodeId) {
         self.by_source.entry(source).or_default().0 += 1;
         self.taken_in_turn += 1;
         self.in_flight += 1;

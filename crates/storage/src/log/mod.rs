@@ -259,6 +259,15 @@ impl<D: Disk> Log<D> {
         self.live_bytes() > (self.room / ROOM_FOR_COPIES).max(self.options.least_segment_bytes)
     }
 
+    /// How much more the disk can take, twice over, after the log has become crowded. It moves in steps of a factor of two.
+    /// It is `u64::MAX` on a disk with room to spare.
+    pub fn room_for_burst(&self) -> u64 {
+        const PART_OF_ROOM: u64 = 8;
+        const PLENTY: u64 = 4 << 30;
+        let room = self.room / PART_OF_ROOM;
+        if room >= PLENTY { u64::MAX } else { 1 << room.max(1).ilog2() }
+    }
+
     /// Whether hosts should stop taking new writes. What they still append uses the reserve.
     pub fn is_full(&self) -> bool {
         self.in_reserve || self.write_found_no_room

@@ -35,6 +35,8 @@ pub enum LogEvent {
     Full(bool),
     /// [`Log::is_crowded`] has changed.
     Crowded(bool),
+    /// [`Log::room_for_burst`] has changed.
+    RoomForBurst(u64),
     /// The scrub has found something.
     Rot(Scrubbed),
     /// Nothing will be synced again. The node must stop.
@@ -110,6 +112,7 @@ impl LogWriter {
             notify,
             reported_full: false,
             reported_crowded: false,
+            reported_room: u64::MAX,
             last_found_full: None,
         };
         let thread = thread::Builder::new().name("log".into()).spawn(move || {
@@ -190,6 +193,7 @@ struct Committer<D, N> {
     notify: N,
     reported_full: bool,
     reported_crowded: bool,
+    reported_room: u64,
     last_found_full: Option<Instant>,
 }
 
@@ -296,6 +300,10 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
         let crowded = self.log.is_crowded();
         if std::mem::replace(&mut self.reported_crowded, crowded) != crowded {
             (self.notify)(LogEvent::Crowded(crowded));
+        }
+        let room = self.log.room_for_burst();
+        if std::mem::replace(&mut self.reported_room, room) != room {
+            (self.notify)(LogEvent::RoomForBurst(room));
         }
     }
 }
