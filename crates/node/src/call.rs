@@ -32,7 +32,7 @@ pub struct Call {
     pub tried: SmallVec<[NodeId; 4]>,
     /// How long it took to reach the first node, if the client said when it sent it.
     pub held_up_millis: u64,
-    /// When the first node took it. None if the regions' clocks disagreed there.
+    /// When the first node took it, by the clock of the node that has it now. None for a node's own call.
     pub taken_unix_millis: Option<u64>,
 }
 

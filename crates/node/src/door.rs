@@ -17,7 +17,7 @@ use crate::admission::{Account, HouseholdId, cost};
 use crate::call::{Call, Rules, sent_unix_millis};
 use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
-use crate::worker::{Asker, Sorter, agreed_millis, uptime};
+use crate::worker::{Asker, Sorter, uptime};
 use crate::{errors, guard, render};
 
 pub const MOST_REQUEST_BYTES: usize = 1 << 20;
@@ -79,7 +79,6 @@ pub struct Door<'a> {
     rules: Rules<'a>,
     grant: Option<&'a Grant>,
     is_closed: bool,
-    agreed_millis: Option<u64>,
 }
 
 impl Node {
@@ -88,7 +87,7 @@ impl Node {
     pub fn door(&self) -> Door<'_> {
         let (clock, is_closed) = (self.clock(), *self.phase.borrow() == Phase::Draining);
         let rules = Rules { seal: &self.seal, now_unix_millis: clock.wall_micros / 1000 };
-        Door { node: self, rules, grant: None, is_closed, agreed_millis: agreed_millis(&clock) }
+        Door { node: self, rules, grant: None, is_closed }
     }
 
     /// Counts and writes the refusals of these tags.
@@ -120,7 +119,7 @@ impl<'a> Door<'a> {
         // The client goes by this node's clock, so it does not matter what the other regions' show.
         let held_up_millis =
             sent_unix_millis(request).map_or(0, |sent| self.rules.now_unix_millis.saturating_sub(sent));
-        Ok(Call { held_up_millis, taken_unix_millis: self.agreed_millis, ..call })
+        Ok(Call { held_up_millis, taken_unix_millis: Some(self.rules.now_unix_millis), ..call })
     }
 
     /// Counts an error that comes from no worker.

@@ -7,9 +7,10 @@
 //! So an edit is refused only if there is other evidence of a delay, and the id is not plainly young. That is a stall of
 //! this worker, or the time of sending. A client that has that time wrong learns the right one from the refusal.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trellis_mesh::Clock;
+use trellis_mesh::{Clock, NodeId};
 use trellis_replica::Action;
 
 use crate::call::Call;
@@ -54,10 +55,8 @@ impl Delays {
         let Action::Edit { id: Some(id), .. } = call.action else { return false };
         self.note_running(now);
         let (stall, until) = self.stall;
-        let since_taken = call
-            .taken_unix_millis
-            .zip(agreed_millis(clock))
-            .map_or(0, |(then, now)| now.saturating_sub(then));
+        // A stamp from the future was made by another clock, and says as little for the edit as an old one.
+        let since_taken = call.taken_unix_millis.map_or(0, |then| then.abs_diff(clock.wall_micros / 1000));
         let delay = Duration::from_millis(call.held_up_millis.saturating_add(since_taken))
             .max(if now < until { stall } else { Duration::ZERO });
         let age = Duration::from_millis(id.unix_millis().abs_diff(clock.wall_micros / 1000));
@@ -66,10 +65,39 @@ impl Delays {
     }
 }
 
-/// The time, if it can be compared with another node's: no region's clock is behind it.
-pub fn agreed_millis(clock: &Clock) -> Option<u64> {
-    let spread = Duration::from_micros(clock.wall_micros.abs_diff(clock.passed_everywhere_micros));
-    (spread < MAX_UNNOTICED / 2).then_some(clock.wall_micros / 1000)
+/// The clocks of the nodes that calls are passed on to, as their latest answers showed them.
+///
+/// Such a node measures a call's delay by its own clock, so the call's stamp must go by that clock too. Neither clock need be right.
+/// A reading that is late or out of date makes a call look late. The refusal then brings a new one.
+#[derive(Default)]
+pub struct PeerClocks {
+    /// In milliseconds: each node's clock, less this process's uptime.
+    offsets: BTreeMap<NodeId, i64>,
+}
+
+impl PeerClocks {
+    pub fn note(&mut self, node: NodeId, unix_millis: u64, clock: &Clock) {
+        self.offsets.insert(node, (unix_millis as i64).saturating_sub(clock.uptime.as_millis() as i64));
+    }
+
+    /// By how many milliseconds that node's clock is ahead of this one. One that has yet to answer is taken to agree.
+    pub fn lead(&self, node: NodeId, clock: &Clock) -> i64 {
+        let own = (clock.wall_micros / 1000) as i64 - clock.uptime.as_millis() as i64;
+        self.offsets.get(&node).map_or(0, |theirs| theirs.saturating_sub(own))
+    }
+
+    /// Whether a call that was stamped with this `lead` may have been refused only for that.
+    pub fn has_corrected(&self, node: NodeId, lead: i64, clock: &Clock) -> bool {
+        Duration::from_millis(self.lead(node, clock).abs_diff(lead)) > MAX_UNNOTICED / 2
+    }
+}
+
+/// The call as it goes to a node whose clock has this [lead](PeerClocks::lead).
+pub fn restamped(call: &Call, lead: i64) -> Call {
+    Call {
+        taken_unix_millis: call.taken_unix_millis.map(|it| it.saturating_add_signed(lead)),
+        ..call.clone()
+    }
 }
 
 #[cfg(test)]
@@ -143,10 +171,8 @@ mod tests {
         ));
     }
 
-    /// See journal/bug-first-copy-in-a-paused-node.md.
     #[test]
-    #[should_panic(expected = "the late copy is taken")]
-    fn known_issue_an_edit_that_was_held_up_between_nodes_is_taken_while_a_regions_clock_is_unheard() {
+    fn an_edit_that_was_held_up_between_nodes_is_refused_while_a_regions_clock_is_unheard() {
         let unheard = Clock { passed_everywhere_micros: 0, ..at(180) };
         assert!(refuses(&mut running_until(180), edit(100, Some(100)), unheard), "the late copy is taken");
     }
@@ -157,8 +183,24 @@ mod tests {
         for id_seconds in [0, 1_000_000] {
             assert!(!refuses(&mut delays, edit(id_seconds, Some(180)), at(180)));
         }
-        let ahead = Clock { wall_micros: at(9000).wall_micros, ..at(180) };
-        assert!(!refuses(&mut delays, edit(180, Some(180)), ahead));
-        assert_eq!(agreed_millis(&Clock { passed_everywhere_micros: 0, ..at(180) }), None);
+    }
+
+    #[test]
+    fn between_nodes_whose_clocks_differ_only_a_delay_keeps_an_edit_out() {
+        let (sender, receiver) = (at(100_000), NodeId(1));
+        for theirs in [100, 99_920, 99_990, 100_080, 200_000] {
+            let is_refused = |clocks: &PeerClocks, delay| {
+                let call = restamped(&edit(0, Some(100_000)), clocks.lead(receiver, &sender));
+                let clock =
+                    Clock { uptime: Duration::ZERO, passed_everywhere_micros: 0, ..at(theirs + delay) };
+                refuses(&mut running_until(0), call, clock)
+            };
+            let mut clocks = PeerClocks::default();
+            assert!(is_refused(&clocks, 0), "until the receiver has shown its clock");
+            clocks.note(receiver, at(theirs).wall_micros / 1000, &sender);
+            assert!(clocks.has_corrected(receiver, 0, &sender), "so the call is passed on again");
+            assert!(!clocks.has_corrected(receiver, clocks.lead(receiver, &sender), &sender));
+            assert_eq!([0, 80].map(|delay| is_refused(&clocks, delay)), [false, true]);
+        }
     }
 }

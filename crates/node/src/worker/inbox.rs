@@ -46,9 +46,10 @@ pub enum Event {
         lane: Lane,
         frame: Bytes,
     },
-    /// A peer's answers to requests that were passed on to it.
+    /// A peer's answers to requests that were passed on to it, and what its clock showed.
     Answers {
         from: NodeId,
+        unix_millis: u64,
         responses: Bytes,
     },
     Synced(BatchId),

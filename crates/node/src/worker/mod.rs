@@ -33,8 +33,7 @@ use trellis_mesh::{Lane, NodeId, Peers};
 use trellis_replica::{BatchId, Output, PREFETCHED, ShardId};
 use trellis_transport::Writes;
 
-use self::delays::Delays;
-pub use self::delays::agreed_millis;
+use self::delays::{Delays, PeerClocks};
 pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
@@ -71,6 +70,7 @@ pub struct Worker {
     /// The uptime, as last read.
     now: Duration,
     delays: Delays,
+    peer_clocks: PeerClocks,
 
     maps: watch::Receiver<Arc<ClusterMap>>,
     map: Arc<ClusterMap>,
@@ -115,6 +115,7 @@ impl Worker {
             output: Output::default(),
             now: uptime(),
             delays: Delays::new(start_began, uptime()),
+            peer_clocks: PeerClocks::default(),
             maps,
             map,
             seated: Vec::new(),
@@ -222,7 +223,10 @@ impl Worker {
                 prefetch(&frame[..frame.len().min(FRAME_START)]);
                 if lane == Lane::Live { self.live.push(from, frame) } else { self.frames.push((from, frame)) }
             }
-            Event::Answers { from, responses } => self.take_peer_answers(from, &responses),
+            Event::Answers { from, unix_millis, responses } => {
+                self.peer_clocks.note(from, unix_millis, &self.node.clock());
+                self.take_peer_answers(from, &responses);
+            }
             Event::Synced(batch) => self.host.synced(batch),
             Event::Finished(done) => self.host.finished(done),
             Event::Vouch => self.host.vouch(),

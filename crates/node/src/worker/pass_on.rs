@@ -11,6 +11,7 @@ use trellis_mesh::{Health, Lane, Link, NodeId};
 use trellis_replica::{Refusal, Ticket};
 
 use super::Worker;
+use super::delays::restamped;
 use super::replies::ForPeer;
 use super::tickets::{Holder, Pending};
 use crate::admission::cost;
@@ -42,10 +43,11 @@ impl Worker {
             return self.fail(&pending, &errors::refused(Refusal::NotHere));
         };
         (pending.with, pending.room) = (Holder::Peer(node), None);
+        pending.lead = self.peer_clocks.lead(node, &self.node.clock());
         let household = self.replies.account(pending.reply).household();
         let (ticket, pending) = self.tickets.issue(pending);
         let parcel = self.parcels.entry(node).or_default();
-        frames::append_call(&mut parcel.calls, ticket.0, household, &pending.call);
+        frames::append_call(&mut parcel.calls, ticket.0, household, &restamped(&pending.call, pending.lead));
         parcel.tickets.push(ticket);
         self.passed_on += 1;
     }
@@ -117,6 +119,12 @@ impl Worker {
         let mut responses = &frame[..];
         while let Some((ticket, answer)) = render::take_response(&mut responses) {
             let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
+            if render::is_held_up(answer)
+                && self.peer_clocks.has_corrected(from, pending.lead, &self.node.clock())
+            {
+                self.pass_on(pending);
+                continue;
+            }
             self.replies.account(pending.reply).charge_work(cost::of_answer(answer.len()), self.now);
             if self.refuse_if_unread(&pending, answer.len()) {
                 continue;
@@ -150,6 +158,6 @@ impl Worker {
 impl Node {
     pub(super) fn answer_peer(&self, (node, worker, responses): ForPeer) {
         let lane = if responses.len() > BULKY { Lane::Bulk } else { LANE };
-        self.transport.send(node, lane, frames::ANSWERS, frames::of_worker(responses, worker));
+        self.transport.send(node, lane, frames::ANSWERS, frames::answers(self, responses, worker));
     }
 }

@@ -39,7 +39,8 @@ impl Worker {
             Err(reason) => return self.write_error(reply, request.tag, &reason.into()),
         };
         let (Tagged { tag, shard, list, call }, with) = (request, Holder::Host);
-        let pending = Pending { reply, tag, shard, list, arrived, call, with, awaits, _wait, room: None };
+        let pending =
+            Pending { reply, tag, shard, list, arrived, call, with, lead: 0, awaits, _wait, room: None };
         if self.seated[shard.0 as usize] { self.ask_host(pending) } else { self.pass_on(pending) }
     }
 

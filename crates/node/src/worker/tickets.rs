@@ -24,6 +24,8 @@ pub struct Pending {
     pub arrived: Duration,
     pub call: Call,
     pub with: Holder,
+    /// How far that one's clock was taken to be ahead, in milliseconds.
+    pub lead: i64,
     pub awaits: Awaits,
     pub _wait: Option<Wait>,
     /// Memory that is set aside for a long answer.
