@@ -24,6 +24,8 @@ const LOOK_AGAIN_AFTER: [Duration; 4] =
     [Duration::from_millis(500), Duration::from_secs(1), Duration::from_secs(3), Duration::from_secs(6)];
 /// Outcomes are kept for an hour, and the rest is for the time that this takes and for clocks that differ.
 const OUTCOMES_COMPARED: Duration = Duration::from_secs(50 * 60);
+/// Only if a replica has dropped outcomes from the future, under clocks that were ahead. Otherwise all later ones are compared.
+const OUTCOMES_COMPARED_AHEAD: Duration = Duration::from_secs(60);
 
 #[derive(Default, Serialize)]
 pub struct Verdict {
@@ -51,6 +53,7 @@ struct Inquiry<'a> {
     shard: ShardId,
     replicas: Vec<&'a Member>,
     oldest_id_millis: u64,
+    end_id_millis: Option<u64>,
     /// The nodes that have not answered in some shard, and why. Waiting for them in every other would take hours.
     silent: &'a Mutex<BTreeMap<String, String>>,
     /// The objects still in doubt: all that any replica had at the first look, and how things stood at the last.
@@ -74,20 +77,28 @@ fn verify_with(admin: &Admin, pauses: &[Duration]) -> Verdict {
     let silent = &Mutex::default();
     let shards: Vec<_> = (0..).map(ShardId).zip(&admin.map.shards).collect();
     let mut inquiries = in_parallel(shards, SHARDS_AT_ONCE, |(shard, placement)| {
-        let replicas =
-            placement.replicas.iter().filter_map(|&at| admin.map.members.get(at as usize)).collect();
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let oldest_id_millis = now.saturating_sub(OUTCOMES_COMPARED).as_millis() as u64;
-        let mut inquiry = Inquiry {
-            shard,
-            replicas,
-            oldest_id_millis,
-            silent,
-            doubts: BTreeMap::new(),
-            verdict: Verdict::default(),
+        let look = |end: Option<Duration>| {
+            let mut inquiry = Inquiry {
+                shard,
+                replicas: placement
+                    .replicas
+                    .iter()
+                    .filter_map(|&at| admin.map.members.get(at as usize))
+                    .collect(),
+                oldest_id_millis: now.saturating_sub(OUTCOMES_COMPARED).as_millis() as u64,
+                end_id_millis: end.map(|end| end.as_millis() as u64),
+                silent,
+                doubts: BTreeMap::new(),
+                verdict: Verdict::default(),
+            };
+            inquiry.look(admin);
+            inquiry
         };
-        inquiry.look(admin);
-        inquiry
+        let inquiry = look(None);
+        let has_dropped =
+            inquiry.verdict.not_compared.values().any(|(_, why)| why.contains(DigestQuery::HAS_DROPPED));
+        if has_dropped { look(Some(now + OUTCOMES_COMPARED_AHEAD)) } else { inquiry }
     });
     for &pause in pauses {
         if inquiries.iter().any(|inquiry| !inquiry.doubts.is_empty()) {
@@ -114,7 +125,12 @@ impl<'a> Inquiry<'a> {
     /// Asks all replicas at the same moment. One that fails is not asked again.
     fn ask(&mut self, admin: &Admin, scope: DigestScope) -> Vec<Digests> {
         let (query, replicas) = (
-            DigestQuery { shard: self.shard, scope, oldest_id_millis: self.oldest_id_millis },
+            DigestQuery {
+                shard: self.shard,
+                scope,
+                oldest_id_millis: self.oldest_id_millis,
+                end_id_millis: self.end_id_millis,
+            },
             std::mem::take(&mut self.replicas),
         );
         let silent = || self.silent.lock().expect("nothing panics while holding it");

@@ -27,6 +27,14 @@ pub struct DigestQuery {
     pub scope: DigestScope,
     /// The outcomes of older ids are left out, since replicas drop them at different times.
     pub oldest_id_millis: u64,
+    /// So are those from this time on. Under clocks that were ahead, replicas may have dropped some whose time is yet to come.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub end_id_millis: Option<u64>,
+}
+
+impl DigestQuery {
+    pub const HAS_DROPPED: &str =
+        "it has dropped outcomes that were to be compared; check this machine's clock";
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +73,8 @@ impl DigestScope {
 }
 
 pub async fn digests(node: Arc<Node>, query: DigestQuery) -> Result<Digests, Error> {
-    let DigestQuery { shard, scope, oldest_id_millis } = query;
+    let DigestQuery { shard, scope, oldest_id_millis, end_id_millis } = query;
+    let id_millis = oldest_id_millis..end_id_millis.unwrap_or(u64::MAX);
     let permit = SCANS.acquire().await.expect("it is never closed");
     let (sender, unstored) = oneshot::channel();
     let inbox = &node.inboxes.all()[shard.host(node.inboxes.all().len())];
@@ -75,21 +84,14 @@ pub async fn digests(node: Arc<Node>, query: DigestQuery) -> Result<Digests, Err
     if unstored.is_damaged {
         return Err(damaged());
     }
-    if oldest_id_millis < unstored.oldest_id_millis {
-        return Err(errors::invalid(
-            "it has dropped outcomes that were to be compared; check this machine's clock",
-        ));
+    if unstored.forgotten.overlaps(&id_millis) {
+        return Err(errors::invalid(DigestQuery::HAS_DROPPED));
     }
     let scan = move || {
         let _permit = permit;
         let wanted = |key: &Key| scope.includes(key);
-        let objects = Digest::scan::<AnyObject, _>(
-            &*node.disk.store,
-            shard,
-            unstored.objects,
-            oldest_id_millis,
-            wanted,
-        );
+        let objects =
+            Digest::scan::<AnyObject, _>(&*node.disk.store, shard, unstored.objects, &id_millis, wanted);
         let mut objects =
             objects.map_err(|error| errors::overloaded(&error.to_string()))?.ok_or_else(damaged)?;
         objects.retain(|_, digest| digest.frontier != Frontier::default());

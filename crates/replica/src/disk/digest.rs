@@ -4,7 +4,7 @@
 //! second kind first, from the host: whatever it lets go of afterwards is then found by the scan.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Point};
@@ -18,7 +18,7 @@ use crate::object::history::Kept;
 use crate::object::slot::{Head, Slot, decode_row};
 use crate::shard::Shard;
 use crate::store::{Hole, Store, Table};
-use crate::{Frontier, Outcome, RequestId, ShardId};
+use crate::{Frontier, IdTimes, Outcome, RequestId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
@@ -49,13 +49,13 @@ impl Digest {
             || self.frontier == other.frontier && self.merged != other.merged
     }
 
-    /// Of the objects whose keys are `wanted`, with the outcomes of ids from `oldest_id_millis` on. It reads the whole
+    /// Of the objects whose keys are `wanted`, with the outcomes of ids from within `id_millis`. It reads the whole
     /// shard. None if the store has holes in it.
     pub fn scan<O: Object, S: Store>(
         store: &S,
         shard: ShardId,
         unstored: Vec<Unstored>,
-        oldest_id_millis: u64,
+        id_millis: &Range<u64>,
         wanted: impl Fn(&Key) -> bool,
     ) -> Result<Option<BTreeMap<Key, Self>>, S::Error> {
         let mut objects = BTreeMap::new();
@@ -73,14 +73,14 @@ impl Digest {
         for Unstored { key, mut digest, stored_through, recent } in
             unstored.into_iter().filter(|it| wanted(&it.key))
         {
-            for kept in recent.iter().filter(|kept| kept.outcome.id.unix_millis() >= oldest_id_millis) {
+            for kept in recent.iter().filter(|kept| id_millis.contains(&kept.outcome.id.unix_millis())) {
                 let [_, index] = outcome_rows(shard, &key, kept);
                 digest.outcomes ^= outcome_hash(kept) ^ index_hash(&index.key, kept.outcome.position);
             }
             objects.insert(key, (digest, stored_through));
         }
         let through = objects.iter().map(|(key, (_, position))| (key.clone(), *position)).collect();
-        for (key, sum) in sum_outcomes(store, shard, oldest_id_millis, &through, &mut holes)? {
+        for (key, sum) in sum_outcomes(store, shard, id_millis, &through, &mut holes)? {
             objects.entry(key).and_modify(|(digest, _)| digest.outcomes ^= sum);
         }
         Ok(holes.is_empty().then(|| objects.into_iter().map(|(key, (digest, _))| (key, digest)).collect()))
@@ -110,8 +110,8 @@ pub struct InMemory {
     pub objects: Vec<Unstored>,
     pub is_damaged: bool,
     pub is_refilling: bool,
-    /// The outcomes of earlier ids may be gone.
-    pub oldest_id_millis: u64,
+    /// The outcomes of these ids may be gone.
+    pub forgotten: IdTimes,
 }
 
 fn index_hash(row_key: &[u8], position: u64) -> u64 {
@@ -125,11 +125,11 @@ fn outcome_hash(kept: &Kept) -> u64 {
 }
 
 /// For each of these objects, a sum of its stored outcomes up to a position, and of their index. It leaves out the ids
-/// from before `oldest_id_millis`. It reads the outcomes of the objects between these too, but of no others.
+/// from outside `id_millis`. It reads the outcomes of the objects between these too, but of no others.
 pub fn sum_outcomes<S: Store>(
     store: &S,
     shard: ShardId,
-    oldest_id_millis: u64,
+    id_millis: &Range<u64>,
     through: &BTreeMap<Key, u64>,
     holes: &mut Vec<Hole>,
 ) -> Result<BTreeMap<Key, u64>, S::Error> {
@@ -149,7 +149,7 @@ pub fn sum_outcomes<S: Store>(
         }
         let (key, _) = current
             .as_ref()
-            .filter(|(_, through)| Some(row.position) <= *through && row.id_millis >= oldest_id_millis)?;
+            .filter(|(_, through)| Some(row.position) <= *through && id_millis.contains(&row.id_millis))?;
         let hash = if row.is_index {
             // One that is left of a turn which was lost and given up finds nothing, so replicas may differ in it.
             let (_, id) =
@@ -191,7 +191,7 @@ impl<O: Object> Shard<O> {
             objects: slots.map(unstored).collect(),
             is_damaged: self.replica.damage.exists(),
             is_refilling: self.replica.is_refilling(),
-            oldest_id_millis: cx.expiry.forgotten().end(),
+            forgotten: cx.expiry.forgotten().clone(),
         })
     }
 }

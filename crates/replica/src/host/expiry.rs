@@ -11,6 +11,7 @@
 //! Old ids are refused sooner than that, but only by clocks that all regions agree on, and that fit what this node
 //! or a peer believed before. A new cluster has no earlier belief, so it goes by the earliest clock that it has seen.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use trellis_mesh::Clock;
@@ -148,9 +149,16 @@ impl Expiry {
         self.horizon.as_millis() as u64
     }
 
-    /// Replicas may differ in which outcomes they have of ids from before this Unix millisecond.
-    pub fn complete_from(&self) -> u64 {
-        self.expired_before().max(self.forgotten.end())
+    /// The times of the ids whose outcomes every replica should have.
+    ///
+    /// Under clocks that were ahead, replicas may have dropped outcomes from a time that is yet to come. They need not agree
+    /// on when that time begins, so the range then ends a life after the present at the latest.
+    pub fn complete(&self) -> Range<u64> {
+        let present = (self.limit + self.life).as_millis() as u64;
+        let begun = self.forgotten.intervals().filter(|it| it.start <= present);
+        let start = begun.map(|it| it.end).fold(self.expired_before(), u64::max);
+        let next = self.forgotten.intervals().find(|it| it.start > start);
+        start..next.map_or(u64::MAX, |it| it.start.min(present.max(start) + self.life.as_millis() as u64))
     }
 
     /// Those of the forgotten ids whose outcomes the store is to drop. It leaves out any whose time is yet to come.
@@ -419,15 +427,15 @@ mod tests {
         assert_eq!([forgotten(HOUR), forgotten(HOUR + 1)], [false, true]);
     }
 
-    /// See journal/bug-no-claims-after-wrong-clocks.md.
     #[test]
-    #[should_panic(expected = "new outcomes are not compared")]
-    fn known_issue_outcomes_are_compared_again_once_the_clocks_are_right() {
+    fn outcomes_are_compared_again_once_the_clocks_are_right() {
         let mut node = Node::start(0);
         node.expiry.note_outcome((node.now + MONTH + 4 * HOUR) * 1000);
         node.run(4 * HOUR, MONTH, MONTH);
         node.run(HOUR, 0, 0);
-        assert!(node.expiry.complete_from() <= node.now * 1000, "new outcomes are not compared");
+        let complete = node.expiry.complete();
+        assert!(complete.contains(&(node.now * 1000)), "new outcomes are not compared");
+        assert!(node.expiry.forgotten().end() > complete.end && !node.expiry.forgotten().overlaps(&complete));
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //! replica's progress claims for every object, and the object lacks it. Or both have other contents at one point.
 
 use std::collections::BTreeMap;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -59,8 +59,8 @@ impl Comparison {
 pub struct Page {
     from: Vec<u8>,
     next: Option<Vec<u8>>,
-    /// Outcomes of older ids are left out, since replicas drop them at different times.
-    oldest_id_millis: u64,
+    /// Outcomes of other ids are left out, since replicas drop them at different times.
+    id_millis: Range<u64>,
     summaries: Vec<Summary>,
 }
 
@@ -111,7 +111,7 @@ impl Summarize {
         let Self { mut page, max_objects } = self;
         let (objects, next) = read_objects(remains, (&page.from, None), max_objects)?;
         let through = objects.iter().map(|(key, (_, position))| (key.clone(), *position)).collect();
-        let sums = remains.sum_outcomes(page.oldest_id_millis, &through)?;
+        let sums = remains.sum_outcomes(&page.id_millis, &through)?;
         let summary = |(key, (state, position)): (&Key, &(u32, u64))| Summary {
             name: xxh3_64(key.as_bytes()),
             state: *state,
@@ -141,7 +141,7 @@ impl Page {
                 .extend(summary.filter(|it| (1..=position).contains(&it.position)).map(|it| (key, *it)));
         }
         let through = comparable.iter().map(|(key, it)| (key.clone(), it.position)).collect();
-        let sums = remains.sum_outcomes(self.oldest_id_millis, &through)?;
+        let sums = remains.sum_outcomes(&self.id_millis, &through)?;
         for (key, summary) in comparable {
             if sums.get(&key).map_or(0, |sum| *sum as u32) != summary.outcomes {
                 differences.outcomes.push((key, 1..summary.position + 1));
@@ -168,9 +168,8 @@ impl Replica {
             && self.is_worth_comparing()
             && !self.peers_in_reach(cx).is_empty()
         {
-            let (from, oldest_id_millis) =
-                (self.damage.comparison.next_key.clone(), cx.expiry.complete_from());
-            let page = Page { from, next: None, oldest_id_millis, summaries: Vec::new() };
+            let (from, id_millis) = (self.damage.comparison.next_key.clone(), cx.expiry.complete());
+            let page = Page { from, next: None, id_millis, summaries: Vec::new() };
             let max_objects = cx.settings.limits.compared_objects;
             self.run_repair(cx, RepairWork::Summarize(Summarize { page, max_objects }));
         }
@@ -190,7 +189,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_compare(&mut self, cx: &mut Context, from: NodeId, page: Page) {
+    pub(super) fn on_compare(&mut self, cx: &mut Context, from: NodeId, mut page: Page) {
+        // The peer does not know that outcomes were dropped here under clocks that were ahead, so only objects are compared.
+        let Range { start, end } = page.id_millis;
+        if cx.expiry.forgotten().intervals().any(|it| start < it.start && it.start < end) {
+            page.summaries.iter_mut().for_each(|it| it.position = 0);
+        }
         if self.is_worth_comparing() {
             self.run_repair(cx, RepairWork::Compare(from, page));
         }
@@ -238,8 +242,7 @@ impl<O: Object> Visit<'_, O> {
 #[test]
 fn a_page_is_paid_for_by_changes_or_by_time() {
     let summaries = (0..100).map(|name| Summary { name, state: 0, position: 0, outcomes: 0 }).collect();
-    let (page, at) =
-        (Page { from: Vec::new(), next: None, oldest_id_millis: 0, summaries }, Duration::from_secs);
+    let (page, at) = (Page { from: Vec::new(), next: None, id_millis: 0..0, summaries }, Duration::from_secs);
     let mut comparison = Comparison::default();
     assert!(comparison.is_due(0, at(0)));
     comparison.note_sent(&page, 1000, at(10));

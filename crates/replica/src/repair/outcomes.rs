@@ -209,7 +209,7 @@ impl Supply {
 pub struct Restore {
     case: Case,
     outcomes: Vec<(Key, Kept)>,
-    horizon: u64,
+    complete: Range<u64>,
 }
 
 impl Restore {
@@ -225,7 +225,7 @@ impl Restore {
                 }
                 rows.push(row);
             }
-            if was_absent && kept.outcome.id.unix_millis() >= self.horizon {
+            if was_absent && self.complete.contains(&kept.outcome.id.unix_millis()) {
                 // The object may have been copied from a peer that had rightly dropped it.
                 let head = remains.head(key)?;
                 unexplained += u64::from(head.is_some_and(|head| !head.is_too_old(kept.outcome.id)));
@@ -363,8 +363,9 @@ impl Replica {
             (search.exhausted, search.passed) = (search.exhausted.with(seat), 0);
         }
         (search.stage, search.retry) = (Stage::Storing, Retry::default());
-        let horizon = cx.expiry.complete_from().max(self.losses.outcomes_given_up_before());
-        self.run_repair(cx, RepairWork::StoreOutcomes(Restore { case, outcomes, horizon }));
+        let mut complete = cx.expiry.complete();
+        complete.start = complete.start.max(self.losses.outcomes_given_up_before());
+        self.run_repair(cx, RepairWork::StoreOutcomes(Restore { case, outcomes, complete }));
     }
 }
 
@@ -532,7 +533,8 @@ mod tests {
         let (id, unheard, bytes) = (RequestId([0; 16]), Seats::NONE, Bytes::new());
         let outcome = Outcome { id, fingerprint: 0, position: 1, stamp: 0, unheard, bytes };
         let outcomes = vec![(crate::rig::key(), Kept { newest_id: 0, outcome })];
-        let (store, restore) = (Cached::default(), Restore { case: Case(0), outcomes, horizon: 0 });
+        let (store, restore) =
+            (Cached::default(), Restore { case: Case(0), outcomes, complete: 0..u64::MAX });
         assert!(restore.run(&mut Remains::new(&store, ShardId(0), &mut Vec::new())).is_ok());
         assert_eq!(store.0.borrow().len(), 2, "the outcome, and its place in the index");
     }

@@ -82,9 +82,9 @@ impl<'a, S: Store> Remains<'a, S> {
 
     pub fn sum_outcomes(
         &mut self,
-        oldest_id_millis: u64,
+        id_millis: &Range<u64>,
         through: &BTreeMap<Key, u64>,
     ) -> Result<BTreeMap<Key, u64>, S::Error> {
-        sum_outcomes(self.store, self.shard, oldest_id_millis, through, self.holes)
+        sum_outcomes(self.store, self.shard, id_millis, through, self.holes)
     }
 }
