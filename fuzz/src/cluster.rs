@@ -128,7 +128,13 @@ impl Cluster {
 
 fn clock(uptime: Duration) -> Clock {
     let wall_micros = UNIX_MILLIS * 1000 + uptime.as_micros() as u64;
-    Clock { uptime, wall_micros, passed_micros: wall_micros, passed_everywhere_micros: wall_micros }
+    Clock {
+        uptime,
+        wall_micros,
+        passed_micros: wall_micros,
+        passed_everywhere_micros: wall_micros,
+        unpassed_micros: wall_micros,
+    }
 }
 
 #[derive(Default)]

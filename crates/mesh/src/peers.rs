@@ -83,4 +83,7 @@ pub struct Clock {
     pub passed_micros: u64,
     /// The same for the clocks of all regions.
     pub passed_everywhere_micros: u64,
+    /// Unix microseconds that the clocks of a majority of regions have not passed, or 0 if too few are known.
+    /// Two majorities share a region, so no node has expired anything by a later time.
+    pub unpassed_micros: u64,
 }

@@ -111,7 +111,13 @@ mod tests {
 
     fn at(seconds: u64) -> Clock {
         let (uptime, micros) = (Duration::from_secs(seconds), (EPOCH + seconds) * 1_000_000);
-        Clock { uptime, wall_micros: micros, passed_micros: micros, passed_everywhere_micros: micros }
+        Clock {
+            uptime,
+            wall_micros: micros,
+            passed_micros: micros,
+            passed_everywhere_micros: micros,
+            unpassed_micros: micros,
+        }
     }
 
     fn edit(id_seconds: u64, arrived: Option<u64>) -> Call {

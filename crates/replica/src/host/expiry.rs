@@ -318,6 +318,7 @@ mod tests {
                     wall_micros: passed_micros,
                     passed_micros,
                     passed_everywhere_micros,
+                    unpassed_micros: passed_micros,
                 });
             }
         }

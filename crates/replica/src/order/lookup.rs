@@ -15,6 +15,7 @@
 use std::time::Duration;
 
 use trellis_lattice::{Object, Point};
+use trellis_mesh::Clock;
 
 use crate::object::history::Recorded;
 use crate::object::task::Caller;
@@ -64,7 +65,7 @@ impl Barrier {
 /// What this replica alone can tell of an id.
 pub enum Judgement {
     Recorded(Recorded),
-    /// It is so old that another replica may have dropped it, and said `IdExpired`.
+    /// It may be so old that another replica may have dropped it, and said `IdExpired`.
     MayBeWithheld(Outcome),
     /// It has no outcome here, and must not run.
     TooOld,
@@ -84,9 +85,11 @@ impl<O: Object> Visit<'_, O> {
         let is_old = millis < expiry.expired_before()
             || expiry.forgotten().contains(millis) && head.may_have_run(id)
             || head.is_too_old(id);
-        // A replica that is cut off has only its own clock, and a wrong one costs only a barrier.
-        let age = Duration::from_millis((self.cx.clock.wall_micros / 1000).saturating_sub(millis));
-        let may_be_withheld = is_old || age > expiry.life();
+        // This replica's own clock may be slow, so it goes by a majority's too, and is in doubt until it has heard those.
+        // A clock that is fast costs only a barrier.
+        let Clock { wall_micros, unpassed_micros, .. } = self.cx.clock;
+        let age = Duration::from_millis((wall_micros.max(unpassed_micros) / 1000).saturating_sub(millis));
+        let may_be_withheld = is_old || unpassed_micros == 0 || age > expiry.life();
         match self.recorded(id) {
             Recorded::No if is_old => Judgement::TooOld,
             Recorded::Yes(outcome) if self.has_lapsed(&outcome) => Judgement::TooOld,

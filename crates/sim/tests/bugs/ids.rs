@@ -417,16 +417,34 @@ fn and_at_one_whose_clock_fell_behind_in_that_cut() {
     );
 }
 
-/// North has heard no other clock since its start. See journal/bug-winner-told-expired.md.
+/// North has heard no other clock since its start.
 #[test]
-#[should_panic(expected = "but it was: won 1")]
-fn known_issue_a_replica_that_restarts_in_a_cut_with_a_slow_clock_shows_an_outcome_that_has_expired() {
+fn a_replica_that_restarts_in_a_cut_with_a_slow_clock_shows_no_outcome_that_has_expired() {
     when_one_store_has_dropped_an_outcome(
         "
         cut north
         crash north
         mend north
         skew -600 north
+        wait 3000
+        ann@west again               -> id_expired
+        ann@north again              -> no_majority
+    ",
+    );
+}
+
+/// Three clocks do not show which of them is the wrong one.
+#[test]
+fn nor_does_one_that_has_heard_only_two_other_clocks_since() {
+    when_one_store_has_dropped_an_outcome(
+        "
+        cut north south east
+        crash north
+        mend north
+        skew -600 north
+        wait 3000
+        reconnect
+        cut north
         wait 3000
         ann@west again               -> id_expired
         ann@north again              -> no_majority
