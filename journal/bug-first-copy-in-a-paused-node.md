@@ -1,6 +1,6 @@
 # A copy of an edit waited in a paused node, and counted again
 
-Status: fixed for a paused node, and for a copy that says when it was sent. It is open for one that does not, and between nodes while their clocks are in doubt.
+Status: fixed for a paused node, between nodes, and for a copy that says when it was sent. It is open for one that does not.
 
 ## How it showed
 
@@ -18,8 +18,9 @@ A worker refuses an edit with `overloaded` (`held_up`) if it has evidence of a d
 
 - The worker itself has not run for that long, or the node took over 10 s to start with its ports open. Requests may then come out of
   the sockets for a while, so this lasts as long as the stall did, up to 10 s.
-- The node that first took the request stamps it. That shows a delay in a relay or on a slow link. A stamp is made and read only
-  while no region's clock is behind, so a wrong clock alone keeps no edit out.
+- The node that first took the request stamps it. That shows a delay in a relay or on a slow link. A node that passes a request on
+  restamps it by the receiver's clock, which every answer shows. If a refusal shows that it had that clock wrong, it passes the request on again.
+  So neither clock need be right, and a wrong clock alone keeps no edit out.
 - A client may give the time of sending, which shows a delay in a gateway. The three libraries do, by the clock that this very node last showed them.
   So the first node compares it with its own clock, whatever the other regions' show.
 
@@ -34,7 +35,8 @@ The unit tests of `delays.rs`, and `an_edit_under_an_old_id_is_refused_only_if_i
 
 For up to 10 s after a pause, the node refuses edits whose ids are old or from a wrong clock. A library on a device whose clock is over 10 s slow
 has its first edit refused once, and sends it again. So has one at a node that is cut off and whose clock is ahead. Each edit costs three more readings
-of the clocks (not measured). Calls that are passed on carry the stamp, so the version between nodes is now 5.
+of the clocks (not measured). Calls that are passed on carry the stamp, and each frame of answers 8 bytes of time, so the version between nodes is now 6.
+An edit with such an id takes one more round trip if it is the first that a worker passes to a node whose clock differs.
 
 ## What remains
 
@@ -43,7 +45,5 @@ slow. That one must be taken, so this one counts again. `edits-10-first-copy-in-
 The time in its id cannot help. Take a list that has forgotten an add with an id from 80 s ago. In one history the first copy of that add arrives now.
 In the other, a device that is 80 s slow sends a new add, with an id from the same millisecond. Only the forgotten id tells them apart, and remembering it for longer only moves the bound.
 
-A node's stamp is read by another node's clock. While some region's clock is behind, or has not been heard since the start, the two may differ. Refusing by it
-could then keep every passed-on edit out for good, since the client sees only the first node's clock and can mend nothing. Going by a majority's clock was considered:
-two nodes that have heard different majorities can be an hour apart. So a copy that waits for over a minute between two nodes then counts again
-(`known_issue_an_edit_that_was_held_up_between_nodes_is_taken_while_a_regions_clock_is_unheard`). The two would have to compare their clocks directly, which only neighbours do.
+A delay between two nodes still goes unseen if the receiver's clock is behind what the sender expects by that very delay, to within 2 s.
+That takes a clock which was set back meanwhile, or a first call between two nodes whose clocks differ by that much.

@@ -1,6 +1,6 @@
 # A heal filled a disk that had room for all it fetched
 
-Status: open in part, for long lists
+Status: fixed
 
 ## How it showed
 
@@ -13,19 +13,26 @@ A catch-up writes each list to the log, and a checkpoint copies it to the store 
 already full brought checkpoints forward. [An earlier attempt](disk-stalls.md) failed because the log was then kept for 65 s
 whatever the store had, which is no longer so.
 
+Lists that have been asked for still come, and the window counted lists. With 200 lists of 140 KB, one window was the whole backlog.
+
+A rewrite of the store borrows room, which the log counts as free. The loan ended with the rewrite, though a reader may keep the old file open for longer.
+
 ## Fix
 
 The log is *crowded* while it holds more than a quarter of the room that is left beyond its reserve. Shards then checkpoint
 at once, and catch-ups ask for nothing more until that has freed the log.
 
+A listing gives each list's size. The lists in flight, with all that waits for the log, may take an eighth of the room (`spread/window.rs`).
+One list from each source is always allowed. A rewrite's loan ends when the old file is closed (`storage/src/store/room.rs`).
+
 ## Test
 
-`tests/cases/disks-07-heal-fills-the-disk`.
+`a_window_counts_the_bytes_of_the_objects_in_hand`, and `the_room_of_a_rewritten_file_counts_as_borrowed_until_its_last_reader_is_done`.
+On real processes, `tests/cases/disks-07-heal-fills-the-disk`, also with `:LISTS=200` and `:LISTS=2000`. The first of those failed in four runs of four.
+With the window alone, the second failed in one run of 14. That the loan was to blame is inferred, and was not seen.
 
 ## Cost
 
-None on a disk with room for four times its log. On a fuller one, checkpoints are more frequent and a heal takes longer.
-With room for only a few seconds of ordinary traffic, a catch-up may wait until room is made. Not measured under load.
-Lists that were already asked for still come, so there must be room for one window of them twice. With 2,000 lists of 14 KB
-in place of the test's short ones, that is much of the backlog, and the same disk still filled in two runs of three.
-With 200 lists of 140 KB (`LISTS=200`) it filled in four runs of four. A window that counts bytes, and not lists, has not been tried.
+None on a disk with over 32 GiB of room, and room for four times its log. On a fuller one, checkpoints are more frequent and a heal can take longer:
+a list counts with its whole size, though only its new edits may be sent. With room for only a few seconds of ordinary traffic, a catch-up may wait until room is made.
+Not measured under load. A list's outcomes are not counted, and a list must still fit twice. Each entry of a listing is about 2 bytes longer, and the version between nodes is now 6.

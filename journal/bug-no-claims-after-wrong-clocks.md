@@ -51,9 +51,8 @@ The same argument holds for the ids that got `id_expired`, which must never run.
 So more ids than that from fast devices, all expired under clocks that are ahead, can still hold their own list up for the time between two of them
 (`known_issue_more_ids_than_a_list_remembers_expire_ahead_of_their_time_and_hold_up_no_other`).
 
-Until the time of the wrong clocks has passed, replicas do not compare their outcomes in the background, and `trellis status --verify` refuses.
-Both compare only ids from after the last forgotten one. Holes are still found and repaired. A comparison would need an upper bound too,
-which has not been tried (`known_issue_outcomes_are_compared_again_once_the_clocks_are_right`).
+While that time passes, replicas cannot compare the outcomes of its ids, and `trellis status --verify` refuses. Before and after it they do
+(`outcomes_are_compared_again_once_the_clocks_are_right`): a comparison covers the ids between two forgotten intervals. That changed a message, so the version between nodes is now 6.
 
 If outcomes are lost on every replica, the gaps are closed, since the hole could not expire otherwise. Under clocks that are all ahead,
 that refuses such ids on every list until their time comes.

@@ -1,6 +1,6 @@
-# A node serves its peers before its own clients
+# A node served its peers before its own clients
 
-Status: open. No fix has been tried.
+Status: fixed
 
 ## How it showed
 
@@ -8,18 +8,25 @@ While [a thousand nodes](thousand-nodes.md) were being loaded, one was so busy w
 
 ## Cause
 
-Peers' edits are taken until the queue for the log is full, and a client's edit is refused once that queue is full, or sooner.
-A worker also takes all the frames that have come, but requests only for a limited time in each turn.
+Peers' edits were taken until the queue for the log was full, and a client's edit is refused once that queue is full, or sooner.
+A worker also took all the frames that had come, however long that took, but requests for only 2 ms in each turn.
 
 ## Fix
 
-None yet. Peers' edits could stop at a lower bound than clients', since they are sent again. But a replica that drops them must catch up,
-which costs more than merging them, so that needs measuring at the peak.
+- Peers' edits count for at most three quarters of whichever bound a client's request is held to (`host/outbox.rs`). They are dropped at
+  the same length of the queue as before, so no replica has to catch up sooner. Claims' messages no longer fall to such a flood either.
+- Live frames queue in the worker, and a turn takes 8 ms of them. Requests get 2 ms, or a quarter of what the turn has spent before them (`worker/lanes.rs`).
+
+Four peers merge each edit. So at these shares the clients of five equal nodes cannot make edits faster than they are merged.
 
 ## Test
 
-`known_issue_a_flood_of_edits_from_peers_gets_a_clients_edit_refused`, in `crates/replica/src/spread/edit.rs`. It shows the queue for the log, and not the time in a turn.
+`a_flood_of_edits_from_peers_gets_no_clients_edit_refused` in `spread/edit.rs`, and `under_a_flood_of_live_edits_turns_stay_short_and_clients_get_a_fifth_of_each` in `worker/lanes.rs`.
+
+It was also tried once by hand. One node's worker ran at `nice` 12 beside a busy loop, while three other regions took 10,000 edits a second between them.
+Of 3,000 edits by its own clients, 1,364 succeeded before the fix, and all after it. It needed no catch-up in either run.
 
 ## Cost
 
-None so far.
+The log's queue can be a quarter longer, and up to twice as long again with objects that claims have fetched. At a node that cannot keep up, peers' edits show later than
+they did. If they fill their queue they are dropped and caught up on, as before. Speed at the peak was not measured.

@@ -1,6 +1,6 @@
 # A winner's repeat was told `id_expired`
 
-Status: fixed. It is open for a replica that restarts in a cut with a slow clock.
+Status: fixed
 
 ## How it showed
 
@@ -40,11 +40,13 @@ On a list that may have run the id, that answer takes two round trips.
 The outcome of an id that is over an hour old, by the replica's own clock too, takes a round trip, and a minority answers `no_majority`.
 While a store has a hole where the outcome would be, the answer waits for the repair. Not measured. No format changed: a barrier says that it withholds by the time in its own id.
 
-## What remains
+## A slow clock in a cut
 
-A replica that is cut off goes by the clocks that it last heard, so its own may be wrong (`and_at_one_whose_clock_fell_behind_in_that_cut`).
-One that restarts in the cut has only its own. If that is over half a minute behind, it can show an outcome for which the others have said `id_expired`
-(`known_issue_a_replica_that_restarts_in_a_cut_with_a_slow_clock_shows_an_outcome_that_has_expired`). The outcome is the true one, and the id does not run again.
+A replica that restarted in a cut went by its own clock. If that was behind, it showed an outcome for which the others had said `id_expired`.
+It cannot tell two histories apart: it was down for a second and its clock is right, or it was down for two hours and its clock is two hours behind.
 
-Such a replica cannot tell two histories apart: it was down for a second and its clock is right, or it was down for two hours and its clock is two hours behind.
-In the first a repeat is promised its outcome, and in the second it must not get it. Answering `no_majority` in both would mend the rare one at the price of the usual one.
+So it now shows an outcome by itself only if a majority's clocks say that the id is young. Those that it has heard since its start will do, since their votes keep ticking.
+Two majorities share a region, so no replica can have dropped that outcome, unless clocks were set back in between.
+The tests are `a_replica_that_restarts_in_a_cut_with_a_slow_clock_shows_no_outcome_that_has_expired` and the story after it.
+
+That costs availability. A replica that has heard fewer than two other regions since its start answers every repeat and lookup with `no_majority`, also with a right clock.

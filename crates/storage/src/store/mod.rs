@@ -341,7 +341,7 @@ impl ObjectStore {
     /// Returns whether it did. Leaves the shard as it is if there is no room for a second copy.
     fn rewrite_if(&self, number: u32, due: impl Fn(&Shard) -> bool) -> Result<bool, StoreError> {
         let Some(old) = self.shard(number).filter(|shard| due(shard)) else { return Ok(false) };
-        let loan = Loan::new(&*self.disk, &self.borrowed_bytes)?;
+        let loan = Loan::new(&*self.disk, self.borrowed_bytes.clone())?;
         let put_off = || self.put_off.lock().unwrap_or_else(PoisonError::into_inner);
         let free = loan.free_at_start();
         if let Some((free_then, times)) = put_off().get_mut(&number) {
@@ -350,9 +350,10 @@ impl ObjectStore {
                 return Ok(false);
             }
         }
-        let expired = self.expired(number);
+        let (expired, old_file) = (self.expired(number), old.file.clone());
         match self.replace(old, |old, next| old.rewritten(next, &self.cache, &loan, &expired)) {
             Ok(bytes) => {
+                _ = old_file.debt.set(loan.into_debt());
                 self.rewritten_bytes.fetch_add(bytes, Relaxed);
                 put_off().remove(&number);
                 Ok(true)

@@ -9,12 +9,12 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::parity::{BLANK, Group, Parity, Stripe, xor_into};
-use super::room::Loan;
+use super::room::{Debt, Loan};
 use super::{Sizes, StoreError};
 use crate::disk::{OpenFile, is_unreadable, pieces};
 
@@ -95,11 +95,20 @@ pub(super) struct ShardFile {
     file: Box<dyn OpenFile>,
     stripes: Mutex<Vec<Stripe>>,
     is_flawed: AtomicBool,
+    /// Of the rewrite that replaced this file. The room comes back only once its last reader has closed it.
+    pub(super) debt: OnceLock<Debt>,
 }
 
 impl ShardFile {
     pub(super) fn new(id: FileId, sizes: Sizes, file: Box<dyn OpenFile>) -> Self {
-        Self { id, sizes, file, stripes: Mutex::default(), is_flawed: AtomicBool::new(false) }
+        Self {
+            id,
+            sizes,
+            file,
+            stripes: Mutex::default(),
+            is_flawed: AtomicBool::new(false),
+            debt: OnceLock::new(),
+        }
     }
 
     pub(super) fn length(&self) -> Result<u64, StoreError> {
