@@ -28,8 +28,8 @@ One list from each source is always allowed. A rewrite's loan ends when the old 
 ## Test
 
 `a_window_counts_the_bytes_of_the_objects_in_hand`, and `the_room_of_a_rewritten_file_counts_as_borrowed_until_its_last_reader_is_done`.
-On real processes, `tests/cases/disks-07-heal-fills-the-disk`, also with `:LISTS=200` and `:LISTS=2000`. The first of those failed in four runs of four.
-With the window alone, the second failed in one run of 14. That the loan was to blame is inferred, and was not seen.
+On real processes, `tests/cases/disks-07-heal-fills-the-disk`, also with `:LISTS=200`, which failed in four runs of four.
+With the window alone, `:LISTS=2000` failed in one run of 14. That the loan was to blame is inferred, and was not seen.
 
 ## Cost
 

@@ -261,6 +261,7 @@ mod tests {
         let (rig, peer) = (&mut Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
         rig.cx.settings.limits.unsynced_bytes = 1 << 12;
         assert_eq!(add(rig, 1), Ok(()));
+        rig.output();
         // The same bound as in `Shard::on_change`.
         for number in 1..1000 {
             if rig.cx.can_take_from_peers() {
