@@ -80,7 +80,7 @@ fn the_room_of_a_rewritten_file_counts_as_borrowed_until_its_last_reader_is_done
     let identity = crate::Identity { cluster: "test".into(), node: "one".into() };
     let folder = crate::DataFolder::open(temporary.path(), &identity).unwrap();
     let store = folder.open_store(crate::StoreOptions { memory_bytes: 1 << 20 }).unwrap();
-    let row = Row { table: Table::Objects, key: vec![0, 0, 0, 0, 1], value: Some(vec![7; 1000].into()) };
+    let row = Row { table: Table::Objects, key: vec![0, 0, 0, 0, 1], value: Some(vec![7; 1000]) };
     store.write(vec![row]).unwrap();
     let reader = store.shard(0);
     assert!(store.rewrite_if(0, |_| true).unwrap());
