@@ -47,6 +47,8 @@ pub enum Feature {
     Overload,
     /// Syncs of logs and stores fail. What they were to save can still be read, until the power goes.
     FailedSyncs,
+    /// As the storm ends, the operator accepts whatever damage the nodes report, and waits for no repair.
+    EarlyAcceptance,
 }
 
 impl Feature {
@@ -74,6 +76,8 @@ impl Feature {
             // Shedding is an answer that other seeds must never give, so CI runs these seeds besides, and not in their place.
             Self::Overload => 0.0,
             Self::FailedSyncs => 0.08,
+            // The word would end a repair that is stuck, and so hide it.
+            Self::EarlyAcceptance => 0.0,
         }
     }
 

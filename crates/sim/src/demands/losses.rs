@@ -27,6 +27,20 @@ impl World {
             && reported.all(|shard| self.keys_of(shard).iter().any(|key| self.has_no_whole_copy(key)))
     }
 
+    /// As a person may, who goes by `trellis status` alone. It must cost nothing that still has a copy.
+    pub fn accept_what_is_reported(&mut self) {
+        let shards = self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards);
+        let damaged = shards.filter(|it| it.has_forgotten || it.damage.holes + it.damage.objects > 0).count();
+        if damaged > 0 && self.shape.nodes().all(|node| self.is_running(node)) {
+            self.trace.event(self.now(), || "ACCEPT LOSS".into());
+            self.trace.counts.add("world: losses accepted early", 1);
+            for node in self.shape.nodes() {
+                let delay = self.dice.up_to(ms(300));
+                self.plan(node, delay, Step::Input(Input::AcceptLoss));
+            }
+        }
+    }
+
     /// Whether rot has hit the object, and no node has all of its acknowledged edits any more.
     pub(crate) fn has_no_whole_copy(&self, key: &Key) -> bool {
         let row_key = [&self.shard_of(key).0.to_be_bytes(), key.as_bytes()].concat();
