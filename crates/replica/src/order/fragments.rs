@@ -107,7 +107,7 @@ pub struct Fragments {
     /// When it was last on its way to pooling, or had rounds of it left.
     last_hopeful: Option<Duration>,
     first_tick: Option<Duration>,
-    /// Since when it has had a leader, and all seats have counted.
+    /// Since when it has applied what its leader committed, and all seats have counted.
     ordering_since: Option<Duration>,
 }
 
@@ -309,7 +309,9 @@ impl Replica {
     }
 
     fn is_ordering_with_all(&self, cx: &Context) -> bool {
-        self.can_order(cx) && self.standing.rejoined.covers(self.tenancy.seats())
+        self.can_order(cx)
+            && self.group.has_applied_in_term()
+            && self.standing.rejoined.covers(self.tenancy.seats())
     }
 
     fn awaits_commit(&self, cx: &Context) -> bool {

@@ -1084,9 +1084,8 @@ fn accept_loss_ends_the_wait_for_an_entry_that_was_never_committed() {
 
 /// Only west has applied the claim, and its row has rotted. The others have the entry, and cannot commit it before the
 /// operator has spoken for their logs. That word must not give up the claim as well.
-#[test]
-fn an_accepted_loss_does_not_give_up_a_claim_that_it_lets_the_logs_commit() {
-    tell(
+fn accept_a_loss_before_a_commit(delay_millis: u64) {
+    tell(&format!(
         "
         with log holes
         with 2 lists
@@ -1114,10 +1113,25 @@ fn an_accepted_loss_does_not_give_up_a_claim_that_it_lets_the_logs_commit() {
         heal
         wait 8000
         eve@east claim milk    -> no_majority
+        drop Raft.Append Raft.Heartbeat
+        drop Raft.RequestPreVote from central north south east
         accept-loss west central north south east
+        wait {delay_millis}
+        pass Raft
         settle
         rest
         fay@east claim milk    -> lost to annie
-    ",
-    );
+    "
+    ));
+}
+
+#[test]
+fn an_accepted_loss_does_not_give_up_a_claim_that_it_lets_the_logs_commit() {
+    [0, 8000].into_iter().for_each(accept_a_loss_before_a_commit);
+}
+
+#[test]
+#[should_panic(expected = "but it was: won 1")]
+fn known_issue_an_accepted_loss_gives_up_a_logged_claim_if_the_shard_commits_nothing_for_long() {
+    accept_a_loss_before_a_commit(15_000);
 }
