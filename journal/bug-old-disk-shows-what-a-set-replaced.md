@@ -1,5 +1,7 @@
 # An old disk showed what a set had replaced
 
+Status: the wrong list is fixed. The refusal that took its place is open.
+
 ## How it showed
 
 A session read milk 5, and sent an `only_seen` set to 3 to a node on a restored disk, behind a cut. That node then showed milk 8.
@@ -23,4 +25,6 @@ The random histories there no longer judge a view that the node would refuse.
 
 ## Cost
 
-Such a list cannot be read at that node until it reaches a peer. No format changes.
+Such a list cannot be read at that node until it reaches a peer, not even without a token, though a restarted replica is meant to answer from its disk.
+The checker rightly objects, in about one seed in 15,000. Leaving the edit out of such a read would hide an acknowledged edit at the node that took it, and was not tried.
+`known_issue_an_old_disk_behind_a_cut_shows_no_list_after_an_edit_that_it_cannot_place` shows it. No format changes.

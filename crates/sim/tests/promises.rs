@@ -529,3 +529,35 @@ fn a_repeat_that_is_acknowledged_after_a_failed_sync_survives_a_loss_of_power() 
     ",
     );
 }
+
+/// Bob's token names the retirement of north's first incarnation, and not its add. East's old disk has only the add.
+#[test]
+#[should_panic(expected = "but it was: behind")]
+fn known_issue_an_old_disk_behind_a_cut_shows_no_list_after_an_edit_that_it_cannot_place() {
+    tell(
+        "
+        with tiny limits
+        with ids for 2000
+        ann@north add milk 5        -> ok
+        wait 1000
+        copy east
+        bob@west claim tea          -> absent
+        crash north
+        heal
+        settle
+        wait 5000
+        bob@west claim tea session  -> absent
+        wait 5000
+        rest
+        bob@west read               -> milk 5
+        cut east
+        crash east
+        rollback east
+        mend east
+        wait 4000
+        cat@east read               -> milk 5, unverified
+        bob@east remove milk seen   -> ok
+        dan@east read               -> milk 5, unverified | empty, unverified
+    ",
+    );
+}
