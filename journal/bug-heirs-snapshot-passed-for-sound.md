@@ -15,13 +15,14 @@ so that one hole would not stop a shard in mid-move. The heir on the snapshot in
 
 ## Fix
 
-An heir counts as harmed if a peer knows that it has counted since its disk's time. Once it has rejoined nothing shows that any more,
-so it also counts as harmed while its log is short of its bar (`life/rejoin.rs`).
+An heir is outrun if a peer knows that it has counted since its disk's time, and notes that on its disk until its bar is met (`life/rejoin.rs`). So does a founder.
+
+At first it counted as harmed whenever its log was short of its bar. That let [one hole stop a shard](bug-one-hole-and-a-newcomer.md) again.
 
 ## Test
 
 `a_shard_stops_if_a_hole_an_heirs_snapshot_and_an_old_disk_take_an_entry_together`, in `crates/sim/tests/bugs/moving.rs`.
-The rule only ever keeps a bar higher, and is not in `crates/model`.
+In `crates/model`, the mistakes `OverlookOutrunNewcomers` and `ForgetThatANewcomerIsOutrun`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A held claim that was in a hole on every disk got a second winner
 
-Status: open in part. One old disk beside the holes is noticed, and two are not.
+Status: open in part. One old disk beside the holes is noticed. Two are only if a follower's hole names the entry.
 
 ## How it showed
 
@@ -28,16 +28,20 @@ An heir that has inherited a whole log does not, or one hole would stop a shard 
 
 For that, a restarted replica that hears of a lost hold tells of all the offers that it still has. And an heir gets no credit for a log that has lost a hold, whose name it would not know.
 
-**What cannot be told:** two old disks beside one hole, or one old disk beside two that can name nothing. The answers are then the same as after
+**A follower's hole shows a second harmed disk.** A leader sends no entry before it is on its disk. So if a replica voted for another seat in the term of
+an entry that it has lost, and no log has that entry, the leader's disk has lost it too (`is_from_another_leader`). The shard then stops beside two old disks as well.
+A follower that cast no vote in that term shows nothing. A leader whose record of the commit is whole stops the shard by that.
+
+**What cannot be told:** two old disks beside a hole in the leader's log that takes the commit too, or one old disk beside two that can name nothing. The answers are then the same as after
 faults in a minority, from which a shard must go on. For an offer, two of the harmed witnesses must name it, or be empty or known to be old.
 Counting any log that cannot tell was tried, and stopped a shard over an offer that only its asker had held (1 of 500 seeds with `log-holes`).
-`known_issue_a_claim_gets_a_second_winner_if_a_hole_and_two_old_disks_take_it_together` shows what is left. Stopping for it would let one hole and a power cut
+`known_issue_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disks_take_it_together` shows what is left. Stopping for it would let one hole and a power cut
 stop a shard, which `an_entry_that_only_one_damaged_log_had_bars_no_leader` forbids.
 
 ## Test
 
 `a_shard_stops_if_a_held_claim_is_in_a_hole_in_every_log` and `a_held_claim_that_is_left_in_one_log_needs_no_operator` in
-`crates/sim/tests/bugs/logs.rs`, and for old disks the stories from `a_shard_stops_if_holes_and_an_old_disk_…` on. The rule for holds is not in `crates/model`. It only ever keeps a replica from rejoining.
+`crates/sim/tests/bugs/logs.rs`, and for old disks the stories from `a_shard_stops_if_holes_and_an_old_disk_…` on. `crates/model/src/harm` has both rules.
 
 ## Cost
 
@@ -47,5 +51,6 @@ to a rejoining replica a new field. Older logs are read as before.
 If a majority's logs have holes in their last quarter second, with no note after them, the shard now waits for an operator even
 if entries follow those holes.
 
-A shard now waits for `accept-loss` if two disks are harmed, one has lost the only copy of an entry, and the replicas need all five answers to rejoin. That entry may never have been committed.
+A shard now waits for an operator if two disks are harmed, one has lost the only copy of an entry, and the replicas need all five answers to rejoin. That entry may never have been committed.
+A follower's hole and a leader's old disk are two such disks.
 The same goes for an offer, with three of its four witnesses. See [the wait that this leaves](bug-two-harmed-disks-stop-a-shard.md).

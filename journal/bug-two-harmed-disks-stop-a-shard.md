@@ -1,26 +1,33 @@
 # Two harmed disks can stop a shard that has lost nothing
 
-Status: open. It is the price of [allowing for an old disk beside harmed ones](bug-held-claim-in-every-hole.md).
+Status: open in part. A true word for the restarted disks ends the wait, with no loss accepted. Without an operator it does not end.
 
 ## How it showed
 
 A leader logs an entry that reaches nobody, and a hole takes it. A second disk is emptied or damaged, and a third node restarts. With all five
-connected, the shard answers `no_majority` until `accept-loss`. On `23ca281` it went on. Random stories that aim at this found it in about one of forty with two harmed disks.
+connected, the shard answers `no_majority`. On `23ca281` it went on. Random stories that aim at this found it in about one of forty with two harmed disks.
 
 ## Cause
 
-The answers are the same as if the entry had been committed by those three, and the third were on an old disk that shows no sign of it.
-Going on would then give an item a second winner.
+It is the price of [allowing for an old disk beside harmed ones](bug-held-claim-in-every-hole.md). The answers are the same as if the entry had been committed by those three,
+and the third were on an old disk that shows no sign of it. Going on would then give an item a second winner.
 
 ## Fix
 
-None can do without the operator, since the two histories cannot be told apart.
+Only the restarted disks are in doubt, so `trellis vouch` ends the wait, and `status` now says so. An heir that had already rejoined did not take its last tenant's word, and now does.
+If that tenant left while running and has restarted since, no word is taken for it, and the shard still needs `accept-loss`.
+
+Three ways to do without the operator were worked out and not built:
+
+- **Ask the peers about the third disk.** They cannot know what it acknowledged just before it stopped.
+- **Count a second hole only if its log had come as far as the entry.** A disk that is both old and damaged would then pass for sound.
+- **Believe a leader's note that it had not committed the entry.** That takes a new record in the log. And the entry may be of an offer that was decided in one round trip, and the last sign of it.
 
 ## Test
 
-`known_issue_a_shard_goes_on_though_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed` and
-`accept_loss_ends_the_wait_for_an_entry_that_was_never_committed`, in `crates/sim/tests/bugs/logs.rs`.
+In `crates/sim/tests/bugs/logs.rs`, `known_issue_a_shard_goes_on_though_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed` and the three stories after it.
+In `moving.rs`, `an_heir_that_has_rejoined_takes_its_last_tenants_word`. `crates/model/src/harm` checks that true words are enough after any two faults.
 
 ## Cost
 
-The shard orders nothing until the operator acts. In 900 random stories with one or two harmed disks, every answered claim still stood at the end, also where `accept-loss` was given.
+The shard orders nothing until the operator acts.

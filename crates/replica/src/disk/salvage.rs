@@ -303,6 +303,10 @@ impl Replica {
                 let committed = (term > 0).then_some(LogEnd { term, index: hard.commit });
                 self.standing.disk.forgot = self.standing.disk.forgot.max(committed);
                 self.note_term(hard.term);
+                let own = &mut self.group.log_mut().hard;
+                if (own.term, own.vote) == (hard.term, raft::INVALID_ID) {
+                    own.vote = hard.vote;
+                }
             }
             Record::Snapshot { start, .. } => {
                 self.standing.disk.forgot = self.standing.disk.forgot.max(Some(start));

@@ -16,6 +16,8 @@ use trellis_lattice::Origin;
 
 use super::lives::Life;
 use crate::Seat;
+use crate::order::group::raft_id;
+use crate::order::raft_log::{Hard, LogEnd};
 use crate::spread::progress::Progress;
 
 /// Whether a promise that no disk has any more may have been made by a whole `quorum`, when so many disks are known to be `harmed`.
@@ -24,6 +26,13 @@ use crate::spread::progress::Progress;
 /// beside a single harmed one, or one fault could stop a shard over an entry or an offer that was never decided.
 pub fn may_be_lost(harmed: usize, quorum: usize) -> bool {
     harmed >= quorum || harmed >= 2 && harmed + 1 == quorum
+}
+
+/// Whether the seat voted for another in the term of this entry, and so cannot have made it.
+///
+/// A leader sends nothing before it is on disk. So if no log has the entry any more, a second disk is harmed, though it may show no sign.
+pub fn is_from_another_leader(entry: LogEnd, hard: Hard, seat: Seat) -> bool {
+    entry.term == hard.term && ![raft::INVALID_ID, raft_id(seat)].contains(&hard.vote)
 }
 
 /// Tells a data folder's files from every copy of them.
@@ -61,10 +70,10 @@ impl LastRejoined {
         self.0[seat.index()] >= (since, 1)
     }
 
-    /// Whether this knows of a later one in the same tenancy than the seat's `own` disk does.
-    pub fn outruns(&self, own: &Self, seat: Seat) -> bool {
-        let ((since, count), (own_since, own_count)) = (self.0[seat.index()], own.0[seat.index()]);
-        since == own_since && count > own_count
+    /// Whether this knows of a later one in the tenancy `since` than the seat's `own` disk does.
+    pub fn outruns(&self, own: &Self, seat: Seat, since: u64) -> bool {
+        let known = self.0[seat.index()];
+        known.0 == since && known > own.0[seat.index()]
     }
 }
 

@@ -120,6 +120,11 @@ impl Fragments {
         self.reached = self.reached.max(end);
     }
 
+    /// Whether this seat's log once came further than it does now. Links alone may be a peer's.
+    pub fn has_own_hole(&self) -> bool {
+        self.reached.index > 0
+    }
+
     /// Whether there are any, and no later entry is known to have been in a hole.
     pub fn reach_the_end(&self) -> bool {
         self.links.keys().next_back().is_some_and(|last| *last >= self.reached)

@@ -21,7 +21,7 @@
 //! | `await MESSAGES` | lets time pass until one of each name, on each link named, is held or has newly come |
 //! | `forge OLD as NEW in MESSAGES` | in those held, replaces a word with another as long: their sender lies |
 //! | `expect no MESSAGES` | none is held |
-//! | `await NODE leads\|rejoined\|settled\|stalled\|behind\|damaged\|lost [of SHARD]`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
+//! | `await NODE leads\|rejoined\|settled\|stalled\|behind\|damaged\|lost\|vouchable [of SHARD]`, `expect NODE [not] leads\|…` | lets time pass until so; demands it now |
 //! | `campaign NODE`, `elect NODE` | it stands for election now, whoever leads; and time passes until it has won |
 //!
 //! Of two rules for one message the later counts. `heal` passes everything.
@@ -150,6 +150,7 @@ impl Teller {
             "lost" => |status| status.damage.is_lost,
             "settled" => |status| status.settled,
             "stalled" => |status| status.stalled,
+            "vouchable" => |status| status.awaits_word && !status.has_forgotten,
             "behind" => |status| status.catching_up,
             _ => return Err(nonsense(state)),
         };

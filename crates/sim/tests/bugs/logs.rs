@@ -984,11 +984,34 @@ fn so_it_does_if_two_holes_and_an_old_disk_take_it() {
     an_entry_is_lost_beside_an_old_disk("erase annie north \n rollback west");
 }
 
-/// The answers are the same as if central alone had had an entry that was never committed, and one fault must not stop a shard.
+/// Central voted for west, so it had the entry from west's disk. That nobody has it now shows a second harmed disk.
+#[test]
+fn so_it_does_if_a_followers_hole_and_two_old_disks_take_it() {
+    an_entry_is_lost_beside_an_old_disk("rollback west north");
+}
+
+/// The hole is in the leader's log, and has taken all that told of the entry and its commit. The answers are the same as if
+/// there had been no claim, and one fault must not stop a shard.
 #[test]
 #[should_panic(expected = "two replicas agreed on different states")]
-fn known_issue_a_claim_gets_a_second_winner_if_a_hole_and_two_old_disks_take_it_together() {
-    an_entry_is_lost_beside_an_old_disk("rollback west north");
+fn known_issue_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disks_take_it_together() {
+    tell(
+        "
+        with log holes
+        bob@west add milk 1    -> ok
+        wait 1000
+        copy central north
+        cut south east
+        wait 3000
+        annie@west claim milk session -> won 1
+        crash west central north
+        erase * west
+        rollback central north
+        heal
+        wait 15000
+        eve@east claim milk    -> no_majority
+    ",
+    );
 }
 
 /// Central has its last entries behind one hole, and has lost a hold in another. Its heir gets the entries, and not the hold's name.
@@ -1030,52 +1053,79 @@ fn a_lost_hold_is_not_forgotten_when_its_seat_passes_on() {
     );
 }
 
-/// Only west had annie's entry, so it was never committed. But the answers would be the same if north were on an old disk, and
-/// the entry had been committed with central's help and its own.
+/// Only west had annie's entry, so it was never committed. But the answers would be the same if a disk that has restarted
+/// were an old one, and the entry had been committed with central's help and its own.
+fn a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed(restarted: &str, then: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft Offer Report Confirmed from west
+        annie@west claim milk session
+        wait 2000
+        cat@west:1 add eggs 1  -> ok
+        wait 400
+        crash west central {restarted}
+        erase annie west
+        wipe central
+        heal
+        wait 15000
+        {then}
+        eve@east claim milk    -> won 1
+    "
+    ));
+}
+
 #[test]
 #[should_panic(expected = "but it was: no_majority")]
 fn known_issue_a_shard_goes_on_though_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed() {
-    tell(
-        "
-        with log holes
-        with 2 lists
-        bob@west add milk 1    -> ok
-        wait 1000
-        drop Raft Offer Report Confirmed from west
-        annie@west claim milk session
-        wait 2000
-        cat@west:1 add eggs 1  -> ok
-        wait 400
-        crash west central north
-        erase annie west
-        wipe central
-        heal
-        wait 15000
-        eve@east claim milk    -> won 1
-    ",
+    a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed("north", "");
+}
+
+#[test]
+fn accept_loss_ends_the_wait_for_an_entry_that_was_never_committed() {
+    let then = "accept-loss west central north south east \n wait 15000";
+    a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed("north", then);
+}
+
+#[test]
+fn so_does_a_word_for_the_disks_that_have_only_restarted() {
+    for restarted in ["north", "north south east"] {
+        let then = format!("expect north vouchable \n vouch {restarted} \n wait 5000");
+        a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed(restarted, &then);
+    }
+}
+
+/// North's disk is the old one, and the words for the others are true.
+#[test]
+fn no_true_word_ends_the_wait_for_an_entry_that_was_committed() {
+    an_entry_is_lost_beside_an_old_disk(
+        "wipe west \n rollback north \n crash south east \n heal \n wait 5000 \n vouch west central south east",
     );
 }
 
-/// The same story, with the operator's word.
+/// Central was cut off as the cluster was founded, so its log is empty. But it has lost nothing.
 #[test]
-fn accept_loss_ends_the_wait_for_an_entry_that_was_never_committed() {
+fn one_hole_stops_no_shard_though_a_founder_has_yet_to_get_an_entry() {
     tell(
         "
         with log holes
+        with no head start
         with 2 lists
+        cut central
+        await west leads
         bob@west add milk 1    -> ok
-        wait 1000
+        wait 3000
         drop Raft Offer Report Confirmed from west
         annie@west claim milk session
         wait 2000
         cat@west:1 add eggs 1  -> ok
         wait 400
-        crash west central north
+        crash west central north south east
         erase annie west
-        wipe central
         heal
-        wait 15000
-        accept-loss west central north south east
         wait 15000
         eve@east claim milk    -> won 1
     ",

@@ -1,0 +1,30 @@
+# Signs that three disks had lost a claim were dropped on the way
+
+Status: fixed.
+
+## How it showed
+
+Restating the rules for harmed disks in `crates/model/src/harm` showed two ways to a second winner with no operator. Stories confirmed both.
+
+- A disk that is known to be old rejoins, and waits for a claim. The other two disks with that claim are then emptied.
+- A hole takes a claim, another disk is emptied, and a third is an old one. The node with the hole then loses its seat.
+
+## Cause
+
+A disk that is outrun, or cannot tell how far its log had come, counted as such only until it had rejoined. Only an empty one went on counting while no log met its bar.
+
+A last tenant handed on the entries from behind its holes, but not how far its log had come. So nobody named the lost entry any more.
+
+## Fix
+
+All three kinds of disk count while no log meets their bar (`awaits_acceptance` in `life/rejoin.rs`).
+An heir that gets no whole log takes over how far that log had come (`life/succession.rs`).
+
+## Test
+
+`a_disk_that_is_known_to_be_old_is_no_better_for_having_rejoined` in `crates/sim/tests/rules/rejoining.rs`, and `an_heir_tells_of_the_entry_…` in `crates/sim/tests/bugs/moving.rs`.
+In `crates/model`, the mistakes `TrustAnUnmetBarUnlessEmpty` and `InheritNoLostEntries`.
+
+## Cost
+
+A move no longer ends [the wait after two harmed disks](bug-two-harmed-disks-stop-a-shard.md). The promises have one more field, in wire version 6.
