@@ -2,11 +2,13 @@
 //!
 //! - [`rejoin`]: Raft among five seats whose disks forget, with votes and acknowledgements in flight.
 //! - [`offers`]: ordering in one round trip, over a Raft log that is taken on trust from the first model.
+//! - [`harm`]: when holes, old disks and moves stop a shard, and when they must not.
 //!
 //! Each model takes bounds and, optionally, a *mistake*: one rule left out. A rule is known to be needed,
 //! and a model known to see it, when [`search`] finds a trace for its mistake. The models share no code
 //! with the replica, so whoever changes a rule there must change it here. Each names the files it follows.
 
+pub mod harm;
 pub mod offers;
 pub mod rejoin;
 pub mod search;
