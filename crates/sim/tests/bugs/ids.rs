@@ -483,3 +483,25 @@ fn a_claim_does_not_run_again_at_a_node_that_crashed_just_after_it_repaired_its_
     "
     ));
 }
+
+/// No clocks have been believed yet. West then hears from one founded disk and an empty one, as at a founding,
+/// and would go by the earliest clock since its own start.
+#[test]
+fn a_restart_beside_an_empty_disk_is_no_founding_that_believes_wrong_clocks() {
+    tell(
+        "
+        with 3 regions
+        with skew 400000 west central
+        bob@west add milk 1  -> ok
+        skew 400000 north
+        wait 3000
+        crash west central
+        wipe central
+        mend west central
+        skew 400000 west central
+        settle
+        wait 3000
+        ann@west claim milk  -> won 1
+    ",
+    );
+}
