@@ -70,22 +70,17 @@ impl Mistake {
     pub fn story(self) -> Option<Vec<Step>> {
         let fail = |seat, disk| Step::Restart { seat, disk };
         let weigh = |seat| Step::Weigh { seat, heard: Set::below(SEATS).without(seat) };
-        let harm = match self {
-            Self::OverlookOutrunNewcomers | Self::ForgetThatANewcomerIsOutrun => {
-                [fail(2, Disk::Sound), Step::Move { seat: 2 }, fail(2, Disk::Outrun)]
-            }
-            Self::CreditAnyInheritedLog => {
-                [fail(2, Disk::Empty), Step::Move { seat: 2 }, fail(0, Disk::Holed)]
-            }
-            Self::InheritNoLostEntries => {
-                [fail(2, Disk::Empty), fail(0, Disk::Holed), Step::Move { seat: 0 }]
-            }
-            _ => return None,
-        };
+        let (hole, old) = (fail(0, Disk::Holed), fail(1, Disk::Old));
         let mut story = vec![Step::Begin { holders: 3, with_founder: false }];
-        story.extend(harm);
-        story.extend((!harm.contains(&fail(0, Disk::Holed))).then_some(fail(0, Disk::Holed)));
-        story.extend([fail(1, Disk::Old), weigh(2), weigh(1)]);
+        story.extend(match self {
+            Self::OverlookOutrunNewcomers | Self::ForgetThatANewcomerIsOutrun => {
+                vec![fail(2, Disk::Sound), Step::Move { seat: 2 }, fail(2, Disk::Outrun), hole, old]
+            }
+            Self::InheritNoLostEntries => vec![hole, old, fail(2, Disk::Empty), Step::Move { seat: 0 }],
+            Self::CreditAnyInheritedLog => vec![hole, old, fail(2, Disk::Empty), Step::Move { seat: 2 }],
+            _ => return None,
+        });
+        story.extend([weigh(2), weigh(1)]);
         Some(story)
     }
 }
