@@ -1,7 +1,7 @@
 //! When restarts may stop a shard from ordering, and the operator who then vouches for the disks.
 //!
 //! An operator who vouched at every delay would hide a replica that fails to rejoin by itself. So the world gives no word
-//! unless a majority has been down or rejoining at once, and some node that must answer never will.
+//! unless a majority has been down or rejoining at once, and some node that must answer never will, or two disks are harmed.
 
 use std::time::Duration;
 
@@ -73,7 +73,9 @@ impl World {
 
     /// As `trellis vouch` does it: for each node that waits, unless the node knows better.
     pub(super) fn vouch_if_the_contract_asks_for_it(&mut self) {
-        if !self.outages.iter().any(|shard| self.lacks_an_answer_for_good(*shard)) {
+        let is_stopped =
+            |shard: &ShardId| self.lacks_an_answer_for_good(*shard) || self.doubts_a_third_disk(*shard);
+        if !self.outages.iter().any(is_stopped) {
             return;
         }
         for node in self.shape.nodes() {
@@ -90,6 +92,18 @@ impl World {
                 self.vouch_for(node);
             }
         }
+    }
+
+    /// Whether all have rejoined and none leads, beside a log that has lost records and a second harmed disk. The others
+    /// then wait in case one of theirs is an old one: see `journal/bug-two-harmed-disks-stop-a-shard.md`.
+    fn doubts_a_third_disk(&self, shard: ShardId) -> bool {
+        let tenants = self.map.tenants(shard);
+        let statuses = || tenants.iter().filter_map(|it| Some((it.node, self.shard_status(it.node, shard)?)));
+        let is_harmed =
+            |(node, it): &(NodeId, ShardStatus)| it.has_forgotten || self.forgetful.contains(node);
+        statuses().filter(|(_, it)| it.rejoined && it.stalled && it.leader.is_none()).count() == tenants.len()
+            && statuses().any(|(_, it)| it.has_forgotten)
+            && statuses().filter(is_harmed).count() >= 2
     }
 
     /// Whether a tenant is gone, or the last tenant of a moving seat is, and has not been declared destroyed.
