@@ -63,6 +63,18 @@ find 37 by themselves. The two adoption mistakes and `TakeAnswersToEarlierLives`
 hand. Seconds of walking did not find the two of these that we tried, and they lie outside the searched bounds, so a
 flaw of that depth could still be hiding.
 
+**Harmed disks** (`harm`) came later, with [the rules that stop a shard](bug-held-claim-in-every-hole.md) when a majority may have lost a claim. It has one entry or one offer, no messages,
+and every kind of disk: old, known to be old, holed, open-ended and empty, with founders, heirs, and words for heirs and their last tenants. Restarts have no limit.
+It checks progress too: one fault never stops a shard, and after two, true words are enough.
+
+| Name | Harmed disks | Moves | States |
+|---|---|---|---|
+| entry | 3 | 1 | 3,188,404 |
+| offer | 4 | 1 | 1,050,039 |
+
+Both are clean, and so are walks with six harmed disks and two moves. All 18 planted mistakes are caught, four of them by stories.
+Writing it showed [two ways to a second winner](bug-signs-of-a-loss-were-dropped.md). It leaves out `accept-loss`, restores, a disk with two faults at once, and a follower that cast no vote.
+
 ## What was not
 
 - **A chain, a change of leader and an old disk together**, and two restarts among offers, were only walked. So were
