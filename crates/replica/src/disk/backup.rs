@@ -62,7 +62,7 @@ impl<O: Object> Shard<O> {
         let has_log = replica.standing.disk.forgot.is_none() && replica.fragments.is_empty();
         let is_whole = has_log && replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
         // `have` may be lost with the edits that only this replica had, but the log still names their objects.
-        let unspread = replica.unspread.first_edits().chain(replica.unspread_edits.all());
+        let unspread = replica.unspread.first_edits().chain(replica.unshared_edits());
         let unspread = unspread.filter(|_| replica.damage.exists());
         let unspread = unspread.map(|(key, dot)| (key.clone(), Seen::from_iter([dot])));
         is_whole.then(|| Reach {

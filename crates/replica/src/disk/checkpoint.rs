@@ -256,6 +256,7 @@ impl<O: Object> Shard<O> {
             self.replica.write(cx, &Record::Present(cx.expiry.present()));
             self.replica.checkpoints.next = cx.now();
             self.replica.unspread.is_log_damaged = true;
+            self.replica.unspread_edits.is_log_damaged = true;
             self.checkpoint(cx);
         }
     }
@@ -307,7 +308,7 @@ impl<O: Object> Shard<O> {
             for key in keys {
                 let slot = self.cache.slots.get_mut(key).expect("a changed object stays in memory");
                 slot.listed_dirty = false;
-                self.replica.note_stored_edits(cx, key, slot.seen());
+                self.replica.note_stored_edits(key, slot.seen());
                 draft.copies.retain(|(earlier, _)| earlier != key);
                 if slot.object.edits_to_encode() > BACKLOGS_ENCODED_HERE * cx.settings.limits.backlog_edits {
                     draft.copies.push((key.clone(), Box::new(slot.copy_row())));

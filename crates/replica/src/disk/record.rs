@@ -65,6 +65,6 @@ pub enum Record<'a> {
     Unnamed(Seen),
     /// The shard's `have` at some time before its base was lost.
     FormerHave(Seen),
-    /// The objects that the checkpoint before it has stored with edits which no peer is known to have.
+    /// The objects that the checkpoint before it has stored with edits which some peer is not known to have.
     UnspreadEdits(BTreeMap<Origin, Edited>),
 }

@@ -332,7 +332,7 @@ impl Replica {
 
     /// A store that was removed or put back has no hole to repair. Only the log tells which edits a later one had.
     fn look_for_unstored_edits(&mut self) {
-        let named: Seen = self.unspread_edits.all().map(|(_, dot)| dot).collect();
+        let named: Seen = self.own_unspread_edits().map(|(_, dot)| dot).collect();
         let Salvage { own_edits, gaps, .. } = &mut self.checkpoints.salvage;
         for dot in named.iter().filter(|dot| !dot.origin.is_shadow() && !self.damage.exists()) {
             if !own_edits.has(dot) && dot.number >= self.streams.next_of(dot.origin).number {

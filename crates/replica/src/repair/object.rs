@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Object, Point, Seen};
+use trellis_lattice::{Dot, Key, Object, Origin, Point, Seen};
 use trellis_mesh::{Health, Lane, NodeId};
 
 use super::lineage::lineage_of;
@@ -388,10 +388,12 @@ impl<O: Object> Visit<'_, O> {
         let may_be_orphan =
             self.may_be_orphan() || self.missing_first_edit().is_some() && !heard.covers(others);
         let well = in_reach.and(self.replica.seats_at_least(self.cx, Health::Well));
+        // The mark need not cover such an edit, if it was ahead of its stream or the base is lost too.
+        let lacks_stored_edit = self.lacked_stored_edits().next().is_some();
         let own = self.provisional();
         let has_turns = best > Coverage::Behind && own.entries.is_empty() && !may_be_orphan;
-        let is_whole = has_turns
-            && (heard.covers(others) || best == Coverage::Everything && !own.is_disputed && !is_accepted);
+        let needs_all = own.is_disputed || is_accepted || lacks_stored_edit;
+        let is_whole = has_turns && (heard.covers(others) || best == Coverage::Everything && !needs_all);
         own.is_usable |= has_turns && heard.covers(well);
         own.is_lost = has_heard_enough && !own.is_usable && best == Coverage::Behind;
         match () {
@@ -479,26 +481,42 @@ impl<O: Object> Visit<'_, O> {
         self.replica.losses.note_lost(self.cx.clock.wall_micros / 1000, &self.slot.key, spans.into_iter());
     }
 
+    /// How far the object has come with an origin of the mark, or some peer with a sound copy of it.
+    fn saved_through(&self, origin: Origin) -> u64 {
+        let marked = self.replica.damage.case.as_ref().map_or(0, |(_, mark)| mark.have.get(origin));
+        let testimonies = &self.replica.damage.objects[&self.slot.key].testimonies;
+        // An answer may be from before the peer got an edit that was on its way, so its progress counts too.
+        let reached = |seat: Seat| {
+            let short = testimonies[seat.index()].as_ref()?.short.as_ref()?;
+            let answered = short.iter().find(|it| it.origin == origin).map_or(marked, |it| it.number);
+            let progress = self.replica.sources.get(self.replica.tenancy.node(seat));
+            Some(answered.max(progress.map_or(0, |it| it.progress.have.get(origin))))
+        };
+        self.replica.tenancy.others().iter().filter_map(reached).fold(self.merged_through(origin), u64::max)
+    }
+
+    /// The edits that a checkpoint has stored in the object's row, and that it has not got back.
+    fn lacked_stored_edits(&self) -> impl Iterator<Item = Dot> {
+        // A name may be from before the edit had spread, and its origin may have been retired since.
+        let is_retired = |dot: Dot| {
+            self.slot.has_retired()
+                && self.slot.seen().get(dot.origin) == 0
+                && self.saved_through(dot.origin) >= dot.number
+        };
+        let named = self.replica.unspread_edits.of(&self.slot.key);
+        named.filter(move |dot| !self.has_merged(*dot) && !is_retired(*dot))
+    }
+
     /// Says which of those edits were this object's, so that no backup passes for whole without them.
     fn note_missing_edits(&mut self) {
         let Some((_, mark)) = &self.replica.damage.case else { return };
         let (key, unspread) = (&self.slot.key, &self.replica.unspread_edits);
-        let own = &self.replica.damage.objects[key];
-        // An answer may be from before the peer got an edit that was on its way, so its progress counts too.
-        let reached = |seat: Seat, last: Dot| {
-            let short = own.testimonies[seat.index()].as_ref()?.short.as_ref()?;
-            let answered =
-                short.iter().find(|it| it.origin == last.origin).map_or(last.number, |it| it.number);
-            let progress = self.replica.sources.get(self.replica.tenancy.node(seat));
-            Some(answered.max(progress.map_or(0, |it| it.progress.have.get(last.origin))))
-        };
         let may_be_missing = |last: &Dot| {
-            let peers = self.replica.tenancy.others().iter().filter_map(|seat| reached(seat, *last));
-            let saved = peers.fold(self.merged_through(last.origin), u64::max);
-            saved < last.number.min(unspread.unnamed_through(last.origin))
+            self.saved_through(last.origin) < last.number.min(unspread.unnamed_through(last.origin))
         };
-        let unnamed: Vec<Dot> = mark.have.iter().filter(|it| !own.is_intact && may_be_missing(it)).collect();
-        let named: Vec<Dot> = unspread.of(key).filter(|dot| !self.has_merged(*dot)).collect();
+        let is_intact = self.replica.damage.objects[key].is_intact;
+        let unnamed: Vec<Dot> = mark.have.iter().filter(|it| !is_intact && may_be_missing(it)).collect();
+        let named: Vec<Dot> = self.lacked_stored_edits().collect();
         self.replica.losses.note_missing(None, unnamed);
         self.replica.losses.note_missing(Some(key), named);
     }

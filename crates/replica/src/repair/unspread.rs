@@ -111,6 +111,6 @@ impl Replica {
         self.unspread.names.retain(|_, dot| has_peers && !has_spread(*dot));
         self.unspread.unnamed.retain(|dot| has_peers && !has_spread(dot));
         self.unspread.is_log_damaged &=
-            !self.unspread.names.is_empty() || self.unspread_edits.all().next().is_some();
+            !self.unspread.names.is_empty() || self.unshared_edits().next().is_some();
     }
 }

@@ -1,8 +1,10 @@
-//! Which objects have stored edits that only this node has.
+//! Which objects have stored edits that some replica lacks.
 //!
-//! A replica that has lost a row knows which of its edits no peer has, but a dot does not tell its object. It could
+//! A replica that has lost a row knows which of its edits no sound peer has, but a dot does not tell its object. It could
 //! then only guess whether the row had any, and would either hide a loss from backups or report many that are none.
 //! So each checkpoint notes the objects that it stores with such edits, and the log keeps that apart from the store.
+//!
+//! Any of the peers that have an edit may lose the same row. So an edit is named until all have it, whoever made it.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +15,9 @@ use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::replica::{Replica, node_of};
 
-/// For each origin in a shard. Beyond it, any lost row may have had such edits.
-const MAX_NAMES: usize = 1024;
+/// For each origin in a shard, at least so many of the objects that it edited last are named. Any lost row may have had
+/// its earlier edits.
+const NAMES_KEPT: usize = 1024;
 
 /// The stored edits of one origin that are numbered above `after` are all in these objects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,11 +27,33 @@ pub struct Edited {
     objects: BTreeMap<Key, u64>,
 }
 
+impl Edited {
+    fn name(&mut self, key: &Key, number: u64) {
+        let last = self.objects.entry(key.clone()).or_default();
+        *last = number.max(*last);
+        if self.objects.len() > NAMES_KEPT + NAMES_KEPT / 4 {
+            let mut numbers = Vec::from_iter(self.objects.values().copied());
+            let dropped = numbers.len() - NAMES_KEPT;
+            self.forget_through(*numbers.select_nth_unstable(dropped - 1).1);
+        }
+    }
+
+    fn forget_through(&mut self, number: u64) {
+        if number > self.after {
+            self.after = number;
+            self.objects.retain(|_, last| *last > number);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct UnspreadEdits {
     named: BTreeMap<Origin, Edited>,
     /// The shard's `have` at its latest checkpoint. Later edits are in the log, so no lost row takes them.
     pub stored: Seen,
+    /// As for [the names of new objects](super::unspread::Unspread::is_log_damaged). While a region is away there are always
+    /// some names, so this one does not hold back a record with edits that no peer has.
+    pub is_log_damaged: bool,
 }
 
 impl UnspreadEdits {
@@ -37,17 +62,11 @@ impl UnspreadEdits {
         self.named.extend(named);
     }
 
-    /// The object's last stored edit of each origin, where no peer is known to have it.
+    /// The object's last stored edit of each origin, where some peer is not known to have it.
     pub fn of(&self, key: &Key) -> impl Iterator<Item = Dot> {
         self.named
             .iter()
             .filter_map(|(origin, it)| Some(Dot { origin: *origin, number: *it.objects.get(key)? }))
-    }
-
-    pub fn all(&self) -> impl Iterator<Item = (&Key, Dot)> {
-        self.named.iter().flat_map(|(origin, it)| {
-            it.objects.iter().map(|(key, number)| (key, Dot { origin: *origin, number: *number }))
-        })
     }
 
     /// An origin's edits up to this number may be in any row.
@@ -57,27 +76,41 @@ impl UnspreadEdits {
 }
 
 impl Replica {
+    /// How far every peer is known to have come with an origin. Without peers, every lost row counts as a loss anyway.
     fn spread_through(&self, origin: Origin) -> u64 {
-        self.sources.known.iter().map(|it| it.progress.have.get(origin)).max().unwrap_or(0)
+        let have =
+            |seat| self.sources.get(self.tenancy.node(seat)).map_or(0, |it| it.progress.have.get(origin));
+        self.tenancy.others().iter().map(have).min().unwrap_or(u64::MAX)
     }
 
-    /// For each object that a checkpoint stores. A replica without peers takes every lost row for a loss anyway.
-    pub fn note_stored_edits(&mut self, cx: &Context, key: &Key, seen: &Seen) {
-        for Dot { origin, number } in
-            seen.iter().filter(|it| it.is_edit() && node_of(it.origin) == cx.settings.node)
-        {
-            let spread = self.spread_through(origin);
-            if number <= spread || number > self.streams.have_of(origin) || self.tenancy.seats().len() == 1 {
+    /// The named edits that this node has acknowledged.
+    pub fn own_unspread_edits(&self) -> impl Iterator<Item = (&Key, Dot)> {
+        let own =
+            self.unspread_edits.named.iter().filter(|(origin, _)| node_of(**origin) == node_of(self.origin));
+        own.flat_map(|(origin, it)| {
+            it.objects.iter().map(|(key, number)| (key, Dot { origin: *origin, number: *number }))
+        })
+    }
+
+    /// Those of them that no peer is known to have.
+    pub fn unshared_edits(&self) -> impl Iterator<Item = (&Key, Dot)> {
+        let is_shared = |dot: Dot| self.sources.known.iter().any(|it| it.progress.have.has(dot));
+        self.own_unspread_edits().filter(move |(_, dot)| !is_shared(*dot))
+    }
+
+    /// For each object that a checkpoint stores. An edit that is ahead of its stream is named too, since its object
+    /// need not be stored again when `have` comes to count it.
+    pub fn note_stored_edits(&mut self, key: &Key, seen: &Seen) {
+        for Dot { origin, number } in seen.iter().filter(|it| it.is_edit() && !it.origin.is_shadow()) {
+            let unnamed = self.unspread_edits.unnamed_through(origin);
+            if number <= unnamed {
                 continue;
             }
-            let UnspreadEdits { named, stored } = &mut self.unspread_edits;
-            let edited =
-                named.entry(origin).or_insert(Edited { after: stored.get(origin), objects: BTreeMap::new() });
-            if edited.objects.len() < MAX_NAMES || edited.objects.contains_key(key) {
-                let last = edited.objects.entry(key.clone()).or_default();
-                *last = number.max(*last);
-            } else {
-                edited.after = edited.after.max(number);
+            let (after, named) = (unnamed.max(self.spread_through(origin)), &mut self.unspread_edits.named);
+            if number > after {
+                named.entry(origin).or_insert(Edited { after, objects: BTreeMap::new() }).name(key, number);
+            } else if let Some(edited) = named.get_mut(&origin) {
+                edited.forget_through(after);
             }
         }
     }
@@ -85,19 +118,37 @@ impl Replica {
     pub fn forget_spread_edits(&mut self) {
         let mut named = std::mem::take(&mut self.unspread_edits.named);
         named.retain(|origin, edited| {
-            let spread = self.spread_through(*origin);
-            edited.after = edited.after.max(spread);
-            edited.objects.retain(|_, last| *last > spread);
+            edited.forget_through(self.spread_through(*origin));
             !edited.objects.is_empty()
         });
+        // No `have` ever counts an edit behind a gap that is lost for good. It spreads as a stray.
+        if !named.is_empty() && self.has_spread_everything() {
+            named.clear();
+        }
+        self.unspread_edits.is_log_damaged &= !named.is_empty();
         self.unspread_edits.named = named;
+    }
+
+    fn has_spread_everything(&self) -> bool {
+        let have = self.streams.have();
+        let is_level = |seat| {
+            let source = self.sources.get(self.tenancy.node(seat));
+            source.is_some_and(|it| it.progress.have == have && !it.progress.damaged)
+        };
+        self.standing.verified
+            && self.strays.len() == 0
+            && !self.is_catching_up()
+            && !self.damage.exists()
+            && self.tenancy.others().iter().all(is_level)
     }
 
     /// For the generation that has just begun, since the log will let go of the earlier ones.
     pub fn log_unspread_edits(&mut self, cx: &mut Context) {
         self.forget_spread_edits();
         self.unspread_edits.stored = self.streams.have();
-        if !self.unspread_edits.named.is_empty() && cx.can_write() && !self.unspread.is_log_damaged {
+        let must_log_empty = self.unspread.is_log_damaged
+            || self.unspread_edits.is_log_damaged && self.unshared_edits().next().is_none();
+        if !self.unspread_edits.named.is_empty() && cx.can_write() && !must_log_empty {
             self.write(cx, &Record::UnspreadEdits(self.unspread_edits.named.clone()));
         }
     }

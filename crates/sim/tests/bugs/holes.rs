@@ -888,10 +888,9 @@ fn a_backup_is_whole_if_the_rot_has_spared_every_unspread_edit() {
     with_an_unspread_edit("south", then);
 }
 
-/// East has stored south's edit, but names only its own. So it takes the lost row for one that may have had it.
+/// Each has to know which lists have the edit, though a peer has it too, and whoever made it.
 #[test]
-#[should_panic(expected = "the backup is not whole")]
-fn known_issue_a_backup_falls_short_though_rot_in_two_cut_off_stores_has_spared_every_edit() {
+fn a_backup_is_whole_if_rot_in_two_cut_off_stores_has_spared_every_edit() {
     let then = "
         crash south east
         rot-rows milk south east
@@ -900,6 +899,56 @@ fn known_issue_a_backup_falls_short_though_rot_in_two_cut_off_stores_has_spared_
         cat@west:1 read  -> tea 1, zebra 1
         dan@south read   -> milk 1
         backup
+    ";
+    with_an_unspread_edit("south east", then);
+}
+
+#[test]
+fn a_backup_is_whole_if_rot_in_four_stores_has_spared_an_edit_that_the_fifth_lacks() {
+    let then = "
+        crash west central south east
+        rot-rows milk west central south east
+        heal
+        wait 20000
+        cat@north:1 read  -> tea 1, zebra 1
+        dan@south read    -> milk 1
+        backup
+    ";
+    with_an_unspread_edit("north", then);
+}
+
+#[test]
+fn a_backup_is_not_whole_if_rot_takes_the_last_copy_of_another_nodes_edit() {
+    let then = "
+        crash south east
+        wipe south
+        rot-rows zebra east
+        heal
+        wait 20000
+        backup falls short
+    ";
+    with_an_unspread_edit("south east", then);
+}
+
+/// East stores the zebra ahead of south's stream, and counts it only later, when that list is not stored again.
+#[test]
+fn a_backup_is_not_whole_if_rot_takes_an_edit_that_was_stored_ahead_of_its_stream() {
+    let then = "
+        hold Change Resend Listed from south
+        ann@south add jam 1       -> ok
+        cat@south:1 add yak 1     -> ok
+        cat@east:1 read           -> tea 1, yak 1, zebra 1
+        wait 1000
+        pass Change Resend Listed
+        wait 1000
+        ann@south add jam 1       -> ok
+        wait 5000
+        crash south east
+        wipe south
+        rot-rows yak east
+        heal
+        wait 20000
+        backup falls short
     ";
     with_an_unspread_edit("south east", then);
 }
