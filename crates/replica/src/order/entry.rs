@@ -86,6 +86,10 @@ impl EarlyEntries {
         self.entries.is_empty()
     }
 
+    pub fn indexes(&self) -> impl Iterator<Item = u64> {
+        self.entries.iter().map(|(index, _)| *index)
+    }
+
     pub fn first(&self) -> Option<&Entry> {
         self.entries.front().map(|(_, entry)| &**entry)
     }

@@ -30,7 +30,7 @@ pub mod scrub;
 pub mod unspread;
 pub mod unspread_edits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -422,19 +422,25 @@ impl Replica {
     }
 
     /// How far this replica can speak for a peer's mark. An empty disk has all of a mark that was lost too.
-    fn coverage(&self, wanted: &Mark) -> Coverage {
+    fn coverage(&self, own: &Mark, wanted: &Mark) -> Coverage {
         let most = match (self.is_refilling(), self.standing.disk.founded && wanted.index > 0) {
             (true, false) => Coverage::Behind,
             (true, true) => Coverage::Entries,
             (false, _) => Coverage::Everything,
         };
-        Coverage::of(&self.mark(), wanted).min(most)
+        Coverage::of(own, wanted).min(most)
     }
 
     /// Whether a collection may be all that keeps it short of the mark. Every replica collects at about the same time, and
     /// if all said that they are behind, the asker would take its object for lost.
     fn collects_within(&self, cx: &Context, wanted: &Mark) -> bool {
         cx.copied_bytes > 0 && (self.copied() + 1..=self.group.dispatched).contains(&wanted.index)
+    }
+
+    /// If so, it keeps silent rather than say that it is behind.
+    fn may_yet_cover(&self, cx: &Context, own: &Mark, wanted: &Mark) -> bool {
+        self.coverage(own, wanted) == Coverage::Behind
+            && (self.may_yet_regain_entries(cx) || self.collects_within(cx, wanted))
     }
 
     pub fn damage_status(&self) -> DamageStatus {
@@ -589,6 +595,20 @@ impl<O: Object> Shard<O> {
         self.replica.want_checkpoint(cx);
     }
 
+    /// How far one object has come. The shard's own index stands still while any entry waits for a job, and a repair
+    /// of another object need not wait for that.
+    fn mark_of(&self, key: &Key) -> Mark {
+        let (mut mark, group) = (self.replica.mark(), &self.replica.group);
+        if mark.index < group.dispatched {
+            let others = self.cache.lists.busy.iter().filter(|other| *other != key);
+            let others = others.filter_map(|other| self.cache.get(other)?.busy.as_ref());
+            let theirs: BTreeSet<u64> = others.flat_map(|busy| busy.early.indexes()).collect();
+            let first_lacked = group.unapplied.difference(&theirs).next();
+            mark.index = mark.index.max(first_lacked.map_or(group.dispatched, |index| index - 1));
+        }
+        mark
+    }
+
     pub fn on_repair(&mut self, cx: &mut Context, from: NodeId, message: RepairMessage) {
         if message.is_for_comparing() {
             cx.counters.comparison_bytes += crate::wire::size(&message) as u64;
@@ -603,16 +623,18 @@ impl<O: Object> Shard<O> {
             | RepairMessage::OutcomesWanted(..)
             | RepairMessage::Compare(_)
                 if !cx.can_load() => {}
-            RepairMessage::Inspect(_, _, mark) | RepairMessage::NamesWanted(_, NamesWanted { mark, .. })
-                if self.replica.coverage(&mark) == Coverage::Behind
-                    && (self.replica.may_yet_regain_entries(cx)
-                        || self.replica.collects_within(cx, &mark)) => {}
+            RepairMessage::NamesWanted(_, NamesWanted { mark, .. })
+                if self.replica.may_yet_cover(cx, &self.replica.mark(), &mark) => {}
             RepairMessage::OutcomesWanted(..) if self.replica.may_yet_regain_entries(cx) => {}
             RepairMessage::Inspect(case, key, mark) => {
-                let own = self.replica.mark();
+                let own = self.mark_of(&key);
+                if self.replica.may_yet_cover(cx, &own, &mark) {
+                    return;
+                }
                 let lacked = mark.have.iter().filter(|dot| !own.have.has(*dot));
                 let short = lacked.map(|dot| Dot { number: own.have.get(dot.origin), ..dot }).collect();
-                self.run(cx, &key, Task::Testify(from, Some(case), self.replica.coverage(&mark), short));
+                let coverage = self.replica.coverage(&own, &mark);
+                self.run(cx, &key, Task::Testify(from, Some(case), coverage, short));
             }
             RepairMessage::Testimony(case, key, testimony) => {
                 self.run(cx, &key, Task::Testimony(from, case, Box::new(testimony)));

@@ -214,7 +214,7 @@ impl<O: Object> Shard<O> {
         let rowless = provisional.chain(unspread).chain(replica.checkpoints.salvage.keys());
         let in_memory = cached.map(|slot| &slot.key).chain(rowless).filter(|_| from.is_empty());
         let keys = in_memory.filter(is_within).cloned().collect();
-        let (coverage, server) = (replica.coverage(&mark), replica.origin);
+        let (coverage, server) = (replica.coverage(&replica.mark(), &mark), replica.origin);
         let names = Names { from, next: None, keys, holes: Vec::new(), coverage, server };
         let max_names = cx.settings.limits.listed_objects;
         replica.run_repair(cx, RepairWork::Names(Scan { to, case, within, max_names, names }));

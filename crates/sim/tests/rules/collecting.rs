@@ -191,6 +191,33 @@ fn a_list_that_rots_while_another_is_being_collected_is_not_repaired_from_a_peer
 }
 
 #[test]
+fn a_list_that_rots_is_repaired_while_every_peer_is_collecting_another() {
+    tell(
+        "
+        with tiny limits
+        with no cache
+        with 2 lists
+        with checkpoints every 150
+        ann@west add milk 1           -> ok
+        overwork west central north south east
+        wait 80000
+        ann@east claim eggs session                # its entry collects
+        wait 500
+        eve@north:1 add tea 1         -> ok
+        wait 500
+        eve@west:1 claim tea session  -> won 1
+        wait 1500
+        ruin west
+        cat@west:1 read
+        wait 8000
+        expect west not lost
+        hal@north:1 claim tea session -> lost to eve
+        cat@west:1 read               -> tea 1, eve has tea
+    ",
+    );
+}
+
+#[test]
 fn a_node_that_starts_again_does_not_show_a_list_from_before_its_collection() {
     tell(
         "
