@@ -19,14 +19,14 @@ No copy counts as whole while any replica knows of a loss that no operator has a
 repaired also names the lists with edits that only it had, so a backup that begins before the loss is known falls short too.
 The backup is still taken, with all that is left, and exits with 3.
 
-After each checkpoint, the log names the lists that it has stored with edits which no peer has (`repair/unspread_edits.rs`). A repair that ends without such an edit
+After each checkpoint, the log names the lists that it has stored with edits which some peer lacks (`repair/unspread_edits.rs`). A repair that ends without such an edit
 notes it as missing, and so does a salvage that merges an edit without its predecessor, or finds a gap in its own node's numbers that no peer can fill. The note ends when the edit turns up, or with `accept-loss`.
 `trellis status` shows it. The list serves, and its shard counts as settled.
 
 A store that was removed, or replaced by an older one, has no hole and so no repair. The edits that the log names and that store lacks count as such a gap.
 
-Where the names do not reach, a repair assumes the worst if some stored edit is at no sound peer: beyond 1,024 lists of a shard, when the log is lost too,
-or when the edit had spread only to another damaged replica.
+Where the names do not reach, a repair assumes the worst if some stored edit is at no sound peer: beyond 1,024 lists of a shard, or when the log is lost too.
+[At first the names reached less far](bug-false-alarm-of-lost-edits.md).
 
 A loss of which no trace is left is not noted: an emptied disk, or a hole in the log after which its node made no edit in that shard.
 A gap is forgotten if the node checkpoints and restarts again before every peer has answered.
@@ -39,5 +39,5 @@ One of them shows that rot which spares the unspread edits raises no alarm.
 ## Cost
 
 The survey, the base and the message with the losses each have a new field, and the log a new record. Older bases and logs are read as before.
-A checkpoint compares each list's version vector with the peers' progress, which was not measured. A shard with edits that no peer has is checkpointed
+A checkpoint compares each list's version vector with the peers' progress, which was not measured. A shard with edits that some peer lacks is checkpointed
 even while it is quiet.

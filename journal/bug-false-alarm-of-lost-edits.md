@@ -1,30 +1,38 @@
 # Lost edits were reported where none was lost
 
-Status: open. It was found too late to try a fix.
+Status: fixed, for as many lists as the log can name.
 
 ## How it showed
 
 In the [audit](../docs/audit.md)'s profile `rot`, all five nodes reported lost edits after rot in several stores behind a cut, and the backup exited with 3.
-No list lacked an edit. In one such run, the token of every edit that a harmed node had acknowledged within 6 s of the rot was tried, and none got `session_lost`.
-
-The alarm lasts until `accept-loss`. Meanwhile an operator cannot tell it from a real loss.
+No list lacked an edit. The alarm lasted until `accept-loss`, and an operator could not tell it from a real loss.
 
 ## Cause
 
-A checkpoint names the lists with unspread edits only for its own node's edits. So a replica that loses a row takes it for one that may have had
-any stored edit of another node which no sound peer has yet (`note_missing_edits` in `repair/object.rs`).
-That note names no list, so it stays when the edit turns up in another. This is the cautious side of [the fix for backups that hid a loss](bug-backup-hides-a-known-loss.md).
-
-That is read from the code, and fits the story below. The audit's runs were not traced to it, and in one of them only one of the two harmed nodes was cut off before the rot.
+[A checkpoint named the lists with unspread edits](bug-backup-hides-a-known-loss.md), but only for its own node's edits, and only until one peer had them.
+If that peer lost the same row, neither knew which lists had the edit. Each took the row for one that may have had it.
 
 ## Fix
 
-None yet. Checkpoints could name the lists with other nodes' unspread edits too.
+A checkpoint names the lists of every stored edit, whoever made it, until *all* peers have it (`repair/unspread_edits.rs`). Any one sound copy
+then either has an edit, or the edit is named. Three rules follow.
+
+- An edit that is stored ahead of its stream is named too. Its list need not be stored again when the stream arrives, and a loss of it would be hidden.
+- When the names are full, the oldest go. Otherwise a long absence of one region would leave no room for the edits that only this node has.
+- A repair that lacks a named edit hears from every peer before it calls the edit lost.
+
+**Where the names do not reach**, a repair still says that edits *may* be lost, since it cannot know: if no sound copy has come as far as some stored edit, and
+that edit's node has since edited over 1,024 other lists of the shard, or the log with the names is damaged too.
 
 ## Test
 
-`known_issue_a_backup_falls_short_though_rot_in_two_cut_off_stores_has_spared_every_edit` in `crates/sim/tests/bugs/holes.rs`.
+In `crates/sim/tests/bugs/holes.rs`: `a_backup_is_whole_if_rot_in_two_cut_off_stores_has_spared_every_edit` and
+`a_backup_is_whole_if_rot_in_four_stores_has_spared_an_edit_that_the_fifth_lacks`. The two that begin with `a_backup_is_not_whole_if_rot_takes` show that true losses are still told.
+`known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name` shows the limit.
 
 ## Cost
 
-None, since nothing has changed.
+No format changed. While a region is away, each shard that has taken edits keeps up to 1,280 names for each origin in memory, and is checkpointed even
+while it is quiet, with a log record of those names. Each checkpoint compares more dots with the peers' progress. Neither was measured.
+
+A list that lacks a named edit after a lost base serves, but stays under repair until every region has answered.

@@ -1,25 +1,34 @@
-# A loss was reported just after a start, though a whole copy was left
+# A loss was reported just after a start or a heal, though a whole copy was left
 
-Status: fixed
+Status: fixed, unless the replica with that copy gets no entry for ten seconds.
 
 ## How it showed
 
 In one seed, rot took a list at all replicas but one, and all restarted. Within a second, `status` reported the list as lost, which invites a harmful `accept-loss`.
 
+A story then showed the same without a restart, when the whole copy was behind a cut that had just healed. An `accept-loss` from that moment
+gave up a claim that the copy was about to get from the leader, and the item got a second winner.
+
 ## Cause
 
-A restart forgets how far the log is committed. The replica with the whole row had the last entries in its log, and was waiting for a leader's word to apply them.
-Asked meanwhile, it said that it was behind. So had every other.
+The replica with the whole row lacked the last entries, or did not know that they were committed. Asked meanwhile, it said that it was behind. So had every other.
 
 ## Fix
 
-For its first three seconds, a replica whose log goes beyond what it has applied does not say that it is behind. It is asked again.
-If no leader is elected by then, the report can still come. It ends by itself once that replica has applied its log.
+A replica that is behind keeps silent, and is asked again:
+
+- for its first three seconds, if its log goes beyond what it has applied;
+- for ten seconds from the first question, and again after each entry that it takes, unless it is refilling or awaits a snapshot (`merely_lags` in `repair/mod.rs`).
+
+**Still open.** After that the report comes, and ends by itself once the replica has its entries. The silence cannot last for ever: where most replicas have lost their
+bases, there is no leader until the operator has accepted the loss, and that needs this replica's answer.
 
 ## Test
 
-`no_loss_is_reported_while_a_restarted_replica_waits_to_apply_its_own_log`, in `crates/sim/tests/bugs/logs.rs`.
+In `crates/sim/tests/bugs/logs.rs`: `no_loss_is_reported_while_a_restarted_replica_waits_to_apply_its_own_log`,
+`no_loss_is_reported_while_a_replica_with_a_whole_row_follows_after_a_cut` and `an_operator_who_is_early_gives_up_no_claim_that_such_a_replica_is_about_to_get`.
+`known_issue_a_loss_is_reported_if_the_last_whole_row_gets_no_entry_for_long` shows what is open.
 
 ## Cost
 
-A true loss can be reported up to three seconds later after a start.
+A true loss is reported up to ten seconds later if some sound replica is behind. A list that has lost edits of its own may wait as long for that replica before it serves.

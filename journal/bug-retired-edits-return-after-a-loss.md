@@ -30,6 +30,8 @@ kept. So a removed item can come back with `accept-loss`. These two histories le
 In both, west's row is then empty and has one retirement, the bases rot, and east starts on the copy. After the first the eggs must go. After the second they
 are an acknowledged edit with a whole copy, and must stay. Losing an edit is the worse mistake.
 
+Refusing the list instead would not help. It already answers `behind` until `accept-loss`, which is the operator's word to go on with the best that is left.
+
 Only a row that named its retired origins could tell, and it would grow with every restart, which is what retiring is there to stop. A filter of fixed size
 fills up, and would then drop new edits.
 

@@ -119,7 +119,4 @@ fetched records and in stores too, and excuses an edit only when the last of the
 ## Still open
 
 An entry that is in no log stops the piecing for every list, also if its own list has a whole row that includes it. Applying the later entries list by list would
-mend that, but nothing would then tell which list had missed one.
-
-A node that has lost every base starts with no horizon for outcomes. The false report of a loss that can follow is
-[a known fault](../docs/guarantees.md#ordered-operations-claim-release-checkout).
+mend that, but nothing would then tell which list had missed one. `known_issue_a_list_is_pieced_together_though_every_log_lacks_an_entry_of_another` shows it.

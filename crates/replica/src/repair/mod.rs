@@ -63,6 +63,8 @@ const MAX_DOUBLINGS: u32 = 5;
 /// From an operator's word, for all replicas to rejoin, pool their logs and elect a leader. Some shards can do that only
 /// once their damage is given up.
 const TIME_TO_RESUME: Duration = Duration::from_secs(12);
+/// A replica that is behind, and has taken no entry for so long, tells a repair that it cannot help.
+const TIME_TO_FOLLOW: Duration = Duration::from_secs(10);
 const MAX_KEYS_SHOWN: usize = 32;
 
 /// Tells the answers about the present damage from those about an earlier state of it.
@@ -259,6 +261,8 @@ pub struct Damage {
     /// When an operator's word made it so.
     accepted_at: Duration,
     comparison: Comparison,
+    /// The index at which this replica was last behind a peer's repair, and when it was first asked there.
+    lag: Option<(u64, Duration)>,
 }
 
 /// How a shard's repairs stand.
@@ -438,9 +442,21 @@ impl Replica {
     }
 
     /// If so, it keeps silent rather than say that it is behind.
-    fn may_yet_cover(&self, cx: &Context, own: &Mark, wanted: &Mark) -> bool {
+    fn may_yet_cover(&mut self, cx: &Context, own: &Mark, wanted: &Mark) -> bool {
         self.coverage(own, wanted) == Coverage::Behind
-            && (self.may_yet_regain_entries(cx) || self.collects_within(cx, wanted))
+            && (self.merely_lags(cx) || self.may_yet_regain_entries(cx) || self.collects_within(cx, wanted))
+    }
+
+    /// Whether Raft may be about to bring it the entries that a damaged peer asks for, as just after a cut. That peer
+    /// would report as lost, or even give up, what this replica's whole rows are about to have.
+    fn merely_lags(&mut self, cx: &Context) -> bool {
+        let (copied, lag) = (self.copied(), &mut self.damage.lag);
+        lag.take_if(|(index, _)| *index != copied);
+        let (_, since) = *lag.get_or_insert((copied, cx.now()));
+        cx.since(since) < TIME_TO_FOLLOW
+            && self.tenancy.seat.is_some()
+            && !self.is_refilling()
+            && self.group.awaited_snapshot().is_none()
     }
 
     pub fn damage_status(&self) -> DamageStatus {
@@ -540,8 +556,8 @@ impl<O: Object> Shard<O> {
 
     pub fn tick_repair(&mut self, cx: &mut Context) {
         if !self.replica.damage.exists() {
-            let Damage { comparison, holes_changed, .. } = std::mem::take(&mut self.replica.damage);
-            self.replica.damage = Damage { comparison, holes_changed, ..Damage::default() };
+            let Damage { comparison, holes_changed, lag, .. } = std::mem::take(&mut self.replica.damage);
+            self.replica.damage = Damage { comparison, holes_changed, lag, ..Damage::default() };
             return;
         }
         // Until then a crash would lose the copies in memory, and the edits in the log that build on them.
@@ -623,8 +639,6 @@ impl<O: Object> Shard<O> {
             | RepairMessage::OutcomesWanted(..)
             | RepairMessage::Compare(_)
                 if !cx.can_load() => {}
-            RepairMessage::NamesWanted(_, NamesWanted { mark, .. })
-                if self.replica.may_yet_cover(cx, &self.replica.mark(), &mark) => {}
             RepairMessage::OutcomesWanted(..) if self.replica.may_yet_regain_entries(cx) => {}
             RepairMessage::Inspect(case, key, mark) => {
                 let own = self.mark_of(&key);
@@ -639,7 +653,12 @@ impl<O: Object> Shard<O> {
             RepairMessage::Testimony(case, key, testimony) => {
                 self.run(cx, &key, Task::Testimony(from, case, Box::new(testimony)));
             }
-            RepairMessage::NamesWanted(case, wanted) => self.list_names(cx, from, case, wanted),
+            RepairMessage::NamesWanted(case, wanted) => {
+                let own = self.replica.mark();
+                if !self.replica.may_yet_cover(cx, &own, &wanted.mark) {
+                    self.list_names(cx, from, case, wanted);
+                }
+            }
             RepairMessage::Names(case, names) => self.on_names(cx, from, case, names),
             RepairMessage::OutcomesWanted(case, wanted, max_bytes) => {
                 self.supply_outcomes(cx, from, case, wanted, max_bytes)

@@ -153,3 +153,12 @@ impl Replica {
         }
     }
 }
+
+#[test]
+fn full_names_give_way_to_the_latest_and_leave_no_edit_unaccounted_for() {
+    let mut edited = Edited { after: 0, objects: BTreeMap::new() };
+    let key = |number: u64| Key::new('l', &number.to_string());
+    (1..=5000).for_each(|number| edited.name(&key(number), number));
+    assert!((NAMES_KEPT..2 * NAMES_KEPT).contains(&edited.objects.len()));
+    assert!((edited.after + 1..=5000).all(|number| edited.objects[&key(number)] == number));
+}

@@ -953,6 +953,35 @@ fn a_backup_is_not_whole_if_rot_takes_an_edit_that_was_stored_ahead_of_its_strea
     with_an_unspread_edit("south east", then);
 }
 
+/// Only the first list rots, and all its edits had spread.
+#[test]
+#[should_panic(expected = "the backup is not whole")]
+fn known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name() {
+    let others = (1000..2400).map(|n| format!("n{n}@south:{n} add tea 1 -> ok\n")).collect::<String>();
+    trellis_sim::tell_times(
+        1,
+        &format!(
+            "
+            with 3000 lists
+            with no cache
+            with checkpoints every 150
+            ann@west add milk 1    -> ok
+            wait 2000
+            cut south
+            wait 3000
+            {others}
+            wait 3000
+            crash south
+            rot-rows milk south
+            heal
+            wait 60000
+            dan@south read         -> milk 1
+            backup
+        "
+        ),
+    );
+}
+
 /// The lists whose names sort next to the first one's, or last, get bread, so that the rot spares the first.
 #[test]
 fn a_session_is_not_called_lost_over_a_surviving_edit_however_many_lists_lost_one() {

@@ -554,6 +554,34 @@ fn whole_checkpoints_are_brought_up_to_date_from_the_logs_though_a_rotten_one_le
     with_rotten_checkpoints("heal\nwait 15000");
 }
 
+/// The first list's claim is in two logs, on top of whole rows. The entry before it was the second list's, whose rows are whole.
+#[test]
+#[should_panic(expected = "but it was: behind")]
+fn known_issue_a_list_is_pieced_together_though_every_log_lacks_an_entry_of_another() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        annie@west add milk 1    -> ok
+        bobby@west:1 add eggs 1  -> ok
+        wait 1000
+        checkpoint west central north south east
+        bobby@west:1 claim eggs  -> won 1
+        wait 600
+        annie@west claim milk    -> won 1
+        wait 1500
+        checkpoint west central north
+        wait 600
+        crash west central north south east
+        erase bobby south east
+        rot-rows milk west central north
+        heal
+        wait 40000
+        eve@west claim milk      -> lost to annie
+    ",
+    );
+}
+
 /// South has the only whole row, and leads. The claim that it lacks is committed only once a third replica has refilled.
 #[test]
 fn no_loss_is_reported_while_a_majority_refills_however_long_that_takes() {
@@ -621,6 +649,49 @@ fn no_loss_is_reported_while_a_restarted_replica_waits_to_apply_its_own_log() {
         eve@east claim milk      -> lost to annie
     "
     ));
+}
+
+/// The claim is in no store, but south's row is whole, and the leader still has the entries that south lacks.
+fn with_a_whole_row_that_lags(then: &str) {
+    tell(&format!(
+        "
+        with no cache
+        with checkpoints every 150
+        annie@west add milk 1          -> ok
+        wait 1000
+        cut south
+        annie@west claim milk session  -> won 1
+        wait 1500
+        ruin west
+        ruin central
+        ruin north
+        ruin east
+        gus@east read                  -> behind
+        drop Raft.Append to south
+        reconnect
+        {then}
+        heal
+        wait 15000
+        eve@east claim milk            -> lost to annie
+    "
+    ));
+}
+
+#[test]
+fn no_loss_is_reported_while_a_replica_with_a_whole_row_follows_after_a_cut() {
+    with_a_whole_row_that_lags(&"wait 100\nexpect east not lost\n".repeat(60));
+}
+
+#[test]
+fn an_operator_who_is_early_gives_up_no_claim_that_such_a_replica_is_about_to_get() {
+    with_a_whole_row_that_lags("accept-loss west central north south east\nwait 6000");
+}
+
+/// See journal/bug-loss-reported-just-after-a-start.md.
+#[test]
+#[should_panic(expected = "east lost: true")]
+fn known_issue_a_loss_is_reported_if_the_last_whole_row_gets_no_entry_for_long() {
+    with_a_whole_row_that_lags("wait 30000\nexpect east not lost");
 }
 
 #[test]
