@@ -30,6 +30,9 @@ No format changes. A collection counts a long item twice more if it has such dec
 A collection must end the same at every replica, so it can only compare the agreed quantity. Later edits may be on their way that raced near
 zero. They are counted the cheaper way before a fold, and exactly once it has made the item short. What is shown then moves, mostly to what the
 exact rule gives. That happened in about two of a hundred random histories near zero, by up to 14. Only an exact rule for long items would cure it.
+A decrease now [tries more offers](bug-one-item-freezes-nodes.md#fix), which cured the first history that was written down for this. But the two rules still
+differed in 17 of 300 random histories of 500 edits, where they had in 21, and in 13 if every offer was tried. Most of those have many repeats.
+Nor can the fold keep the cheaper rule in force for the later edits: what that rule misses depends on the very rows that the fold sums.
 `known_issue_a_fold_can_move_a_long_item_that_has_edits_on_their_way`.
 
 An item with fewer edits that is long for a cycle among its decreases is not compared either. No history was found in which that matters.

@@ -45,6 +45,11 @@ let each of *k* adds be undone at once, or not. What is due for a disk that was 
 
 The lists are equal when it arrives, unless they keep a mark for every item that was ever removed. Both give 6. With `only_seen` both give 7.
 
+| Weighed again | |
+|---|---|
+| Let such a decrease take only from what it saw | It gives 7 for both, so the second is wrong in place of the first. |
+| Do so only at a node that has not verified the list | That node cannot tell whether its disk is old. After any restart in a cut, `5 ‖ (-3, +7)` would give 12. |
+
 ## Test
 
 `tests/cases/edits-05-removal-at-an-old-disk-is-undone` and `members-03-destroyed-disk-turns-up`, with their variants.

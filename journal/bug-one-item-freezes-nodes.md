@@ -23,7 +23,7 @@ they are, and one more edit costs in proportion to the edits that knew it before
 - Each origin's increases lie in up to four *lanes*, in each of which a later one saw at least as much. The increases
   that count for an offer are then a suffix of each lane, and the higher numbers of its own writer.
 - Blind decreases are settled in the order of the dots that they saw, which has no cycles. Each tries the most likely
-  offers in its past, not all.
+  offers in its past, and then the newest: the *k*-th such decrease of an origin looks at 4,096 / *k* increases.
 - The first 256 edits, the *head*, keep to the exact rules (`bag/long/head.rs`). At first all changed rules at once, and
   the add of 1 that made an item long could move it from 31 to 48. An edit that saw all others is never in the head.
 - Decreases that came after the same removals share one pass over the removed rows (`bag/shrink.rs`), and
@@ -54,6 +54,10 @@ quantity, and so may a late edit that pushes another out of the head. A fold nev
 An edit that changes the head has the item counted anew, which can happen a few hundred times. With the longer search for offers, the
 tests of blind decreases near zero take up to twice the processor time that they did when the following was measured.
 
+The looks at the newest offers came later still. Counting an item with 600 edits near zero, all with `only_seen`, took 1.8 times as long
+with twice as many looks, and at worst 0.16 s in place of 0.035 s. They can change the quantity that an earlier build stored for a long
+item, so [that is counted anew](bug-stored-quantity-of-a-long-item.md).
+
 On one core of a busy machine, an item with 100,000 plain changes on two sides merges in 0.2 s, and its two
 collections take 0.7 s together. With five origins, thirty roaming sessions and blind `only_seen` decreases, that is 3 s and 5 s.
 Collections of that size run [on another thread](bug-collection-held-up-other-lists.md).
@@ -61,13 +65,14 @@ Collections of that size run [on another thread](bug-collection-held-up-other-li
 ## Still open
 
 **A blind decrease with `only_seen` can take too little.** It takes at most the quantity that it saw, which is the best of all
-offers in its past, and it tries no more than 32 of them. Where a random history near zero leaves one answer, that is rare. It is
-likeliest among many repeats of a session without a `writer`: about one such history in a hundred ended 1 too high. A history that hides the best offer behind hundreds of others leaves more:
+offers in its past, and it cannot try them all. Of 250 random histories near zero, in which every decrease said `only_seen`, a decrease of everything
+left something in 12 while it tried only the likely offers. With the newest too, at 8,192 / *k* looks, it left 1 in three of them. A history that hides the best offer behind thousands of others leaves more:
 `known_issue_a_late_decrease_can_take_too_little_of_a_long_item_that_raced_below_zero` in `long_promises.rs`.
 
 | Tried or weighed | |
 |---|---|
-| Try every offer | No such history failed, but it costs the square of the edits. |
+| Try every offer | It costs the square of the edits, and a few histories with many repeats still end 1 too high. |
+| Look at 32,768 / *k* increases | One recount of 600 repeated edits took about a quarter of a second, and each further repeat causes one. |
 | Try the last and the deepest offer of each lane | That was the rule before. One history in ten failed. |
 | Also try the increases that it knows only by another copy | It was built, and cured one of three such histories. |
 | Take the most that it could have seen | It could then take a concurrent add, which is the worse mistake. |

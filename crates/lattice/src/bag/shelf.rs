@@ -339,7 +339,7 @@ impl Shelf {
         out.put(&tables[1]);
     }
 
-    /// Shows `note` every row. It trusts the stored quantities.
+    /// Shows `note` every row. It trusts the stored quantities, except those of tall piles.
     pub fn decode(mut reader: Reader, cx: Context, mut note: impl FnMut(&Row)) -> Result<Self, Malformed> {
         let mut ledger = Ledger::default();
         let (shown_bytes, hidden_bytes) = (reader.sized()?, reader.0);
@@ -352,7 +352,24 @@ impl Shelf {
             shown_names.peek() == Some(&name)
         };
         let has_double = Rows(hidden_bytes).map(|row| row.name).any(is_shown);
-        if has_double { Err(Malformed) } else { Ok(Self { shown, hidden, ledger }) }
+        if has_double {
+            return Err(Malformed);
+        }
+        let mut shelf = Self { shown, hidden, ledger };
+        shelf.correct_tall_summaries(cx);
+        Ok(shelf)
+    }
+
+    /// An earlier build may have counted a [long](super::long) item otherwise. A replica that kept its quantity would differ
+    /// from one that has counted the item since, in reads and in outcomes.
+    fn correct_tall_summaries(&mut self, cx: Context) {
+        let mut piles = self.ledger.tall.iter().flat_map(|tall| &tall.piles);
+        if piles.any(|(item, tall)| self.get(item, cx.merged).0 != tall.summary()) {
+            self.sweep(cx, true, |_, _, pile| match pile {
+                Pile::Tall(tall) => Redo::Summary(tall.summary()),
+                Pile::Packed(_) => Redo::Keep,
+            });
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation, Outcome};
-use trellis_lattice::{EditName, Numbered, Object, Rejected};
+use trellis_lattice::{AnyObject, EditName, Numbered, Object, Rejected};
 
 use crate::replica::{Items, Manner, Replica, Token, items_of};
 use crate::world::{Member, Move, World};
@@ -247,4 +247,16 @@ fn an_add_is_not_swallowed_by_hundreds_of_repeated_decreases_below_zero() {
     let [west, mut east] = with_twins(std::iter::repeat_n(-1, 300));
     east.edit(&change(1));
     assert_eq!(milk(west.join(&east).items()), 1, "the add was swallowed");
+}
+
+#[test]
+fn a_long_item_is_counted_anew_if_an_earlier_build_stored_another_quantity() {
+    let mut list = Replica::new(list::KIND, 1);
+    [1, -1].into_iter().cycle().take(300).chain([5]).for_each(|by| drop(list.edit(&change(by))));
+    let mut bytes = list.bytes();
+    let quantity = bytes.windows(4).position(|name| name == b"milk").unwrap() + 4;
+    let quantity = quantity + bytes[quantity..].iter().take(4).position(|byte| *byte == 5).unwrap();
+    bytes[quantity] = 6;
+    let read = Replica { object: AnyObject::decode(&list.key, &bytes).unwrap(), ..list.clone() };
+    assert_eq!((read.items(), read.bytes()), (list.items(), list.bytes()));
 }

@@ -193,16 +193,7 @@ fn changes_add_up_if_the_order_in_which_they_were_made_stays_at_or_above_zero() 
 fn one_sessions_changes_act_in_its_order_however_often_and_wherever_they_are_sent() {
     for (seeds, edits) in [(6000, 12), (60, 200), (30, 600)] {
         try_seeds(seeds, |seed| {
-            // In a long item, a decrease with `only_seen` can take too little among repeats that have no numbers.
-            let mut world = World::new(seed, |it| {
-                let is_in_doubt = edits > 256 && !it.numbers && it.repeats > 0.;
-                Habits {
-                    sessions: 1,
-                    removes: 0.,
-                    only_seen: if is_in_doubt { 0. } else { it.only_seen },
-                    ..it
-                }
-            });
+            let mut world = World::new(seed, |it| Habits { sessions: 1, removes: 0., ..it });
             world.run(edits, unbounded);
             expect(&world, "healed", milk(&world.healed()), world.in_turn)
         });
@@ -266,37 +257,56 @@ fn a_collection_leaves_the_agreed_quantity_as_it_was() {
     });
 }
 
-/// The item shows 100, by an offer that hundreds with larger debts hide.
-fn with_a_hidden_offer() -> Replica {
+/// The item shows 100, by an offer that so many with larger debts hide.
+fn with_a_hidden_offer(hiding: usize) -> Replica {
     let mut west = Replica::new(list::KIND, 1);
     [1, -1].into_iter().cycle().take(300).chain([-10]).for_each(|by| drop(west.edit(&change(by))));
     let mut east = west.copy(2);
-    [-1, 300].into_iter().for_each(|by| drop(east.edit(&change(by))));
-    [1, -2].into_iter().cycle().take(401).for_each(|by| drop(west.edit(&change(by))));
+    [-1, 100 + hiding as i64].into_iter().for_each(|by| drop(east.edit(&change(by))));
+    [1, -2].into_iter().cycle().take(2 * hiding + 1).for_each(|by| drop(west.edit(&change(by))));
     let all = west.join(&east);
     assert_eq!(milk(&all), 100);
     all
 }
 
-/// See journal/bug-one-item-freezes-nodes.md.
-#[test]
-#[should_panic(expected = "the decrease took too little")]
-fn known_issue_a_late_decrease_can_take_too_little_of_a_long_item_that_raced_below_zero() {
-    let (all, mut behind) = (with_a_hidden_offer(), Replica::new(list::KIND, 3));
+fn take_all_late(all: Replica) {
+    let mut behind = Replica::new(list::KIND, 3);
     let manner = Manner { token: all.token(), only_seen: true, ..Manner::under(u64::MAX) };
     behind.try_edit(&change(-100), &manner).unwrap();
     assert_eq!(milk(&all.join(&behind)), 0, "the decrease took too little");
 }
 
-/// The fold makes the item short, and the decrease is then counted exactly. See journal/bug-collection-moved-a-long-item.md.
-#[test]
-#[should_panic(expected = "the fold moved the quantity")]
-fn known_issue_a_fold_can_move_a_long_item_that_has_edits_on_their_way() {
-    let (mut all, mut behind) = (with_a_hidden_offer(), Replica::new(list::KIND, 3));
+/// The fold makes the item short, and the decrease is then counted exactly.
+fn fold_before_a_late_decrease(mut all: Replica) {
+    let mut behind = Replica::new(list::KIND, 3);
     (0..40).for_each(|_| drop(all.edit(&change(1))));
     let manner = Manner { token: all.token(), only_seen: true, ..Manner::under(u64::MAX) };
     behind.try_edit(&change(-140), &manner).unwrap();
     let before = milk(&all.join(&behind));
     all.collect(Replica::whole_cut);
     assert_eq!(milk(&all.join(&behind)), before, "the fold moved the quantity");
+}
+
+#[test]
+fn a_late_decrease_takes_all_that_it_saw_of_hundreds_of_changes_that_raced_below_zero() {
+    take_all_late(with_a_hidden_offer(200));
+}
+
+#[test]
+fn nor_does_a_fold_move_that_item_while_the_decrease_is_on_its_way() {
+    fold_before_a_late_decrease(with_a_hidden_offer(200));
+}
+
+/// See journal/bug-one-item-freezes-nodes.md.
+#[test]
+#[should_panic(expected = "the decrease took too little")]
+fn known_issue_a_late_decrease_can_take_too_little_of_a_long_item_that_raced_below_zero() {
+    take_all_late(with_a_hidden_offer(3000));
+}
+
+/// See journal/bug-collection-moved-a-long-item.md.
+#[test]
+#[should_panic(expected = "the fold moved the quantity")]
+fn known_issue_a_fold_can_move_a_long_item_that_has_edits_on_their_way() {
+    fold_before_a_late_decrease(with_a_hidden_offer(3000));
 }

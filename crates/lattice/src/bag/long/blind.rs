@@ -23,6 +23,9 @@ use crate::{Numbered, Seen};
 const MAX_OFFERS_TRIED: usize = 32;
 /// Where it has no hope of a better one, it tries fewer if little is at stake.
 const TRIES_FOR_EACH_UNIT: usize = 8;
+/// The likely offers may miss the best. So the k-th blind decrease of an origin also looks at this many increases,
+/// divided by k. That is under 40,000 for all of them together.
+pub(super) const THOROUGH_LOOKS: u32 = 4096;
 
 /// The decreases that one edit came after.
 struct Earlier {
@@ -293,6 +296,19 @@ impl LongSum {
                     [start..place, place + 1..end].into_iter().filter_map(|it| deepest(lane, it, loss)),
                 );
             }
+        }
+
+        let lanes = Vec::from_iter(lanes.into_iter().filter(|(_, count)| *count > 0));
+        let (looks, likely) = (self.notes[within.decrease].looks as usize / lanes.len().max(1), best);
+        let newest =
+            lanes.iter().flat_map(|(run, count)| (0..*count).rev().take(looks).map(|it| run.edit(it)));
+        // The debt of an increase with twins is only of what all its copies saw, so its offer may gain more.
+        let may_gain = |at: &usize| debt(*at, Column::Taken) > likely || self.is_twinned(*at);
+        for at in newest.filter(may_gain).filter(|at| knows(edits, within.decrease, *at)) {
+            if best >= wanted.end {
+                break;
+            }
+            best = best.max(bonus(at));
         }
 
         let own = within.past.numbered.into_iter();

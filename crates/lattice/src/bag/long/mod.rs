@@ -8,7 +8,7 @@
 //!
 //! - An offer counts the later increases of its own writer, and of each [lane](index) those from where on all came after
 //!   its decreases. That is every one that should count, unless over three sessions at once are ahead of one replica.
-//! - A [`blind`] decrease tries only the most likely offers among the edits that it saw, and does not yield to later ones.
+//! - A [`blind`] decrease tries only the likely and the newest offers that it saw, and does not yield to later ones.
 //!
 //! The result must be a function of the standing edits alone, whatever the order or the batches in which they came.
 //! Every figure of an edit therefore depends only on the edits that it knows, and is worked out again when one arrives.
@@ -33,7 +33,7 @@ use super::blind::Taking;
 use super::forget::Earliest;
 use super::row::{Kind, Row};
 use super::sum::{Scene, Standing};
-use crate::Seen;
+use crate::{Origin, Seen};
 
 /// Every replica must have the same value, since quantities can depend on it.
 pub(super) const LONG: usize = 256;
@@ -59,6 +59,8 @@ pub(super) struct LongSum {
     figures: Vec<Figures>,
     /// Whether what some decrease takes is worked out here.
     has_blinds: bool,
+    /// How many such decreases each origin has.
+    blinds_of: foldhash::HashMap<Origin, u32>,
     /// It can only be counted all at once: some edits saw each other's dots, so that what they take depends on where
     /// the cycle is broken, or one with twins would have to be settled again.
     is_stale: bool,
@@ -73,6 +75,8 @@ struct Note {
     lane: Option<u32>,
     /// Of a blind decrease that is settled here: what it asked for, less what it has shrunk by.
     rest: Option<i64>,
+    /// How many increases such a decrease looks at, beyond those with the likely offers.
+    looks: u16,
     /// Its bound among the offers.
     bonus: i64,
 }
@@ -313,6 +317,11 @@ impl LongSum {
             false => self.decreases.push(at, row, &past.dots, &Seen::NONE),
         };
         self.notes[at].lane = Some(lane as u32);
+        if self.notes[at].rest.is_some() {
+            let count = self.blinds_of.entry(row.dot.origin).or_default();
+            *count += 1;
+            self.notes[at].looks = (blind::THOROUGH_LOOKS / *count) as u16;
+        }
         self.add_to_plain(worth);
         news.include(row);
         lowered.inspect(|at| _ = news.include_dot(edits.face(*at).dot));
