@@ -1,6 +1,6 @@
 # Decreases that roamed between removes took the square of their number
 
-Status: fixed for decreases of usual amounts. Open for huge ones.
+Status: open for huge decreases of adds that were sent twice. Otherwise fixed.
 
 ## How it showed
 
@@ -17,19 +17,27 @@ shared one pass over the removed rows. Here each came after other removals, and 
 The groups of decreases are put in chains, in which each came after all the removals that the last did (`lattice/src/bag/shrink.rs`).
 A chain adds each removal once, and skips for good any increase that it has found removed. The sums are the same as before.
 
+A huge decrease still looked at every increase that stood for it. So once a chain has looked at as many as there are, it keeps
+running totals of them, from which each removal takes out what it removes.
+
 ## Test
 
-`nor_is_a_merge_of_decreases_that_roamed_between_thousands_of_removes`, with 40,000 rounds. `a_pile_counts_the_same_whatever_is_archived`
+`nor_is_a_merge_of_decreases_that_roamed_between_thousands_of_removes`, with 40,000 rounds, and `nor_is_a_merge_of_huge_decreases_between_removes`.
+`a_pile_counts_the_same_whatever_is_archived`
 compares the sums with those of a pass for each decrease.
 
 ## Cost
 
-None in formats or quantities. The 8,000 rounds now merge in 0.09 s. Other loads were not measured.
+None in formats or quantities. The 8,000 rounds now merge in 0.09 s. With 6,000 huge decreases of 6,000 adds, a merge takes 0.1 s, where it took over 10 s. Other loads were not measured.
 
 ## Still open
 
-A decrease looks at the increases that stood for it until they cover its amount. Thousands of decreases that each ask for more than
-thousands of adds, each after another removal, therefore still cost the product of the two. That takes a hostile client and a cut:
-otherwise the limit on a list's time refuses the removals. `known_issue_huge_decreases_between_removes_cost_the_square_of_their_number`.
-Decreases whose pasts form no chains, such as those of many writers who each made a removal on the far side, should cost as much. That
-was not tried. Prefix sums would cure the first, but must learn at each removal which increases it takes, by dot, number or id.
+The running totals leave out adds that have a second copy, or that a removal names by their ids. Thousands of decreases that each ask for more than
+thousands of such adds, each after another removal, still cost the product of the two: 5.6 s for 3,000 of each. That takes a hostile client and a cut:
+otherwise the limit on a list's time refuses the removals. `known_issue_huge_decreases_of_repeated_adds_between_removes_cost_the_square_of_their_number`.
+Decreases whose pasts form no chains each cost a pass too. With 8,000 writers who each made a removal on the far side, a merge took 0.1 to 0.35 s.
+
+| Set aside | Because |
+|---|---|
+| Refusing large decreases at a replica that is behind their session | It cannot see the adds, and would refuse honest edits all through a cut. |
+| Ending a decrease once it has shrunk by some fixed amount | It would lose its overdraft, which is a wrong quantity. |

@@ -540,6 +540,9 @@ mod tests {
                 let (scene, blind) =
                     (Scene { rows: &rows, cx }, rows.iter().filter(|row| row.blind().is_some()));
                 let (whole, blind) = (Tally::uncounted(scene, 0..rows.len()), Vec::from_iter(blind));
+                let huge =
+                    Vec::from_iter(blind.iter().map(|row| Row { amount: -1_000_000, ..(*row).clone() }));
+                let blind = Vec::from_iter(blind.into_iter().chain(huge.iter().step_by(4)));
                 let one_by_one =
                     Vec::from_iter(blind.iter().map(|row| whole.removed_since(scene, row, |_| true)));
                 assert_eq!(

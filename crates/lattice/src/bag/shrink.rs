@@ -3,16 +3,18 @@
 //! Which spent increases still stood for a decrease depends only on the removals and checkouts that it came after. So
 //! decreases are grouped by those. There may be as many groups as removals, so they are put in *chains*, in which each
 //! came after all that the last did. An increase that no longer stood for one group is then never looked at again in its
-//! chain. The answers are those of [`Tally::removed_since`], however the chains fall.
+//! chain. If its decreases ask for so much that each would look at most of the others, it keeps running totals of those.
+//! The answers are those of [`Tally::removed_since`], however the chains fall.
 
-use std::cell::LazyCell;
+use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::long::Totals;
 use super::row::{Kind, Row};
 use super::sum::Scene;
 use super::tally::{Removals, Tally};
+use crate::wire::clamp;
 use crate::{Dot, Numbered, Seen};
 
 /// For up to this many decreases, a pass for each is cheaper.
@@ -128,57 +130,143 @@ impl<'a> Removers<'a> {
 enum Sight {
     Dot(Dot),
     Number(u64, u64),
+    /// A writer's decrease does not know these by their dots.
+    DotOfWriter(u64, Dot),
     /// Any decrease may have seen a share of one.
     Fold,
 }
 
-/// The spent increases, each under every way in which it can be seen.
+impl Sight {
+    fn all_of(row: &Row) -> impl Iterator<Item = Self> + use<> {
+        let (dot, is_fold) = (row.dot, row.kind == Kind::Fold);
+        let numbered = row.name.numbered.filter(|_| !is_fold).into_iter();
+        let by_writer = numbered
+            .flat_map(move |it| [Self::Number(it.writer, it.number), Self::DotOfWriter(it.writer, dot)]);
+        by_writer.chain([if is_fold { Self::Fold } else { Self::Dot(dot) }])
+    }
+}
+
+/// Some spent increases, each under every way in which it can be seen.
 struct Spent {
     entries: Vec<(Sight, usize)>,
     origins: Seen,
 }
 
 impl Spent {
-    fn of(rows: &[Row], spent: &[usize]) -> Self {
-        let mut entries = Vec::new();
-        for (at, row) in spent.iter().map(|at| (*at, &rows[*at])) {
-            if row.kind == Kind::Fold {
-                entries.push((Sight::Fold, at));
-            } else {
-                entries.push((Sight::Dot(row.dot), at));
-                entries.extend(row.name.numbered.map(|it| (Sight::Number(it.writer, it.number), at)));
-            }
-        }
+    fn of(scene: Scene, spent: &[usize]) -> Self {
+        let sights = |at: &usize| Sight::all_of(&scene.rows[*at]).zip(std::iter::repeat(*at));
+        let mut entries = Vec::from_iter(spent.iter().flat_map(sights));
         entries.sort_unstable();
-        Self { entries, origins: spent.iter().map(|at| rows[*at].dot).collect() }
+        Self { entries, origins: spent.iter().map(|at| scene.rows[*at].dot).collect() }
+    }
+
+    fn range(&self, first: Sight, last: Sight) -> Range<usize> {
+        self.entries.partition_point(|it| it.0 < first)..self.entries.partition_point(|it| it.0 <= last)
+    }
+
+    fn through(&self, dot: Dot, sight: impl Fn(Dot) -> Sight) -> Range<usize> {
+        self.range(sight(Dot { number: 0, ..dot }), sight(dot))
+    }
+
+    fn below(&self, Numbered { writer, number }: Numbered) -> Range<usize> {
+        let first_of = |number| self.entries.partition_point(|it| it.0 < Sight::Number(writer, number));
+        first_of(0)..first_of(number)
+    }
+
+    /// How far a decrease saw each of their origins.
+    fn dots_seen_by(&self, scene: Scene, decrease: &Row) -> impl Iterator<Item = Dot> {
+        self.origins.iter().map(move |dot| Dot { number: scene.cx.reach(&decrease.saw, dot.origin), ..dot })
     }
 
     /// Ranges of entries that have at least what the decrease saw.
-    fn seen_by(&self, scene: Scene, decrease: &Row) -> impl Iterator<Item = std::ops::Range<usize>> {
-        let of_origin = move |dot: Dot| {
-            [0, scene.cx.reach(&decrease.saw, dot.origin)].map(|number| Sight::Dot(Dot { number, ..dot }))
-        };
-        let own = decrease.name.numbered.map(|it| [0, it.number].map(|n| Sight::Number(it.writer, n)));
-        self.origins.iter().map(of_origin).chain(own).chain([[Sight::Fold; 2]]).map(|[first, last]| {
-            self.entries.partition_point(|it| it.0 < first)..self.entries.partition_point(|it| it.0 <= last)
-        })
+    fn seen_by(&self, scene: Scene, decrease: &Row) -> impl Iterator<Item = Range<usize>> {
+        let by_dot = self.dots_seen_by(scene, decrease).map(|dot| self.through(dot, Sight::Dot));
+        by_dot
+            .chain(decrease.name.numbered.map(|it| self.below(it)))
+            .chain([self.range(Sight::Fold, Sight::Fold)])
     }
 }
 
-/// How far one chain has come.
-struct Progress {
-    removals: Option<Removals>,
-    /// For each entry of [`Spent`], itself, or a later one if none before that still stands.
+/// How far one chain has come among some spent increases.
+struct Progress<'a> {
+    spent: &'a Spent,
+    /// For each entry, itself, or a later one if none before that still stands.
     next: Vec<usize>,
 }
 
-impl Progress {
+impl<'a> Progress<'a> {
+    fn new(spent: &'a Spent) -> Self {
+        Self { spent, next: (0..=spent.entries.len()).collect() }
+    }
+
     fn first_from(&mut self, mut entry: usize) -> usize {
         while self.next[entry] != entry {
             self.next[entry] = self.next[self.next[entry]];
             entry = self.next[entry];
         }
         entry
+    }
+}
+
+/// The amounts of the entries that still stand in a chain, as a Fenwick tree. Only a dot or a number may remove them.
+struct RunningTotals<'a> {
+    progress: Progress<'a>,
+    tree: Vec<i128>,
+}
+
+impl<'a> RunningTotals<'a> {
+    fn of(scene: Scene, spent: &'a Spent, mut stands: impl FnMut(&Row) -> bool) -> Self {
+        let mut totals = Self { progress: Progress::new(spent), tree: vec![0; spent.entries.len() + 1] };
+        for (entry, (_, at)) in spent.entries.iter().enumerate() {
+            match stands(&scene.rows[*at]) {
+                true => totals.add(entry, scene.rows[*at].increases()),
+                false => totals.progress.next[entry] = entry + 1,
+            }
+        }
+        totals
+    }
+
+    fn add(&mut self, entry: usize, amount: i64) {
+        let mut node = entry + 1;
+        while node < self.tree.len() {
+            self.tree[node] += i128::from(amount);
+            node += 1 << node.trailing_zeros();
+        }
+    }
+
+    fn total(&self, entries: Range<usize>) -> i128 {
+        let nodes = |end: usize| std::iter::successors(Some(end), |node| Some(node & node.checked_sub(1)?));
+        let before = |end| nodes(end).map(|node| self.tree[node]).sum::<i128>();
+        before(entries.end) - before(entries.start)
+    }
+
+    /// Takes out what the chain's `removals` know, now that this one is among them.
+    fn remove_by(&mut self, scene: Scene, removal: &Row, removals: &Removals) {
+        let spent = self.progress.spent;
+        let by_dot = scene.cx.saw(removal).map(|dot| spent.through(dot, Sight::Dot));
+        for entries in by_dot.chain(removal.name.numbered.map(|it| spent.below(it))) {
+            let mut entry = self.progress.first_from(entries.start);
+            while entry < entries.end {
+                let at = spent.entries[entry].1;
+                let row = &scene.rows[at];
+                for sight in Sight::all_of(row).filter(|_| removals.know(row)) {
+                    let gone = spent.entries.partition_point(|it| *it < (sight, at));
+                    self.add(gone, -row.increases());
+                    self.progress.next[gone] = gone + 1;
+                }
+                entry = self.progress.first_from(entry + 1);
+            }
+        }
+    }
+
+    fn known_to(&self, scene: Scene, decrease: &Row) -> i64 {
+        let (spent, own) = (self.progress.spent, decrease.name.numbered);
+        let of_others = |dot: Dot| {
+            let of_writer = |it: Numbered| spent.through(dot, |dot| Sight::DotOfWriter(it.writer, dot));
+            self.total(spent.through(dot, Sight::Dot)) - own.map_or(0, |it| self.total(of_writer(it)))
+        };
+        let by_dot: i128 = spent.dots_seen_by(scene, decrease).map(of_others).sum();
+        clamp(by_dot + own.map_or(0, |it| self.total(spent.below(it))))
     }
 }
 
@@ -202,56 +290,77 @@ impl Tally {
         for (at, row) in decreases.iter().enumerate().filter(|(_, row)| self.may_have_shrunk(scene, row)) {
             removers.before(scene, row).into_iter().for_each(|it| groups.entry(it).or_default().push(at));
         }
-        let index = LazyCell::new(|| Spent::of(scene.rows, &spent));
+        if groups.is_empty() {
+            return removed;
+        }
+        let named: HashSet<_> = self.removers(scene).flat_map(Row::named).copied().collect();
+        let is_plain = |at: &usize| {
+            let row = &scene.rows[*at];
+            !self.is_odd(scene, *at) && row.fingerprint().is_none_or(|it| !named.contains(&it))
+        };
+        let (plain, others): (Vec<_>, Vec<_>) = spent.into_iter().partition(is_plain);
+        let indexes = [&plain, &others].map(|spent| Spent::of(scene, spent));
         for chain in removers.in_chains(groups.into_iter().collect()) {
-            let mut progress = Progress { removals: None, next: (0..=index.entries.len()).collect() };
-            let mut last = Earlier::default();
+            let (mut of_plain, mut of_others) = (Progress::new(&indexes[0]), Progress::new(&indexes[1]));
+            let (mut last, mut removals) = (Earlier::default(), None::<Removals>);
+            let (mut plain_looks, mut totals) = (plain.len(), None::<RunningTotals>);
             for (earlier, group) in chain {
-                let removals = progress.removals.get_or_insert_default();
-                for removal in removers.between(&last, &earlier) {
-                    removals.include(scene.cx, &self.narrowed(scene, removal));
+                let so_far = removals.get_or_insert_default();
+                for removal in removers.between(&last, &earlier).map(|it| self.narrowed(scene, it)) {
+                    so_far.include(scene.cx, &removal);
+                    totals.iter_mut().for_each(|totals| totals.remove_by(scene, &removal, so_far));
                 }
                 last = earlier;
-                let (rows, mut looks) = (Vec::from_iter(group.iter().map(|at| decreases[*at])), spent.len());
+                let (rows, mut looks) = (Vec::from_iter(group.iter().map(|at| decreases[*at])), others.len());
                 let one_by_one =
-                    |row: &&Row| self.removed_in_chain(scene, row, &index, &mut progress, &mut looks);
+                    |row: &&Row| self.removed_in_chain(scene, row, &mut of_others, &mut removals, &mut looks);
                 let sums: Option<Vec<_>> = rows.iter().map(one_by_one).collect();
-                let sums = sums.unwrap_or_else(|| {
-                    self.removed_since_alike(scene, &rows, &spent, &mut progress.removals)
-                });
-                group.into_iter().zip(sums).for_each(|(at, sum)| removed[at] = sum);
+                let sums =
+                    sums.unwrap_or_else(|| self.removed_since_alike(scene, &rows, &others, &mut removals));
+                for ((at, row), sum) in group.into_iter().zip(rows).zip(sums) {
+                    let looked = totals.is_none().then(|| {
+                        self.removed_in_chain(scene, row, &mut of_plain, &mut removals, &mut plain_looks)
+                    });
+                    let more = looked.flatten().unwrap_or_else(|| {
+                        let stands = |it: &Row| self.stood_for(scene, row, it, &mut removals);
+                        let totals =
+                            totals.get_or_insert_with(|| RunningTotals::of(scene, &indexes[0], stands));
+                        totals.known_to(scene, row)
+                    });
+                    removed[at] = sum.saturating_add(more).min(row.asked());
+                }
             }
         }
         removed
     }
 
-    /// Gives up after so many `looks` at increases that still stood. One pass for the whole group is then cheaper.
+    /// Whether a decrease can know the increase by another row, or know a part of it.
+    fn is_odd(&self, scene: Scene, at: usize) -> bool {
+        scene.rows[at].is_void || scene.rows[at].kind == Kind::Fold || self.twins(scene, at).len() > 1
+    }
+
+    /// Gives up after so many `looks` at increases that still stood. Totals are then cheaper.
     fn removed_in_chain(
         &self,
         scene: Scene,
         decrease: &Row,
-        spent: &Spent,
         progress: &mut Progress,
+        removals: &mut Option<Removals>,
         looks: &mut usize,
     ) -> Option<i64> {
-        let mut sum = 0_i64;
+        let (spent, mut sum) = (progress.spent, 0_i64);
         for entries in spent.seen_by(scene, decrease) {
             let mut entry = progress.first_from(entries.start);
             while entry < entries.end {
                 let (sight, at) = spent.entries[entry];
-                if !self.stood_for(scene, decrease, &scene.rows[at], &mut progress.removals) {
+                if !self.stood_for(scene, decrease, &scene.rows[at], removals) {
                     progress.next[entry] = entry + 1;
                 } else {
                     *looks = looks.checked_sub(1)?;
                     let is_counted =
                         matches!(sight, Sight::Number(..)) && scene.cx.covers(&decrease.saw, &scene.rows[at]);
                     let increase = (!is_counted).then_some(at).into_iter();
-                    sum = sum.saturating_add(self.removed_among(
-                        scene,
-                        decrease,
-                        increase,
-                        &mut progress.removals,
-                    ));
+                    sum = sum.saturating_add(self.removed_among(scene, decrease, increase, removals));
                     if sum >= decrease.asked() {
                         return Some(decrease.asked());
                     }
@@ -276,10 +385,7 @@ impl Tally {
             return decreases.iter().map(removed).collect();
         }
         let stood = spent.iter().copied().filter(|at| self.stood_for(scene, first, &rows[*at], earlier));
-        let is_plain = |at: &usize| {
-            !rows[*at].is_void && rows[*at].kind != Kind::Fold && self.twins(scene, *at).len() <= 1
-        };
-        let (plain, odd): (Vec<_>, Vec<_>) = stood.partition(is_plain);
+        let (odd, plain): (Vec<_>, Vec<_>) = stood.partition(|at| self.is_odd(scene, *at));
         let (folds, twinned): (Vec<_>, Vec<_>) = odd.into_iter().partition(|at| rows[*at].kind == Kind::Fold);
         let [of_plain, of_twinned] =
             [&plain, &twinned].map(|all| Totals::of(all.iter().map(|at| &rows[*at])));

@@ -386,23 +386,45 @@ fn nor_is_a_merge_of_decreases_that_roamed_between_thousands_of_removes() {
     });
 }
 
+/// West adds and then removes, north only removes, and east takes a decrease of all the adds after each of those removes.
+/// Returns west, once it has heard from north, and east.
+fn with_decreases_between_removes(edits: u64, by: i64, are_adds_repeated: bool) -> [Replica; 2] {
+    let [mut west, mut east, mut north, mut south] =
+        [1, 2, 3, 4].map(|origin| Replica::new(list::KIND, origin));
+    let remove = Edit::Remove { item: "milk" }.encode();
+    for manner in (edits..2 * edits).map(Manner::under) {
+        west.try_edit(&change(1), &manner).unwrap();
+        if are_adds_repeated {
+            south.try_edit(&change(1), &manner).unwrap();
+        }
+    }
+    for id in 0..edits {
+        let mut token = west.token();
+        north.edit(&remove);
+        token.join(&north.token());
+        east.try_edit(&change(by), &Manner { token, ..Manner::under(id) }).unwrap();
+    }
+    west.edit(&remove);
+    [west.join(&north).join(&south), east]
+}
+
+/// Each shrinks by all the adds, and takes the rest from an add that it did not see.
+#[test]
+fn nor_is_a_merge_of_huge_decreases_between_removes() {
+    within_minutes(|| {
+        const EDITS: i64 = 50_000;
+        let [mut west, east] = with_decreases_between_removes(EDITS as u64, -EDITS - 1, false);
+        west.edit(&change(EDITS + 5));
+        assert_eq!(milk(&west.join(&east)), 5);
+    });
+}
+
 /// See journal/bug-decreases-among-removes-froze-nodes.md. It takes dozens of times as long.
 #[test]
 #[should_panic(expected = "each decrease passes over all the adds")]
-fn known_issue_huge_decreases_between_removes_cost_the_square_of_their_number() {
-    const EDITS: u64 = 6000;
+fn known_issue_huge_decreases_of_repeated_adds_between_removes_cost_the_square_of_their_number() {
     let merge = |by: i64, tries| {
-        let [mut west, mut east, mut north] = [1, 2, 3].map(|origin| Replica::new(list::KIND, origin));
-        let remove = Edit::Remove { item: "milk" }.encode();
-        (0..EDITS).for_each(|_| drop(west.edit(&change(1))));
-        for id in 0..EDITS {
-            let mut token = west.token();
-            north.edit(&remove);
-            token.join(&north.token());
-            east.try_edit(&change(by), &Manner { token, ..Manner::under(id) }).unwrap();
-        }
-        west.edit(&remove);
-        west.merge(&north);
+        let [west, east] = with_decreases_between_removes(3000, by, true);
         let timed = |_| {
             let began = Instant::now();
             west.join(&east);
