@@ -434,3 +434,29 @@ fn known_issue_huge_decreases_of_repeated_adds_between_removes_cost_the_square_o
     };
     assert!(merge(-1_000_000, 1) < 3 * merge(-1, 10), "each decrease passes over all the adds");
 }
+
+/// See journal/bug-one-edit-recounts-its-item.md. It takes hundreds of times as long.
+#[test]
+#[should_panic(expected = "one repeat has the item counted anew")]
+fn known_issue_one_repeat_counts_all_the_changes_of_its_item_in_one_step() {
+    let mut west = Replica::new(list::KIND, 1);
+    for (id, by) in (0..20_000).zip([2, -1].into_iter().cycle()) {
+        west.try_edit(&change(by), &Manner::under(id)).unwrap();
+    }
+    let mut east = west.copy(2);
+    let mut quickest = |is_repeat: bool| {
+        let timed = |count: u64| {
+            let manner = Manner::under(!(2 * count + u64::from(is_repeat)));
+            let sent = east.try_edit(&change(1), &manner).unwrap();
+            if is_repeat {
+                west.try_edit(&change(1), &manner).unwrap();
+            }
+            let began = Instant::now();
+            west.receive(&sent);
+            began.elapsed()
+        };
+        (0..10).map(timed).min().unwrap()
+    };
+    let (first_copy, repeat) = (quickest(false), quickest(true));
+    assert!(repeat < 10 * first_copy, "one repeat has the item counted anew");
+}
