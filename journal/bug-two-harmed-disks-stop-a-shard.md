@@ -15,7 +15,7 @@ and the third were on an old disk that shows no sign of it. Going on would then 
 ## Fix
 
 Only the restarted disks are in doubt, so `trellis vouch` ends the wait, and `status` now says so. An heir that had already rejoined did not take its last tenant's word, and now does.
-If that tenant left while running and has restarted since, no word is taken for it, and the shard still needs `accept-loss`.
+Some heirs take no word, as when that tenant left while running and has restarted since, or was itself waiting for the entry. If one of those is needed for a majority, the shard still needs `accept-loss`.
 
 Three ways to do without the operator were worked out and not built:
 

@@ -72,7 +72,7 @@ It checks progress too: one fault never stops a shard, and after two, true words
 | entry | 3 | 1 | 3,188,404 |
 | offer | 4 | 1 | 1,050,039 |
 
-Both are clean, and so are walks with six harmed disks and two moves. All 18 planted mistakes are caught, four of them by stories.
+Both are clean, and so are walks with six harmed disks and two moves. All 19 planted mistakes are caught, five of them by stories.
 Writing it showed [two ways to a second winner](bug-signs-of-a-loss-were-dropped.md). It leaves out `accept-loss`, restores, a disk with two faults at once, and a follower that cast no vote.
 
 ## What was not

@@ -33,6 +33,8 @@ pub enum Mistake {
     InheritNoLostEntries,
     /// An heir passes for sound whatever its last tenant had lost.
     CreditAnyInheritedLog,
+    /// Or if that one had not yet found out that it is outrun.
+    CreditAnOutrunLog,
     /// An heir counts at once, though its last tenant had yet to rejoin.
     InheritFromARestartedTenant,
 
@@ -60,6 +62,7 @@ impl Mistake {
             OverlookOutrunNewcomers
             | ForgetThatANewcomerIsOutrun
             | InheritNoLostEntries
+            | CreditAnOutrunLog
             | CreditAnyInheritedLog => (Subject::Entry, 3, 1),
             _ => (Subject::Entry, 3, 0),
         };
@@ -78,6 +81,7 @@ impl Mistake {
             }
             Self::InheritNoLostEntries => vec![hole, old, fail(2, Disk::Empty), Step::Move { seat: 0 }],
             Self::CreditAnyInheritedLog => vec![hole, old, fail(2, Disk::Empty), Step::Move { seat: 2 }],
+            Self::CreditAnOutrunLog => vec![hole, old, fail(2, Disk::Outrun), Step::Move { seat: 2 }],
             _ => return None,
         });
         story.extend([weigh(2), weigh(1)]);

@@ -102,7 +102,9 @@ impl Harm {
         seat.names &= self.bounds.subject == Subject::Entry && !self.errs(Mistake::InheritNoLostEntries);
         (seat.is_new, seat.lacks_last_tenants_word) = (true, is_whole);
         if !is_whole {
-            seat.disk = if self.errs(Mistake::CreditAnyInheritedLog) { Disk::Old } else { Disk::Empty };
+            let is_credited = self.errs(Mistake::CreditAnyInheritedLog)
+                || seat.disk == Disk::Outrun && self.errs(Mistake::CreditAnOutrunLog);
+            seat.disk = if is_credited { Disk::Old } else { Disk::Empty };
         }
         if self.errs(Mistake::InheritFromARestartedTenant) {
             seat.take_up(seat.is_barred);

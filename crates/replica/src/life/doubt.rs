@@ -70,10 +70,19 @@ impl LastRejoined {
         self.0[seat.index()] >= (since, 1)
     }
 
-    /// Whether this knows of a later one in the tenancy `since` than the seat's `own` disk does.
+    /// For an heir that has the log of the tenancy `after`: which of its lives that log is from, by the last tenant's `disk`.
+    pub fn inheriting(mut self, seat: Seat, after: u64, disk: &Self) -> Self {
+        let (own, last) = (&mut self.0[seat.index()], disk.0[seat.index()]);
+        if last.0 == after {
+            *own = last.max(*own);
+        }
+        self
+    }
+
+    /// Whether this knows of a later one than the seat's `own` disk does, in the tenancy `since` or the one that it has inherited.
     pub fn outruns(&self, own: &Self, seat: Seat, since: u64) -> bool {
-        let known = self.0[seat.index()];
-        known.0 == since && known > own.0[seat.index()]
+        let (known, own) = (self.0[seat.index()], own.0[seat.index()]);
+        known > own && (known.0 == since || known.0 == own.0 && own.1 > 0)
     }
 }
 

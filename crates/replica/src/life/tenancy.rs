@@ -182,8 +182,14 @@ impl Replica {
                 let founded_in = self.standing.disk.intact_tenancy().filter(|_| !is_new);
                 let provenance =
                     self.standing.disk.tenancy_of_log().map_or(Provenance::New, Provenance::Left);
-                let is_open_ended = self.standing.disk.is_open_ended;
-                let left = DiskState { founded_in, provenance, is_open_ended, ..DiskState::default() };
+                let DiskState { is_open_ended, last_rejoined, .. } = self.standing.disk;
+                let left = DiskState {
+                    founded_in,
+                    provenance,
+                    is_open_ended,
+                    last_rejoined,
+                    ..DiskState::default()
+                };
                 self.set_disk_state(cx, left);
             }
             // A disk that has lost its checkpoint knows no life. If the map says that the move is over, its log is of this tenancy.
