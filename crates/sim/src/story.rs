@@ -53,7 +53,7 @@
 //! | `with no head start` | opens a story that begins as the nodes first start, with no leader |
 //! | `with skew SECONDS NODE…` | opens a story whose cluster is founded under such clocks |
 //! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
-//! | `with N shards\|a log queue of BYTES\|ids for MS` | opens a story |
+//! | `with N shards\|a log queue of BYTES\|a store queue of TASKS\|ids for MS` | opens a story |
 //! | `with tiny limits\|small pages\|no cache\|a full cache\|dear edits\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
@@ -134,6 +134,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
             [lists, "lists"] => shape.lists = number(lists)?,
             [shards, "shards"] => shape.shards = number(shards)?,
             ["a", "log", "queue", "of", bytes] => shape.shorten_log_queue(number(bytes)?),
+            ["a", "store", "queue", "of", tasks] => shape.shorten_store_queue(number(tasks)?),
             ["ids", "for", millis] => shape.edit_id_life = ms(number(millis)?),
             [regions, "regions"] => shape.regions = number(regions)?,
             ["checkpoints", "every", millis] => shape.checkpoint_every = ms(number(millis)?),

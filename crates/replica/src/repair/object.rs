@@ -15,7 +15,7 @@ use trellis_mesh::{Health, Lane, NodeId};
 
 use super::lineage::lineage_of;
 use super::losses::Span;
-use super::{Case, Coverage, RepairMessage, Retry};
+use super::{Case, Coverage, Damage, RepairMessage, Retry};
 use crate::disk::job::object_key;
 use crate::disk::record::Record;
 use crate::host::context::Context;
@@ -112,6 +112,17 @@ impl Provisional {
 
     pub(super) fn forget_answers(&mut self) {
         (self.testimonies, self.retry) = Default::default();
+    }
+}
+
+impl Damage {
+    /// A busy peer drops most of a burst of questions, and those would wait ever longer. An object that is repaired shows
+    /// that the peers answer, so one more may ask again soon. That cannot bury them.
+    fn hurry_another(&mut self, now: Duration) {
+        let mut retries = self.objects.values_mut().take(MAX_OBJECTS_PER_TICK).map(|it| &mut it.retry);
+        if let Some(retry) = retries.find(|it| it.next > now + super::ASK_AGAIN) {
+            retry.next = now + super::ASK_AGAIN;
+        }
     }
 }
 
@@ -557,6 +568,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;
+        self.replica.damage.hurry_another(self.cx.now());
         self.slot.busy().has_waiters_for_repair = false;
         // What they built on is lost, unless a peer finds it behind damage of its own.
         own.changes.iter().for_each(|encoded| self.replica.salvage(&Change::from_bytes(encoded)));

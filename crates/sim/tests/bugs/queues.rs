@@ -55,3 +55,26 @@ fn an_accepted_loss_ends_though_the_peers_never_answer_within_one_round() {
         in_turns.repeat(8)
     ));
 }
+
+/// The peers take two questions of each burst. The others must not wait ever longer while those are being answered.
+#[test]
+fn a_repair_keeps_its_pace_though_the_peers_drop_most_of_each_burst() {
+    let adds: String =
+        (0..30).map(|list| format!("s{list}@west:{list} add milk 1 -> ok \n wait 200 \n")).collect();
+    tell(&format!(
+        "
+        with 30 lists
+        with no cache
+        with checkpoints every 150
+        with a store queue of 2
+        {adds}
+        wait 2000
+        ruin east
+        await east damaged
+        wait 30000
+        expect east not damaged
+        ann@east:29 read -> milk 1
+        ann@east:29 claim milk -> won 1
+    "
+    ));
+}
