@@ -635,10 +635,7 @@ impl<O: Object> Shard<O> {
             _ if self.replica.checkpoints.replaying > 0 => {}
             // Answers are always taken, since what waits for them may be what fills the cache.
             RepairMessage::Inspect(_, key, _) if !cx.can_load() && self.cache.get(&key).is_none() => {}
-            RepairMessage::NamesWanted(..)
-            | RepairMessage::OutcomesWanted(..)
-            | RepairMessage::Compare(_)
-                if !cx.can_load() => {}
+            RepairMessage::Compare(_) if !cx.can_load() => {}
             RepairMessage::OutcomesWanted(..) if self.replica.may_yet_regain_entries(cx) => {}
             RepairMessage::Inspect(case, key, mark) => {
                 let own = self.mark_of(&key);
@@ -697,4 +694,15 @@ impl<O: Object> Shard<O> {
             RepairResult::Compared(to, differences) => self.replica.report_differences(cx, to, differences),
         }
     }
+}
+
+/// The lists that wait to be read may be waiting for the very repair that asks.
+#[test]
+fn outcomes_are_supplied_however_many_lists_wait_for_the_store() {
+    use crate::rig::{ME, Rig, key};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    rig.cx.settings.limits.parked_tasks = 0;
+    let wanted = RepairMessage::OutcomesWanted(Case(1), vec![(key(), 1..2)], 1000);
+    rig.shard.on_repair(&mut rig.cx, NodeId(1), wanted);
+    assert!(rig.output().jobs.iter().any(|job| matches!(job.work, Work::Repair(_))));
 }
