@@ -15,6 +15,8 @@ use crate::world::{Ailment, Trouble, World};
 
 /// For a replica and enough peers that count, once nothing is wrong with them or between them.
 const TIME_TO_REJOIN: Duration = ms(5000);
+/// A seat's new tenant first waits for the last one, whose links may be worse.
+const TIME_TO_INHERIT: Duration = ms(6000);
 
 impl World {
     /// [`review_outages`](Self::review_outages) goes by the replicas' own word. One that failed to rejoin would make an
@@ -26,8 +28,10 @@ impl World {
                 let life = (shard, node, self.machine(node).life);
                 let since = earlier.get(&life).copied().unwrap_or(self.now());
                 self.could_rejoin_since.insert(life, since);
+                let is_heir =
+                    self.map.tenants(shard).iter().any(|it| it.node == node && !it.predecessors.is_empty());
                 demand!(
-                    self.now() < since + TIME_TO_REJOIN,
+                    self.now() < since + TIME_TO_REJOIN + TIME_TO_INHERIT * u32::from(is_heir),
                     "a node did not rejoin three that count",
                     "n{} {shard:?}\n{}",
                     node.0,
