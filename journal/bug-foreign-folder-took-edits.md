@@ -16,21 +16,30 @@ Only the nodes that the config names could say that the folder was foreign. Thei
 A folder now notes a digest of the secret that it serves under. If it starts under another, it turns clients away until it
 has heard from a node of its own cluster.
 
+A folder from before an accepted loss used to erase the shards that were given up, with any edits that it had taken behind a
+cut since. It now first copies them, with its log, to a data folder `given-up-N` inside it, which only an operator deletes.
+If it cannot, it refuses to start. So no such edit is destroyed, though none reaches the cluster.
+
 **What is still open.** A folder of another cluster with the same secret, as from before a restore, shows no sign. Nor does
-one from before an accepted loss, whose new edits of the shards that were given up are erased when it returns. Behind a cut
-each sees exactly what the right folder would see, and that one must take edits. Taking their edits in later is no cure
-either: they build on turns that the running cluster has used for something else. Giving each cluster a secret of its own
-closes the first case.
+one from before an accepted loss. Behind a cut each has the same files and hears the same silence as if no restore or loss had happened,
+and then it must take edits. Nor may another cluster take them in later. Giving each cluster a secret of its own closes that case.
+
+After a loss the cluster is the same, so we tried to bring the edits back: the folder kept every edit that no turn had agreed on,
+and merged them as it would those behind a hole in its log. On real processes, adds, removes and plain decreases from its store did arrive. But an edit
+names the turns that its author had seen, and the cluster has used those numbers again. Edits from the log waited for turns that were
+not coming, and meanwhile their lists gave `behind` at that node and `not_all_heard` elsewhere.
+By our reading, a decrease could also pass for later than a checkout that came after it, and take from a new add. The attempt was not kept.
 
 We also tried closing a folder whose map knows none of the addresses in its config. That was undone: the first node to start
 after a whole cluster has moved looks just the same, and it stopped taking edits.
 
 ## Test
 
-`a_folder_under_a_new_secret_takes_edits_behind_a_cut_only_once_it_has_met_its_cluster`.
+`a_folder_under_a_new_secret_takes_edits_behind_a_cut_only_once_it_has_met_its_cluster`, and the end of
+`a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest`.
 `known_issue_a_folder_of_an_earlier_cluster_on_the_same_machines_takes_no_edits_behind_a_cut` shows what is open.
 
 ## Cost
 
 After a change of the secret, a node serves nobody until it has met one other. The folder has one more small file. One of an
-older build has none, so its first secret is not judged.
+older build has none, so its first secret is not judged. A folder that returns after a loss needs room for the copy.

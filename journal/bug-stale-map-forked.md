@@ -22,7 +22,8 @@ never asked for east's. Had east caught up, they would have taken a map in which
   after a loss could overwrite a map that it had not seen. This one was found by reading, and has no test.
 
 While the cut lasts, both sides still name winners. East sees exactly what it would see if the four were dead, and then the
-operator's word must count. `accept-loss` says that claims may be won again.
+operator's word must count. `accept-loss` says that claims may be won again. If each side has declared the other destroyed,
+neither misses a neighbour, and they stay two clusters until an operator stops one.
 
 ## Test
 
