@@ -18,20 +18,25 @@ pre-vote. A leader whose probe takes two seconds more than the round trip counts
 the blocked seats. A follower that hears the leader well gives it up too, if it is asked for a pre-vote and then waits three
 seconds for a commit. Only the timing of elections changes, on which safety never rests.
 
-**What is still open.** If the leader can still commit, a replica that is cut off from it in this way orders nothing. Its
-clients get `unknown` or `no_majority`, and must ask another node. Another leader is no cure, since each may have such a
-replica. It takes a route round the link, and the mesh chooses routes by heartbeats alone. So the simulator still ends such
-faults before it demands claims at every replica of a bare majority. Without that, 1 of 1,500 seeds failed, in this way.
+If the leader can still commit, another leader is no cure, since each may have a replica that is cut off from it in this way.
+So that replica also tells the mesh, and for 30 s both ends send all their frames through a relay. Nobody's health changes, and without a
+steady relay the link stays in use.
+
+**What is still open.** The way round is chosen by heartbeats, and may be blocked too. No other is then tried, since neither end can
+tell which of up to four links fails. The replica's clients get `unknown` or `no_majority`, and must ask another node. So the simulator
+still ends such faults before it demands claims at every replica of a bare majority.
 
 ## Test
 
 In `crates/sim/tests/bugs/ordering.rs`: `a_leader_whose_frames_are_lost_while_its_heartbeats_pass_is_replaced`,
 `a_leader_whose_lanes_crawl_while_its_heartbeats_pass_is_replaced` and
 `a_follower_that_still_hears_a_leader_without_a_majority_votes_for_another`.
-`known_issue_a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader` shows what is open.
+The way round is tested by `a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader`, and in `crates/mesh/tests/network/relays.rs`.
+`known_issue_a_replica_orders_though_only_heartbeats_pass_by_its_way_round_too` shows what is open.
 
 ## Cost
 
 Up to ten small probes a second from each worker to a leader, while claims are slow or an election is asked for. Such a
 failover takes five to eight seconds, so the first claim ends as `unknown`. A leader whose queues an overload holds above
-two seconds may now be replaced too. Not measured on real processes.
+two seconds may now be replaced too, or be reached through a relay for 30 s. A link that stays blocked holds up claims for about
+three seconds in every 33. Heartbeats have one more byte, and each offer of a route too. Not measured on real processes.

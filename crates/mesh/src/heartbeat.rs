@@ -58,6 +58,7 @@ pub(crate) struct Offer {
     pub relays: Vec<NodeId>,
     pub round_trip_micros: u32,
     pub steady: bool,
+    pub is_blocked: bool,
     pub pulse: Pulse,
     pub ailing: bool,
 }
@@ -73,6 +74,8 @@ pub(crate) struct Heartbeat {
     pub ailing: bool,
     /// The sender has its own reason to watch the receiver, and is not merely answering.
     pub invites: bool,
+    /// The sender has found that only heartbeats cross this link. The way that fails may be the receiver's.
+    pub is_blocked: bool,
     pub echo: Option<Echo>,
     /// Nodes to which the sender's direct link is dead, doubtful or unsteady.
     pub wanted: Vec<NodeId>,

@@ -18,6 +18,8 @@ const PAUSE: Duration = Duration::from_millis(80);
 const LEAP: Duration = Duration::from_secs(2);
 /// Offers keep coming for this long after a doubt, since one late heartbeat tends to bring more.
 const WANTED_FOR: Duration = Duration::from_secs(1);
+/// Nothing tests a link that frames go round, so after this time they try it again.
+const BLOCKED_FOR: Duration = Duration::from_secs(30);
 const GUEST_FOR: Duration = Duration::from_secs(5);
 const MOST_GUESTS: usize = 128;
 const WATCHED_FOR: Duration = Duration::from_secs(30);
@@ -102,6 +104,16 @@ impl Mesh {
         self.idle = idle;
     }
 
+    /// Frames to or from `node` are lost or crawl, though heartbeats pass. For a while both ends take a way round
+    /// their link, if there is a steady one.
+    pub fn note_blocked(&mut self, now: Now, node: NodeId) {
+        let is_direct = self.route(node).is_some_and(<[_]>::is_empty);
+        if let Some(neighbour) = self.neighbours.get_mut(&node).filter(|_| is_direct) {
+            neighbour.has_news |= now.uptime >= neighbour.blocked_until;
+            neighbour.blocked_until = now.uptime + BLOCKED_FOR;
+        }
+    }
+
     /// Heartbeats can now get through to `node`, so it need not wait for the next round.
     pub fn connection_opened(&mut self, node: NodeId) {
         if let Some(neighbour) = self.neighbours.get_mut(&node) {
@@ -138,6 +150,7 @@ impl Mesh {
         sender.link.hear(now, &heartbeat, life, interval);
         sender.has_news |= before != (true, sender.link.is_up());
         sender.region = Some(heartbeat.region);
+        sender.says_blocked = heartbeat.is_blocked;
         sender.feel(heartbeat.pulse, heartbeat.ailing, now + sender.link.timeout());
         sender.ailing = heartbeat.ailing;
         self.take_routing(now, from, heartbeat);
@@ -282,7 +295,7 @@ impl Mesh {
             let was_up = neighbour.link.is_up();
             neighbour.link.expire(now);
             neighbour.has_news |= was_up != neighbour.link.is_up();
-            if !neighbour.link.is_steady(now) || neighbour.link.is_doubted(now) {
+            if !neighbour.is_clear(now) || neighbour.link.is_doubted(now) {
                 news |= now >= neighbour.wanted_until;
                 neighbour.wanted_until = now + WANTED_FOR;
             }
@@ -360,6 +373,7 @@ impl Mesh {
             system_micros: now.system_micros,
             ailing: self.fitness.is_ailing(now.uptime),
             invites: false,
+            is_blocked: false,
             echo: None,
             wanted: wanted.map(|(id, _)| *id).take(MOST_WANTED).collect(),
             offers: Vec::new(),
@@ -367,6 +381,7 @@ impl Mesh {
         for id in receivers {
             let receiver = &self.neighbours[&id];
             heartbeat.invites = receiver.is_invited(now.uptime);
+            heartbeat.is_blocked = now.uptime < receiver.blocked_until;
             heartbeat.echo = receiver.link.echo(now.uptime);
             heartbeat.offers.clear();
             if receiver.link.is_hearing(now.uptime) {

@@ -20,6 +20,10 @@ pub(crate) struct Neighbour {
     pub guest_until: Duration,
     pub region: Option<Region>,
     pub link: DirectLink,
+    /// See [`Mesh::note_blocked`](crate::Mesh::note_blocked).
+    pub blocked_until: Duration,
+    /// Its last heartbeat said the same.
+    pub says_blocked: bool,
     pub pulse: Option<Pulse>,
     /// Relays are believed until then: one timeout after `pulse` last advanced.
     pub alive_until: Duration,
@@ -43,6 +47,8 @@ impl Neighbour {
             guest_until: Duration::ZERO,
             region: None,
             link: DirectLink::new(now),
+            blocked_until: Duration::ZERO,
+            says_blocked: false,
             pulse: None,
             alive_until: Duration::ZERO,
             ailing: false,
@@ -57,6 +63,16 @@ impl Neighbour {
 
     pub fn is_invited(&self, now: Duration) -> bool {
         self.chosen || now < self.watched_until
+    }
+
+    /// Whether either end has lately found that frames do not cross the direct link.
+    pub fn is_blocked(&self, now: Duration) -> bool {
+        now < self.blocked_until || self.says_blocked
+    }
+
+    /// Whether the direct link needs no way round.
+    pub fn is_clear(&self, now: Duration) -> bool {
+        self.link.is_steady(now) && !self.is_blocked(now)
     }
 
     /// Takes word of this neighbour, from itself or through a relay. Old word changes nothing.

@@ -1,4 +1,4 @@
-//! Routes around links that are dead, one-way or flapping.
+//! Routes around links that are dead, one-way or flapping, or that carry only heartbeats.
 //!
 //! Nothing is advertised while links work. A node that doubts its link to a neighbour lists it as *wanted*
 //! in its heartbeats, and every neighbour with a route answers with an *offer* of that whole path. Those may
@@ -36,6 +36,8 @@ pub(crate) struct Route {
     pub round_trip: Duration,
     /// No link on it has been coming and going, and the other end can find it too.
     pub steady: bool,
+    /// A link on it may carry only heartbeats. That is no mark against its other end's health.
+    pub is_blocked: bool,
 }
 
 /// The best route from `own` to its neighbour `to`.
@@ -49,13 +51,14 @@ pub(crate) fn choose(
         relays: Vec::new(),
         round_trip: target.link.round_trip(),
         steady: target.link.is_steady(now),
+        is_blocked: target.is_blocked(now),
     });
-    if target.link.is_steady(now) || now >= target.alive_until {
+    if target.is_clear(now) || now >= target.alive_until {
         return direct;
     }
     // A path through a node that we can ask ourselves is needlessly long, or older than that node's own word.
     let is_detour = |node: &NodeId| {
-        *node == own || *node == to || neighbours.get(node).is_some_and(|near| near.link.is_steady(now))
+        *node == own || *node == to || neighbours.get(node).is_some_and(|near| near.is_clear(now))
     };
     // A relay offers routes only to its own neighbours, so the target may have no way back past a stranger to this
     // node. If it passed for well, a leader that can answer nobody would keep its followers for ever.
@@ -68,6 +71,7 @@ pub(crate) fn choose(
                 relays: [*id].iter().chain(&offer.relays).copied().collect(),
                 round_trip: relay.link.round_trip() + Duration::from_micros(offer.round_trip_micros.into()),
                 steady: offer.steady && relay.link.is_steady(now) && leads_back(&offer.relays),
+                is_blocked: relay.is_blocked(now) || offer.is_blocked,
             })
         });
     let relayed = relayed.filter(|route| route.round_trip <= SLOWEST_RELAYED);
@@ -78,7 +82,8 @@ pub(crate) fn choose(
         };
         let in_use = target.route.as_ref().is_some_and(|used| used.relays == route.relays);
         let change = if in_use { Duration::ZERO } else { COST_OF_CHANGE };
-        (!route.steady, route.round_trip + route.relays.iter().map(relay_cost).sum() + change)
+        let cost = route.round_trip + route.relays.iter().map(relay_cost).sum() + change;
+        (!route.steady, route.is_blocked, cost)
     })
 }
 
@@ -93,6 +98,7 @@ pub(crate) fn offer(asker: NodeId, to: NodeId, target: &Neighbour) -> Option<Off
         relays: route.relays.clone(),
         round_trip_micros: u32::try_from(micros(route.round_trip)).unwrap_or(u32::MAX),
         steady: route.steady,
+        is_blocked: route.is_blocked,
         pulse: target.pulse?,
         ailing: target.ailing,
     })

@@ -78,6 +78,11 @@ impl Transport {
         self.hub.with_mesh(|mesh, now| mesh.watch(now, node));
     }
 
+    /// See [`Mesh::note_blocked`](trellis_mesh::Mesh::note_blocked). It takes a lock.
+    pub fn note_blocked(&self, node: NodeId) {
+        self.hub.with_mesh(|mesh, now| mesh.note_blocked(now, node));
+    }
+
     /// Never blocks. `false` means that the frame was dropped: it is for a neighbour that is `Down` or for
     /// this node itself, too much waits already, or it is longer than [`MAX_FRAME`](crate::MAX_FRAME).
     /// `true` promises nothing. A member that is no neighbour is dialled, though it is `Down` in [`Peers`].

@@ -153,3 +153,32 @@ fn a_node_makes_itself_known_to_a_stranger_that_relays_for_it() {
         world.throughout(70_000, |world| (world.health(0, 3), world.health(3, 0)) == (Well, Well));
     }
 }
+
+fn note_blocked(world: &mut World, at: usize, peer: usize) {
+    let now = world.now(at);
+    world.nodes[at].mesh.note_blocked(now, id(peer));
+}
+
+#[test]
+fn both_ends_go_round_a_blocked_link_and_later_try_it_again() {
+    for seed in SEEDS {
+        let mut world = World::settled(seed, None);
+        note_blocked(&mut world, 0, 4);
+        world.throughout(1000, World::all_well);
+        let relays = |world: &World| [world.route(0, 4), world.route(4, 0)].map(|it| it.unwrap().len());
+        world.throughout(25_000, |world| world.all_well() && relays(world) == [1, 1]);
+        world.within(6000, |world| relays(world) == [0, 0]);
+    }
+}
+
+/// As when that node's threads stall for some seconds.
+#[test]
+fn a_node_whose_links_are_all_blocked_keeps_them_and_its_health() {
+    for seed in SEEDS {
+        let mut world = World::settled(seed, None);
+        (1..5).for_each(|other| note_blocked(&mut world, other, 0));
+        let is_direct = |world: &World| (1..5).all(|other| world.route(other, 0) == Some(vec![]));
+        world.throughout(2000, World::all_well);
+        world.throughout(5000, |world| world.all_well() && is_direct(world));
+    }
+}

@@ -331,6 +331,7 @@ impl Worker {
     fn take_output(&mut self) {
         let mut output = std::mem::take(&mut self.output);
         self.node.disk.jobs.run(self.index, output.jobs.drain(..));
+        output.blocked.drain(..).for_each(|node| self.node.transport.note_blocked(node));
         self.now = uptime();
         for (_, key) in output.changed.drain(..) {
             let woken = self.waiting.changed(&key, self.now);

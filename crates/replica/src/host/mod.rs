@@ -654,6 +654,7 @@ impl<O: Object> Host<O> {
         self.cx.window.begin_tick();
         let news = std::mem::take(&mut self.has_news);
         self.probe_lanes();
+        out.blocked.extend(self.cx.outbox.queues.take_to_go_round());
         self.count_pinned();
         let open = self.shards.iter().flatten().filter(|shard| shard.replica.is_open());
         if self.cx.settings.limits.scrub_bytes_per_second > 0 {

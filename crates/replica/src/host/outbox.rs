@@ -38,6 +38,8 @@ pub struct Output {
     pub jobs: Vec<Job>,
     /// Watched objects that have changed.
     pub changed: Vec<(ShardId, Key)>,
+    /// Peers that frames do not reach, though heartbeats do. For [`Mesh::note_blocked`](trellis_mesh::Mesh::note_blocked).
+    pub blocked: Vec<NodeId>,
 }
 
 #[derive(Default)]

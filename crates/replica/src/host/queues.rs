@@ -33,6 +33,8 @@ pub struct Queues {
     gauges: BTreeMap<(NodeId, Lane), Gauge>,
     /// The peers whose order lane is too slow for any claim, or carries nothing at all.
     blocked: Vec<NodeId>,
+    /// Those of them that a request or an election has waited for.
+    to_go_round: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -77,6 +79,14 @@ impl Queues {
     /// Has the order lane to this peer probed, though it may have had little traffic.
     pub fn doubt(&mut self, node: NodeId) {
         self.gauges.entry((node, Lane::Order)).or_default().is_doubted = true;
+        if self.blocked.contains(&node) && !self.to_go_round.contains(&node) {
+            self.to_go_round.push(node);
+        }
+    }
+
+    /// A full link alone is no reason to go round, which would only fill two others.
+    pub fn take_to_go_round(&mut self) -> impl Iterator<Item = NodeId> {
+        self.to_go_round.drain(..)
     }
 
     /// The lanes to probe now: those that have carried `enough` bytes, or whose probe may be lost.

@@ -91,8 +91,8 @@ impl World {
     fn beyond_the_spared(&self, trouble: Trouble) -> Option<Trouble> {
         let (nodes, spared_links) = &self.storm.spared;
         match trouble {
-            // A leader that such links cut off from most replicas is replaced, which stories show. But no route goes
-            // round them, so a single replica that they cut off from its leader orders nothing.
+            // A leader that such links cut off from most replicas is replaced, and a single one is gone round,
+            // which stories show. But the way round may have such a link too, and no other is then tried.
             Trouble::Network(_, Hazard::Unseen(..) | Hazard::Narrow(..)) => None,
             Trouble::Network(links, hazard) => Some(Trouble::Network(links.minus(*spared_links), hazard)),
             Trouble::Node(node, _) => (!nodes.contains(&node)).then_some(trouble),

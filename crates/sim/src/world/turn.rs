@@ -117,6 +117,7 @@ impl World {
         for host in 0..self.shape.hosts {
             if self.process(node).flush(host, clock.uptime, &mut output) {
                 self.compare_agreed_states(node, host)?;
+                output.blocked.drain(..).for_each(|peer| self.process(node).mesh.note_blocked(clock, peer));
                 self.carry_out(node, host, &mut output)?;
             }
         }

@@ -52,7 +52,7 @@ fn a_follower_that_still_hears_a_leader_without_a_majority_votes_for_another() {
         ann@east add milk 1  -> ok
         wait 1000
         crash north
-        drop order west from south east
+        drop Any from west to south east
         ann@east claim milk  -> unknown
         wait 8000
         ann@east again       -> won 1
@@ -61,11 +61,36 @@ fn a_follower_that_still_hears_a_leader_without_a_majority_votes_for_another() {
 }
 
 #[test]
-#[should_panic(expected = "the story went otherwise")]
-fn known_issue_a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader() {
+fn a_bare_majority_goes_round_the_links_that_lose_its_leaders_frames() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 1000
+        crash north
+        drop order west from south east
+        ann@east claim milk  -> won 1, unheard north
+    ",
+    );
+}
+
+#[test]
+fn a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader() {
     tell(
         "
         drop order west from east
+        bob@east claim milk session  -> unknown | absent
+        wait 10000
+        bob@east again               -> absent
+    ",
+    );
+}
+
+#[test]
+#[should_panic(expected = "the story went otherwise")]
+fn known_issue_a_replica_orders_though_only_heartbeats_pass_by_its_way_round_too() {
+    tell(
+        "
+        drop order west central south from east
         bob@east claim milk session  -> unknown | absent
         wait 10000
         bob@east again               -> absent
