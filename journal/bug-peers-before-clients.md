@@ -15,7 +15,8 @@ A worker also took all the frames that had come, however long that took, but req
 
 - Peers' edits count for at most three quarters of whichever bound a client's request is held to (`host/outbox.rs`). They are dropped at
   the same length of the queue as before, so no replica has to catch up sooner. Claims' messages no longer fall to such a flood either.
-- Live frames queue in the worker, and a turn takes 8 ms of them. Requests get 2 ms, or a quarter of what the turn has spent before them (`worker/lanes.rs`).
+- Live frames queue in the worker, and a turn takes 8 ms of them, or as long as its other work takes. Requests get 2 ms, or a quarter of
+  what the live frames took (`worker/lanes.rs`).
 
 Four peers merge each edit. So at these shares the clients of five equal nodes cannot make edits faster than they are merged.
 

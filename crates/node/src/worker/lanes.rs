@@ -54,9 +54,15 @@ impl FrameQueue {
     }
 
     /// Hands whole frames to `take`, a few at a time, until none is left or the live edits' slice of a turn is over.
-    fn take_slice(&mut self, clock: impl Fn() -> Duration, mut take: impl FnMut(&[(NodeId, Bytes)])) {
-        let until = clock() + REQUESTS_SLICE * PEERS_TO_CLIENTS;
-        while !self.is_empty() && clock() < until {
+    /// Returns how long that took. The slice is no shorter than the last turn's `other_work`, or that could starve replication.
+    fn take_slice(
+        &mut self,
+        other_work: Duration,
+        clock: impl Fn() -> Duration,
+        mut take: impl FnMut(&[(NodeId, Bytes)]),
+    ) -> Duration {
+        let (began, mut spent) = (clock(), Duration::ZERO);
+        while !self.is_empty() && spent < other_work.max(REQUESTS_SLICE * PEERS_TO_CLIENTS) {
             let (frames, mut count, mut bytes) = (self.frames.as_slices().0, 0, 0);
             while count < frames.len() && bytes < LIVE_BYTES_AT_A_TIME {
                 (count, bytes) = (count + 1, bytes + frames[count].1.len());
@@ -64,7 +70,9 @@ impl FrameQueue {
             take(&frames[..count]);
             self.frames.drain(..count);
             self.bytes -= bytes;
+            spent = clock() - began;
         }
+        spent
     }
 
     /// The next few messages, as a frame of their own.
@@ -81,14 +89,17 @@ impl FrameQueue {
     }
 }
 
-/// For how long a turn takes requests, once it has `spent` this long on its peers and its store.
+/// For how long a turn takes requests, once it has `spent` this long on live edits. Other work earns requests no time:
+/// a worker that is busy with claims would only take in more of them.
 pub fn time_for_requests(spent: Duration) -> Duration {
     REQUESTS_SLICE.max(spent / PEERS_TO_CLIENTS)
 }
 
 impl Worker {
-    pub(super) fn take_live(&mut self) {
-        self.live.take_slice(uptime, |frames| receive(&mut self.host, &self.node, self.limits, frames));
+    /// Returns how long it took.
+    pub(super) fn take_live(&mut self) -> Duration {
+        let take = |frames: &[_]| receive(&mut self.host, &self.node, self.limits, frames);
+        self.live.take_slice(self.other_work, uptime, take)
     }
 
     pub(super) fn take_frames(&mut self) {
@@ -134,18 +145,26 @@ mod tests {
         (0..5000u16).for_each(|number| live.push(NodeId(number), vec![0; 8 << 10].into()));
         let mut taken = Vec::new();
         while !live.is_empty() {
-            let began = now.get();
-            live.take_slice(
+            let spent = live.take_slice(
+                Duration::ZERO,
                 || now.get(),
                 |frames| {
                     now.set(now.get() + Duration::from_millis(frames.len() as u64));
                     taken.extend(frames.iter().map(|(from, _)| from.0));
                 },
             );
-            let spent = now.get() - began;
             assert!(spent <= Duration::from_millis(10) && time_for_requests(spent) * 4 >= spent);
         }
         assert!(taken.into_iter().eq(0..5000) && live.bytes == 0);
+    }
+
+    #[test]
+    fn in_turns_that_are_long_for_other_reasons_live_edits_get_as_much_time_again() {
+        let (mut live, now) = (FrameQueue::new(64 << 20), std::cell::Cell::new(Duration::ZERO));
+        (0..500).for_each(|_| live.push(NodeId(1), vec![0; LIVE_BYTES_AT_A_TIME].into()));
+        let (other_work, take) =
+            (Duration::from_millis(200), |_: &[_]| now.set(now.get() + Duration::from_millis(1)));
+        assert_eq!(live.take_slice(other_work, || now.get(), take), other_work);
     }
 
     #[test]

@@ -86,6 +86,8 @@ pub struct Worker {
     frames: Vec<(NodeId, Bytes)>,
     live: FrameQueue,
     bulk: FrameQueue,
+    /// What the last turn took for all but live frames and requests.
+    other_work: Duration,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
     shedding: ByClass<Shedding>,
@@ -127,6 +129,7 @@ impl Worker {
             frames: Vec::new(),
             live: FrameQueue::new(limits.bytes),
             bulk: FrameQueue::new(limits.bytes),
+            other_work: Duration::ZERO,
             intake: VecDeque::new(),
             shedding: [Overload::ListShare, Overload::HouseholdShare]
                 .map(|unfair| Shedding::new(unfair, limits.requests)),
@@ -194,9 +197,11 @@ impl Worker {
         if has_read || began >= self.next_expiry {
             self.resume_loaded();
         }
-        self.take_live();
+        let live_took = self.take_live();
         self.take_frames();
-        deliveries += self.take_requests(inbox, began);
+        let intake_began = uptime();
+        deliveries += self.take_requests(inbox, intake_began + lanes::time_for_requests(live_took));
+        let sliced = live_took + (uptime() - intake_began);
         self.take_bulk(began);
         for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
             shedding.review_if_due(turnstile, self.now);
@@ -205,6 +210,7 @@ impl Worker {
         self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
         self.hand_to_log();
+        self.other_work = (uptime() - began).saturating_sub(sliced);
         let rests = self.intake.is_empty()
             && self.live.is_empty()
             && self.pace.rests(deliveries, next_beat, &self.node.inboxes.crowd);
@@ -260,9 +266,8 @@ impl Worker {
     }
 
     /// Returns how many batches it began.
-    fn take_requests(&mut self, inbox: &Inbox, began: Duration) -> usize {
-        let now = uptime();
-        let (until, mut batches) = (now + lanes::time_for_requests(now - began), 0);
+    fn take_requests(&mut self, inbox: &Inbox, until: Duration) -> usize {
+        let mut batches = 0;
         loop {
             batches += self.fill_intake(inbox);
             if self.intake.is_empty() {
