@@ -23,6 +23,8 @@ const SHED_ALL_AFTER: Duration = Duration::from_millis(600);
 const TOO_LATE: Duration = Duration::from_millis(200);
 /// After shedding a flood, a worker sheds the next without delay for this long.
 const WARY_FOR: Duration = Duration::from_secs(1);
+/// A flow counts as alone once no other has asked for this long.
+const COMPANY_FOR: Duration = Duration::from_secs(1);
 /// Of this many requests that are let in, one flow may have `FAIR_SHARE`.
 const WINDOW: usize = 2048;
 const FAIR_SHARE: u32 = 64;
@@ -67,6 +69,9 @@ pub struct Shedding {
     review: Review,
     late_since: Option<Duration>,
     wary_until: Duration,
+    last_flow: Option<u64>,
+    /// Until then, that flow has neighbours.
+    company_until: Duration,
     shares: Shares,
     /// Of each kind.
     max_under_way: usize,
@@ -94,7 +99,20 @@ struct UnderWay {
 impl Shedding {
     pub fn new(unfair: Overload, max_under_way: usize) -> Self {
         let (review, late_since, wary_until, shares, local, with_peers) = Default::default();
-        Self { unfair, review, late_since, wary_until, shares, max_under_way, local, with_peers, watching: 0 }
+        let (last_flow, company_until, watching) = Default::default();
+        Self {
+            unfair,
+            review,
+            late_since,
+            wary_until,
+            last_flow,
+            company_until,
+            shares,
+            max_under_way,
+            local,
+            with_peers,
+            watching,
+        }
     }
 
     pub fn review_if_due(&mut self, turnstile: &Turnstile, now: Duration) {
@@ -168,6 +186,13 @@ impl Shedding {
     }
 
     fn judge_wait(&mut self, flow: u64, waited: Duration, now: Duration) -> Result<(), Overload> {
+        if self.last_flow.replace(flow).is_some_and(|last| last != flow) {
+            if now >= self.company_until {
+                // The queue was late for one flow's sake, which must get no newcomer refused.
+                self.late_since = None;
+            }
+            self.company_until = now + COMPANY_FOR;
+        }
         if waited < LATE {
             self.review.count(false, false);
             self.queue_ran_empty();
@@ -178,6 +203,10 @@ impl Shedding {
             return Ok(());
         }
         if !self.shares.grant(flow) {
+            // A flow that is alone is unfair to nobody, so it is shed only to bound the wait.
+            if now >= self.company_until && waited < TOO_LATE {
+                return Ok(());
+            }
             self.wary_until = now + WARY_FOR;
             return Err(self.unfair);
         }
@@ -226,6 +255,27 @@ mod tests {
         let waits: Vec<_> = run(3, |number| number).into_iter().filter_map(|(_, wait)| wait).collect();
         assert!(waits.len() > 150_000, "{}", waits.len());
         assert!(waits[waits.len() / 2..].iter().all(|&wait| wait < 2 * TOO_LATE));
+    }
+
+    #[test]
+    fn a_lone_client_that_waits_for_each_long_batch_is_never_shed() {
+        let (mut shedding, mut now) =
+            (Shedding::new(Overload::ListShare, QueueLimits::MAX.requests), Duration::ZERO);
+        for _ in 0..10 {
+            let arrived = now;
+            for _ in 0..3500 {
+                now += Duration::from_micros(50);
+                assert_eq!(shedding.admit(1, Awaits::Disk, arrived, now), Ok(()));
+                shedding.leave(1, Awaits::Disk);
+            }
+        }
+    }
+
+    #[test]
+    fn a_lone_flood_is_shed_and_a_neighbour_that_comes_late_is_not() {
+        let answers = run(3, |number| if number > 400_000 && number % 10 == 0 { number } else { 1 });
+        assert!(answers[..400_000].iter().any(|&(_, wait)| wait.is_none()));
+        assert!(answers.iter().all(|&(list, wait)| wait.map_or(list == 1, |wait| wait < 2 * TOO_LATE)));
     }
 
     #[test]
