@@ -50,6 +50,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.encode(out), Self::Unknown(_) => ())
     }
 
+    fn is_agreed_uncounted(&self) -> bool {
+        dispatch!(self, object => object.is_agreed_uncounted(), Self::Unknown(_) => false)
+    }
+
     fn edits_to_encode(&self) -> usize {
         dispatch!(self, object => object.edits_to_encode(), Self::Unknown(_) => 0)
     }

@@ -42,6 +42,10 @@ impl Object for Counter {
         self.additions.encode(out);
     }
 
+    fn is_agreed_uncounted(&self) -> bool {
+        self.additions.is_agreed_uncounted()
+    }
+
     fn edits_to_encode(&self) -> usize {
         self.additions.edits_to_encode()
     }

@@ -23,6 +23,10 @@ pub trait Object: Clone + Send + 'static {
     fn edits_to_encode(&self) -> usize {
         0
     }
+    /// Whether a [`view`](Self::view) of `agreed` would first have to count a much-edited item, and keep that tally.
+    fn is_agreed_uncounted(&self) -> bool {
+        false
+    }
     /// Roughly how much memory it takes. Costs the same however large it is.
     fn heap_bytes(&self) -> usize;
     /// About the most memory that each edit takes until a collection has passed over it. That also says how long the pass is.

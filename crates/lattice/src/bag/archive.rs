@@ -60,7 +60,7 @@ pub(super) struct Segment {
 
 /// Rows that are written by themselves, so that segments are joined without reading them.
 #[derive(Clone, Debug)]
-struct Run {
+pub(super) struct Run {
     bytes: Box<[u8]>,
     /// Of its deepest row.
     depth: u64,
@@ -71,7 +71,7 @@ struct Run {
 }
 
 impl Run {
-    fn of(rows: &[&Row]) -> Self {
+    pub fn of(rows: &[&Row]) -> Self {
         let (mut bytes, mut firsts) = (Vec::new(), Earliest::default());
         dense::put_rows(&mut bytes, &Seen::NONE, rows.iter().copied());
         rows.iter().for_each(|row| _ = firsts.include_dot(row.dot));
@@ -85,14 +85,28 @@ impl Run {
     }
 
     fn count_beyond(&self, seen: &Seen) -> usize {
-        match () {
-            _ if seen.covers(&self.lasts) => 0,
-            _ if !self.firsts.iter().any(|dot| seen.has(*dot)) => self.len,
-            _ => self.rows().iter().filter(|row| !seen.has(row.dot)).count(),
+        match self.is_within(seen) {
+            Some(true) => 0,
+            Some(false) => self.len,
+            None => self.rows().iter().filter(|row| !seen.has(row.dot)).count(),
         }
     }
 
-    fn rows(&self) -> Vec<Row> {
+    /// True if `seen` has all its rows, and false if it has none.
+    pub fn is_within(&self, seen: &Seen) -> Option<bool> {
+        let has_all = seen.covers(&self.lasts);
+        (has_all || !self.firsts.iter().any(|dot| seen.has(*dot))).then_some(has_all)
+    }
+
+    pub fn reaches(&self, depth: u64) -> bool {
+        self.depth >= depth
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.bytes.len() + 2 * size_of_val(&self.firsts[..])
+    }
+
+    pub fn rows(&self) -> Vec<Row> {
         dense::read_rows(&self.bytes, &Seen::NONE).expect("a run reads what it wrote")
     }
 }
@@ -316,7 +330,7 @@ impl Archive {
         const RUN_ROWS: usize = 1024;
         for rows in rows.chunks(RUN_ROWS) {
             let run = Run::of(rows);
-            segment.run_bytes += run.bytes.len() + 2 * size_of_val(&run.firsts[..]);
+            segment.run_bytes += run.heap_bytes();
             segment.runs.push(run);
         }
         self.0.push(segment);
@@ -353,7 +367,7 @@ impl Archive {
         self.0
             .iter()
             .flat_map(|segment| &segment.runs)
-            .filter(move |run| run.depth >= depth)
+            .filter(move |run| run.reaches(depth))
             .flat_map(Run::rows)
     }
 
@@ -435,6 +449,7 @@ mod tests {
         tokens: [(Seen, u64); 4],
         sent: Vec<Request>,
         only_adds: bool,
+        never_removes: bool,
     }
 
     impl Cluster {
@@ -450,6 +465,7 @@ mod tests {
             let removals = [(Kind::Remove, 0), (Kind::Set, 3)];
             let choices = match () {
                 _ if self.only_adds && !self.rarely(400) => &kinds[..2],
+                _ if self.never_removes => &kinds,
                 _ if self.rarely(6) => &removals,
                 _ => &kinds,
             };
@@ -568,7 +584,7 @@ mod tests {
     #[test]
     fn a_pile_counts_the_same_whatever_is_archived() {
         const STEPS: usize = 1200;
-        let seeds = std::env::var("ARCHIVE_SEEDS").map_or(12, |it| it.parse().unwrap());
+        let seeds = std::env::var("ARCHIVE_SEEDS").map_or(14, |it| it.parse().unwrap());
         let mut checks_with_archive = 0;
         for seed in 0..seeds {
             let (bags, entries, tokens, sent) = Default::default();
@@ -579,9 +595,12 @@ mod tests {
                 tokens,
                 sent,
                 only_adds: false,
+                never_removes: false,
             };
             let mut is_cut = false;
-            for _ in 0..STEPS {
+            for step in 0..STEPS {
+                // Such an item grows long, and most of its rows are in pages.
+                cluster.never_removes = seed % 14 >= 12 && step % 600 < 550;
                 cluster.edit([8, 40, 200][seed as usize % 3]);
                 cluster.only_adds ^= seed % 4 > 1 && cluster.rarely(if cluster.only_adds { 600 } else { 50 });
                 is_cut ^= cluster.rarely(200);
@@ -589,7 +608,7 @@ mod tests {
                 let [at, from] = [(); 2].map(|()| cluster.random.random_range(0..connected));
                 cluster.hear(at, from);
                 if cluster.rarely(if seed % 2 == 0 { 20 } else { 300 }) {
-                    let (mut delta, is_checkout) = (Vec::new(), cluster.rarely(3));
+                    let (mut delta, is_checkout) = (Vec::new(), cluster.rarely(3) && !cluster.never_removes);
                     cluster.bags[0].0.unagreed(&mut delta);
                     cluster.entries.push((delta, is_checkout));
                     cluster.take_entry(0);

@@ -80,11 +80,9 @@ impl Bag {
         self.shelf.visit(origins, Some(since), |item, pile| {
             body.clear();
             match pile {
-                Pile::Tall(tall) => put_rows(
-                    &mut body,
-                    origins,
-                    tall.beyond(&self.seen.agreed, since).iter().map(AsRef::as_ref),
-                ),
+                Pile::Tall(tall) => {
+                    put_rows(&mut body, origins, tall.beyond(since).iter().map(AsRef::as_ref))
+                }
                 Pile::Packed(packed) if packed.dots().all(|dot| since.has(dot)) => {}
                 Pile::Packed(packed) if packed.dots().all(|dot| !since.has(dot)) => body.put(packed.bytes),
                 Pile::Packed(packed) => {

@@ -31,7 +31,7 @@ impl Pass<'_> {
     /// The edits to seal, if they are enough to be worth it. At least `unfolded` others came after each, so a token
     /// that lacks one lacks those too.
     pub fn to_seal(self, rows: &[Row], unfolded: usize) -> Option<Seen> {
-        let scene = Scene { rows, cx: self.cx };
+        let scene = Scene { rows: &rows, cx: self.cx };
         let tally = Tally::uncounted(scene, 0..rows.len());
         let edits =
             || tally.standing().iter().map(|edit| &rows[edit.row]).filter(|row| row.kind != Kind::Fold);
@@ -56,7 +56,7 @@ impl Pass<'_> {
 
     /// Sums as many of the sealed edits as it can, and says whether it did. `rows` are the item's agreed rows.
     pub fn fold(self, rows: &mut Vec<Row>, seal: &Seen) -> bool {
-        let scene = Scene { rows, cx: self.cx };
+        let scene = Scene { rows: &*rows, cx: self.cx };
         let tally = Tally::of(scene, 0..rows.len());
         if tally.part_taken(scene).is_some() {
             return false;

@@ -86,7 +86,7 @@ impl Pass<'_> {
 
     /// `rows` are the item's agreed rows, in the order of their places.
     pub fn forget(self, rows: &mut Vec<Row>) {
-        let scene = Scene { rows, cx: self.cx };
+        let scene = Scene { rows: &*rows, cx: self.cx };
         let tally = Tally::uncounted(scene, 0..rows.len());
         let mut stands = vec![false; rows.len()];
         tally.standing().iter().flat_map(|edit| edit.copies()).for_each(|at| stands[at] = true);
@@ -114,7 +114,7 @@ impl Pass<'_> {
         let shrinks: Vec<_> = shrinks.collect();
         let is_worthless: Vec<_> =
             rows.iter_mut().zip(shrinks).map(|(row, by)| shrink(row, by, is_gone)).collect();
-        let scene = Scene { rows, cx: self.cx };
+        let scene = Scene { rows: &*rows, cx: self.cx };
         let increases = OnceCell::new();
         let may_regain = |row: &Row| {
             row.blind().is_some()
@@ -137,8 +137,9 @@ impl Pass<'_> {
         // So do a row and the removal that took it by its id, or may yet.
         let taken = rows.iter().zip(&stays).filter(|(row, stays)| **stays && tally.removals().name(row));
         let taken: HashSet<_> = taken.filter_map(|(row, _)| row.fingerprint()).collect();
+        let has_twins = Vec::from_iter((0..rows.len()).map(|at| tally.twins(scene, at).len() > 1));
         for (at, row) in rows.iter_mut().enumerate() {
-            let needs_id = tally.copies_of(row).len() > 1
+            let needs_id = has_twins[at]
                 || !taken.is_empty() && row.fingerprint().is_some_and(|it| taken.contains(&it))
                 || row.named().iter().any(|it| taken.contains(it) || self.awaited(row).next().is_some());
             if self.is_settled(row) && !needs_id && !held.contains(&at) {
@@ -179,7 +180,7 @@ impl Pass<'_> {
             .filter(|row| row.blind().is_some() && !self.is_settled(row))
             .for_each(|row| unsettled.include(cx, row));
 
-        let copies = |at: usize| tally.twins(scene, at).iter().copied().chain([at]).map(|at| &rows[at]);
+        let copies = |at: usize| tally.twins(scene, at).into_iter().chain([at]).map(|at| &rows[at]);
         let is_held = |row: &Row| {
             !self.is_settled(row)
                 || self.awaited(row).next().is_some()
@@ -192,8 +193,8 @@ impl Pass<'_> {
         };
         let mut stays: Vec<bool> = (0..rows.len()).map(stays).collect();
         held.iter()
-            .flat_map(|at| tally.twins(scene, *at).iter().chain([at]))
-            .for_each(|at| stays[*at] = true);
+            .flat_map(|at| tally.twins(scene, *at).into_iter().chain([*at]))
+            .for_each(|at| stays[at] = true);
 
         // A spent row that stays would stand again without its removals, and a set is both.
         let mut spent = Earliest::default();

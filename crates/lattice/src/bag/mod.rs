@@ -12,6 +12,7 @@
 //! - [`long`] stands in for those where an item has many edits, and [`shrink`] spares it a pass for each decrease;
 //! - [`pile`] has the rows of one item, and [`shelf`] keeps the piles in the form that [`packed`] gives them;
 //! - [`dense`] is the shorter form in which a long pile is stored, and [`archive`] keeps its spent rows so in memory;
+//! - [`pages`] does the same for its older standing rows, and [`compact`] and [`copies`] keep their tally small;
 //! - [`delta`] takes differences and joins them;
 //! - [`collect`] drops what no replica needs any more, by [`forget`] and [`fold`], which keeps [`shares`] around a gap;
 //! - [`stale`] places an edit that comes after what it saw was summed or forgotten;
@@ -21,6 +22,8 @@
 mod archive;
 mod blind;
 mod collect;
+mod compact;
+mod copies;
 mod delta;
 mod dense;
 mod fold;
@@ -31,6 +34,7 @@ mod names;
 mod newest;
 mod order;
 mod packed;
+mod pages;
 mod past;
 mod pile;
 mod prepare;
@@ -123,6 +127,10 @@ impl Bag {
         put_clears(&self.clears, out);
         Collected::write(self.collected.as_deref(), &self.seen.agreed, out);
         self.shelf.encode(&self.seen.merged, out);
+    }
+
+    pub fn is_agreed_uncounted(&self) -> bool {
+        self.shelf.is_agreed_uncounted(self.context())
     }
 
     pub fn edits_to_encode(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::collect::Collected;
 use super::packed::Label;
@@ -112,8 +112,9 @@ pub(super) fn search(shelf: &Shelf, origins: &Seen, wanted: EditName, forgotten:
 /// The same for a large shelf, in constant time. It is no part of the state, and is made again after a collection.
 #[derive(Clone, Debug, Default)]
 pub(super) struct NameIndex {
-    /// How many rows have each name.
-    keys: HashMap<u64, u32>,
+    keys: HashSet<u64>,
+    /// How many further rows have each name. Nearly all have none.
+    repeats: HashMap<u64, u32>,
     writers: HashMap<u64, Numbers>,
     behind_gaps: usize,
 }
@@ -131,11 +132,15 @@ impl NameIndex {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.keys.capacity() * size_of::<(u64, u32)>() + self.writers.capacity() * size_of::<(u64, Numbers)>()
+        self.keys.capacity() * (size_of::<u64>() + 2)
+            + self.repeats.capacity() * size_of::<(u64, u32)>()
+            + self.writers.capacity() * size_of::<(u64, Numbers)>()
     }
 
     pub fn note(&mut self, name: EditName, collected: &Collected) {
-        name.key().into_iter().for_each(|key| *self.keys.entry(key).or_default() += 1);
+        if let Some(key) = name.key().filter(|key| !self.keys.insert(*key)) {
+            *self.repeats.entry(key).or_default() += 1;
+        }
         // A collection lets no lapsed number close a gap of such a writer, so none may hide it here.
         let hides_gap =
             |it: &Numbered| Naming::of(name) == Naming::Lapsed && collected.writers().remembers(it.writer);
@@ -149,7 +154,8 @@ impl NameIndex {
     }
 
     pub fn find(&self, wanted: EditName, forgotten: u64) -> Found {
-        let rows = wanted.key().and_then(|key| self.keys.get(&key)).copied().unwrap_or(0);
+        let key = wanted.key().filter(|key| self.keys.contains(key));
+        let rows = key.map_or(0, |key| 1 + self.repeats.get(&key).unwrap_or(&0));
         match wanted.numbered.and_then(|it| self.writers.get(&it.writer)) {
             None => Numbers::through(forgotten).found(rows),
             Some(numbers) => numbers.found(rows),

@@ -6,7 +6,8 @@ use std::cell::{OnceCell, RefCell};
 use super::archive::{Archive, Segment, is_plain_increase};
 use super::dense::Prefix;
 use super::packed::{Label, Packed, Unpacker};
-use super::row::{Context, Detail, Kind, Row};
+use super::pages::Pages;
+use super::row::{Context, Detail, Kind, Row, Rows};
 use super::sum::Scene;
 use super::tally::Tally;
 use crate::wire::clamp;
@@ -89,7 +90,7 @@ impl Summary {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tall {
     /// Those that are not archived, about in the order of their arrival. The tallies are of these.
-    rows: Vec<Row>,
+    rows: Pages,
     /// Those of them that are not agreed.
     fresh: Vec<usize>,
     archive: Archive,
@@ -144,12 +145,11 @@ impl Tall {
         tall
     }
 
-    fn count_anew(&mut self, cx: Context, mut rows: Vec<Row>) {
+    fn count_anew(&mut self, cx: Context, rows: Vec<Row>) {
         (self.agreed, self.merged) = Default::default();
-        rows.shrink_to_fit();
         self.fresh = (0..rows.len()).filter(|at| !cx.agreed.has(rows[*at].dot)).collect();
         self.merged = Tally::of(Scene { rows: &rows, cx }, 0..rows.len());
-        self.rows = rows;
+        self.rows = rows.into();
     }
 
     /// As of its last change.
@@ -169,15 +169,12 @@ impl Tall {
     pub fn extend(&mut self, cx: Context, new: &[Row]) {
         new.iter().for_each(|row| self.extent.include(row));
         self.stored.get_mut().take_if(|stored| new.iter().any(|row| row.depth < stored.1));
-        let is_needed = |segment: &Segment| new.iter().any(|row| self.depends_on(row, segment));
+        let is_needed = |segment: &Segment| new.iter().any(|row| self.depends_on(cx, row, segment));
         if let Some(first) = self.archive.segments().iter().position(is_needed) {
             self.restore(cx, first, new);
         } else {
             let first = self.rows.len();
-            if self.rows.capacity() < first + new.len() {
-                self.rows.reserve_exact(new.len().max(first / 4));
-            }
-            self.rows.extend_from_slice(new);
+            self.rows.extend(new);
             self.fresh.extend(first..self.rows.len());
             self.merged.extend(Scene { rows: &self.rows, cx }, first..self.rows.len());
         }
@@ -193,9 +190,11 @@ impl Tall {
         if !new.iter().any(|row| segments.iter().any(|segment| segment.may_shrink(cx, row))) {
             return None;
         }
-        let newest = self.rows.iter().rev().take(LATE_ROWS);
-        let removals =
-            Vec::from_iter(newest.filter(|row| is_only_copy_of_removal(row, &self.merged, &self.archive)));
+        let scene = Scene { rows: &self.rows, cx };
+        let newest = scene.rows.iter().rev().take(LATE_ROWS);
+        let removals = Vec::from_iter(
+            newest.filter(|row| is_only_copy_of_removal(scene, row, &self.merged, &self.archive)),
+        );
         self.archive.segments_mut().iter_mut().position(|segment| {
             new.iter().any(|row| {
                 segment.may_shrink(cx, row) && !segment.clear_by(cx, row, removals.iter().copied())
@@ -205,7 +204,7 @@ impl Tall {
 
     /// Takes back the segments from `first` on.
     fn restore(&mut self, cx: Context, first: usize, new: &[Row]) {
-        let restored = self.archive.rows_from(first).chain(std::mem::take(&mut self.rows));
+        let restored = self.archive.rows_from(first).chain(std::mem::take(&mut self.rows).into_rows());
         let rows: Vec<_> = restored.chain(new.iter().cloned()).collect();
         if self.archive.first_standing().is_some() {
             // Nothing else keeps those from being archived at once, for the next such row to take back.
@@ -215,11 +214,12 @@ impl Tall {
         self.count_anew(cx, rows);
     }
 
-    fn depends_on(&self, new: &Row, segment: &Segment) -> bool {
+    fn depends_on(&self, cx: Context, new: &Row, segment: &Segment) -> bool {
         // A second copy of a removal may change what the first takes.
-        let mut twins = self.merged.copies_of(new).iter().map(|at| &self.rows[*at]);
-        let mut is_relied_on =
-            || twins.any(|twin| segment.relies_on(twin)) || self.archive.count_twins(new) > 0;
+        let scene = Scene { rows: &self.rows, cx };
+        let twins = || self.merged.copies_of(scene, new).into_iter().map(|at| &scene.rows[at]);
+        let is_relied_on =
+            || twins().any(|twin| segment.relies_on(twin)) || self.archive.count_twins(new) > 0;
         segment.stands() && !is_plain_increase(new)
             || segment.may_spend(new)
             || new.is_removal() && is_relied_on()
@@ -229,11 +229,13 @@ impl Tall {
     pub fn agree(&mut self, cx: Context, before: &Seen) {
         self.archive.agree(before, cx.agreed);
         let rows = &self.rows;
-        let mut agreed: Vec<_> = self.fresh.extract_if(.., |at| cx.agreed.has(rows[*at].dot)).collect();
+        let mut agreed: Vec<_> = self.fresh.extract_if(.., |at| rows.is_within(*at, cx.agreed)).collect();
         if let Some(tally) = self.agreed.get_mut() {
-            agreed.sort_unstable_by_key(|at| rows[*at].place());
+            agreed.sort_unstable_by_key(|at| rows.row(*at).place());
             tally.extend(Scene { rows, cx }, agreed.into_iter());
         }
+        self.fresh.shrink_to(2 * self.fresh.len() + TALL);
+        self.pack();
     }
 
     /// Follows a checkout.
@@ -259,22 +261,27 @@ impl Tall {
         } else if standing >= 3 * RECENT_ROWS && len >= self.next_try {
             self.next_try = if self.archive_increases(cx) { 0 } else { len + 1 + len / RETRY_SHARE };
         }
-        // What a row and a standing edit add to a tally's tables, as measured.
-        const TALLIED_ROW_BYTES: usize = 100;
-        const STANDING_BYTES: usize = 280;
-        let tally = self.rows.len() * TALLIED_ROW_BYTES + self.merged.standing().len() * STANDING_BYTES;
+        self.pack();
+    }
+
+    /// Must end every change, since reading a row may have opened its page.
+    fn pack(&mut self) {
+        self.rows.pack();
         let row = size_of::<Row>() + size_of::<Dot>() * self.extent.dots.iter().len();
         self.size.standing = self.merged.standing().len() + self.archive.standing();
         self.size.heap_bytes = size_of::<Self>()
-            + self.rows.len() * row
-            + tally * (1 + usize::from(self.agreed.get().is_some()))
+            + self.rows.heap_bytes(row)
+            + size_of_val(&self.fresh[..])
+            + self.merged.heap_bytes()
+            + self.agreed.get().map_or(0, Tally::heap_bytes)
             + self.stored.get_mut().as_ref().map_or(0, |stored| stored.0.heap_bytes())
             + self.archive.heap_bytes();
     }
 
     /// Archives the older rows that are spent among themselves, unless another row depends on one. Says whether it did.
     fn archive_spent(&mut self, cx: Context, recent: usize) -> bool {
-        let (rows, is_older) = (&self.rows, self.older_rows(cx, recent));
+        let rows = &self.rows.all();
+        let (scene, is_older) = (Scene { rows, cx }, older_rows(cx, rows, recent));
         let older = || (0..rows.len()).filter(|at| is_older[*at]);
         if older().count() < recent / 2 {
             return false;
@@ -284,8 +291,7 @@ impl Tall {
             tally.standing().iter().flat_map(|edit| edit.copies()).for_each(|at| stands[at] = true);
             stands
         };
-        let (stands, stood) =
-            (standing(&self.merged), standing(&Tally::uncounted(Scene { rows, cx }, older())));
+        let (stands, stood) = (standing(&self.merged), standing(&Tally::uncounted(scene, older())));
         // A fold is worth less while a removal that took a part of it is beside it.
         let fold = (0..rows.len()).find(|at| rows[*at].kind == Kind::Fold && (stands[*at] || stood[*at]));
         let takes_from_fold = |row: &Row| {
@@ -302,11 +308,12 @@ impl Tall {
         }
         let mut segment = Segment::new(cx, &spent, &Vec::from_iter(older().map(|at| &rows[at])), rows);
         let newer = (0..rows.len()).rev().filter(|at| !is_older[*at]).map(|at| &rows[at]);
-        let removals =
-            Vec::from_iter(newer.filter(|row| is_only_copy_of_removal(row, &self.merged, &self.archive)));
+        let removals = Vec::from_iter(
+            newer.filter(|row| is_only_copy_of_removal(scene, row, &self.merged, &self.archive)),
+        );
         let mut depends = |at: usize| {
             let row = &rows[at];
-            let has_older_twin = || self.merged.copies_of(row).iter().any(|twin| is_older[*twin]);
+            let has_older_twin = || self.merged.copies_of(scene, row).iter().any(|twin| is_older[*twin]);
             segment.may_spend(row)
                 || stands[at] && segment.may_shrink(cx, row) && !segment.clear_by(cx, row, removals.iter().copied())
                 || !is_older[at] && row.is_removal() && has_older_twin()
@@ -324,23 +331,14 @@ impl Tall {
         true
     }
 
-    /// All but the last so many rows, and the last so many that the very last did not see. After a cut, those are the
-    /// newest of each side.
-    fn older_rows(&self, cx: Context, recent: usize) -> Vec<bool> {
-        let (rows, mut is_older) = (&self.rows, vec![true; self.rows.len()]);
-        let newest_first = (0..rows.len()).rev();
-        let unseen = newest_first.clone().filter(|at| !cx.had(&rows[rows.len() - 1], &rows[*at]));
-        newest_first.take(recent).chain(unseen.take(recent)).for_each(|at| is_older[at] = false);
-        is_older
-    }
-
     /// Archives the older increases, unless a decrease stands. Says whether it did.
     fn archive_increases(&mut self, cx: Context) -> bool {
-        let (rows, standing) = (&self.rows, self.merged.standing());
+        let standing = self.merged.standing();
         let decreases = |row: &Row| row.amount < 0 && row.kind != Kind::Count || !row.shares().is_empty();
-        if standing.iter().any(|edit| decreases(&rows[edit.row])) {
+        if standing.iter().rev().any(|edit| decreases(self.rows.row(edit.row))) {
             return false;
         }
+        let rows = &self.rows.all();
         let mut goes = vec![false; rows.len()];
         for edit in standing.iter().filter(|edit| edit.twins.is_empty()) {
             goes[edit.row] = edit.row + RECENT_ROWS < rows.len() && is_plain_increase(&rows[edit.row]);
@@ -367,15 +365,26 @@ impl Tall {
             let scene = Scene { rows: &self.rows, cx };
             return match point {
                 Point::Merged => look(scene, &self.merged),
-                Point::Agreed => look(scene, self.agreed.get_or_init(|| tally_at(scene, point))),
+                Point::Agreed => {
+                    // It reads every row, and no change may follow to close their pages.
+                    let count = || tally_at(Scene { rows: &self.rows.all(), cx }, point);
+                    look(scene, self.agreed.get_or_init(count))
+                }
             };
         };
-        let rows: Vec<_> = self.archive.rows_from(first).chain(self.rows.iter().cloned()).collect();
+        let rows: Vec<_> =
+            self.archive.rows_from(first).chain(self.rows.iter().map(Cow::into_owned)).collect();
         look(Scene { rows: &rows, cx }, &tally_at(Scene { rows: &rows, cx }, point))
     }
 
     fn first_partly_counted(&self, cx: Context, point: Point) -> Option<usize> {
         (point == Point::Agreed).then(|| self.archive.first_partly_agreed(cx.agreed)).flatten()
+    }
+
+    /// Whether its agreed quantity needs a tally that it does not have.
+    pub fn is_agreed_uncounted(&self, cx: Context) -> bool {
+        self.fresh.len() + self.archive.fresh() > 0
+            && (self.agreed.get().is_none() || self.first_partly_counted(cx, Point::Agreed).is_some())
     }
 
     /// How many of its rows [`put_stored`](Self::put_stored) has not kept in their stored form.
@@ -390,8 +399,9 @@ impl Tall {
     pub fn put_stored(&self, out: &mut Vec<u8>, origins: &Seen) {
         let stored = self.stored.take().filter(|stored| stored.0.is_for(origins));
         let (mut prefix, from) = stored.map_or_else(|| (Prefix::new(origins), 0), |stored| *stored);
-        let archived: Vec<_> = self.archive.rows_from_depth(from).collect();
-        let mut rows: Vec<_> = archived.iter().chain(&self.rows).filter(|row| row.depth >= from).collect();
+        let archived = self.archive.rows_from_depth(from).map(Cow::Owned);
+        let unpacked: Vec<_> = archived.chain(self.rows.of_pages(|page| page.reaches(from))).collect();
+        let mut rows: Vec<_> = unpacked.iter().map(AsRef::as_ref).filter(|row| row.depth >= from).collect();
         rows.sort_by_cached_key(|row| row.place());
         let until = self.extent.depth.saturating_sub(RECENT_DEPTH).max(from);
         let (older, recent) = rows.split_at(rows.partition_point(|row| row.depth < until));
@@ -401,20 +411,27 @@ impl Tall {
     }
 
     /// The rows that `since` lacks, in the order in which they are stored.
-    pub fn beyond(&self, agreed: &Seen, since: &Seen) -> Vec<Cow<'_, Row>> {
-        let mut rows: Vec<_> = match since.covers(agreed) {
-            true => self.fresh.iter().map(|at| Cow::Borrowed(&self.rows[*at])).collect(),
-            false => self.rows.iter().map(Cow::Borrowed).collect(),
-        };
-        rows.extend(self.archive.beyond(since).map(Cow::Owned));
-        rows.retain(|row| !since.has(row.dot));
+    pub fn beyond(&self, since: &Seen) -> Vec<Cow<'_, Row>> {
+        let unarchived = self.rows.of_pages(|page| page.is_within(since) != Some(true));
+        let rows = unarchived.chain(self.archive.beyond(since).map(Cow::Owned));
+        let mut rows: Vec<_> = rows.filter(|row| !since.has(row.dot)).collect();
         rows.sort_by_cached_key(|row| row.place());
         rows
     }
 }
 
-fn is_only_copy_of_removal(row: &Row, tally: &Tally, archive: &Archive) -> bool {
-    row.is_removal() && tally.copies_of(row).len() + archive.count_twins(row) <= 1
+/// All but the last so many rows, and the last so many that the very last did not see. After a cut, those are the
+/// newest of each side.
+fn older_rows(cx: Context, rows: &[Row], recent: usize) -> Vec<bool> {
+    let mut is_older = vec![true; rows.len()];
+    let newest_first = (0..rows.len()).rev();
+    let unseen = newest_first.clone().filter(|at| !cx.had(&rows[rows.len() - 1], &rows[*at]));
+    newest_first.take(recent).chain(unseen.take(recent)).for_each(|at| is_older[at] = false);
+    is_older
+}
+
+fn is_only_copy_of_removal(scene: Scene, row: &Row, tally: &Tally, archive: &Archive) -> bool {
+    row.is_removal() && tally.copies_of(scene, row).len() + archive.count_twins(row) <= 1
 }
 
 fn tally_at(scene: Scene, point: Point) -> Tally {
@@ -434,14 +451,16 @@ impl<'a> Pile<'a> {
     pub fn rows(self) -> Cow<'a, [Row]> {
         match self {
             Self::Packed(packed) => Cow::Owned(packed.rows().collect()),
-            Self::Tall(tall) if tall.archive.segments().is_empty() => Cow::Borrowed(&tall.rows),
-            Self::Tall(tall) => tall.archive.rows_from(0).chain(tall.rows.iter().cloned()).collect(),
+            Self::Tall(tall) if tall.archive.segments().is_empty() => tall.rows.all(),
+            Self::Tall(tall) => {
+                tall.archive.rows_from(0).chain(tall.rows.iter().map(Cow::into_owned)).collect()
+            }
         }
     }
 
     /// Leaves out a tall pile's archive, which has only older rows.
     pub fn unarchived_rows(self) -> Cow<'a, [Row]> {
-        if let Self::Tall(tall) = self { Cow::Borrowed(&tall.rows) } else { self.rows() }
+        if let Self::Tall(tall) = self { tall.rows.all() } else { self.rows() }
     }
 
     /// Shows `look` the tally at one point, with its rows. Spent rows on which nothing depends may be left out.
@@ -506,16 +525,19 @@ impl<'a> Pile<'a> {
             Self::Packed(packed) => packed.labels().for_each(visit),
             Self::Tall(tall) => {
                 let archived = tall.archive.rows_from(0).map(|row| Label::of(&row));
-                archived.chain(tall.rows.iter().map(Label::of)).for_each(visit)
+                archived.chain(tall.rows.iter().map(|row| Label::of(&row))).for_each(visit)
             }
         }
     }
 
     /// How many copies of the row's edit it has.
-    pub fn count_twins(self, row: &Row) -> usize {
+    pub fn count_twins(self, cx: Context, row: &Row) -> usize {
         match self {
             Self::Packed(packed) => packed.rows().filter(|other| other.twin_key() == row.twin_key()).count(),
-            Self::Tall(tall) => tall.merged.copies_of(row).len() + tall.archive.count_twins(row),
+            Self::Tall(tall) => {
+                tall.merged.copies_of(Scene { rows: &tall.rows, cx }, row).len()
+                    + tall.archive.count_twins(row)
+            }
         }
     }
 }

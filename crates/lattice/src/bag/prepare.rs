@@ -42,7 +42,7 @@ impl Bag {
         };
         if found.rows > 0 {
             // Two replicas may each have taken another edit under one name, before either heard of the other's.
-            let is_repeat = pile.count_twins(&row) == found.rows as usize;
+            let is_repeat = pile.count_twins(cx, &row) == found.rows as usize;
             return Err(if is_repeat { Rejected::Repeated } else { Rejected::NameReused });
         }
         if self.collected().has_forgotten(name) {

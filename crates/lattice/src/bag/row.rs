@@ -42,6 +42,41 @@ pub(super) struct Row {
     pub detail: Detail,
 }
 
+/// Some rows of one item, by their indexes. Reading one may have to [unpack](super::pages) it.
+pub(super) trait Rows {
+    fn len(&self) -> usize;
+    fn row(&self, at: usize) -> &Row;
+}
+
+impl<T: std::ops::Deref<Target = [Row]>> Rows for T {
+    fn len(&self) -> usize {
+        <[Row]>::len(self)
+    }
+
+    fn row(&self, at: usize) -> &Row {
+        &self[at]
+    }
+}
+
+impl std::ops::Index<usize> for dyn Rows + '_ {
+    type Output = Row;
+
+    #[inline]
+    fn index(&self, at: usize) -> &Row {
+        self.row(at)
+    }
+}
+
+impl dyn Rows + '_ {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Row> + Clone {
+        (0..self.len()).map(|at| self.row(at))
+    }
+
+    pub fn to_vec(&self) -> Vec<Row> {
+        self.iter().cloned().collect()
+    }
+}
+
 pub(super) type Parts = SmallVec<[(Dot, i64); 1]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

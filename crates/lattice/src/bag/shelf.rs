@@ -115,6 +115,11 @@ impl Shelf {
         piles.map(|pile| pile.rows_to_encode(origins)).sum()
     }
 
+    pub fn is_agreed_uncounted(&self, cx: Context) -> bool {
+        let mut piles = self.ledger.tall.iter().flat_map(|tall| tall.piles.values());
+        piles.any(|pile| pile.is_agreed_uncounted(cx))
+    }
+
     pub fn tall_size(&self) -> Size {
         self.ledger.tall.as_ref().map_or(Size::default(), |tall| tall.size)
     }

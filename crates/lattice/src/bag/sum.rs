@@ -14,7 +14,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 
 use super::order::Order;
-use super::row::{Context, Kind, Row, Share};
+use super::row::{Context, Kind, Row, Rows, Share};
 use crate::Seen;
 
 /// One edit that no removal has seen.
@@ -22,16 +22,33 @@ use crate::Seen;
 pub(super) struct Standing {
     /// The copy that counts, as an index into the item's rows.
     pub row: usize,
-    pub twins: Vec<usize>,
+    pub twins: OtherCopies,
     /// What it now adds. A decrease's is negative, or 0 once all that it decreased is gone.
     pub worth: i64,
     /// It is only this share of the row, which is a fold.
     pub share: Option<u8>,
 }
 
+/// Indexes into the item's rows. Nearly every edit has none, and that takes one word.
+#[derive(Clone, Debug)]
+pub(super) struct OtherCopies(Option<Box<Box<[usize]>>>);
+
+impl std::ops::Deref for OtherCopies {
+    type Target = [usize];
+
+    fn deref(&self) -> &[usize] {
+        self.0.as_ref().map_or(&[], |copies| copies)
+    }
+}
+
 impl Standing {
     pub fn new(row: usize, twins: Vec<usize>) -> Self {
-        Self { row, twins, worth: 0, share: None }
+        Self {
+            row,
+            twins: OtherCopies((!twins.is_empty()).then(|| Box::new(twins.into()))),
+            worth: 0,
+            share: None,
+        }
     }
 
     pub fn is(&self, other: &Self) -> bool {
@@ -46,7 +63,7 @@ impl Standing {
 /// The rows of one item, in their bag.
 #[derive(Clone, Copy)]
 pub(super) struct Scene<'a> {
-    pub rows: &'a [Row],
+    pub rows: &'a dyn Rows,
     pub cx: Context<'a>,
 }
 
@@ -492,7 +509,8 @@ mod tests {
             .collect();
         for _ in 0..seed % 4 {
             let twin = edits.remove(random.random_range(0..edits.len())).row;
-            edits.choose_mut(random).unwrap().twins.push(twin);
+            let edit = edits.choose_mut(random).unwrap();
+            edit.twins = Standing::new(edit.row, [&edit.twins[..], &[twin]].concat()).twins;
         }
         if seed.is_multiple_of(3) {
             edits.shuffle(random);

@@ -11,6 +11,8 @@ use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::blind::{Blinds, Taking};
+use super::compact::{Compact, DotMap};
+use super::copies::{Copies, Found};
 use super::forget::Earliest;
 use super::late::{Hidden, Overtaken};
 use super::long::{LONG, LongSum};
@@ -97,8 +99,8 @@ impl Removals {
 /// The value of some of an item's rows, which it refers to by their indexes.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Tally {
-    members: Vec<usize>,
-    copies: HashMap<(u64, u8, i64), SmallVec<[usize; 2]>>,
+    members: Compact<usize>,
+    copies: Copies,
     has_twins: bool,
     removals: Removals,
     /// The removals, and the increases that may no longer stand, so that a blind decrease need not look at every member.
@@ -110,12 +112,12 @@ pub(super) struct Tally {
     spent: SmallVec<[usize; 4]>,
     standing: Vec<Standing>,
     /// Where in `standing` the increase with each dot is, and the fold.
-    increases: HashMap<Dot, usize>,
+    increases: DotMap,
     fold: Option<usize>,
     /// The members that the fold has left out, though its dots cover theirs.
     unsummed: HashSet<Dot>,
     /// For each increase in `standing`, how much the named decreases leave of it.
-    left: Vec<i64>,
+    left: Compact<i64>,
     /// The counted increases, oldest first, but for some that nothing is left of.
     spare: Vec<usize>,
     /// What the blind decreases know. Such a row's removal changes their worth.
@@ -132,6 +134,7 @@ impl Tally {
     pub fn of(scene: Scene, members: impl Iterator<Item = usize>) -> Self {
         let mut tally = Self::of_all(scene, members);
         tally.refresh(scene);
+        tally.standing.shrink_to_fit();
         tally
     }
 
@@ -152,7 +155,7 @@ impl Tally {
         members.iter().for_each(|at| tally.enrol(scene, *at));
         tally.narrow_overtaken(scene);
         for row in members.into_iter().filter(|at| scene.rows[*at].counts()) {
-            match tally.twins(scene, row) {
+            match &tally.twins(scene, row)[..] {
                 [first, ..] if *first != row => {}
                 [] if scene.rows[row].kind == Kind::Fold => {
                     let twins = tally.echoes_of_sum(scene, &scene.rows[row]);
@@ -177,7 +180,7 @@ impl Tally {
     }
 
     fn as_overtaken<'a>(&self, scene: Scene<'a>, removal: &'a Row) -> Option<Overtaken<'a>> {
-        Overtaken::among(removal, self.copies_of(removal).iter().map(|at| &scene.rows[*at]))
+        Overtaken::among(removal, self.copies_of(scene, removal).into_iter().map(|at| &scene.rows[at]))
     }
 
     /// A removal as it counts beside its other copies.
@@ -196,7 +199,7 @@ impl Tally {
 
     /// Whether a checkout up to this turn has taken a copy. It has not if an overtaken removal hid the edit from it.
     pub fn is_cleared(&self, scene: Scene, copy: &Row, turn: u64) -> bool {
-        let copies = || self.copies_of(copy).iter().map(|at| &scene.rows[*at]).chain([copy]);
+        let copies = || self.copies_of(scene, copy).into_iter().map(|at| &scene.rows[at]).chain([copy]);
         let overtaken = || self.overtaken.iter().filter_map(|at| self.as_overtaken(scene, &scene.rows[*at]));
         let mut clears = (scene.cx.clears.iter().rev().filter(|clear| clear.turn <= turn))
             .take_while(|clear| clear.seen.has(copy.dot) && clear.turn > copy.spared_through);
@@ -216,7 +219,7 @@ impl Tally {
                 && row.name.numbered.zip(fold.summed()).is_some_and(|(name, summed)| summed.has(name))
                 && self.twins(scene, *at).iter().all(|twin| scene.rows[*twin].is_void)
         };
-        self.members.iter().copied().filter(is_summed).collect()
+        self.members.iter_from(0).filter(is_summed).collect()
     }
 
     pub fn value(&self) -> i128 {
@@ -225,6 +228,16 @@ impl Tally {
 
     pub fn is_long(&self) -> bool {
         self.long.is_some()
+    }
+
+    /// Roughly, as measured.
+    pub fn heap_bytes(&self) -> usize {
+        const MEMBER_BYTES: usize = 16;
+        const STANDING_BYTES: usize = 280;
+        const LONG_STANDING_BYTES: usize = 46;
+        let standing = self.standing.len();
+        let counted = |long: &LongSum| standing * LONG_STANDING_BYTES + long.heap_bytes();
+        self.members.len() * MEMBER_BYTES + self.long.as_deref().map_or(standing * STANDING_BYTES, counted)
     }
 
     pub fn removals(&self) -> &Removals {
@@ -245,22 +258,18 @@ impl Tally {
     }
 
     /// All the copies of a row's edit, itself included. A row that has lost its name has none.
-    pub fn twins(&self, scene: Scene, at: usize) -> &[usize] {
-        self.copies_of(&scene.rows[at])
+    pub fn twins(&self, scene: Scene, at: usize) -> Found {
+        self.copies_of(scene, &scene.rows[at])
     }
 
-    pub fn copies_of(&self, row: &Row) -> &[usize] {
-        row.twin_key().and_then(|key| self.copies.get(&key)).map_or(&[], |copies| copies)
+    pub fn copies_of(&self, scene: Scene, row: &Row) -> Found {
+        self.copies.of(scene.rows, row)
     }
 
     fn enrol(&mut self, scene: Scene, at: usize) {
         let row = &scene.rows[at];
         self.members.push(at);
-        if let Some(key) = row.twin_key() {
-            let copies = self.copies.entry(key).or_default();
-            copies.push(at);
-            self.has_twins |= copies.len() > 1 || row.is_echo();
-        }
+        self.has_twins |= self.copies.note(scene.rows, at) || row.is_echo() && row.twin_key().is_some();
         if row.is_removal() {
             self.removals.include(scene.cx, row);
             self.removers.push(at);
@@ -282,6 +291,9 @@ impl Tally {
         let (first, first_standing) = (self.members.len(), self.standing.len());
         for at in new {
             self.enrol(scene, at);
+            if self.standing.len() == self.standing.capacity() {
+                self.standing.reserve_exact(MAX_ONE_BY_ONE.max(self.standing.len() / 8));
+            }
             has_new_twin |= self.twins(scene, at).len() > 1 || scene.rows[at].is_echo();
             let (row, edit) = (&scene.rows[at], Standing::new(at, Vec::new()));
             has_removal |= row.is_removal() || row.amount < 0 && self.has_lost_part_of_fold(scene);
@@ -301,12 +313,12 @@ impl Tally {
         }
         is_stale = is_stale || self.is_long() && !self.extend_long(scene, first_standing);
         if has_new_twin {
-            *self = Self::of(scene, std::mem::take(&mut self.members).into_iter());
+            *self = Self::of(scene, std::mem::take(self).members.iter_from(0));
         } else if is_stale && (has_removal || self.blinds.has_cycle() || self.is_long()) {
             self.refresh(scene);
         } else if is_stale {
             let mut news = Earliest::default();
-            self.members[first..].iter().for_each(|at| _ = news.include(&scene.rows[*at]));
+            self.members.iter_from(first).for_each(|at| _ = news.include(&scene.rows[at]));
             self.count(scene, Some(news));
             if self.blinds.has_cycle() {
                 self.refresh(scene);
@@ -420,7 +432,7 @@ impl Tally {
     fn weigh_anew(&mut self, scene: Scene, is_long: bool) {
         (self.increases, self.fold, self.known_to_blind, self.blind) = Default::default();
         (self.blinds, self.sum, self.long) = (Blinds::default(), Sum::default(), is_long.then(Box::default));
-        self.left.clear();
+        self.left = Compact::default();
         self.unsummed.clear();
         self.weigh_from(scene, 0);
     }
@@ -455,11 +467,11 @@ impl Tally {
             match copy.kind {
                 Kind::Fold => {
                     self.fold = Some(at);
-                    let dots = self.members.iter().map(|at| scene.rows[*at].dot);
+                    let dots = self.members.iter_from(0).map(|at| scene.rows[at].dot);
                     self.unsummed.extend(dots.filter(|dot| *dot != copy.dot && copy.saw.has(*dot)));
                 }
-                Kind::Count => {}
-                _ => self.increases.extend((copy.amount > 0).then_some((copy.dot, at))),
+                kind if kind != Kind::Count && copy.amount > 0 => self.increases.insert(copy.dot, at),
+                _ => {}
             }
         }
     }
@@ -483,7 +495,7 @@ impl Tally {
     /// The standing increase that has this dot, or has summed it.
     pub fn increase(&self, scene: Scene, dot: Dot) -> Option<usize> {
         let fold = self.fold.filter(|at| scene.rows[self.standing[*at].row].may_sum(dot));
-        self.increases.get(&dot).copied().or(fold.filter(|_| !self.unsummed.contains(&dot)))
+        self.increases.get(dot).or(fold.filter(|_| !self.unsummed.contains(&dot)))
     }
 
     /// Gives the standing edits from `first` on their worths, as far as those do not depend on each other.
@@ -509,7 +521,7 @@ impl Tally {
                 let mut worth = overdraft.saturating_neg();
                 for (dot, part) in parts {
                     if let Some(increase) = self.increase(scene, *dot) {
-                        self.left[increase] = self.left[increase].saturating_sub(*part);
+                        self.left.update(increase, |left| *left = left.saturating_sub(*part));
                         worth = worth.saturating_sub(*part);
                     }
                 }
@@ -550,7 +562,7 @@ impl Tally {
         let rows = scene.rows;
         let is_spent = move |row: &Row| match row.kind {
             Kind::Fold => self.fold.is_none_or(|at| rows[self.standing[at].row].dot != row.dot),
-            _ => !self.increases.contains_key(&row.dot),
+            _ => self.increases.get(row.dot).is_none(),
         };
         let spent = self.spent.iter().rev().copied();
         spent.filter(move |at| among(*at) && rows[*at].increases() > 0 && is_spent(&rows[*at]))
@@ -601,7 +613,7 @@ impl Tally {
     }
 
     fn trim_spare(&mut self) {
-        while self.spare.last().is_some_and(|at| self.left[*at] <= 0) {
+        while self.spare.last().is_some_and(|at| self.left.at(*at) <= 0) {
             self.spare.pop();
         }
     }
@@ -613,7 +625,7 @@ impl Tally {
 
     /// What a new decrease of `amount` takes from, newest first, and how much of it there is nothing for.
     pub fn parts_for(&self, scene: Scene, amount: i64) -> Option<(Parts, i64)> {
-        let spare = self.spare.iter().rev().map(|at| (&self.standing[*at], self.left[*at]));
+        let spare = self.spare.iter().rev().map(|at| (&self.standing[*at], self.left.at(*at)));
         let blind = self.blind.iter().map(|at| &self.standing[*at]);
         self.take_beside_blind(scene, spare, blind, self.value(), amount)
     }

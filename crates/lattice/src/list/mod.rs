@@ -113,6 +113,10 @@ impl Object for List {
         self.items.encode(out);
     }
 
+    fn is_agreed_uncounted(&self) -> bool {
+        self.items.is_agreed_uncounted()
+    }
+
     fn edits_to_encode(&self) -> usize {
         self.items.edits_to_encode()
     }

@@ -248,8 +248,7 @@ fn after_an_absence(count: usize, edits: &[Edit]) -> Replica {
 const ADD_AND_REMOVE: [Edit; 2] = [Edit::Add { item: "milk", quantity: 1 }, Edit::Remove { item: "milk" }];
 
 #[test]
-#[should_panic(expected = "bytes for each edit")]
-fn known_issue_an_item_that_is_decreased_and_never_removed_takes_much_memory() {
+fn an_item_that_is_decreased_and_never_removed_takes_little_memory() {
     let list = after_an_absence(4000, &[2, -1].map(|by| Edit::Change { item: "milk", by }));
     let each = list.object.heap_bytes() / 4000;
     assert!(each < 200, "{each} bytes for each edit");

@@ -48,10 +48,12 @@ impl LongSum {
         is_first: bool,
     ) -> Vec<usize> {
         let mut blinds = self.affected(edits, false, decreases, news);
-        blinds.retain(|at| self.notes[*at].rest.is_some());
+        blinds.retain(|at| self.notes.at(*at).rest.is_some());
         for at in blinds.iter().copied() {
             let most = self.most_taken_by(edits, at);
-            if std::mem::replace(&mut self.figures[at].amounts[Column::Most as usize], most) != most {
+            if self.figures.update(at, |it| std::mem::replace(&mut it.amounts[Column::Most as usize], most))
+                != most
+            {
                 self.touch(edits, at, news);
             }
         }
@@ -59,7 +61,8 @@ impl LongSum {
 
         let increases = self.affected(edits, true, increases, news);
         for at in increases.iter().copied() {
-            self.figures[at].debts[Column::Most as usize] = clamp(self.debt_at_most(edits, at));
+            let debt = clamp(self.debt_at_most(edits, at));
+            self.figures.update(at, |it| it.debts[Column::Most as usize] = debt);
         }
         increases.into_iter().for_each(|at| self.touch(edits, at, news));
         self.sum_up(edits);
@@ -78,13 +81,13 @@ impl LongSum {
         if is_first {
             self.twinned_decreases.sum_up_anew(&self.figures);
         }
-        later.retain(|at| self.notes[*at].rest.is_some());
+        later.retain(|at| self.notes.at(*at).rest.is_some());
         later
     }
 
     /// For the decreases that know an increase without its dot. Those of its writer may know nobody else's edits.
     fn debt_at_most(&self, edits: Edits, at: usize) -> i128 {
-        if self.notes[at].lane.is_some() {
+        if self.notes.at(at).lane.is_some() {
             let debt = |it| {
                 self.decreases.total_below(it, Column::Most) - self.increases.total_below(it, Column::Most)
             };
@@ -99,13 +102,13 @@ impl LongSum {
     fn touch(&mut self, edits: Edits, at: usize, news: &mut Earliest) {
         edits.scene.faces(&edits.all[at]).for_each(|face| _ = news.include(face));
         let index = if edits.all[at].worth > 0 { &mut self.increases } else { &mut self.decreases };
-        self.notes[at].lane.inspect(|lane| index.touch(*lane as usize, edits.face(at)));
+        self.notes.at(at).lane.inspect(|lane| index.touch(*lane as usize, edits.face(at)));
     }
 
     /// These `decreases` and the `news`, with all that came after any by their dots, also by way of others.
     fn all_after(&self, edits: Edits, decreases: &[usize], news: &Earliest) -> Vec<usize> {
         let (indexes, dot) = ([&self.increases, &self.decreases], |at: usize| edits.face(at).dot);
-        let odd = || self.odd_decreases.iter().copied().filter(|at| self.notes[*at].rest.is_some());
+        let odd = || self.odd_decreases.iter().copied().filter(|at| self.notes.at(*at).rest.is_some());
         let mut first = Earliest::default();
         news.dots().chain(decreases.iter().map(|at| dot(*at))).for_each(|dot| _ = first.include_dot(dot));
         loop {
@@ -123,7 +126,7 @@ impl LongSum {
     }
 
     fn needs_settling(&self, edits: Edits, at: usize) -> bool {
-        edits.all[at].worth > 0 || self.notes[at].rest.is_some()
+        edits.all[at].worth > 0 || self.notes.at(at).rest.is_some()
     }
 
     fn is_twinned(&self, at: usize) -> bool {
@@ -164,7 +167,7 @@ impl LongSum {
             }
             self.twinned_decreases.sum_up_through(edits, at, copy, &self.figures);
             let index = if edits.all[at].worth > 0 { &mut self.increases } else { &mut self.decreases };
-            let lane = self.notes[at].lane.filter(|_| copy == edits.face(at).dot);
+            let lane = self.notes.at(at).lane.filter(|_| copy == edits.face(at).dot);
             lane.inspect(|lane| index.sum_up_lane(*lane as usize, edits.face(at), &self.figures));
             (queues[turn], waiting) = (&queues[turn][1..], 0);
             if queues[turn].is_empty() {
@@ -181,11 +184,11 @@ impl LongSum {
             let decreased = self.decreased_in(&earlier, &earlier.past, earlier.odd);
             let plain = self.increased_in(edits, at, &earlier.past) - decreased;
             if is_increase {
-                self.figures[at].debts[Column::Taken as usize] = clamp(-plain);
+                self.figures.update(at, |it| it.debts[Column::Taken as usize] = clamp(-plain));
             } else {
                 let taken = self.taken_by(edits, at, &earlier, plain, decreased);
-                self.plain += i128::from(self.figures[at].amounts[Column::Taken as usize] - taken);
-                self.figures[at].amounts[Column::Taken as usize] = taken;
+                self.plain += i128::from(self.figures.at(at).amounts[Column::Taken as usize] - taken);
+                self.figures.update(at, |it| it.amounts[Column::Taken as usize] = taken);
             }
         }
     }
@@ -241,12 +244,13 @@ impl LongSum {
     }
 
     fn least_taken_by(&self, edits: Edits, at: usize) -> i64 {
-        self.notes[at].rest.filter(|_| !edits.face(at).only_seen).unwrap_or(0)
+        self.notes.at(at).rest.filter(|_| !edits.face(at).only_seen).unwrap_or(0)
     }
 
     /// `plain` is the plain sum of what it saw, of which the decreases took `decreased`.
     fn taken_by(&mut self, edits: Edits, at: usize, earlier: &Earlier, plain: i128, decreased: i128) -> i64 {
-        let (least, most) = (self.least_taken_by(edits, at), self.figures[at].amounts[Column::Most as usize]);
+        let (least, most) =
+            (self.least_taken_by(edits, at), self.figures.at(at).amounts[Column::Most as usize]);
         let mut found = plain.max(least.into());
         if found < most.into() {
             let raised = Past { dots: self.twinned_increases.raised(&earlier.past.dots), ..earlier.past };
@@ -273,7 +277,7 @@ impl LongSum {
         bonus: impl Fn(usize) -> i128,
     ) -> i128 {
         let lanes = Vec::from_iter(self.increases.lanes_through(dots));
-        let debt = |at: usize, column: Column| i128::from(self.figures[at].debts[column as usize]);
+        let debt = |at: usize, column: Column| i128::from(self.figures.at(at).debts[column as usize]);
         let deepest = |lane: usize, places: Range<usize>, loss: i128| {
             let place = lanes[lane].0.deepest(places.clone(), &self.figures, Column::Taken)?;
             let at = lanes[lane].0.edit(place);
@@ -299,7 +303,7 @@ impl LongSum {
         }
 
         let lanes = Vec::from_iter(lanes.into_iter().filter(|(_, count)| *count > 0));
-        let (looks, likely) = (self.notes[within.decrease].looks as usize / lanes.len().max(1), best);
+        let (looks, likely) = (self.notes.at(within.decrease).looks as usize / lanes.len().max(1), best);
         let newest =
             lanes.iter().flat_map(|(run, count)| (0..*count).rev().take(looks).map(|it| run.edit(it)));
         // The debt of an increase with twins is only of what all its copies saw, so its offer may gain more.

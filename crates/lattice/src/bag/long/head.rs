@@ -8,6 +8,7 @@
 use foldhash::HashMap;
 
 use super::super::blind::{Blinds, MAX_BESIDE_A_CYCLE, Taking};
+use super::super::compact::Compact;
 use super::super::forget::Earliest;
 use super::super::row::{Context, Kind, Row};
 use super::super::sum::{Knowledge, Scene, Standing, Sum};
@@ -31,7 +32,7 @@ pub(super) struct Head {
 #[derive(Clone, Debug, Default)]
 struct Ranking {
     /// Of every standing row, in order.
-    numbers: HashMap<Origin, Vec<u64>>,
+    numbers: HashMap<Origin, Compact<u64>>,
     /// The rank of the last of the first [`LONG`] edits, if there are so many, and the dots that they saw.
     last: Option<Rank>,
     saw: Seen,
@@ -40,10 +41,10 @@ struct Ranking {
 impl Ranking {
     fn rank(&self, edits: Edits, at: usize) -> Rank {
         let row = &edits.scene.rows[edits.all[at].row];
-        let had = |(origin, numbers): (&Origin, &Vec<u64>)| {
+        let had = |(origin, numbers): (&Origin, &Compact<u64>)| {
             let own = if *origin == row.dot.origin { row.dot.number.saturating_sub(1) } else { 0 };
             let last = edits.scene.cx.reach(&row.saw, *origin).max(own);
-            numbers.partition_point(|number| *number <= last)
+            numbers.partition_point(numbers.len(), 0, |number| number <= last)
         };
         let earlier = if row.kind == Kind::Fold { 0 } else { self.numbers.iter().map(had).sum() };
         (earlier, row.dot, edits.all[at].share)
@@ -52,10 +53,12 @@ impl Ranking {
     /// Also returns the first edits, in the order of their ranks.
     fn of(edits: Edits) -> (Self, Vec<usize>) {
         let mut ranking = Self::default();
-        for row in edits.all.iter().flat_map(|edit| edits.scene.copies(edit)) {
-            ranking.numbers.entry(row.dot.origin).or_default().push(row.dot.number);
+        let mut dots =
+            Vec::from_iter(edits.all.iter().flat_map(|edit| edits.scene.copies(edit)).map(|row| row.dot));
+        dots.sort_unstable();
+        for of_origin in dots.chunk_by(|a, b| a.origin == b.origin) {
+            ranking.numbers.insert(of_origin[0].origin, of_origin.iter().map(|dot| dot.number).collect());
         }
-        ranking.numbers.values_mut().for_each(|numbers| numbers.sort_unstable());
         let mut first = Vec::from_iter((0..edits.all.len()).map(|at| (ranking.rank(edits, at), at)));
         if first.len() >= LONG {
             ranking.last = Some(first.select_nth_unstable(LONG - 1).1.0);
@@ -101,7 +104,7 @@ impl Head {
         let row = edits.face(at);
         let Some(ranking) = &mut self.ranking else { return !is_decrease(row) };
         let numbers = ranking.numbers.entry(row.dot.origin).or_default();
-        let is_next = numbers.last().is_none_or(|last| *last < row.dot.number);
+        let is_next = numbers.last().is_none_or(|last| last < row.dot.number);
         numbers.push(row.dot.number);
         is_next
             && !ranking.saw.has(row.dot)

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 
 use super::super::forget::Earliest;
 use super::super::row::{Context, Row};
-use super::run::{Column, Figures, Highs, Lows, Run};
+use super::run::{AllFigures, Column, Figures, Highs, Lows, Run};
 use crate::{Dot, Numbered, Origin, Seen};
 
 /// An origin's increases are spread over up to this many lanes, so that in each a later one saw at least as much.
@@ -83,6 +83,20 @@ pub(super) struct Index {
 }
 
 impl Index {
+    /// Roughly, as measured. Each edit is noted for every origin that it saw.
+    pub fn heap_bytes(&self) -> usize {
+        const EDIT_BYTES: usize = 12;
+        const SAW_BYTES: usize = 5;
+        const NUMBERED_BYTES: usize = 24;
+        const WRITER_BYTES: usize = 520;
+        let numbered = if self.writers.is_empty() { 0 } else { NUMBERED_BYTES };
+        let of_lane = |lane: &Lane| {
+            let noted: usize = lane.saw.iter().map(|saw| saw.at_most.len() + saw.at_least.len()).sum();
+            lane.run.len() * (EDIT_BYTES + numbered) + noted * SAW_BYTES
+        };
+        self.lanes.iter().map(of_lane).sum::<usize>() + self.own.len() * WRITER_BYTES
+    }
+
     /// Whether the dot is later than all of its origin here, as [`push`](Self::push) needs it to be.
     pub fn is_next(&self, dot: Dot) -> bool {
         let mut lanes = self.lanes.iter().filter(|lane| lane.origin == dot.origin);
@@ -140,7 +154,7 @@ impl Index {
         }
     }
 
-    pub fn sum_up(&mut self, figures: &[Figures], dot_of: impl Fn(usize) -> Dot) {
+    pub fn sum_up(&mut self, figures: &AllFigures, dot_of: impl Fn(usize) -> Dot) {
         for name in std::mem::take(&mut self.touched) {
             self.run_mut(name).sort(&dot_of);
             self.sum_through(name, u64::MAX, figures);
@@ -148,7 +162,7 @@ impl Index {
     }
 
     /// Sums up an edit's lane as far as that edit. Nothing may have been pushed since all was last summed up.
-    pub fn sum_up_lane(&mut self, lane: usize, row: &Row, figures: &[Figures]) {
+    pub fn sum_up_lane(&mut self, lane: usize, row: &Row, figures: &AllFigures) {
         self.sum_through(RunName::Lane(lane), row.dot.number, figures);
         if let Some(it) = row.name.numbered {
             self.sum_through(RunName::Own(it.writer, lane), row.dot.number, figures);
@@ -156,21 +170,21 @@ impl Index {
     }
 
     /// The same for every lane as far as these dots, but only to find the largest debts.
-    pub fn sum_up_lanes(&mut self, dots: &Seen, figures: &[Figures]) {
+    pub fn sum_up_lanes(&mut self, dots: &Seen, figures: &AllFigures) {
         for lane in &mut self.lanes {
             lane.run.sum_through(dots.get(lane.origin), figures, Column::Taken);
         }
     }
 
     /// The same for a writer's edits below a number.
-    pub fn sum_up_writer(&mut self, it: Numbered, figures: &[Figures]) {
+    pub fn sum_up_writer(&mut self, it: Numbered, figures: &AllFigures) {
         if it.number > 0 && self.writers.contains_key(&it.writer) {
             self.sum_through(RunName::Writer(it.writer), it.number - 1, figures);
         }
     }
 
     /// A row may know its writer's increases without having seen their dots, and so before their debts are settled.
-    fn sum_through(&mut self, name: RunName, key: u64, figures: &[Figures]) {
+    fn sum_through(&mut self, name: RunName, key: u64, figures: &AllFigures) {
         let debts = if let RunName::Writer(_) = name { Column::Most } else { Column::Taken };
         self.run_mut(name).sum_through(key, figures, debts);
     }
@@ -274,7 +288,7 @@ impl Index {
     }
 
     /// Among a writer's edits below a number, the last and the one with the largest debt.
-    pub fn last_and_deepest_below(&self, it: Numbered, figures: &[Figures]) -> impl Iterator<Item = usize> {
+    pub fn last_and_deepest_below(&self, it: Numbered, figures: &AllFigures) -> impl Iterator<Item = usize> {
         self.writers.get(&it.writer).into_iter().flat_map(move |run| {
             let count = run.count_below(it.number);
             let places = count.checked_sub(1).into_iter().chain(run.deepest(0..count, figures, Column::Most));
@@ -326,8 +340,9 @@ impl Totals {
         let (mut index, mut rows) = (Index::default(), Vec::from_iter(rows));
         rows.sort_unstable_by_key(|row| row.dot);
         rows.iter().enumerate().for_each(|(at, row)| _ = index.push(at, row, &Seen::NONE, &Seen::NONE));
-        let figures =
-            Vec::from_iter(rows.iter().map(|row| Figures { amounts: [row.increases(); 2], debts: [0; 2] }));
+        let figures = AllFigures::from_iter(
+            rows.iter().map(|row| Figures { amounts: [row.increases(); 2], debts: [0; 2] }),
+        );
         index.sum_up(&figures, |at| rows[at].dot);
         Self(index)
     }

@@ -26,10 +26,11 @@ use std::collections::BTreeSet;
 use head::Head;
 pub(super) use index::Totals;
 use index::{Index, Past, stop_before};
-use run::{Column, Figures};
+use run::{AllFigures, Column, Figures};
 use twins::Twins;
 
 use super::blind::Taking;
+use super::compact::{Compact, Record};
 use super::forget::Earliest;
 use super::row::{Kind, Row};
 use super::sum::{Scene, Standing};
@@ -55,8 +56,8 @@ pub(super) struct LongSum {
     /// Of the sets, only this one counts.
     largest_set: Option<usize>,
     /// Both have an entry for each standing edit.
-    notes: Vec<Note>,
-    figures: Vec<Figures>,
+    notes: Compact<Note, 5>,
+    figures: AllFigures,
     /// Whether what some decrease takes is worked out here.
     has_blinds: bool,
     /// How many such decreases each origin has.
@@ -67,7 +68,7 @@ pub(super) struct LongSum {
     increased: i128,
     plain: i128,
     /// The increases whose bonus may be above zero, each under an upper bound. The highest bound is exact.
-    offers: BTreeSet<(i128, usize)>,
+    offers: BTreeSet<(i64, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,6 +80,24 @@ struct Note {
     looks: u16,
     /// Its bound among the offers.
     bonus: i64,
+}
+
+impl Record<5> for Note {
+    #[inline(always)]
+    fn to_fields(self) -> [i64; 5] {
+        [
+            self.lane.map_or(-1, i64::from),
+            self.rest.is_some().into(),
+            self.rest.unwrap_or(0),
+            self.looks.into(),
+            self.bonus,
+        ]
+    }
+
+    #[inline(always)]
+    fn from_fields([lane, has_rest, rest, looks, bonus]: [i64; 5]) -> Self {
+        Self { lane: lane.try_into().ok(), rest: (has_rest != 0).then_some(rest), looks: looks as u16, bonus }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -165,8 +184,17 @@ impl LongSum {
         self.plain + self.bonus_beyond_head().max(self.head.bonus())
     }
 
+    /// Roughly, as measured.
+    pub fn heap_bytes(&self) -> usize {
+        const HEAD_BYTES: usize = 40 << 10;
+        const EDIT_BYTES: usize = 6;
+        const OFFER_BYTES: usize = 28;
+        let filed = self.increases.heap_bytes() + self.decreases.heap_bytes();
+        HEAD_BYTES + filed + self.notes.len() * EDIT_BYTES + self.offers.len() * OFFER_BYTES
+    }
+
     fn bonus_beyond_head(&self) -> i128 {
-        self.offers.last().map_or(0, |(bonus, _)| *bonus)
+        self.offers.last().map_or(0, |(bonus, _)| (*bonus).into())
     }
 
     /// The increase whose offer gives the value.
@@ -188,7 +216,7 @@ impl LongSum {
     }
 
     fn write(&self, standing: &mut [Standing], at: usize) {
-        standing[at].worth = -self.figures[at].amounts[Column::Taken as usize];
+        standing[at].worth = -self.figures.at(at).amounts[Column::Taken as usize];
     }
 
     /// Gives each new edit its note and its figures, and returns those to be filed, in the order of their dots.
@@ -225,7 +253,7 @@ impl LongSum {
         let worth = edits.all[at].worth;
         if worth > 0 {
             self.odd_increases.push(OddIncrease { at, sure: Seen::NONE, forgives: 0 });
-        } else if worth < 0 || self.notes[at].rest.is_some() {
+        } else if worth < 0 || self.notes.at(at).rest.is_some() {
             self.odd_decreases.push(at);
         }
         if !edits.is_set(at) || self.largest_set == Some(at) {
@@ -300,7 +328,7 @@ impl LongSum {
         }
         // Further increases can only lower a bonus, so the other bounds still hold.
         while let Some((bound, at)) = self.offers.last().copied()
-            && self.weigh_offer(edits, at) < bound
+            && self.weigh_offer(edits, at) < bound.into()
         {}
         settled
     }
@@ -316,11 +344,11 @@ impl LongSum {
             ),
             false => self.decreases.push(at, row, &past.dots, &Seen::NONE),
         };
-        self.notes[at].lane = Some(lane as u32);
-        if self.notes[at].rest.is_some() {
+        self.notes.update(at, |note| note.lane = Some(lane as u32));
+        if self.notes.at(at).rest.is_some() {
             let count = self.blinds_of.entry(row.dot.origin).or_default();
             *count += 1;
-            self.notes[at].looks = (blind::THOROUGH_LOOKS / *count) as u16;
+            self.notes.update(at, |note| note.looks = (blind::THOROUGH_LOOKS / *count) as u16);
         }
         self.add_to_plain(worth);
         news.include(row);
@@ -387,10 +415,10 @@ impl LongSum {
     /// Gives an increase its exact place among the offers, and returns its bonus.
     fn weigh_offer(&mut self, edits: Edits, at: usize) -> i128 {
         let bonus = crate::wire::clamp(self.bonus(edits, at)).max(0);
-        let before = std::mem::replace(&mut self.notes[at].bonus, bonus);
+        let before = self.notes.update(at, |note| std::mem::replace(&mut note.bonus, bonus));
         if before != bonus {
-            self.offers.remove(&(before.into(), at));
-            self.offers.extend((bonus > 0).then_some((bonus.into(), at)));
+            self.offers.remove(&(before, at));
+            self.offers.extend((bonus > 0).then_some((bonus, at)));
         }
         bonus.into()
     }

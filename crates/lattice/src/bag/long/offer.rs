@@ -49,7 +49,7 @@ impl LongSum {
     }
 
     pub(super) fn total_of_odd(&self, bits: u128, column: Column) -> i128 {
-        self.odd_among(bits).map(|at| i128::from(self.figures[at].amounts[column as usize])).sum()
+        self.odd_among(bits).map(|at| i128::from(self.figures.at(at).amounts[column as usize])).sum()
     }
 
     /// The total of the increases that count for an offer, itself included. It forgives the filed decreases in its
@@ -82,7 +82,7 @@ impl LongSum {
         let by_number = end.zip(past.numbered).map_or(0, |(end, own)| {
             below(end) - below(Numbered { number: own.number.saturating_add(1), ..own }).min(below(end))
         });
-        let mark = self.notes[at].lane.filter(|_| end.is_none()).map(|lane| (lane as usize, face.dot));
+        let mark = self.notes.at(at).lane.filter(|_| end.is_none()).map(|lane| (lane as usize, face.dot));
         let (by_lane, has_itself) =
             self.increases.total_after(&all, within.map(|it| &it.increases), end, mark);
 

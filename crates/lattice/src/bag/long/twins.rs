@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::Edits;
 use super::index::{Index, Past};
-use super::run::{Column, Figures, Highs, Run};
+use super::run::{AllFigures, Column, Highs, Run};
 use crate::{Dot, Origin, Seen};
 
 /// Five origins make up to 75. The edits of smaller groups than these are known only by the copies that count.
@@ -66,7 +66,7 @@ fn dots_of(edits: Edits, at: usize) -> SmallVec<[Dot; 2]> {
 
 impl Twins {
     /// `all` are the item's increases, or its decreases.
-    pub fn of(edits: Edits, all: impl Iterator<Item = usize> + Clone, figures: &[Figures]) -> Self {
+    pub fn of(edits: Edits, all: impl Iterator<Item = usize> + Clone, figures: &AllFigures) -> Self {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         let is_fold = |at: usize| edits.scene.rows[edits.all[at].row].summed().is_some();
         for at in all.clone().filter(|at| !edits.all[*at].twins.is_empty() && !is_fold(*at)) {
@@ -111,7 +111,7 @@ impl Twins {
     }
 
     /// Must follow when their figures have changed.
-    pub fn sum_up_anew(&mut self, figures: &[Figures]) {
+    pub fn sum_up_anew(&mut self, figures: &AllFigures) {
         self.forget_totals();
         self.runs().for_each(|run| run.sum_through(u64::MAX, figures, Column::Most));
     }
@@ -126,7 +126,7 @@ impl Twins {
         lists.flat_map(|list| list.by_writer.values_mut().chain([&mut list.run]))
     }
 
-    pub fn sum_up_through(&mut self, edits: Edits, at: usize, copy: Dot, figures: &[Figures]) {
+    pub fn sum_up_through(&mut self, edits: Edits, at: usize, copy: Dot, figures: &AllFigures) {
         let Some(group) = self.group_of.get(&at) else { return };
         let writer = edits.face(at).name.numbered.map(|it| it.writer);
         for list in self.groups[*group].lists.iter_mut().filter(|list| list.origin == copy.origin) {
@@ -138,7 +138,7 @@ impl Twins {
     }
 
     /// The total of the edits that are in a past by other copies alone.
-    pub fn total_in(&self, past: &Past, column: Column, figures: &[Figures]) -> i128 {
+    pub fn total_in(&self, past: &Past, column: Column, figures: &AllFigures) -> i128 {
         let mut looks = MAX_LOOKS;
         self.groups.iter().map(|group| group.total_in(past, column, figures, &mut looks)).sum()
     }
@@ -207,7 +207,7 @@ impl Group {
     }
 
     /// It leaves out the edits of the past's own writer, which are known by their numbers.
-    fn total_in(&self, past: &Past, column: Column, figures: &[Figures], looks: &mut usize) -> i128 {
+    fn total_in(&self, past: &Past, column: Column, figures: &AllFigures, looks: &mut usize) -> i128 {
         let (dots, writer) = (&past.dots, past.numbered.map(|it| it.writer));
         let count = |list: &List| list.run.count_through(dots.get(list.origin));
         let total = |list: &List| {
@@ -221,7 +221,7 @@ impl Group {
             for member in doubtful.map(|place| &self.members[list.members[place]]) {
                 let mut earlier = member.dots[..nth].iter().chain([&member.dots[longest]]);
                 if !earlier.any(|dot| dots.has(*dot)) && (writer.is_none() || member.writer != writer) {
-                    known += i128::from(figures[member.at].amounts[column as usize]);
+                    known += i128::from(figures.at(member.at).amounts[column as usize]);
                 }
                 *looks -= 1;
             }
