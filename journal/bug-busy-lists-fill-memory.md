@@ -1,6 +1,6 @@
 # While a region was away, busy lists outgrew a node's memory and shut out every other list
 
-Status: open in part; fixed for lists whose items are removed now and then, or only added to. [Two parts are open](#what-is-open).
+Status: open in part. [A list in use is still in memory whole](#what-is-open).
 
 ## How it showed
 
@@ -15,6 +15,11 @@ Without any cut, one household's adds to one item took every node past its budge
 3. A full cache dropped fetches and the answers of a repair, and began no catch-up, even if what filled it was waiting for just those.
 4. Nothing limited how fast one list could grow.
 5. At the heal, one long list on its way to the log exceeded a worker's limit of unsynced bytes, and all edits got `log_behind`.
+6. The edits of an item that is decreased and never removed all stand, so none could be archived. Each took 860 to 950 bytes: 270 for
+   its row, and the rest in some twenty tables of its tally. With `MIX=changes` a node reached 3,918 MiB of its 1,024.
+7. The replicas' background comparison asked for each list's agreed quantities. That made a second tally of every item, on the worker's
+   thread, and again after each collection. Other lists waited for seconds.
+8. Nothing limited a backlog, and at a heal all workers copied their lists at once. The memory of those copies stayed with the jobs' threads.
 
 ## Fix
 
@@ -27,13 +32,20 @@ Without any cut, one household's adds to one item took every node past its budge
    default and never under 16. So do the largest, if all such lists together take half. Older edits do not count, so an absence refuses nothing.
    An edit counts as 128 bytes, or a KiB while it stands in a much-edited item. That also bounds the time that a collection takes.
 5. Long records do not count towards that limit. They come in pages, which are held back instead (`host/outbox.rs`).
+6. The same data is kept in less room, at about 200 bytes an edit. Older standing rows are packed in pages that open when they are read,
+   and which copies share (`bag/pages.rs`). The tables take only the bytes that their numbers need (`bag/compact.rs`).
+   No rule changed. Archiving all rows behind a proof was tried first, and thrashed on blind decreases.
+7. The comparison leaves out the agreed quantities unless they are counted already (`Digest::without_counting`).
+8. The long objects and one copy have a ceiling, 670 MiB by default. At it the largest lists get `overloaded`, and stay in memory, so that
+   they can still be read and merged. Workers take turns with large copies when memory is short. Each job has a thread of its own.
 
 ## Test
 
 `tests/cases/memory-01`, `memory-02` and `security-04`. `a_pile_counts_the_same_whatever_is_archived`,
 `adds_take_little_memory_too_and_can_still_be_decreased_and_bought`,
 `removed_edits_take_little_memory_and_still_count_once_and_as_seen`, `a_long_list_on_its_way_to_the_log_gets_no_edit_refused`, the tests of `long_objects.rs`, and the two stories
-`a_cache_that_busy_lists_keep_full_…`. The test of the cache's limits in `host/context.rs` now states the new ones.
+`a_cache_that_busy_lists_keep_full_…`. `an_item_that_is_decreased_and_never_removed_takes_little_memory`, `it_behaves_as_a_vector_whatever_the_numbers_are`,
+`a_comparison_does_not_count_a_busy_lists_backlog_and_finds_no_contradiction_for_that`. The test of the cache's limits in `host/context.rs` now states the new ones.
 
 ## Cost
 
@@ -41,7 +53,9 @@ Without any cut, one household's adds to one item took every node past its budge
   never removed, set or bought. Raise `memory_mib` for more.
 - A backlog of over 65,536 edits is remembered up to 21 s longer, so that the shards do not all collect theirs at once.
 - Writing out or collecting a long list must first unpack its archived edits.
-- No format or protocol changed.
+- Counting a long item anew takes up to 1.4 times the processor time, and collecting it up to twice as much.
+- A busy list that nobody claims has its quantities compared only once its edits pause.
+- No stored format changed. A digest may leave out its agreed part, which is new in wire version 6.
 
 ## What is open
 
@@ -57,19 +71,10 @@ These are all the runs since. The machine had 30 cores, and a load of 75 to 200 
 
 The load ends 90 s after the heal, and only then are the replicas compared. The backlog's collection had only just begun by then.
 
-1. **An item that is decreased and never removed still takes 700 bytes an edit.** What a decrease takes depends on single increases, so
-   those cannot be put away. With `MIX=changes` the nodes had taken 880 MiB after five and a half minutes, and were still growing.
-   `known_issue_an_item_that_is_decreased_and_never_removed_takes_much_memory`.
+**A list in use is in memory whole**, at 75 to 330 bytes an edit, so a long enough absence ends in refusals. Each side of a cut stops at its
+own ceiling, and a merge cannot refuse, so the heal can take a node past its budget. `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.
 
-   A cure was built and left out. From 2,048 standing edits on, an item archived all its rows, and kept just enough to prove that each new
-   edit only adds its worth. It matched the tally on random edits, and the four lists shrank from 150 MiB to 32. But a blind decrease made
-   the item take its rows back and count them, which is dear. After six requests had timed out on a very busy machine, their sessions had gaps in
-   their numbers, and so made blind decreases. Each refusal for time left another gap, and 13,000 requests failed in 90 s.
-   Such a proof must take blind decreases in, and make them, without the rows.
-2. **A list in use is in memory whole**, at about 75 bytes an edit. Those four lists would fill the default memory in an absence of
-   an hour or so (worked out). `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.
-
-   `remember_mib` is no true bound. It counts 32 bytes an edit on disk, and its default is far above any memory. Set low, it bounds the
-   items that are removed now and then, at about two and a half times its size. But nothing is folded for a replica that was given up, so
-   other items still grow, and that replica's edits may count twice. A true bound needs archives that stay in the store, with their
-   fingerprints and the index of names, and an edit that can wait for them. That was not built.
+`remember_mib` is no true bound. It counts 32 bytes an edit on disk, and its default is far above any memory. Set low, it bounds the
+items that are removed now and then, at about two and a half times its size. But nothing is folded for a replica that was given up, so
+other items still grow, and that replica's edits may count twice. A true bound needs archives that stay in the store, with their
+fingerprints and the index of names, and an edit that can wait for them. That was not built.

@@ -100,6 +100,8 @@ impl Node {
         let (membership, mailbox) = Membership::new(reception, folder.clone(), files, &place);
         let mut hosts: Vec<_> =
             (0..config.threads).map(|index| new_host(config, &place, files, index)).collect();
+        let copied = trellis_replica::CopiedBytes::default();
+        hosts.iter_mut().for_each(|host| host.share_copied_bytes(copied.clone()));
         let Place { node: id, map, .. } = place;
         let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32, memory.queues));
         let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;

@@ -64,7 +64,9 @@ impl JobThreads {
                         };
                         for job in jobs {
                             set_clock(Some(Instant::now()));
-                            let done = job.run(&*store).unwrap_or_else(|error| stop(&error));
+                            let is_compute = job.kind() == JobKind::Compute;
+                            let run = || job.run(&*store).unwrap_or_else(|error| stop(&error));
+                            let done = if is_compute { on_fresh_thread(run) } else { run() };
                             inboxes.all()[worker].post(Event::Finished(done));
                         }
                         set_clock(None);
@@ -120,6 +122,19 @@ impl JobThreads {
             send(&self.reads, reads);
         }
     }
+}
+
+/// The allocator gives a thread's pages back only while that thread is at work, or when it ends. A job that builds a
+/// large object, which its host frees later, would otherwise keep that memory for good.
+fn on_fresh_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let mut work = Some(work);
+    let done = std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new()
+            .name("collect".into())
+            .spawn_scoped(scope, || work.take().map(|work| work()));
+        thread.ok()?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    });
+    done.unwrap_or_else(|| work.expect("no thread could be started for it")())
 }
 
 fn start_erasing(store: Arc<ObjectStore>, writes: Vec<Queue>) -> io::Result<Sender<(usize, ShardId, Job)>> {

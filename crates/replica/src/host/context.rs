@@ -172,10 +172,21 @@ impl Context {
         if own + others > 0 { u64::MAX } else { self.settings.limits.remembered_bytes }
     }
 
-    /// Whether another job may be given a copy of an object.
-    pub fn has_room_for_copy(&self) -> bool {
+    /// Whether another job may be given a copy of an object of this size.
+    pub fn has_room_for_copy(&self, bytes: usize) -> bool {
         const MAX_COPIED_BYTES: usize = 8 << 20;
-        self.copied_bytes < MAX_COPIED_BYTES
+        self.copied_bytes < MAX_COPIED_BYTES && self.long.has_room_for_copy(bytes)
+    }
+
+    /// It must come before the copy is made, which takes long enough for another host to begin one.
+    pub fn note_copy(&mut self, bytes: usize) {
+        self.copied_bytes += bytes;
+        self.long.copied.add(bytes);
+    }
+
+    pub fn note_end_of_copy(&mut self, bytes: usize) {
+        self.copied_bytes -= bytes;
+        self.long.copied.remove(bytes);
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -4,8 +4,12 @@
 //! cannot be evicted while its edits go on, and reading it back would hold up every other list. So long objects are kept
 //! apart from the cache's books: none of them can get a small one refused. They share a budget of the whole node
 //! instead, and when that runs out, only those that take more than an even share of it are refused.
+//!
+//! What an absence makes them keep may go beyond that budget, up to a *ceiling*. That also covers the copies that jobs need.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use trellis_lattice::Key;
@@ -20,10 +24,31 @@ const IN_USE_FOR: Duration = Duration::from_secs(2);
 /// One that was not used for this long gives way to small ones.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 
+/// A smaller object's job waits for no other host's.
+const LARGE_COPY_BYTES: usize = 8 << 20;
+/// The edits that an absence leaves take up to about so many times their stored size.
+const MAX_EXPANSION: usize = 10;
+
+/// The bytes of the copies that jobs have, for all the hosts of a node. A heal asks them all for a copy in the same
+/// moment, so they cannot wait to hear of each other's [`Usage`].
+#[derive(Clone, Debug, Default)]
+pub struct CopiedBytes(Arc<AtomicUsize>);
+
+impl CopiedBytes {
+    pub(crate) fn add(&self, bytes: usize) {
+        self.0.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) fn remove(&self, bytes: usize) {
+        self.0.fetch_sub(bytes, Ordering::Relaxed);
+    }
+}
+
 pub struct LongObjects {
     objects: BTreeMap<Key, Long>,
     own: Usage,
     pub elsewhere: Usage,
+    pub copied: CopiedBytes,
     /// For the objects of all the node's hosts.
     budget: usize,
     edit_life: Duration,
@@ -71,6 +96,7 @@ impl LongObjects {
             objects: BTreeMap::new(),
             own: Usage::default(),
             elsewhere: Usage::default(),
+            copied: CopiedBytes::default(),
             budget: settings.cache_bytes.saturating_mul(settings.hosts),
             edit_life: settings.limits.edit_id_life,
             aged_at: now,
@@ -147,6 +173,35 @@ impl LongObjects {
             || is_above_even_share(long.size.lasting_bytes, node.lasting_bytes, self.room())
     }
 
+    /// Whether an edit of the object must be refused.
+    pub fn refuses(&mut self, key: &Key, now: Duration) -> bool {
+        let Some(size) = self.objects.get(key).map(|long| long.size) else { return false };
+        let is_at_ceiling = self.is_at_ceiling(size.bytes);
+        if is_at_ceiling && size.lasting_bytes < size.bytes / 2 {
+            // If it were evicted, the next request would find room to read it back, again and again.
+            self.change(key, |long| long.edited = Some(now));
+        }
+        is_at_ceiling || self.is_over_its_share(key)
+    }
+
+    /// Whether the node has no room left for a copy of an object of this size, and that is one of the larger.
+    /// This is the last resort of an absence that is too long for the node's memory.
+    fn is_at_ceiling(&self, bytes: usize) -> bool {
+        let (node, ceiling) = (self.on_node(), self.ceiling());
+        node.long_bytes + bytes > ceiling && bytes > ceiling / (node.long_objects + 1)
+    }
+
+    fn ceiling(&self) -> usize {
+        (self.budget / 4).saturating_mul(9).max(4 * MAX_OBJECT_BYTES)
+    }
+
+    /// One large copy is always allowed, since only jobs can end a backlog.
+    pub fn has_room_for_copy(&self, bytes: usize) -> bool {
+        let copied = self.copied.0.load(Ordering::Relaxed);
+        bytes.min(copied) < LARGE_COPY_BYTES
+            || self.on_node().long_bytes + copied + bytes <= self.ceiling() / 4 * 3
+    }
+
     fn room(&self) -> usize {
         self.budget.max(2 * MAX_OBJECT_BYTES)
     }
@@ -154,7 +209,10 @@ impl LongObjects {
     /// Whether a client may have an object of so many stored bytes read in.
     pub fn has_room_for(&self, stored_bytes: usize) -> bool {
         let (node, room) = (self.on_node(), self.room());
-        node.long_bytes <= room || stored_bytes < (room / node.long_objects.max(1)).max(LONG_OBJECT_BYTES / 2)
+        let is_modest = stored_bytes < (room / node.long_objects.max(1)).max(LONG_OBJECT_BYTES / 2);
+        let may_pass_ceiling = stored_bytes >= LONG_OBJECT_BYTES / 2
+            && self.is_at_ceiling(stored_bytes.saturating_mul(MAX_EXPANSION));
+        node.long_bytes <= room || is_modest && !may_pass_ceiling
     }
 
     /// Those that should leave memory, the least recently used first. The last one that was used may stay.
@@ -188,6 +246,7 @@ mod tests {
         long: LongObjects,
         now: Duration,
         edits: BTreeMap<usize, usize>,
+        kept_bytes: usize,
     }
 
     fn key(list: usize) -> Key {
@@ -206,10 +265,11 @@ mod tests {
         fn new() -> Self {
             let settings = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME)).cx.settings;
             let long = LongObjects::new(&Settings { cache_bytes: 298 * MIB, ..settings }, Duration::ZERO);
-            Self { long, now: Duration::ZERO, edits: BTreeMap::new() }
+            Self { long, now: Duration::ZERO, edits: BTreeMap::new(), kept_bytes: 1 << 10 }
         }
 
-        /// Sends each list so many edits of a KiB a second, and forgets none. Gives the lists that were refused.
+        /// Sends each list so many edits a second, and forgets none. Each counts as a KiB while it is young.
+        /// Gives the lists that were refused.
         fn run(&mut self, seconds: usize, rates: &[usize]) -> Vec<usize> {
             let mut refused = std::collections::BTreeSet::new();
             for _ in 0..seconds {
@@ -218,14 +278,14 @@ mod tests {
                 for (list, rate) in rates.iter().enumerate() {
                     let (key, edits) = (key(list), self.edits.entry(list).or_default());
                     for _ in 0..*rate {
-                        if self.long.is_over_its_share(&key) {
+                        if self.long.refuses(&key, self.now) {
                             refused.insert(list);
                             break;
                         }
                         *edits += 1;
                         self.long.note_edit(&key, self.now);
                     }
-                    self.long.count(ShardId(0), &key, young(*edits << 10, 1 << 10), self.now);
+                    self.long.count(ShardId(0), &key, young(*edits * self.kept_bytes, 1 << 10), self.now);
                 }
             }
             refused.into_iter().collect()
@@ -234,7 +294,30 @@ mod tests {
 
     #[test]
     fn busy_lists_are_never_refused_for_what_an_absent_replica_makes_them_keep() {
-        assert_eq!(Node::new().run(600, &[500; 4]), []);
+        // Of the dearest kind, tallied for claims too, and until the collection after a ten-minute cut.
+        assert_eq!(Node { kept_bytes: 350, ..Node::new() }.run(750, &[500; 4]), []);
+    }
+
+    #[test]
+    fn an_absence_that_would_outgrow_the_node_stops_the_large_lists_only_and_they_stay_in_memory() {
+        let mut node = Node { kept_bytes: 350, ..Node::new() };
+        assert_eq!(node.run(3600, &[500, 500, 500, 500, 10]), [0, 1, 2, 3]);
+        assert!(node.long.on_node().long_bytes < 600 * MIB);
+        assert_eq!(node.long.to_evict(node.now, false), []);
+        assert!(node.long.has_room_for(2 * MIB) && !node.long.has_room_for(20 * MIB));
+    }
+
+    #[test]
+    fn hosts_take_turns_with_large_copies_once_memory_is_short() {
+        let Node { mut long, now, .. } = Node::new();
+        let other_host = long.copied.clone();
+        long.count(ShardId(0), &key(0), young(100 * MIB, 128), now);
+        other_host.add(100 * MIB);
+        assert!(long.has_room_for_copy(100 * MIB));
+        long.elsewhere = Usage { long_objects: 3, long_bytes: 900 * MIB, ..Usage::default() };
+        assert!(!long.has_room_for_copy(100 * MIB) && long.has_room_for_copy(MIB));
+        other_host.remove(100 * MIB);
+        assert!(long.has_room_for_copy(100 * MIB));
     }
 
     #[test]

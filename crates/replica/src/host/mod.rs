@@ -252,6 +252,11 @@ impl<O: Object> Host<O> {
         (self.cx.long.elsewhere, self.cx.room_to_remember.1) = (usage, usage.room_to_remember);
     }
 
+    /// Gives it the count that the node's other hosts have too. It must not have begun any job.
+    pub fn share_copied_bytes(&mut self, copied: long_objects::CopiedBytes) {
+        self.cx.long.copied = copied;
+    }
+
     /// Nodes whose disks are known to be gone for good.
     pub fn set_destroyed(&mut self, nodes: &[NodeId]) {
         self.cx.destroyed = nodes.to_vec();
@@ -450,8 +455,8 @@ impl<O: Object> Host<O> {
 
     pub fn finished(&mut self, done: Done) {
         match &done.result {
-            JobResult::Collected(_, copy) => self.cx.copied_bytes -= copy.bytes,
-            JobResult::Backlog(_, bytes, _) => self.cx.copied_bytes -= bytes,
+            JobResult::Collected(_, copy) => self.cx.note_end_of_copy(copy.bytes),
+            JobResult::Backlog(_, bytes, _) => self.cx.note_end_of_copy(*bytes),
             _ => {}
         }
         if let JobResult::Repair(result) = &done.result {

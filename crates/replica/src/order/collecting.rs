@@ -34,6 +34,11 @@ impl<O: Object> Visit<'_, O> {
         self.slot.object.heap_bytes() >= self.cx.settings.limits.collected_apart_bytes
     }
 
+    /// Whether a job may be given a copy of it now.
+    pub fn has_room_for_copy(&self) -> bool {
+        self.cx.has_room_for_copy(self.slot.object.heap_bytes())
+    }
+
     /// The log's later records need the entry at once while they are replayed, and a repair may replace the object.
     pub fn needs_job(&self, entry: &Entry) -> bool {
         let is_slow = (entry.cut.is_some() || entry.retires.is_some()) && self.is_too_large_to_collect_here()
@@ -53,14 +58,14 @@ impl<O: Object> Visit<'_, O> {
 
     /// Hands a copy and the first waiting entry to a job, unless that is done or there is no room yet.
     pub fn start_collecting_apart(&mut self) {
-        if self.slot.busy().early.job.is_some() || !self.cx.has_room_for_copy() {
+        if self.slot.busy().early.job.is_some() || !self.has_room_for_copy() {
             return;
         }
+        let (job, bytes) = (self.cx.counters.collections_apart, self.slot.object.heap_bytes().max(1));
+        self.cx.counters.collections_apart += 1;
+        self.cx.note_copy(bytes);
         let (mut object, had, mut retired) =
             (self.slot.object.clone(), self.slot.seen().clone(), self.retired());
-        let (job, bytes) = (self.cx.counters.collections_apart, object.heap_bytes().max(1));
-        self.cx.counters.collections_apart += 1;
-        self.cx.copied_bytes += bytes;
         let early = &mut self.slot.busy().early;
         early.job = Some(job);
         let entry = early.first().expect("an entry waits for the job").clone();

@@ -123,7 +123,7 @@ impl<O: Object> Visit<'_, O> {
             self.merge_answer(answer, None);
         } else if self.slot.busy().backlog.is_merging {
             // Most of it is being merged already. Whoever needs the rest will ask again, as for a lost answer.
-        } else if self.cx.has_room_for_copy() {
+        } else if self.has_room_for_copy() {
             self.merge_apart(answer);
         } else {
             self.slot.busy().backlog.unmerged = Some(answer);
@@ -167,9 +167,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn run_on_copy(&mut self, more_bytes: usize, work: impl FnOnce(O) -> Finished + Send + 'static) {
-        let (object, bytes) = (self.slot.object.clone(), self.slot.object.heap_bytes() + more_bytes);
+        let bytes = self.slot.object.heap_bytes() + more_bytes;
         self.cx.counters.backlog_jobs += 1;
-        self.cx.copied_bytes += bytes;
+        self.cx.note_copy(bytes);
+        let object = self.slot.object.clone();
         let work = Work::Backlog(self.slot.key.clone(), bytes, Box::new(move || Box::new(work(object))));
         self.cx.outbox.run(Job { shard: self.replica.id, work });
     }
@@ -197,7 +198,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn advance_backlog(&mut self) {
-        while self.cx.has_room_for_copy() {
+        while self.has_room_for_copy() {
             let backlog = &mut self.slot.busy().backlog;
             let task = match backlog.unmerged.take() {
                 Some(Answer { peer: from, fetched, caveats }) => Task::Fetched { from, fetched, caveats },

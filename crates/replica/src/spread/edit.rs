@@ -82,7 +82,7 @@ impl<O: Object> Visit<'_, O> {
 
     fn take_edit(&mut self, caller: &Caller, edit: &Edit) -> Result<(), Refusal> {
         self.check_room()?;
-        if self.slot.is_long() && self.cx.long.is_over_its_share(&self.slot.key) {
+        if self.slot.is_long() && self.cx.long.refuses(&self.slot.key, self.cx.clock.uptime) {
             return Err(Refusal::ListMemory);
         }
         if self.is_out_of_time(Source::Client) {

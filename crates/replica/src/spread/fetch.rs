@@ -250,7 +250,7 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         let is_backlog = has_news && self.is_backlog_for(&fetch.frontier.seen);
-        if is_backlog && !self.cx.has_room_for_copy() {
+        if is_backlog && !self.has_room_for_copy() {
             return self.serve_later(to, fetch);
         }
         let body = if is_ahead {
