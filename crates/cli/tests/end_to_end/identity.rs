@@ -985,7 +985,9 @@ fn known_issue_sync_all_misses_an_original_that_is_cut_off_while_its_copy_serves
     let (url, moved_to) = (cluster.url(EAST, "/v1/cluster"), stray.node.peer.to_string());
     eventually("the map has followed", || when(get(&url), |view| view["members"][0]["peer"] == moved_to));
 
-    let (west, nowhere) = (cluster.node(WEST).unwrap().clone(), ["--peer-proxy", "127.0.0.1:1"]);
+    // The proxy stops only its own calls. At its old address, a peer that still dials there would end the cut.
+    let (mut west, nowhere) = (cluster.elsewhere(WEST).unwrap(), ["--peer-proxy", "127.0.0.1:1"]);
+    west.data = cluster.node(WEST).unwrap().data.clone();
     let original = cluster.start_stray(west, cluster.founders(), &nowhere).unwrap();
     await_probe(&original, "/readyz", true);
     let list = cluster.list();
