@@ -101,6 +101,13 @@ pub struct DataFolder {
     lock: File,
 }
 
+/// Closing the file would not do. A child that another thread is starting shares the lock until it runs its program.
+impl Drop for DataFolder {
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
+}
+
 impl DataFolder {
     /// Takes the folder for this node, creating it if need be.
     pub fn open(path: &Path, identity: &Identity) -> Result<Self, FolderError> {
@@ -409,4 +416,14 @@ fn sign_of_other_use(path: &Path) -> io::Result<Option<OsString>> {
         !is_ours && name != "lost+found" && !name.starts_with('.')
     };
     Ok(names.into_iter().filter(is_foreign).min())
+}
+
+#[test]
+fn a_folder_is_free_at_once_though_a_child_process_has_inherited_its_lock() {
+    let temporary = tempfile::tempdir().unwrap();
+    let identity = Identity { cluster: "demo".into(), node: "west-1".into() };
+    let folder = DataFolder::open(temporary.path(), &identity).unwrap();
+    let _inherited = folder.lock.try_clone().unwrap();
+    drop(folder);
+    assert!(DataFolder::open(temporary.path(), &identity).is_ok());
 }
