@@ -69,7 +69,20 @@ These are all the runs since. The machine had 30 cores, and a load of 75 to 200 
 | After | 1 neighbour's claim timed out in the cut's first 30 s, at the highest load. Not traced | 529 | 94 s |
 | After, with `WIPE=1` | none | 522 | 91 s |
 
-The load ends 90 s after the heal, and only then are the replicas compared. The backlog's collection had only just begun by then.
+In those runs the load ended 90 s after the heal, as the collection began. It now goes on through the collection, which has not been
+run with removes. These are all the runs with `MIX=changes`, at a load of 80 to 200 on 32 cores.
+
+| Build | Failed | Most memory | Collected after |
+|---|---|---|---|
+| Before fix 6, without the collection | 39 edits | 3,918 | |
+| With fix 6, stopped by hand | over 300 requests | over 1,540 | |
+| With 7 and 8, while small lists still got a second tally | 19 edits and a neighbour's claim | 1,028 | over 420 s |
+| With all, `GAPS=1 WIPE=1` | 10 edits, no neighbour's request | 1,019 | 235 s |
+
+So **no run with `MIX=changes` has passed yet**. The replicas were alike 90 to 92 s after the heal in each. In the last, the ten edits waited for
+the end of a collection job, which took 0.2 s of the processor and 4.4 s of the clock. No timed step of a worker took more of the processor.
+The memory peaked while three lists were collected at once. Two at once is now the most at that size; no full run has measured that.
+`CLAIMS=1` and `ROAM=1` have not been run with this mix. Each twin makes its item be counted anew, so `ROAM=1` may well meet `list_time`.
 
 **A list in use is in memory whole**, at 75 to 330 bytes an edit, so a long enough absence ends in refusals. Each side of a cut stops at its
 own ceiling, and a merge cannot refuse, so the heal can take a node past its budget. `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.

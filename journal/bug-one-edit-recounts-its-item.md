@@ -13,6 +13,9 @@ By timing single steps on an item with 100,000 adds that are not yet collected, 
 | A checkout | 0.07 s |
 | Reading the list from the store | 0.18 to 0.24 s |
 
+An item that is decreased too takes about 0.1 s to count for every 14,000 edits. The first claim of its list pays that for every item, and so
+does reading the list from the store. A second copy of an edit pays it for its own item.
+
 ## Cause
 
 Each of these unpacks or counts all of the item's rows. While all replicas are there, `list_memory` keeps an item to about that many.

@@ -195,11 +195,12 @@ impl LongObjects {
         (self.budget / 4).saturating_mul(9).max(4 * MAX_OBJECT_BYTES)
     }
 
-    /// One large copy is always allowed, since only jobs can end a backlog.
+    /// One large copy is always allowed, since only jobs can end a backlog. Further ones must stay well below the ceiling,
+    /// because a collection takes much more than its copy while it runs.
     pub fn has_room_for_copy(&self, bytes: usize) -> bool {
         let copied = self.copied.0.load(Ordering::Relaxed);
         bytes.min(copied) < LARGE_COPY_BYTES
-            || self.on_node().long_bytes + copied + bytes <= self.ceiling() / 4 * 3
+            || self.on_node().long_bytes + copied + bytes <= self.ceiling() / 8 * 5
     }
 
     fn room(&self) -> usize {
