@@ -69,8 +69,8 @@ These are all the runs since. The machine had 30 cores, and a load of 75 to 200 
 | After | 1 neighbour's claim timed out in the cut's first 30 s, at the highest load. Not traced | 529 | 94 s |
 | After, with `WIPE=1` | none | 522 | 91 s |
 
-In those runs the load ended 90 s after the heal, as the collection began. It now goes on through the collection, which has not been
-run with removes. These are all the runs with `MIX=changes`, at a load of 80 to 200 on 32 cores.
+In those runs the load ended 90 s after the heal, as the collection began. It now goes on through the collection. With removes that
+passed once, in the short form `GAPS=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS=20`, at 300 MiB. These are all the runs with `MIX=changes`, at a load of 80 to 200 on 32 cores.
 
 | Build | Failed | Most memory | Collected after |
 |---|---|---|---|
@@ -86,6 +86,10 @@ The memory peaked while three lists were collected at once. Two at once is now t
 
 **A list in use is in memory whole**, at 75 to 330 bytes an edit, so a long enough absence ends in refusals. Each side of a cut stops at its
 own ceiling, and a merge cannot refuse, so the heal can take a node past its budget. `known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory`.
+
+That was tried once with `memory_mib=256`, by 2.5 million edits to four lists in a cut. The nodes stayed under 200 MiB until the heal, and then took
+up to 400. The four lists were refused for 100 s, until they were collected, and no neighbour's request failed. So the ceiling keeps a node
+serving, but a hard limit of 256 MiB on the process would have killed it.
 
 `remember_mib` is no true bound. It counts 32 bytes an edit on disk, and its default is far above any memory. Set low, it bounds the
 items that are removed now and then, at about two and a half times its size. But nothing is folded for a replica that was given up, so
