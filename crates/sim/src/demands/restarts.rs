@@ -1,7 +1,7 @@
 //! When restarts may stop a shard from ordering, and the operator who then vouches for the disks.
 //!
 //! An operator who vouched at every delay would hide a replica that fails to rejoin by itself. So the world gives no word
-//! unless a majority has been down or rejoining at once, and some node that must answer never will, or two disks are harmed.
+//! unless a majority has been down or rejoining at once, and some node that must answer never will.
 
 use std::time::Duration;
 
@@ -77,9 +77,7 @@ impl World {
 
     /// As `trellis vouch` does it: for each node that waits, unless the node knows better.
     pub(super) fn vouch_if_the_contract_asks_for_it(&mut self) {
-        let is_stopped =
-            |shard: &ShardId| self.lacks_an_answer_for_good(*shard) || self.doubts_a_third_disk(*shard);
-        if !self.outages.iter().any(is_stopped) {
+        if !self.outages.iter().any(|shard| self.lacks_an_answer_for_good(*shard)) {
             return;
         }
         for node in self.shape.nodes() {
@@ -95,6 +93,15 @@ impl World {
                 self.trace.counts.add("world: words that a shard needed", 1);
                 self.vouch_for(node);
             }
+        }
+    }
+
+    /// Gives the known wait a name of its own among the failures. It is a failure all the same.
+    pub(super) fn why_unsettled(&self) -> &'static str {
+        if self.outages.iter().any(|shard| self.doubts_a_third_disk(*shard)) {
+            "a shard waits for an operator after two harmed disks"
+        } else {
+            "a healthy cluster did not settle"
         }
     }
 
