@@ -1,6 +1,7 @@
 //! One established connection: any thread may write to it, and one task reads it and finishes the writes.
 
 use std::io::{self, IoSlice, Write};
+use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -92,6 +93,15 @@ impl Connection {
     pub fn abandon(&self) {
         let _ = SockRef::from(self.writer.as_ref()).set_linger(Some(Duration::ZERO));
         self.abandoned.notify_one();
+    }
+
+    /// Tells the peer to stop using it. What the peer sends until it learns that is still read.
+    pub fn end_writes(&self) {
+        let socket = SockRef::from(self.writer.as_ref());
+        // However it ends from here on, the kernel must not go on offering old frames.
+        let _ = socket.set_linger(Some(Duration::ZERO));
+        let _ = socket.shutdown(Shutdown::Write);
+        self.idle_sweeps.store(0, Relaxed);
     }
 
     /// Counts a sweep, and says how many have passed since it was last used.

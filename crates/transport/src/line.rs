@@ -24,6 +24,7 @@ const MOST_CONNECTIONS: usize = 4;
 /// In sweeps, which are a second apart.
 const SPARE_IDLE_FOR: u8 = 3;
 const CURRENT_IDLE_FOR: u8 = 30;
+const CLOSING_IDLE_FOR: u8 = 2;
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,8 @@ pub(crate) struct Line {
 struct State {
     /// The last is the current one.
     connections: Vec<Arc<Connection>>,
+    /// Given up as idle, and read until the peer closes them too.
+    closing: Vec<Arc<Connection>>,
     waiting: Backlog,
     dial: Option<JoinHandle<()>>,
 }
@@ -133,25 +136,32 @@ impl Line {
     }
 
     pub fn remove(&self, connection: &Arc<Connection>) {
-        self.state.lock().connections.retain(|other| !Arc::ptr_eq(other, connection));
+        let mut state = self.state.lock();
+        state.connections.retain(|other| !Arc::ptr_eq(other, connection));
+        state.closing.retain(|other| !Arc::ptr_eq(other, connection));
+        drop(state);
         self.count_dropped(&connection.outbox.take_waiting());
     }
 
     pub fn abandon(&self, is_stale: impl Fn(&Connection) -> bool) {
         let mut state = self.state.lock();
         state.connections.extract_if(.., |connection| is_stale(connection)).for_each(|stale| stale.abandon());
+        state.closing.extract_if(.., |connection| is_stale(connection)).for_each(|stale| stale.abandon());
     }
 
     /// Closes idle connections, the current one only if it is not to be kept.
+    ///
+    /// The peer may be writing to one at this very moment, and a reset would lose that frame.
     pub fn sweep(&self, keep_current: bool) {
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
+        state.closing.extract_if(.., |it| it.age() >= CLOSING_IDLE_FOR).for_each(|it| it.abandon());
         let mut later = state.connections.len();
         let is_idle = |connection: &mut Arc<Connection>| {
             later -= 1;
             let idle = connection.age();
             if later > 0 { idle >= SPARE_IDLE_FOR } else { idle >= CURRENT_IDLE_FOR && !keep_current }
         };
-        state.connections.extract_if(.., is_idle).for_each(|idle| idle.abandon());
+        state.closing.extend(state.connections.extract_if(.., is_idle).inspect(|idle| idle.end_writes()));
     }
 
     /// Drops the frames that wait for a dial.
@@ -184,5 +194,57 @@ impl Line {
 
     fn count_dropped(&self, dropped: &Backlog) {
         self.counters.dropped_frames.fetch_add(dropped.frames() as u64, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::tcp::OwnedReadHalf;
+    use tokio::net::{TcpListener, TcpStream};
+    use trellis_mesh::NodeId;
+
+    use super::*;
+    use crate::Channel;
+    use crate::frame::Envelope;
+
+    const TRACK: Track = Track::Lane(Lane::Order);
+
+    /// A line that has just given up its connection as idle. Also gives the peer's end of that.
+    async fn swept() -> (Line, Arc<Connection>, OwnedReadHalf, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (reader, writer) = listener.accept().await.unwrap().0.into_split();
+        let line = Line::new(TRACK, Arc::default());
+        let connection =
+            line.adopt(Established { writer, session: None, peer_life: 1, dialled_by_lower: true });
+        (0..=CURRENT_IDLE_FOR).for_each(|_| line.sweep(false));
+        assert_eq!(line.connections(), 0);
+        (line, connection, reader, peer)
+    }
+
+    #[tokio::test]
+    async fn a_frame_that_is_on_its_way_when_its_connection_is_closed_as_idle_arrives() {
+        let (_line, connection, reader, mut peer) = swept().await;
+        let sent = Envelope { origin: NodeId(1), channel: Channel(7), onward: vec![], payload: "hi".into() };
+        let frame = sent.clone().seal();
+        for slice in frame.slices(100) {
+            peer.write_all(&slice).await.unwrap();
+        }
+        peer.shutdown().await.unwrap();
+        let received = RefCell::new(Vec::new());
+        let _ = connection.run(reader, TRACK, |envelope| received.borrow_mut().push(envelope)).await;
+        assert_eq!(received.into_inner(), [sent]);
+        assert_eq!(peer.read(&mut [0]).await.unwrap(), 0, "the peer is told");
+    }
+
+    #[tokio::test]
+    async fn an_idle_connection_is_abandoned_if_the_peer_never_closes_it() {
+        let (line, connection, reader, _peer) = swept().await;
+        (0..=CLOSING_IDLE_FOR).for_each(|_| line.sweep(false));
+        let ended = tokio::time::timeout(Duration::from_secs(60), connection.run(reader, TRACK, drop)).await;
+        assert!(matches!(ended, Ok(Ok(()))));
     }
 }
