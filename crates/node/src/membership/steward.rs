@@ -127,6 +127,12 @@ struct Written {
     at: Duration,
 }
 
+/// What the next map must build on.
+enum Basis {
+    Version(u64),
+    LaterMap(Box<ClusterMap>, Bytes),
+}
+
 impl Steward<'_> {
     async fn write_next_map(&mut self, wishes: Vec<Change>, reports: &[Report]) -> Result<(), Error> {
         let (node, map, now) = (self.node, current(self.node), uptime());
@@ -143,7 +149,13 @@ impl Steward<'_> {
         if granted.is_empty() && !has_moved {
             return Ok(());
         }
-        let Some(version) = self.version_to_replace(&map).await? else { return Ok(()) };
+        let version = match basis(self.written.take(), &map, register::read(node)).await? {
+            Basis::Version(version) => version,
+            Basis::LaterMap(later, encoded) => {
+                gossip::adopt(node, *later, encoded);
+                return Ok(());
+            }
+        };
         let encoded = next.encode();
         if !register::replace(node, version, &encoded).await? {
             return Ok(());
@@ -158,22 +170,25 @@ impl Steward<'_> {
         }
         Ok(())
     }
+}
 
-    /// The register's version, unless it holds a later map than `known`. That one is then adopted.
-    ///
-    /// An accepted loss takes the version back, and the epoch ahead. A steward that reckoned one from the other could
-    /// then overwrite a map that it has not seen, with another of the same epoch.
-    async fn version_to_replace(&mut self, known: &ClusterMap) -> Result<Option<u64>, Error> {
-        if let Some(last) = self.written.take().filter(|it| it.epoch == known.epoch && is_fresh(it.at)) {
-            return Ok(Some(last.version));
-        }
-        let (version, bytes) = register::read(self.node).await?;
-        let Some(later) = ClusterMap::decode(&bytes).ok().filter(|stored| stored.epoch > known.epoch) else {
-            return Ok(Some(version));
-        };
-        gossip::adopt(self.node, later, bytes.into());
-        Ok(None)
+/// The register's version, unless it holds a later map than `known`.
+///
+/// An accepted loss takes the version back, and the epoch ahead. A steward that reckoned one from the other could
+/// then overwrite a map that it has not seen, with another of the same epoch.
+async fn basis(
+    written: Option<Written>,
+    known: &ClusterMap,
+    read: impl Future<Output = Result<(u64, Vec<u8>), Error>>,
+) -> Result<Basis, Error> {
+    if let Some(last) = written.filter(|it| it.epoch == known.epoch && is_fresh(it.at)) {
+        return Ok(Basis::Version(last.version));
     }
+    let (version, bytes) = read.await?;
+    Ok(match ClusterMap::decode(&bytes) {
+        Ok(stored) if stored.epoch > known.epoch => Basis::LaterMap(Box::new(stored), bytes.into()),
+        _ => Basis::Version(version),
+    })
 }
 
 fn log(map: &ClusterMap, change: &Change) {
@@ -221,5 +236,20 @@ pub async fn hold_inquests(node: &Node) {
             desk.file_wish(Change::Lose(dead));
         }
         sleep(LULL).await;
+    }
+}
+
+#[tokio::test]
+async fn a_steward_replaces_no_map_that_it_has_not_seen_whatever_the_registers_version() {
+    let known = ClusterMap::found(&["a,west,h:1,h:2,h:3".parse().unwrap()], 3).draft().draft();
+    let find = async |written, version, stored: &ClusterMap| {
+        basis(written, &known, async { Ok((version, stored.encode())) }).await.unwrap()
+    };
+    let earlier = Written { version: 1, epoch: known.epoch - 1, at: uptime() };
+    for written in [None, Some(earlier)] {
+        for version in 0..4 {
+            assert!(matches!(find(written, version, &known.draft()).await, Basis::LaterMap(..)));
+            assert!(matches!(find(written, version, &known).await, Basis::Version(it) if it == version));
+        }
     }
 }
