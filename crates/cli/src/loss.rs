@@ -24,7 +24,10 @@ A list that has lost only some edits serves without them, but no backup counts a
 Whatever still has a whole copy is repaired as usual, so every node must answer. The damaged files are kept.
 
 If most replicas of a shard have lost logs or stores, that shard is void in every data folder that is not running now,
-with any edits that only that folder has. So first start any that you still hope for.";
+with any edits that only that folder has. So first start any that you still hope for.
+
+Never run this behind a cut. Machines that took the lost ones' seats may be at work beyond it. An item can then have a
+winner on each side, and at the heal it is the other side that stops.";
 
 #[derive(clap::Args)]
 #[command(after_help = WHAT_IT_DOES)]

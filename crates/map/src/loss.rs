@@ -46,8 +46,18 @@ impl ClusterMap {
     }
 
     /// The shards that were given up by a later loss than the one of this epoch.
-    pub fn given_up_since(&self, epoch: u64) -> Vec<ShardId> {
+    fn given_up_since(&self, epoch: u64) -> Vec<ShardId> {
         self.shard_ids().filter(|&shard| self.last_loss_of(shard) > epoch).collect()
+    }
+
+    /// The shards that a folder must drop to go by this map. It has `its_map`, and was in view for the losses through `seen`.
+    ///
+    /// If both sides of a cut have accepted a loss, the shards that either gave up have two histories.
+    pub fn void_for(&self, its_map: &Self, seen: u64) -> Vec<ShardId> {
+        let mut void = self.given_up_since(seen.max(its_map.last_loss));
+        void.extend(self.shard_ids().filter(|&it| its_map.last_loss_of(it) > self.last_loss_of(it)));
+        void.sort_unstable();
+        void
     }
 
     pub fn has_noted(&self, loss: &Loss) -> bool {
@@ -121,6 +131,17 @@ mod tests {
         assert!(after_loss(&founded(), 0).succeeds(&elsewhere));
         let now = 1_800_000_000_000_000;
         assert!(after_loss(&founded(), now + 1000).succeeds(&after_join(&after_loss(&elsewhere, now), "e")));
+    }
+
+    #[test]
+    fn a_folder_also_drops_the_shards_that_only_its_own_side_of_a_cut_gave_up() {
+        let lose = |map: &ClusterMap, epoch, shard| {
+            after(map, Change::NoteLoss(Loss { epoch, shards: vec![ShardId(shard)] }))
+        };
+        let (own, theirs) = (lose(&founded(), 100, 0), lose(&founded(), 200, 2));
+        assert_eq!(theirs.void_for(&own, 100), [ShardId(0), ShardId(2)]);
+        let next = lose(&own, 200, 2);
+        assert_eq!([100, 200].map(|seen| next.void_for(&own, seen)), [vec![ShardId(2)], vec![]]);
     }
 
     #[test]

@@ -224,7 +224,7 @@ impl Arrival<'_> {
         if map.disowns(known.node, &known.map) {
             return Err(self.unfit(Unfit::GivenUp));
         }
-        let void = map.given_up_since(known.map.last_loss.max(disk::notices(self.data, map).in_view_through));
+        let void = map.void_for(&known.map, disk::notices(self.data, map).in_view_through);
         if void.is_empty() {
             return Ok(());
         }
