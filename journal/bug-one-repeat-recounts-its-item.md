@@ -23,4 +23,6 @@ It would need a wide margin to give the very same quantity, and would do nothing
 
 ## Cost
 
-None yet.
+None yet. Two other fixes made these recounts dearer. In two histories of 1,200 changes, of which 12% were repeated and 10% said `only_seen`,
+[the looks at the newest offers](bug-one-item-freezes-nodes.md) added up to a fifth to the processor time, and
+[the compact tables](bug-busy-lists-fill-memory.md) a further 35 to 45%.

@@ -24,3 +24,4 @@ A tall pile is counted whenever it is read. That count now replaces the stored o
 
 No format changes, and one lookup for each tall pile that is read. Such an item's quantity can move once at an upgrade.
 An entry that a replica takes from its log after the upgrade is still counted by the new rule, though another may have taken it under the old.
+That [can change an outcome](bug-upgrade-changes-an-outcome.md).

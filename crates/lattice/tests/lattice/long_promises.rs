@@ -2,10 +2,10 @@
 //! It knows nothing of how they are counted. `HISTORIES=5000` tries more.
 
 use rand::prelude::*;
-use trellis_lattice::list::{self, Edit};
+use trellis_lattice::list::{self, Edit, Operation, Outcome};
 use trellis_lattice::{EditName, Numbered};
 
-use crate::replica::{Manner, Replica, Token};
+use crate::replica::{Items, Manner, Replica, Token, items_of};
 
 /// Each rate is a share of the edits.
 #[derive(Debug)]
@@ -269,11 +269,16 @@ fn with_a_hidden_offer(hiding: usize) -> Replica {
     all
 }
 
-fn take_all_late(all: Replica) {
+/// A replica that has none of the item's edits takes a decrease of all that it shows.
+fn after_a_late_decrease(all: Replica) -> Replica {
     let mut behind = Replica::new(list::KIND, 3);
     let manner = Manner { token: all.token(), only_seen: true, ..Manner::under(u64::MAX) };
     behind.try_edit(&change(-100), &manner).unwrap();
-    assert_eq!(milk(&all.join(&behind)), 0, "the decrease took too little");
+    all.join(&behind)
+}
+
+fn take_all_late(all: Replica) {
+    assert_eq!(milk(&after_a_late_decrease(all)), 0, "the decrease took too little");
 }
 
 /// The fold makes the item short, and the decrease is then counted exactly.
@@ -309,4 +314,16 @@ fn known_issue_a_late_decrease_can_take_too_little_of_a_long_item_that_raced_bel
 #[should_panic(expected = "the fold moved the quantity")]
 fn known_issue_a_fold_can_move_a_long_item_that_has_edits_on_their_way() {
     fold_before_a_late_decrease(with_a_hidden_offer(3000));
+}
+
+/// A replica works out an outcome anew from its log, whichever build has answered it.
+/// See journal/bug-upgrade-changes-an-outcome.md.
+#[test]
+#[should_panic(expected = "the replay changed the receipt")]
+fn known_issue_an_upgrade_can_change_the_outcome_of_a_logged_checkout_of_a_long_item() {
+    let answered_by_57ba3db = Items::from([("milk".to_owned(), 10)]);
+    let checkout = Operation::Checkout { shopper: "jo", round: 0 }.encode();
+    let outcome = after_a_late_decrease(with_a_hidden_offer(200)).order(&checkout);
+    let receipt = items_of(Outcome::decode(&outcome).unwrap().receipt.unwrap());
+    assert_eq!(receipt, answered_by_57ba3db, "the replay changed the receipt");
 }

@@ -25,6 +25,7 @@ const MAX_OFFERS_TRIED: usize = 32;
 const TRIES_FOR_EACH_UNIT: usize = 8;
 /// The likely offers may miss the best. So the k-th blind decrease of an origin also looks at this many increases,
 /// divided by k. That is under 40,000 for all of them together.
+/// Another number would change quantities, and so the outcomes that a node replays after an upgrade.
 pub(super) const THOROUGH_LOOKS: u32 = 4096;
 
 /// The decreases that one edit came after.
