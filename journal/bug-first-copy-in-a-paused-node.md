@@ -30,6 +30,7 @@ it refuses an edit that was waiting for its list when the pause began (`an_edit_
 ## Test
 
 The unit tests of `delays.rs`, and `an_edit_under_an_old_id_is_refused_only_if_it_says_that_it_was_sent_long_ago`, at a node that has not heard every region. On real processes, `edits-02-first-copy-in-a-paused-node` and `clocks-05-paused-node-passes-an-add-on`. `edits-10-first-copy-in-a-gateway` holds up the Python and TypeScript libraries' copies.
+`tests/cases/clocks-09-passed-on-between-clocks-that-differ` fails unless an edit that was refused for its stamp is passed on again.
 
 ## Cost
 
