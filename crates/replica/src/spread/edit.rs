@@ -258,19 +258,27 @@ mod tests {
     /// The log syncs nothing meanwhile. The peer's edits could wait, since it sends them again.
     #[test]
     fn a_flood_of_edits_from_peers_gets_no_clients_edit_refused() {
-        let (rig, peer) = (&mut Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
-        rig.cx.settings.limits.unsynced_bytes = 1 << 12;
-        assert_eq!(add(rig, 1), Ok(()));
-        rig.output();
-        // The same bound as in `Shard::on_change`.
-        for number in 1..1000 {
-            if rig.cx.can_take_from_peers() {
-                let dot = edits(peer, number).iter().next().unwrap();
-                let change = Change { key: key(), dot, author: Frontier::default(), payload: &[] };
-                rig.visit().on_change(&change);
+        let flooded = |has_synced_own_edit| {
+            let (mut rig, peer) = (Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
+            rig.cx.settings.limits.unsynced_bytes = 1 << 12;
+            assert_eq!(add(&mut rig, 1), Ok(()));
+            if has_synced_own_edit {
+                rig.output();
             }
-        }
-        assert_eq!(add(rig, 2), Ok(()), "the peers' edits have left no room");
+            // The same bound as in `Shard::on_change`.
+            for number in 1..1000 {
+                if rig.cx.can_take_from_peers() {
+                    let dot = edits(peer, number).iter().next().unwrap();
+                    let change = Change { key: key(), dot, author: Frontier::default(), payload: &[] };
+                    rig.visit().on_change(&change);
+                }
+            }
+            assert!(rig.cx.outbox.unsynced_bytes() > 1 << 12, "the flood fills the queue");
+            assert_eq!(add(&mut rig, 2), Ok(()), "the peers' edits have left no room");
+            rig
+        };
+        flooded(false);
+        let rig = &mut flooded(true);
         assert!(!rig.cx.outbox.exceeds(1 << 10), "nor for a credential for all lists");
         assert_eq!((3..1000).find_map(|id| add(rig, id).err()), Some(Refusal::LogBehind));
         assert!(rig.cx.outbox.unsynced_bytes() < 3 << 11, "the queue still has a bound");
