@@ -1,6 +1,6 @@
 # Hot lists made other lists' claims time out
 
-Status: open. It was seen only on machines with far more work than cores, so it has no test.
+Status: open. It was seen only on machines with far more work than cores.
 
 ## How it showed
 
@@ -9,21 +9,26 @@ isolation, over 1% of the claims on ordinary lists timed out.
 
 ## Cause
 
-Not found. The return of the leader does not seem to be it:
+Found in part. The return of the leader does not seem to be it:
 
 - With that load, that cut and 100 ordinary claims a second, no claim timed out in the 50 s after the heal, in one run on `57ba3db` and one on a later build.
 - With ten generators of `trellis bench` sharing two or three cores with the nodes, most ordinary claims failed, and before any fault. Four such lists on five
   nodes did the same to `57ba3db` and to the later build, side by side. The benchmark's checks found no wrong answer, and the replicas were alike afterwards.
 
-A worker sheds by how long requests wait to be taken in. Most of a claim's work comes later and at other nodes, so that may be too weak a sign.
+A worker sheds by how long requests wait to be taken in. Most of a claim's work comes later and at other nodes, and nothing looks at how long that takes.
+The claims that are under way have a fair share for each list only once they fill half their places, which can be 32,768. Slow nodes time out long before that.
+
+Five nodes were run on one core, at a low priority beside a busy loop, while ten lists each kept hundreds of claims under way. With 3,000 in all, none was shed,
+and the median wait of other lists' claims rose from 0.09 to 1.2 s. With 6,000 and a still lower priority, 2,523 timed out and only 571 were shed. Each was one run.
 
 ## Fix
 
-None.
+None. A worker could apply the fair shares as soon as its oldest claim is late. But claims are also late during an election or on a jammed link, so that needs measuring under faults.
 
 ## Test
 
-None that does not depend on the machine's load.
+`known_issue_hot_lists_are_shed_before_their_claims_make_those_of_others_time_out`, in `crates/node/src/admission/shedding.rs`.
+It runs the real shedding, but a simple queue stands in for the slow leader. So it shows that nothing is shed, and not that this was the only cause of the first report.
 
 ## Cost
 

@@ -27,7 +27,8 @@ pub struct Memory {
 pub struct QueueLimits {
     /// In each line of its inbox, as many again under way, and as many again that wait for other regions.
     pub requests: usize,
-    /// Of peers' frames, and as much again that waits for the log. Writes under a credential for all lists are refused at half of that.
+    /// Of peers' frames in its inbox, as much in each of its queues of live and bulk frames, and as much that waits for the log.
+    /// Writes under a credential for all lists are refused at half of that.
     pub bytes: usize,
 }
 

@@ -278,6 +278,32 @@ mod tests {
         assert!(answers.iter().all(|&(list, wait)| wait.map_or(list == 1, |wait| wait < 2 * TOO_LATE)));
     }
 
+    /// Ten hot lists ask for 1,500 claims a second and the others for 100. A starved leader decides 1,000, in order.
+    /// This worker takes each in at once, so its queue is never late. See journal/bug-hot-lists-on-starved-nodes.md.
+    #[test]
+    #[should_panic(expected = "an ordinary list's claim times out")]
+    fn known_issue_hot_lists_are_shed_before_their_claims_make_those_of_others_time_out() {
+        const HOT_LISTS: u64 = 10;
+        let mut shedding = Shedding::new(Overload::ListShare, QueueLimits::MAX.requests);
+        let (mut under_way, mut decided) = (std::collections::VecDeque::new(), Duration::ZERO);
+        for number in 1..32_000 {
+            let now = Duration::from_micros(number * 625);
+            while let Some((list, _)) = under_way.pop_front_if(|(_, decided)| *decided <= now) {
+                shedding.leave(list, Awaits::Peers);
+            }
+            let list = if number % 16 == 0 { number } else { number % HOT_LISTS };
+            let is_taken = shedding.admit(list, Awaits::Peers, now, now).is_ok();
+            if is_taken {
+                decided = decided.max(now) + Duration::from_millis(1);
+                under_way.push_back((list, decided));
+            }
+            if list >= HOT_LISTS {
+                assert!(is_taken, "an ordinary list's claim is refused");
+                assert!(decided - now < Duration::from_secs(5), "an ordinary list's claim times out");
+            }
+        }
+    }
+
     #[test]
     fn the_queue_after_a_pause_is_served_whole() {
         let mut shedding = Shedding::new(Overload::ListShare, QueueLimits::MAX.requests);
