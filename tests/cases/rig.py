@@ -10,6 +10,7 @@ import builds
 REGIONS = ["west", "central", "north", "south", "east"]
 TRELLIS = builds.trellis()
 MOST_NODES = 60
+distances_ms = multiprocessing.Array("h", MOST_NODES, lock=False)  # By slot. A new connection is slower by the difference.
 
 
 def need(holds, why):
@@ -42,7 +43,7 @@ def within(seconds, look):
 
 def proxy(base, sides, delay_s):
     """Slot n has the ports base+3n.. and dials through base+3*MOST_NODES with a proxy address of 127.0.1.(n+1)."""
-    async def pump(reader, writer, is_cut):
+    async def pump(reader, writer, is_cut, delay_s):
         queue = asyncio.Queue()
 
         async def deliver():
@@ -67,7 +68,8 @@ def proxy(base, sides, delay_s):
             if is_cut(): return await reader.read(1)
             far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
             writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
-            await asyncio.gather(pump(reader, far_writer, is_cut), pump(far_reader, writer, is_cut))
+            delay = delay_s + abs(distances_ms[source] - distances_ms[target]) / 1000
+            await asyncio.gather(pump(reader, far_writer, is_cut, delay), pump(far_reader, writer, is_cut, delay))
         except (OSError, EOFError, RuntimeError): pass
         finally: writer.close()
 

@@ -35,6 +35,8 @@ const LINGER: Duration = Duration::from_millis(100);
 
 /// In the environment, since only a neighbour may be able to see the twin.
 const IS_A_COPY: &str = "TRELLIS_IS_A_COPY";
+/// Set for a process that has started itself again, on hearing of a loss that was accepted in its absence.
+const HAS_MISSED_A_LOSS: &str = "TRELLIS_HAS_MISSED_A_LOSS";
 
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
@@ -117,15 +119,15 @@ fn return_freed_memory_sooner() -> Result<()> {
     Err(error).context(format!("the node cannot start itself again; set {SETTING}={MILLIS}"))
 }
 
-/// Runs the same command in place of this process. Whatever was answered is on disk.
-pub fn start_again() -> ! {
-    start_again_with(&[])
+pub fn start_again_after_a_loss() -> ! {
+    start_again_with(&[(HAS_MISSED_A_LOSS, "1")])
 }
 
 pub fn start_again_as_a_copy() -> ! {
     start_again_with(&[(IS_A_COPY, "1")])
 }
 
+/// Runs the same command in place of this process. Whatever was answered is on disk.
 fn start_again_with(environment: &[(&str, &str)]) -> ! {
     let program = std::env::current_exe();
     let error = program.map_or_else(
@@ -134,12 +136,17 @@ fn start_again_with(environment: &[(&str, &str)]) -> ! {
             Command::new(it)
                 .args(std::env::args_os().skip(1))
                 .env_remove(IS_A_COPY)
+                .env_remove(HAS_MISSED_A_LOSS)
                 .envs(environment.iter().copied())
                 .exec()
         },
     );
     tracing::error!("stopping, since the node cannot start itself again: {error}");
     std::process::exit(1)
+}
+
+pub fn has_started_after_a_loss() -> bool {
+    std::env::var_os(HAS_MISSED_A_LOSS).is_some()
 }
 
 pub fn has_started_as_a_copy() -> bool {

@@ -171,17 +171,22 @@ impl Arrival<'_> {
         self.reception.set_map(place.map.encode().into());
         let (own, configured) = (place.map.charter.id, configured_contacts(self.reception.config()));
         let contacts = with_neighbours(&configured, &place.map, place.node);
-        let (mut asked, mut answers) = (self.reception.ask_all(&contacts, ASK_PATIENCE), Vec::new());
+        // Folders that missed a loss together may be nearer to each other than to any node that knows of it.
+        let seeks_loss = crate::serve::has_started_after_a_loss();
+        let patience = if seeks_loss { SURVEY_PATIENCE } else { ASK_PATIENCE };
+        let (mut asked, mut answers) = (self.reception.ask_all(&contacts, patience), Vec::new());
         let (mut votes, mut is_suspicious) = (Vec::new(), false);
         let poll = async {
             while let Some((at, answer)) = asked.next().await {
                 is_suspicious |= who_answered(&answer).is_some_and(|it| Strangers::is_suspicious(own, it));
                 let Ok(answer) = answer else { continue };
                 votes.extend((at < configured.len()).then(|| answer.from.clone()));
+                let has_loss = |map: ClusterMap| map.charter.id == own && map.last_loss > place.map.last_loss;
+                let has_found_loss = seeks_loss && answer.map().is_some_and(has_loss);
                 answers.push(answer);
                 // A dead machine must not hold up every start.
-                if 2 * votes.iter().filter(|it| it.cluster() == Some(own)).count() >= configured.len().max(1)
-                {
+                let agreeing = votes.iter().filter(|it| it.cluster() == Some(own)).count();
+                if has_found_loss || !seeks_loss && 2 * agreeing >= configured.len().max(1) {
                     break;
                 }
             }

@@ -202,7 +202,7 @@ async fn look_around(
                 tracing::warn!(
                     "shards were given up in this node's absence; starting again, to drop its copies"
                 );
-                crate::serve::start_again();
+                crate::serve::start_again_after_a_loss();
             }
         }
     }
