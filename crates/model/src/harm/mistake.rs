@@ -25,7 +25,9 @@ pub enum Mistake {
 
     /// A founder or an heir that has yet to be a full member counts as harmed, though it has lost nothing.
     CountNewcomersAsHarmed,
-    /// Or never as outrun.
+    /// It cannot tell how far it had come, if no log meets its bar.
+    DoubtABarredNewcomer,
+    /// It never counts as outrun.
     OverlookOutrunNewcomers,
     /// Or only until it has rejoined.
     ForgetThatANewcomerIsOutrun,
@@ -35,6 +37,8 @@ pub enum Mistake {
     CreditAnyInheritedLog,
     /// Or if that one had not yet found out that it is outrun.
     CreditAnOutrunLog,
+    /// An heir counts as empty if its last tenant's sound log was short of its bar.
+    CreditNoBarredLog,
     /// An heir counts at once, though its last tenant had yet to rejoin.
     InheritFromARestartedTenant,
 
@@ -56,8 +60,10 @@ impl Mistake {
         let (subject, faults, moves) = match self {
             NameNoHolds => (Subject::Offer, 4, 0),
             DoubtAfterOneLostHold => (Subject::Offer, 1, 2),
-            TakeNoLateWordForALastTenant => (Subject::Entry, 2, 1),
-            StopForOneHarmedDisk | CountNewcomersAsHarmed | LowerNoBarOnAWord => (Subject::Entry, 2, 0),
+            TakeNoLateWordForALastTenant | CreditNoBarredLog => (Subject::Entry, 2, 1),
+            StopForOneHarmedDisk | CountNewcomersAsHarmed | DoubtABarredNewcomer | LowerNoBarOnAWord => {
+                (Subject::Entry, 2, 0)
+            }
             InheritFromARestartedTenant | OneWordForTwoDisks => (Subject::Entry, 1, 1),
             OverlookOutrunNewcomers
             | ForgetThatANewcomerIsOutrun

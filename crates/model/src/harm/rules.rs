@@ -10,7 +10,7 @@ impl Seat {
         self.counts = true;
         if !self.is_barred {
             (self.disk, self.is_new, self.lacks_last_tenants_word) = (Disk::Sound, false, false);
-            self.names = false;
+            (self.names, self.takes_no_word) = (false, false);
         }
     }
 }
@@ -72,6 +72,7 @@ impl Harm {
         let cannot_tell = state.seats_where(|it| {
             (matches!(it.disk, Disk::Empty | Disk::OpenEnded) || self.is_outrun(it))
                 && (!it.counts || is_unmet(it))
+                || it.is_new && is_unmet(it) && self.errs(Mistake::DoubtABarredNewcomer)
         });
         let is_majority = cannot_tell.len() >= MAJORITY && !self.errs(Mistake::GoOnFromAMinority);
         (!state.at(me).counts || cannot_tell.has(me)) && (is_majority || self.is_hold_lost_everywhere(state))
@@ -90,15 +91,17 @@ impl Harm {
             && !self.errs(Mistake::NameNoHolds)
     }
 
-    /// The heir counts at once if the last tenant did. It gets the credit for a log only if that is whole, and meets its bar.
+    /// The heir counts at once if the last tenant did. It gets the credit for a log only if that is whole, and meets its bar or is a full member's.
     pub(super) fn pass_on(&self, state: &mut State, at: u8) {
         state.moves += 1;
         let seat = state.at_mut(at);
         if seat.counts && !seat.is_barred {
             return;
         }
-        let is_whole = matches!(seat.disk, Disk::Sound | Disk::Old) && !seat.is_barred;
-        let loses_credit = seat.disk == Disk::Sound && !is_whole;
+        let is_short = seat.is_barred && (seat.is_new || self.errs(Mistake::CreditNoBarredLog));
+        let is_whole = matches!(seat.disk, Disk::Sound | Disk::Old) && !is_short;
+        let loses_credit = seat.disk == Disk::Sound && seat.is_barred && seat.is_new;
+        seat.takes_no_word |= seat.is_barred && seat.disk == Disk::Sound;
         seat.names &= self.bounds.subject == Subject::Entry && !self.errs(Mistake::InheritNoLostEntries);
         (seat.is_new, seat.lacks_last_tenants_word) = (true, is_whole);
         if !is_whole {
@@ -116,7 +119,7 @@ impl Harm {
     pub(super) fn vouch(&self, state: &mut State, seat: u8) {
         let seat = state.at_mut(seat);
         let is_whole = !seat.lacks_last_tenants_word || self.errs(Mistake::OneWordForTwoDisks);
-        if is_whole && !(seat.counts && self.errs(Mistake::LowerNoBarOnAWord)) {
+        if is_whole && !seat.takes_no_word && !(seat.counts && self.errs(Mistake::LowerNoBarOnAWord)) {
             seat.take_up(false);
         }
     }

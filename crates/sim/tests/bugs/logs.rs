@@ -1256,3 +1256,65 @@ fn an_accepted_loss_does_not_give_up_a_claim_that_it_lets_the_logs_commit() {
 fn known_issue_an_accepted_loss_gives_up_a_logged_claim_if_the_shard_commits_nothing_for_long() {
     accept_a_loss_before_a_commit(15_000);
 }
+
+/// Central has run since the founding, so its answer counts at once and is not asked for again. It rejoins before the others do.
+#[test]
+fn one_hole_stops_no_shard_though_a_founder_rejoins_after_it_has_answered() {
+    tell(
+        "
+        with log holes
+        with no head start
+        with 2 lists
+        cut central
+        await west leads
+        bob@west add milk 1    -> ok
+        wait 3000
+        drop Raft Offer Report Confirmed from west
+        annie@west claim milk session
+        wait 2000
+        cat@west:1 add eggs 1  -> ok
+        wait 400
+        crash west north south east
+        erase annie west
+        reconnect
+        pass Any
+        drop Rejoined from west to north south east
+        drop Rejoined from east to west
+        mend west north south east
+        await central rejoined
+        wait 1000
+        heal
+        wait 15000
+        eve@east claim milk    -> won 1
+    ",
+    );
+}
+
+/// Only east and west held annie's offer, so it was never decided. But north and south cannot tell whether they held it too.
+#[test]
+fn accept_loss_ends_the_wait_for_a_hold_that_is_in_no_log_beside_two_that_cannot_tell() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft.Append
+        drop Report to west
+        drop Offer to north south central
+        annie@east claim milk session
+        cat@east:1 add eggs 1  -> ok
+        dan@west:1 add jam 1  -> ok
+        wait 300
+        crash west central north south east
+        erase annie west east
+        erase * north south
+        heal
+        wait 8000
+        eve@south claim milk  -> no_majority
+        expect south not rejoined
+        settle                 # the simulated operator accepts the loss
+        fay@south claim milk  -> won 1
+    ",
+    );
+}
