@@ -26,7 +26,7 @@ Three ways to do without the operator were worked out and not built:
 ## Test
 
 In `crates/sim/tests/bugs/logs.rs`, `known_issue_a_shard_goes_on_though_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed` and the three stories after it.
-In `moving.rs`, `an_heir_that_has_rejoined_takes_its_last_tenants_word` and `known_issue_words_end_the_wait_…`. `crates/model/src/harm` checks that true words are enough after any two faults.
+In `moving.rs`, `an_heir_that_has_rejoined_takes_its_last_tenants_word` and `known_issue_words_end_the_wait_…`. `crates/model/src/harm` checks that true words are enough after any two faults, unless an heir has inherited a bar.
 
 ## Cost
 

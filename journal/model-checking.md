@@ -65,14 +65,14 @@ flaw of that depth could still be hiding.
 
 **Harmed disks** (`harm`) came later, with [the rules that stop a shard](bug-held-claim-in-every-hole.md) when a majority may have lost a claim. It has one entry or one offer, no messages,
 and every kind of disk: old, known to be old, holed, open-ended and empty, with founders, heirs, and words for heirs and their last tenants. Restarts have no limit.
-It checks progress too: one fault never stops a shard, and after two, true words are enough.
+It checks progress too: one fault never stops a shard, nor do two old or empty disks. After any two faults true words are enough, unless an heir has inherited a bar.
 
 | Name | Harmed disks | Moves | States |
 |---|---|---|---|
-| entry | 3 | 1 | 3,188,404 |
+| entry | 3 | 1 | 4,031,243 |
 | offer | 4 | 1 | 1,050,039 |
 
-Both are clean, and so are walks with six harmed disks and two moves. All 19 planted mistakes are caught, five of them by stories.
+Both are clean, and so are walks with six harmed disks and two moves. All 21 planted mistakes are caught, five of them by stories.
 Writing it showed [two ways to a second winner](bug-signs-of-a-loss-were-dropped.md). It leaves out `accept-loss`, restores, a disk with two faults at once, and a follower that cast no vote.
 
 ## What was not
