@@ -327,3 +327,46 @@ fn known_issue_an_upgrade_can_change_the_outcome_of_a_logged_checkout_of_a_long_
     let receipt = items_of(Outcome::decode(&outcome).unwrap().receipt.unwrap());
     assert_eq!(receipt, answered_by_57ba3db, "the replay changed the receipt");
 }
+
+/// The quantity after so many `earlier` changes that undo each other, and then the requests of two sessions at four replicas.
+/// A request is its id, its session, its amount and its replica. One with an earlier id is a repeat.
+fn after_requests(earlier: usize, requests: &[(usize, usize, i64, usize)]) -> i64 {
+    let mut first = Replica::new(list::KIND, 9);
+    [1, -1].into_iter().cycle().take(earlier).for_each(|by| drop(first.edit(&change(by))));
+    let mut replicas = [1, 2, 3, 4].map(|origin| first.copy(origin));
+    let (mut sessions, mut sent) = (vec![(Token::default(), 0); 2], Vec::new());
+    for &(id, session, by, at) in requests {
+        if let Some(manner) = sent.get(id) {
+            replicas[at].try_edit(&change(by), manner).unwrap();
+            continue;
+        }
+        let (token, number) = &mut sessions[session];
+        *number += 1;
+        let numbered = Numbered { writer: session as u64, number: *number };
+        let name = EditName::new(Some(&id.to_le_bytes()), Some(numbered));
+        sent.push(Manner { name, token: token.clone(), ..Manner::default() });
+        replicas[at].try_edit(&change(by), &sent[id]).unwrap();
+        token.join(&replicas[at].token());
+    }
+    milk(&replicas.iter().fold(first, |all, replica| all.join(replica)))
+}
+
+/// In their order the changes stay at or above zero. See journal/bug-repeated-add-forgives-a-decrease.md.
+#[test]
+#[should_panic(expected = "the repeat raised the quantity")]
+fn known_issue_a_repeated_add_can_forgive_a_part_of_a_later_decrease() {
+    let start = [(0, 0, 1, 3), (1, 1, 1, 0), (2, 0, 1, 3), (3, 1, -2, 0), (4, 0, 1, 3), (5, 0, -2, 3)];
+    let requests = [&start[..], &[(3, 1, -2, 1), (6, 0, 1, 3), (7, 1, 1, 2), (8, 1, -2, 1)]].concat();
+    assert_eq!(after_requests(0, &requests), 0);
+    let repeated = [&requests[..], &[(6, 0, 1, 1)]].concat();
+    assert_eq!(after_requests(0, &repeated), 0, "the repeat raised the quantity");
+}
+
+#[test]
+#[should_panic(expected = "the repeat raised the quantity")]
+fn known_issue_it_can_on_a_long_item_where_it_does_not_on_a_short_one() {
+    let start = [(0, 0, 1, 1), (1, 1, 1, 3), (2, 1, -2, 1), (3, 0, 1, 2), (4, 1, 1, 2), (5, 0, -2, 3)];
+    let requests = [&start[..], &[(5, 0, -2, 0), (4, 1, 1, 0), (6, 1, 1, 1)]].concat();
+    assert_eq!(after_requests(0, &requests), 1);
+    assert_eq!(after_requests(300, &requests), 1, "the repeat raised the quantity");
+}
