@@ -18,21 +18,22 @@ A checkpoint names the lists of every stored edit, whoever made it, until *all* 
 then either has an edit, or the edit is named. Three rules follow.
 
 - An edit that is stored ahead of its stream is named too. Its list need not be stored again when the stream arrives, and a loss of it would be hidden.
+  At first it still was, if the node restarted and its log lacked the names. A start now takes them from the checkpoint's own list of such edits.
 - When the names are full, the oldest go. Otherwise a long absence of one region would leave no room for the edits that only this node has.
 - A repair that lacks a named edit hears from every peer before it calls the edit lost.
 
 **Where the names do not reach**, a repair still says that edits *may* be lost, since it cannot know: if no sound copy has come as far as some stored edit, and
-that edit's node has since edited over 1,024 other lists of the shard, or the log with the names is damaged too.
+that edit's node has since edited over 1,024 other lists of the shard (128, if another replica has those edits too), or the log with the names is damaged too.
 
 ## Test
 
 In `crates/sim/tests/bugs/holes.rs`: `a_backup_is_whole_if_rot_in_two_cut_off_stores_has_spared_every_edit` and
-`a_backup_is_whole_if_rot_in_four_stores_has_spared_an_edit_that_the_fifth_lacks`. The two that begin with `a_backup_is_not_whole_if_rot_takes` show that true losses are still told.
+`a_backup_is_whole_if_rot_in_four_stores_has_spared_an_edit_that_the_fifth_lacks`. The three that begin with `a_backup_is_not_whole_if_rot_takes` show that true losses are still told.
 `known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name` shows the limit.
 
 ## Cost
 
-No format changed. While a region is away, each shard that has taken edits keeps up to 1,280 names for each origin in memory, and is checkpointed even
+No format changed. While a region is away, each shard that has taken edits keeps up to 128 names for each origin in memory (at first 1,280, which is 5 million for 1,024 shards and four origins), and is checkpointed even
 while it is quiet, with a log record of those names. Each checkpoint compares more dots with the peers' progress. Neither was measured.
 
 A list that lacks a named edit after a lost base serves, but stays under repair until every region has answered.

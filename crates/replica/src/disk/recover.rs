@@ -50,6 +50,7 @@ impl Replica {
         self.sources.copied = state.copied;
         state.baselines.into_iter().for_each(|dots| self.baselines.restore(dots));
         for (key, seen) in state.strays {
+            self.unspread_edits.restore_stray(&key, &seen);
             self.strays.insert(cx.now(), key, seen);
         }
         self.lives.restore(&state.lives);

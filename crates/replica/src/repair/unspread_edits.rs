@@ -18,6 +18,9 @@ use crate::replica::{Replica, node_of};
 /// For each origin in a shard, at least so many of the objects that it edited last are named. Any lost row may have had
 /// its earlier edits.
 const NAMES_KEPT: usize = 1024;
+/// The same for edits that another replica has too. Every shard has such edits of every origin while a region is away, and
+/// their names matter only if those replicas lose the same row.
+const SHARED_NAMES_KEPT: usize = 128;
 
 /// The stored edits of one origin that are numbered above `after` are all in these objects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,9 +35,15 @@ impl Edited {
         let last = self.objects.entry(key.clone()).or_default();
         *last = number.max(*last);
         if self.objects.len() > NAMES_KEPT + NAMES_KEPT / 4 {
-            let mut numbers = Vec::from_iter(self.objects.values().copied());
-            let dropped = numbers.len() - NAMES_KEPT;
-            self.forget_through(*numbers.select_nth_unstable(dropped - 1).1);
+            self.keep_latest(NAMES_KEPT, u64::MAX);
+        }
+    }
+
+    /// Leaves so many names of the edits that are numbered up to `through`, and all later ones.
+    fn keep_latest(&mut self, count: usize, through: u64) {
+        let mut numbers = Vec::from_iter(self.objects.values().copied().filter(|it| *it <= through));
+        if let Some(last_dropped) = numbers.len().checked_sub(count + 1) {
+            self.forget_through(*numbers.select_nth_unstable(last_dropped).1);
         }
     }
 
@@ -62,6 +71,20 @@ impl UnspreadEdits {
         self.named.extend(named);
     }
 
+    /// Names the edits that the store's checkpoint has ahead of their streams. The log may lack its record of them, and
+    /// once later edits were named, no lost row would be suspected of having had these.
+    pub fn restore_stray(&mut self, key: &Key, seen: &Seen) {
+        for Dot { origin, number } in seen.iter().filter(|it| !it.origin.is_shadow()) {
+            let after = self.unnamed_through(origin);
+            if number > after {
+                self.named
+                    .entry(origin)
+                    .or_insert(Edited { after, objects: BTreeMap::new() })
+                    .name(key, number);
+            }
+        }
+    }
+
     /// The object's last stored edit of each origin, where some peer is not known to have it.
     pub fn of(&self, key: &Key) -> impl Iterator<Item = Dot> {
         self.named
@@ -83,6 +106,14 @@ impl Replica {
         self.tenancy.others().iter().map(have).min().unwrap_or(u64::MAX)
     }
 
+    /// How far some other replica is known to have come with an origin.
+    fn shared_through(&self, origin: Origin) -> u64 {
+        if node_of(origin) != node_of(self.origin) {
+            return u64::MAX;
+        }
+        self.sources.known.iter().map(|it| it.progress.have.get(origin)).max().unwrap_or(0)
+    }
+
     /// The named edits that this node has acknowledged.
     pub fn own_unspread_edits(&self) -> impl Iterator<Item = (&Key, Dot)> {
         let own =
@@ -94,8 +125,7 @@ impl Replica {
 
     /// Those of them that no peer is known to have.
     pub fn unshared_edits(&self) -> impl Iterator<Item = (&Key, Dot)> {
-        let is_shared = |dot: Dot| self.sources.known.iter().any(|it| it.progress.have.has(dot));
-        self.own_unspread_edits().filter(move |(_, dot)| !is_shared(*dot))
+        self.own_unspread_edits().filter(|(_, dot)| dot.number > self.shared_through(dot.origin))
     }
 
     /// For each object that a checkpoint stores. An edit that is ahead of its stream is named too, since its object
@@ -145,6 +175,11 @@ impl Replica {
     /// For the generation that has just begun, since the log will let go of the earlier ones.
     pub fn log_unspread_edits(&mut self, cx: &mut Context) {
         self.forget_spread_edits();
+        let mut named = std::mem::take(&mut self.unspread_edits.named);
+        for (origin, edited) in &mut named {
+            edited.keep_latest(SHARED_NAMES_KEPT, self.shared_through(*origin));
+        }
+        self.unspread_edits.named = named;
         self.unspread_edits.stored = self.streams.have();
         let must_log_empty = self.unspread.is_log_damaged
             || self.unspread_edits.is_log_damaged && self.unshared_edits().next().is_none();
@@ -161,4 +196,20 @@ fn full_names_give_way_to_the_latest_and_leave_no_edit_unaccounted_for() {
     (1..=5000).for_each(|number| edited.name(&key(number), number));
     assert!((NAMES_KEPT..2 * NAMES_KEPT).contains(&edited.objects.len()));
     assert!((edited.after + 1..=5000).all(|number| edited.objects[&key(number)] == number));
+}
+
+#[test]
+fn few_names_are_kept_of_edits_that_another_replica_has() {
+    use crate::rig::{ME, NEIGHBOUR, Rig, edits};
+    for (author, kept) in [(ME, 1000), (NEIGHBOUR, SHARED_NAMES_KEPT)] {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        let origin = edits(author, 1).iter().next().unwrap().origin;
+        for number in 1..=1000 {
+            let seen = Seen::from_iter([Dot { origin, number }]);
+            rig.replica().note_stored_edits(&Key::new('l', &number.to_string()), &seen);
+        }
+        rig.shard.replica.log_unspread_edits(&mut rig.cx);
+        let edited = &rig.replica().unspread_edits.named[&origin];
+        assert_eq!((edited.objects.len(), edited.after), (kept, 1000 - kept as u64));
+    }
 }

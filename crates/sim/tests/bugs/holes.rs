@@ -982,6 +982,42 @@ fn known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_
     );
 }
 
+/// The same, but east restarts before the stream arrives, and its log has not kept the names.
+#[test]
+fn a_backup_is_not_whole_if_rot_takes_an_edit_that_was_stored_ahead_and_whose_name_is_lost() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1       -> ok
+        bob@west:1 add tea 1      -> ok
+        wait 2000
+        cut south east
+        wait 3000
+        drop Change Resend Listed from south
+        ann@south add jam 1       -> ok
+        cat@south:1 add yak 1     -> ok
+        cat@east:1 read           -> tea 1, yak 1
+        wait 1000
+        crash east
+        erase * east
+        pass Change Resend Listed
+        mend east
+        wait 2000
+        ann@south add jam 1       -> ok
+        wait 5000
+        crash south east
+        wipe south
+        rot-rows yak east
+        heal
+        wait 20000
+        backup falls short
+    ",
+    );
+}
+
 /// The lists whose names sort next to the first one's, or last, get bread, so that the rot spares the first.
 #[test]
 fn a_session_is_not_called_lost_over_a_surviving_edit_however_many_lists_lost_one() {
