@@ -1,6 +1,6 @@
 # A loss was reported just after a start or a heal, though a whole copy was left
 
-Status: fixed, unless the replica with that copy gets no entry for ten seconds.
+Status: fixed, unless most replicas must first copy the shard.
 
 ## How it showed
 
@@ -20,15 +20,19 @@ A replica that is behind keeps silent, and is asked again:
 - for its first three seconds, if its log goes beyond what it has applied;
 - for ten seconds from the first question, and again after each entry that it takes, unless it is refilling or awaits a snapshot (`merely_lags` in `repair/mod.rs`).
 
-**Still open.** After that the report comes, and ends by itself once the replica has its entries. The silence cannot last for ever: where most replicas have lost their
+The ten seconds do not run while Raft owes it entries (`is_owed_entries`): its leader is ahead or its own log has more to commit, and a majority needs no snapshot.
+Without a leader, it is enough that such a majority could elect one. That wait ends with the entries or with the offer of a snapshot, whether or not a loss is accepted.
+
+**Still open.** If no such majority is left, the report comes after ten seconds, and ends by itself once the replica has its entries. The silence cannot last for ever: where most replicas have lost their
 bases, there is no leader until the operator has accepted the loss, and that needs this replica's answer.
 
 ## Test
 
 In `crates/sim/tests/bugs/logs.rs`: `no_loss_is_reported_while_a_restarted_replica_waits_to_apply_its_own_log`,
 `no_loss_is_reported_while_a_replica_with_a_whole_row_follows_after_a_cut` and `an_operator_who_is_early_gives_up_no_claim_that_such_a_replica_is_about_to_get`.
-`known_issue_a_loss_is_reported_if_the_last_whole_row_gets_no_entry_for_long` shows what is open.
+`no_loss_is_reported_though_the_last_whole_row_gets_no_entry_for_long` and `an_accepted_loss_waits_for_the_last_whole_row_whatever_keeps_its_entries_away`
+go beyond the ten seconds. What is open has [its test with `accept-loss`](bug-accepted-loss-gave-up-logged-claims.md#test).
 
 ## Cost
 
-A true loss is reported up to ten seconds later if some sound replica is behind. A list that has lost edits of its own may wait as long for that replica before it serves.
+A true loss is reported up to ten seconds later if some sound replica is behind, and not at all while a fault, such as a full disk, keeps the leader's entries from it. A list that has lost edits of its own may wait as long for that replica before it serves.

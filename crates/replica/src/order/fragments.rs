@@ -156,7 +156,7 @@ impl Fragments {
         self.acceptance == Acceptance::CarriedOut
     }
 
-    fn is_accepted(&self) -> bool {
+    pub fn is_accepted(&self) -> bool {
         matches!(self.acceptance, Acceptance::Given | Acceptance::InForce)
     }
 

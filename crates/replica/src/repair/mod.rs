@@ -53,6 +53,7 @@ use crate::object::task::Task;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::listing::Mark;
+use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
 use crate::store::{Hole, ScrubCursor, Scrubbed, Store, Table};
 use crate::{Seat, Seats, ShardId};
@@ -60,10 +61,10 @@ use crate::{Seat, Seats, ShardId};
 /// Beyond the round trip. Each further time that a question is asked, the wait is doubled, up to the longest.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 const MAX_DOUBLINGS: u32 = 5;
-/// From an operator's word, for all replicas to rejoin, pool their logs and elect a leader. Some shards can do that only
+/// From an operator's word, or from the election that follows it, for the leader to commit. Some shards can do that only
 /// once their damage is given up.
 const TIME_TO_RESUME: Duration = Duration::from_secs(12);
-/// A replica that is behind, and has taken no entry for so long, tells a repair that it cannot help.
+/// A replica that is behind, and has neither taken nor been owed an entry for so long, tells a repair that it cannot help.
 const TIME_TO_FOLLOW: Duration = Duration::from_secs(10);
 const MAX_KEYS_SHOWN: usize = 32;
 
@@ -258,10 +259,10 @@ pub struct Damage {
     base_rewritten_by: Option<u64>,
     is_narrowing: bool,
     is_accepted: bool,
-    /// When an operator's word made it so.
+    /// When an operator's word made it so, or the shard last awaited an election after that.
     accepted_at: Duration,
     comparison: Comparison,
-    /// The index at which this replica was last behind a peer's repair, and when it was first asked there.
+    /// The index at which this replica was last behind a peer's repair, and since when it has been so with no entry owed to it.
     lag: Option<(u64, Duration)>,
 }
 
@@ -395,6 +396,21 @@ impl Replica {
             && self.tenancy.others().iter().any(is_behind)
     }
 
+    /// An election needs no lost row, so however long it takes, that is no reason to give one up.
+    fn prolong_wait_for_logs(&mut self, cx: &Context) {
+        let filled = || self.filled_peers(cx, |_| true) + usize::from(!self.is_refilling());
+        if self.damage.is_accepted && !self.can_order(cx) && filled() >= self.majority() {
+            self.damage.accepted_at = cx.now();
+        }
+    }
+
+    /// How many such peers are in reach, without those that must first copy the shard.
+    fn filled_peers(&self, cx: &Context, is_such: impl Fn(&Progress) -> bool) -> usize {
+        let peers =
+            self.peers_in_reach(cx).iter().filter_map(|seat| self.sources.get(self.tenancy.node(seat)));
+        peers.filter(|it| !it.progress.refilling && is_such(&it.progress)).count()
+    }
+
     /// The base has it too, but a store that has rotted once may well lose that again.
     pub fn log_former_have_again(&mut self, cx: &mut Context) {
         if self.damage.exists() && !self.damage.former_have.is_empty() && cx.can_write() {
@@ -444,19 +460,49 @@ impl Replica {
     /// If so, it keeps silent rather than say that it is behind.
     fn may_yet_cover(&mut self, cx: &Context, own: &Mark, wanted: &Mark) -> bool {
         self.coverage(own, wanted) == Coverage::Behind
-            && (self.merely_lags(cx) || self.may_yet_regain_entries(cx) || self.collects_within(cx, wanted))
+            && (self.merely_lags(cx, wanted)
+                || self.may_yet_regain_entries(cx)
+                || self.collects_within(cx, wanted))
     }
 
     /// Whether Raft may be about to bring it the entries that a damaged peer asks for, as just after a cut. That peer
     /// would report as lost, or even give up, what this replica's whole rows are about to have.
-    fn merely_lags(&mut self, cx: &Context) -> bool {
-        let (copied, lag) = (self.copied(), &mut self.damage.lag);
-        lag.take_if(|(index, _)| *index != copied);
+    fn merely_lags(&mut self, cx: &Context, wanted: &Mark) -> bool {
+        let (copied, is_owed) = (self.copied(), self.is_owed_entries(cx, wanted));
+        let lag = &mut self.damage.lag;
+        lag.take_if(|(index, _)| *index != copied || is_owed);
         let (_, since) = *lag.get_or_insert((copied, cx.now()));
         cx.since(since) < TIME_TO_FOLLOW
             && self.tenancy.seat.is_some()
             && !self.is_refilling()
             && self.group.awaited_snapshot().is_none()
+    }
+
+    /// Whether Raft will bring it further, or offer it a snapshot, though no loss is ever given up. To keep silent for
+    /// as long as this holds cannot make a true loss wait for ever.
+    fn is_owed_entries(&self, cx: &Context, wanted: &Mark) -> bool {
+        // An entry that Raft has delivered may wait for a lost turn, and so for this very answer.
+        let (delivered, log) = (self.copied().max(self.group.dispatched), self.group.log());
+        if delivered >= wanted.index {
+            return false;
+        }
+        let has_uncommitted = log.end().index > delivered;
+        let has_majority_at = |index| {
+            let peers = self.filled_peers(cx, |it| it.rejoined && it.copied >= index);
+            peers + usize::from(self.is_rejoined()) >= self.majority()
+        };
+        // A peer that is behind this log may need a snapshot, which no damaged store can give.
+        let can_commit = has_majority_at(log.start.index);
+        match self.group.leader().filter(|_| self.can_order(cx)) {
+            Some(leader) => {
+                let source = self.sources.get(self.tenancy.node(leader));
+                can_commit && (has_uncommitted || source.is_some_and(|it| it.progress.copied > delivered))
+            }
+            // Logs with holes may elect nobody before the operator's word, and the report of a loss is what asks for that.
+            None if self.knows_of_fragments() && !self.fragments.is_accepted() => false,
+            None if !self.is_rejoined() => !self.damage.exists() && has_majority_at(wanted.index),
+            None => has_majority_at(wanted.index) || can_commit && has_uncommitted && self.may_lead(),
+        }
     }
 
     pub fn damage_status(&self) -> DamageStatus {
@@ -570,6 +616,7 @@ impl<O: Object> Shard<O> {
             holes.get(id).is_none_or(|parts| !parts.iter().all(|it| losses.have_all_turned_up(it)))
         });
         self.replica.open_case(cx);
+        self.replica.prolong_wait_for_logs(cx);
         self.replica.tick_provisional_objects(cx);
         let Some((case, mark)) = self.replica.damage.case.clone() else { return };
         if cx.can_write() && !self.replica.damage.is_narrowing && !self.replica.awaits_peers_logs(cx) {

@@ -687,11 +687,19 @@ fn an_operator_who_is_early_gives_up_no_claim_that_such_a_replica_is_about_to_ge
     with_a_whole_row_that_lags("accept-loss west central north south east\nwait 6000");
 }
 
-/// See journal/bug-loss-reported-just-after-a-start.md.
 #[test]
-#[should_panic(expected = "east lost: true")]
-fn known_issue_a_loss_is_reported_if_the_last_whole_row_gets_no_entry_for_long() {
+fn no_loss_is_reported_though_the_last_whole_row_gets_no_entry_for_long() {
     with_a_whole_row_that_lags("wait 30000\nexpect east not lost");
+}
+
+#[test]
+fn an_accepted_loss_waits_for_the_last_whole_row_whatever_keeps_its_entries_away() {
+    let unrejoined = "crash south\nmend south\ndrop Rejoin Rejoined to south";
+    for fault in ["wait 20000", "drop Raft to south", "drop Raft", "fill south", unrejoined] {
+        with_a_whole_row_that_lags(&format!(
+            "{fault}\naccept-loss west central north south east\nwait 25000"
+        ));
+    }
 }
 
 #[test]
@@ -1252,9 +1260,39 @@ fn an_accepted_loss_does_not_give_up_a_claim_that_it_lets_the_logs_commit() {
 }
 
 #[test]
+fn an_accepted_loss_gives_up_no_logged_claim_though_the_shard_commits_nothing_for_long() {
+    [15_000, 40_000].into_iter().for_each(accept_a_loss_before_a_commit);
+}
+
+/// South has the only whole row, and east's log has the claim. See journal/bug-accepted-loss-gave-up-logged-claims.md.
+#[test]
 #[should_panic(expected = "but it was: won 1")]
-fn known_issue_an_accepted_loss_gives_up_a_logged_claim_if_the_shard_commits_nothing_for_long() {
-    accept_a_loss_before_a_commit(15_000);
+fn known_issue_an_accepted_loss_gives_up_a_logged_claim_if_most_replicas_refill_and_nothing_is_committed() {
+    tell(
+        "
+        with log holes
+        annie@west add milk 1    -> ok
+        wait 1000
+        checkpoint west central north south east
+        annie@west claim milk    -> won 1
+        wait 1500
+        checkpoint east
+        wait 600
+        crash west central north south east
+        erase annie south
+        rot-rows milk east
+        ruin west central north
+        drop Raft
+        mend west central north south east
+        gus@east read
+        wait 30000
+        accept-loss west central north south east
+        wait 30000
+        heal
+        wait 15000
+        eve@east claim milk      -> lost to annie
+    ",
+    );
 }
 
 /// Central has run since the founding, so its answer counts at once and is not asked for again. It rejoins before the others do.
