@@ -17,8 +17,12 @@ The tests' specification lets any one copy count, so only a test that knows the 
 
 ## Fix
 
-None was tried. An add would have to come after only what all its copies saw. That changes quantities, and so
-[the outcomes that a node replays](bug-upgrade-changes-an-outcome.md).
+None. One was tried: in `Scene::is_after`, an increase comes after only what all its copies saw. It cured the first test, and made such
+histories of short items far rarer, but a search still found about one in 500. It did not cure the second test.
+
+It also broke two things. The running sums of `bag/sum.rs` then differ from the literal rule in both of their unit tests, so replicas could differ.
+And with `HISTORIES=40000`, `so_do_those_in_which_the_first_copy_of_a_removal_comes_last` fails. Neither was traced.
+Any cure changes quantities, and so [the outcomes that a node replays](bug-upgrade-changes-an-outcome.md).
 
 ## Test
 
