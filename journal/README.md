@@ -72,6 +72,7 @@ above says otherwise, these are the later word. [The README](../README.md#known-
 
 Each says what is left, and whether a fix for that was tried and failed, cannot exist, or has not been tried.
 
+- [An accepted loss gave up claims that the logs still had](bug-accepted-loss-gave-up-logged-claims.md)
 - [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
 - [A collection moved the quantity of a long item](bug-collection-moved-a-long-item.md)
@@ -81,20 +82,23 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
 - [Another cluster's folder acknowledged edits behind a cut](bug-foreign-folder-took-edits.md)
-- [A heal filled a disk that had room for all it fetched](bug-heal-filled-the-disk.md)
 - [A held claim that was in a hole on every disk got a second winner](bug-held-claim-in-every-hole.md)
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
+- [Hot lists made other lists' claims time out](bug-hot-lists-on-starved-nodes.md)
 - [The first copy of a remove came last, and took later adds for good](bug-late-first-copy.md)
 - [A leader kept its shard while only its heartbeats got through](bug-leader-behind-blocked-lanes.md)
 - [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md)
+- [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)
 - [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
 - [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
-- [A node serves its peers before its own clients](bug-peers-before-clients.md)
+- [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
+- [A repeated add can forgive a part of a later decrease](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
+- [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
-- [A winner's repeat was told `id_expired`](bug-winner-told-expired.md)
+- [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
 
 ### Not tried yet
 
@@ -127,34 +131,40 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A lost list that turned up was still reported as lost](bug-found-list-stays-lost.md)
 - [A full node never erased the shards that had left it](bug-full-node-never-let-go.md)
 - [A full node handed over on a map that it could not save](bug-handed-over-on-an-unsaved-map.md)
+- [A heal filled a disk that had room for all it fetched](bug-heal-filled-the-disk.md)
 - [Merging a backlog held up other lists, and got the busy lists' own edits refused](bug-heal-held-up-other-lists.md)
 - [A new tenant forgot the lives that the last one knew](bug-heir-forgot-lives.md)
 - [A shard waited for an operator after its logs rotted soon after a move](bug-heir-of-a-rotten-log-counts-as-empty.md)
 - [An heir's snapshot passed for sound beside a hole](bug-heirs-snapshot-passed-for-sound.md)
 - [A new leader skipped a claim that was held on a lost list](bug-held-claim-on-a-lost-list.md)
+- [Closing an idle connection lost the frame that was on its way](bug-idle-connection-lost-a-frame.md)
 - [Ids from ahead: edits were refused for them, and outcomes kept for a day](bug-ids-from-ahead.md)
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
 - [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)
 - [A late scrub closed a hole that was not repaired](bug-late-scrub-closes-a-hole.md)
 - [Libraries sent removes that could take later adds, or nothing](bug-library-remove-without-only-seen.md)
+- [A data folder was still in use just after it was closed](bug-lock-outlived-its-folder.md)
+- [A client that was alone was shed for taking more than its share](bug-lone-client-shed-as-unfair.md)
 - [A batch of lookups loaded every receipt at once](bug-lookups-load-every-receipt.md)
 - [A loss was reported during a slow refill](bug-loss-reported-during-a-slow-refill.md)
-- [A loss was reported just after a start, though a whole copy was left](bug-loss-reported-just-after-a-start.md)
+- [A loss was reported just after a start or a heal, though a whole copy was left](bug-loss-reported-just-after-a-start.md)
 - [Moved folders gave up their seats to empty machines](bug-moved-folders-gave-up-their-seats.md)
 - [A repair waited for ever for a node that had lost its seat](bug-names-asked-of-a-node-that-had-left.md)
 - [A new gap in a writer's numbers was given up with an old one](bug-new-gap-given-up-with-an-old-one.md)
 - [After a change of leader, a claim could carry thousands of edits](bug-new-leader-left-a-churn-unagreed.md)
 - [Rust's bare calls counted a numbered edit once for each resend](bug-numbered-edit-gets-a-new-id.md)
-- [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)
 - [Two old disks verified each other's reads](bug-old-disks-verified-each-other.md)
+- [Folders from before a loss kept starting again](bug-old-folders-kept-starting-again.md)
 - [Folders from before an accepted loss served on together](bug-old-folders-returned-together.md)
 - [A damaged new tenant and the node that it had replaced waited for each other](bug-old-tenant-kept-silent.md)
 - [A log from an earlier tenancy hid the loss of a majority](bug-old-tenants-log-hid-a-loss.md)
+- [One hole stopped a shard beside a founder or an heir that was behind](bug-one-hole-and-a-newcomer.md)
 - [A claim ran twice under one id](bug-one-horizon-for-all-shards.md)
 - [One shard in mid-move kept a whole node from being vouched for](bug-one-new-seat-barred-a-vouch.md)
 - [One word was taken for two disks](bug-one-word-for-two-disks.md)
 - [A large list went back further than its damage called for](bug-patches-beneath-a-hole.md)
+- [A node served its peers before its own clients](bug-peers-before-clients.md)
 - [A Python call outlived its deadline](bug-python-outlives-its-deadline.md)
 - [A restore on a removed machine closed a healthy node](bug-rehearsal-closed-a-healthy-node.md)
 - [A remove in a store's hole took nothing](bug-remove-in-a-hole.md)
@@ -162,13 +172,19 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A repair during another list's collection could give a second winner](bug-repair-during-a-collection.md)
 - [A `set` repeated in another process left its own session's add](bug-repeat-elsewhere-misses-own-add.md)
 - [One household's repeats made a shard give up on an absent replica](bug-repeats-make-a-shard-forget.md)
+- [A restart beside an empty disk passed for a founding](bug-restart-passed-for-a-founding.md)
 - [An answered checkout was lost, though three disks held it](bug-restarted-peer-refuted-a-hold.md)
+- [Restarts during a restore stopped its shards](bug-restarts-stopped-a-restore.md)
 - [A Rust watch that was cancelled often never showed a list](bug-rust-watch-cancelled-often.md)
 - [A Rust watch stayed on a dead connection](bug-rust-watch-on-a-dead-connection.md)
+- [A full queue or a slow link defeated an exchange in the same way at every try](bug-same-shards-lost-every-round.md)
 - [A session was called lost while a held claim had its edit](bug-session-lost-while-its-edit-is-held.md)
 - [A session waited for ever for a node that had left](bug-session-waited-for-a-node-that-had-left.md)
+- [Signs that three disks had lost a claim were dropped on the way](bug-signs-of-a-loss-were-dropped.md)
 - [A graceful stop panicked while clients were connected](bug-sigterm-panicked.md)
 - [Small HTTP/2 frames pinned read buffers](bug-small-frames-pin-buffers.md)
+- [A loss that was accepted by a stale map left two clusters](bug-stale-map-forked.md)
+- [A replica kept the quantity that an earlier build had stored for a long item](bug-stored-quantity-of-a-long-item.md)
 - [Losses were forgotten when there were too many to name](bug-too-many-losses-to-name.md)
 - [Two empty disks and a hole in a third gave a second winner](bug-two-empty-disks-and-a-hole.md)
 - [Two new tenants of one shard waited for each other after a power cut](bug-two-heirs-wait-for-each-other.md)
@@ -181,3 +197,4 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A joiner that waited took connections and answered nothing](bug-waiting-joiner-answered-nothing.md)
 - [A waiting node closed connections without saying so](bug-waiting-node-closed-connections.md)
 - [A watch went silent when its shard left and came back](bug-watch-deaf-after-a-reversed-move.md)
+- [A winner's repeat was told `id_expired`](bug-winner-told-expired.md)

@@ -1,6 +1,6 @@
 # Lost edits were reported where none was lost
 
-Status: fixed, for as many lists as the log can name.
+Status: fixed in part, for as many lists as the log can name.
 
 ## How it showed
 
@@ -24,6 +24,8 @@ then either has an edit, or the edit is named. Three rules follow.
 
 **Where the names do not reach**, a repair still says that edits *may* be lost, since it cannot know: if no sound copy has come as far as some stored edit, and
 that edit's node has since edited over 1,024 other lists of the shard (128, if another replica has those edits too), or the log with the names is damaged too.
+
+By reading, a true loss can still be hidden if the base and the log are both lost, or if the record is of an earlier build and omits an edit that was stored ahead of its stream. Neither has a test.
 
 ## Test
 
