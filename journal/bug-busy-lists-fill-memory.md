@@ -78,10 +78,11 @@ passed once, in the short form `GAPS=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS=20`, a
 | With fix 6, stopped by hand | over 300 requests | over 1,540 | |
 | With 7 and 8, while small lists still got a second tally | 19 edits and a neighbour's claim | 1,028 | over 420 s |
 | With all, `GAPS=1 WIPE=1` | 10 edits, no neighbour's request | 1,019 | 235 s |
+| `c001439`, plain, at a load of about 60 | none, of 1.54 million edits | 907 | about 150 s |
 
-So **no run with `MIX=changes` has passed yet**. The replicas were alike 90 to 92 s after the heal in each. In the last, the ten edits waited for
+So **only the last of them passed**. The replicas were alike 90 to 92 s after the heal in each. In the one before, the ten edits waited for
 the end of a collection job, which took 0.2 s of the processor and 4.4 s of the clock. No timed step of a worker took more of the processor.
-The memory peaked while three lists were collected at once. Two at once is now the most at that size; no full run has measured that.
+The memory peaked while three lists were collected at once. The last run allowed only two at that size.
 `CLAIMS=1` and `ROAM=1` have not been run with this mix. Each twin makes its item be counted anew, so `ROAM=1` may well meet `list_time`.
 
 **A list in use is in memory whole**, at 75 to 330 bytes an edit, so a long enough absence ends in refusals. Each side of a cut stops at its
