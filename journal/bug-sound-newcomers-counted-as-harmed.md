@@ -23,8 +23,12 @@ A shard waits if a majority may have lost a claim. Four rules counted a sound di
 An answer that counts is never held to be outrun, and an unmet bar matters only on a disk that is harmed (`life/rejoin.rs`).
 An heir gets credit for a full member's log whatever the bar, unless one of its own lives may have counted on another disk (`is_on_its_first_disk` in `life/succession.rs`).
 
+That fix at first gave a second winner. An heir rejoined, and then got credit for a log from an old disk. The peers had known that disk to be old,
+but keep only each seat's last life. So an heir that has rejoined now gets credit only if its last tenant had rejoined too, and so knew what its disk was worth.
+
 **Still open.** These heirs count as empty, though no disk has lost anything:
 
+- One that rejoins before it gets the log of a last tenant that has restarted, for the reason above.
 - One that has rejoined twice without its log, and restarts again. Its disk keeps only the last life that rejoined on it, and to keep more takes a new format.
 - One whose last tenant was itself a founder or an heir that had not been a full member. This is by reading, and has no story.
 
@@ -33,7 +37,8 @@ In a restore, the regions that still wait for their copies count as harmed besid
 ## Test
 
 `one_hole_stops_no_shard_though_a_founder_rejoins_…` in `crates/sim/tests/bugs/logs.rs`, the two stories `two_empty_disks_stop_no_shard_…` in `crates/sim/tests/rules/rejoining.rs`,
-and in `crates/sim/tests/bugs/moving.rs` the stories from `two_empty_disks_stop_no_shard_…` on. The last of those is expected to fail.
+and in `crates/sim/tests/bugs/moving.rs` the stories from `two_empty_disks_stop_no_shard_…` on. The one about two restarts is expected to fail.
+`an_heir_that_has_rejoined_gets_no_credit_for_a_log_that_may_be_old` shows the second winner.
 
 `crates/model/src/harm` now demands that two old or empty disks never stop a shard. Its mistakes `DoubtABarredNewcomer` and `CreditNoBarredLog` are the second and third causes.
 It cannot show the other two, since it has no messages.
