@@ -1,6 +1,6 @@
 # An accepted loss gave up claims that the logs still had
 
-Status: open only if most replicas must first copy the shard, and it commits nothing for 12 s after the operator's word.
+Status: open if most replicas must first copy the shard, and it commits nothing for 12 s after the operator's word, or if the last whole copy hears too little of its peers.
 
 ## How it showed
 
@@ -29,6 +29,10 @@ A first attempt put off the whole word. Lists were then repaired as if there had
 
 **What is left.** Where most replicas are refilling or need a snapshot, the shard may be able to commit only after the loss is given up. One that is merely slow then looks the same. The damaged replica knows that the entries are committed, and could tell
 its peers so without a leader. That needs a new message, and was not tried.
+
+A replica that is behind also judges what it is owed by what it hears. If it gets neither entries nor a majority's progress for ten seconds, it answers that it is behind,
+and the claims that it lacks are given up (`known_issue_an_accepted_loss_gives_up_a_claim_if_the_last_whole_row_hears_of_no_progress`).
+To keep silent then too was not tried. It could make a true loss wait for ever where most regions are gone.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A loss was reported just after a start or a heal, though a whole copy was left
 
-Status: fixed, unless most replicas must first copy the shard.
+Status: fixed, unless most replicas must first copy the shard, or the one with that copy hears too little of them.
 
 ## How it showed
 

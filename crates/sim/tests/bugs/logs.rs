@@ -702,6 +702,16 @@ fn an_accepted_loss_waits_for_the_last_whole_row_whatever_keeps_its_entries_away
     }
 }
 
+/// South hears nothing of its leader's progress, so it does not know that it is owed entries.
+/// See journal/bug-accepted-loss-gave-up-logged-claims.md.
+#[test]
+#[should_panic(expected = "but it was: won 1")]
+fn known_issue_an_accepted_loss_gives_up_a_claim_if_the_last_whole_row_hears_of_no_progress() {
+    with_a_whole_row_that_lags(
+        "drop Progress to south\naccept-loss west central north south east\nwait 25000",
+    );
+}
+
 #[test]
 fn an_operator_who_is_early_gives_up_no_claim_that_can_be_pieced_together() {
     with_rotten_checkpoints(
