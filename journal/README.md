@@ -103,6 +103,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 ### Not tried yet
 
 - Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and [two tries](bug-hot-lists-on-starved-nodes.md) did not reproduce them.
+- A node on an empty folder that exits when its disk is full, which [the audit](../docs/audit.md#where-it-stands) saw once.
 - Why a backup took over a minute in a cut beside two old disks.
 - [The seeds that have failed and are not yet stories](../docs/testing.md#the-simulators-last-long-run).
 - The limits that the guarantees and the older files here admit, but that no test shows yet.

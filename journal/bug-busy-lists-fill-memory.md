@@ -70,7 +70,7 @@ These are all the runs since. The machine had 30 cores, and a load of 75 to 200 
 | After, with `WIPE=1` | none | 522 | 91 s |
 
 In those runs the load ended 90 s after the heal, as the collection began. It now goes on through the collection. With removes that
-passed once, in the short form `GAPS=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS=20`, at 300 MiB. These are all the runs with `MIX=changes`, at a load of 80 to 200 on 32 cores.
+passed once, in the short form `GAPS=1 WIPE=1 BACKLOG=1100000 CUT_SECONDS=20`, at 300 MiB, and once in full with `WIPE=1`, on `6a9036e`, at 427 MiB. These are all the runs with `MIX=changes`, at a load of 80 to 200 on 32 cores.
 
 | Build | Failed | Most memory | Collected after |
 |---|---|---|---|

@@ -101,7 +101,7 @@ impl Harm {
         let is_short = seat.is_barred && (seat.is_new || self.errs(Mistake::CreditNoBarredLog));
         let is_whole = matches!(seat.disk, Disk::Sound | Disk::Old) && !is_short;
         let loses_credit = seat.disk == Disk::Sound && seat.is_barred && seat.is_new;
-        seat.takes_no_word |= seat.is_barred && seat.disk == Disk::Sound;
+        seat.takes_no_word |= seat.is_barred && seat.disk == Disk::Sound && !loses_credit;
         seat.names &= self.bounds.subject == Subject::Entry && !self.errs(Mistake::InheritNoLostEntries);
         (seat.is_new, seat.lacks_last_tenants_word) = (true, is_whole);
         if !is_whole {
