@@ -41,6 +41,8 @@ export class Counter extends Subject {
     return this.#order("reset", {}, options);
   }
 
+  // `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
+  // when a stale answer will not do. No journal entry covers it.
   async read({ ordered = false } = {}): Promise<CounterShown> {
     const answer = await this.show<Partial<CounterShown> & Pick<CounterShown, "counter">>(ordered);
     return { counter: answer.counter, unheard: answer.unheard ?? [], unverified: answer.unverified ?? false };

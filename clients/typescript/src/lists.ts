@@ -48,6 +48,8 @@ export interface Shown {
   unverified: boolean;
 }
 
+// `brief` saves sending the list (gain not measured). Off, so that the answer shows the agreed list; use it on long
+// lists. No journal entry covers it.
 type ListOrderOptions = OrderOptions & { brief?: boolean };
 type JsonContents = { items: Record<string, number>; claims: Record<string, string> };
 type JsonList = JsonContents & { round: number; position: number };
@@ -90,6 +92,8 @@ export class Session extends Subject {
     return this.#order("checkout", { shopper, round }, options);
   }
 
+  // `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
+  // when a stale answer will not do. No journal entry covers it.
   /** An ordered read shows what a claim sent now would see, and needs a majority. */
   async read({ ordered = false } = {}): Promise<Shown> {
     return toShown(await this.show<JsonShown>(ordered));

@@ -23,6 +23,9 @@ export interface EditOptions {
 }
 
 export interface OrderOptions extends EditOptions {
+  // `sync`: "session" cut a claim's p50 from 127-159 ms to 98-148, but can miss others' edits; use it where those do
+  // not matter (journal/one-round-trip.md). "all" misses none (wait not measured), but fails while a region is away;
+  // use it where a refusal is the lesser harm (journal/succession.md).
   sync?: Sync;
 }
 

@@ -88,6 +88,8 @@ pub struct Sessions {
     pub count: u32,
     pub mean_life_s: u32,
     pub away: f64,
+    // Makes a cut-off region build up a backlog; there is no gain to measure. Off, since clients fail over by
+    // default. Turn it on to measure a heal, as backlog.toml does. No journal entry covers it.
     /// Shoppers reach only their own region, as they would if they were cut off with it.
     #[serde(default)]
     pub stay_in_region: bool,
@@ -108,6 +110,9 @@ pub struct Rates {
 pub struct Mix {
     pub changes: f64,
     pub sets: f64,
+    // Gains a check of decreases near zero; its cost was not measured. 0 at the peak, for no recorded reason. Raise
+    // it to look for wrong quantities, as faults.toml does. No journal entry covers it; journal/cpu-of-forgetting.md
+    // only notes that it is off.
     /// Of the removals, those that are a decrease to zero instead.
     #[serde(default)]
     pub hides: f64,
@@ -115,6 +120,8 @@ pub struct Mix {
     pub claims_after_claim: f64,
     pub claims_with_rival: f64,
     pub rival_within_ms: u32,
+    // Claims gather nothing: their p50 was 98 to 148 ms by region, against 127 to 159. Off in peak.toml, which
+    // measures the default `sync`. Turn it on to measure `sync: session`. See journal/one-round-trip.md.
     pub sync_session: bool,
 }
 

@@ -37,6 +37,8 @@ pub struct CredentialArgs {
     /// For lists whose names start with this. `read` and `write` need it, or --all-lists
     #[arg(long)]
     prefix: Option<String>,
+    // Gains every list, and no household's limits; nothing was timed. Off, so that a forgotten prefix opens nothing.
+    // Use it for an application server. See journal/narrow-credentials.md, "Mistakes".
     /// For every list, as an application server needs
     #[arg(long, conflicts_with = "prefix")]
     all_lists: bool,

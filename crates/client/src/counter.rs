@@ -59,6 +59,8 @@ impl Counter {
         Operation::new(&self.0, Call::CounterRead(request))
     }
 
+    // Gains other sessions' latest edits (wait not measured apart). Not the usual read, since it needs a majority;
+    // use it when a stale answer will not do. No journal entry covers it.
     /// Shows what a take sent now would see. Needs a majority.
     pub fn read_ordered(&self) -> Operation<CounterShown> {
         let request = CounterReadRequest { counter: self.name(), ordered: true, ..Default::default() };

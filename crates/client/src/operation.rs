@@ -132,6 +132,9 @@ async fn seen_before(
 }
 
 impl Operation<Decided> {
+    // `sync`: "session" cut a claim's p50 from 127-159 ms to 98-148, but can miss others' edits; use it where those
+    // do not matter (journal/one-round-trip.md). "all" misses none (wait not measured), but fails while a region is
+    // away; use it where a refusal is the lesser harm (journal/succession.md).
     /// Whose edits it must see, beyond the session's own.
     pub fn sync(mut self, sync: trellis_api::Sync) -> Self {
         match &mut self.call {
@@ -143,6 +146,8 @@ impl Operation<Decided> {
         self
     }
 
+    // `brief` saves sending the list (gain not measured). Off, so that the answer shows the agreed list; use it on
+    // long lists. No journal entry covers it.
     /// Leaves the list out of the answer.
     pub fn brief(mut self) -> Self {
         match &mut self.call {
@@ -156,6 +161,7 @@ impl Operation<Decided> {
 }
 
 impl Operation<CounterDecided> {
+    // `Operation<Decided>::sync` says what each level gains, and when to use it. None was measured on counters.
     /// Whose additions it must see, beyond the session's own.
     pub fn sync(mut self, sync: trellis_api::Sync) -> Self {
         match &mut self.call {

@@ -9,6 +9,9 @@ use trellis_api::{Access, Member};
 
 #[derive(Clone)]
 pub struct Options {
+    // An authority and a credential gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
+    // (docs/performance.md), and the client's cost was not measured. Off, since a node without [tls] speaks no TLS;
+    // give them for any node that has it. See journal/security.md.
     /// For a secured cluster. When its credential nears its end, connect anew and `resume` the sessions.
     pub access: Access,
     /// The region to send to while it answers. Left out, it is the one with the shortest measured round trip.
@@ -19,6 +22,8 @@ pub struct Options {
     pub patience: Duration,
     /// The most calls under way at once.
     pub max_in_flight: usize,
+    // Shows every attempt, retries included; its cost was not measured. Off, since it runs on the pipeline's task.
+    // Set it to record a history or to count refusals, as the benchmark does. No journal entry covers it.
     pub observer: Option<Observer>,
 }
 

@@ -106,6 +106,8 @@ impl Session {
         Operation::new(self, Call::Read(ReadRequest { list: self.list(), ..Default::default() }))
     }
 
+    // Gains other sessions' latest edits (wait not measured apart). Not the usual read, since it needs a majority;
+    // use it when a stale answer will not do. No journal entry covers it.
     /// Shows what a claim sent now would see. Needs a majority.
     pub fn read_ordered(&self) -> Operation<Shown> {
         Operation::new(

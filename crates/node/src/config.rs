@@ -81,6 +81,8 @@ pub struct ServeArgs {
     /// Where to listen for other nodes [default: this member's address]
     #[arg(long, value_name = "HOST:PORT")]
     pub listen_peer: Option<String>,
+    // Off, as are the TLS files, `insecure` and `allowed_hosts` below. `Config` says of each what it gains, and when
+    // to turn it on.
     /// Dial other nodes through this HTTP CONNECT proxy
     #[arg(long, value_name = "HOST:PORT")]
     pub peer_proxy: Option<String>,
@@ -116,11 +118,25 @@ pub struct Config {
     pub remember_mib: u64,
     pub scrub_mib: u32,
     pub shards: u32,
+    // Lets a proxy carry the links between nodes, which is how the demo delays and cuts them. Off, since nodes can
+    // usually dial each other. Set it where they cannot, or to a dead port to read a folder in isolation
+    // (docs/operating.md). No gain was measured, and no journal entry covers it.
     pub peer_proxy: Option<String>,
+    // Gains the console's tour and its buttons for faults; there is nothing to measure. Off, since only a demo takes
+    // such orders. `trellis demo` sets it, and nobody else should. No journal entry covers it.
     /// Where `trellis demo` takes orders. The node only tells the console, which then shows its buttons.
     pub demo_control: Option<String>,
+    // Gains encryption and credentials, which come together. It cost 0.5%, 10% and 3% more CPU in three runs
+    // (docs/performance.md). Off, since it needs certificates; without it a node listens only on loopback. Turn it on
+    // for any cluster of several machines. See journal/security.md, "One switch".
     pub tls: Option<TlsFiles>,
+    // Lets a node listen beyond loopback with no certificates, and so saves the CPU of `tls` above. Off, since
+    // whoever reaches the node can then read and change every list. Turn it on only in a network that you trust
+    // wholly. No journal entry covers this flag.
     pub insecure: bool,
+    // Lets clients reach a node without TLS by further DNS names; there is nothing to measure. Empty, since a web
+    // page can point a name of its own at the node. Add a load balancer's name. See journal/narrow-credentials.md,
+    // "Web pages", for the check that it widens.
     pub allowed_hosts: Vec<String>,
     pub listen: Listen,
     /// The founders. Once loaded, a node that joins or runs alone has only itself here.

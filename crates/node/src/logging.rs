@@ -23,6 +23,8 @@ static DROPPED_LINES: AtomicU64 = AtomicU64::new(0);
 
 /// `TRELLIS_LOG` chooses what is logged, such as `debug` or `info,trellis_transport=debug`. Then nothing is rationed.
 pub fn start() -> Result<()> {
+    // Gains more detail, and every line of the libraries; its cost was not measured. Unset, since a stranger could
+    // then fill the disk. Set it while you trace a fault. No journal entry covers it.
     let (targets, ration) = match std::env::var("TRELLIS_LOG") {
         Ok(text) => (text.parse().context("TRELLIS_LOG must be a level, such as debug")?, None),
         Err(_) => (

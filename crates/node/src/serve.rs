@@ -33,8 +33,14 @@ const LONGEST_DRAIN: Duration = Duration::from_millis(900);
 /// For the last answers and deltas to leave the sockets.
 const LINGER: Duration = Duration::from_millis(100);
 
+// Makes a start step aside as a copy, though it cannot see the twin; there is nothing to measure. Unset, or every
+// node would give up its seats. The node sets it for its own restart: never set it by hand.
+// journal/cluster-identity.md, "Two processes, one node", has the rule but not the variable.
 /// In the environment, since only a neighbour may be able to see the twin.
 const IS_A_COPY: &str = "TRELLIS_IS_A_COPY";
+// Makes a start wait for a map that has the loss. Without that, old folders started again up to eleven times. Unset
+// otherwise, since such a start can take two seconds longer (not measured). Never set it by hand. See
+// journal/bug-old-folders-kept-starting-again.md.
 /// Set for a process that has started itself again, on hearing of a loss that was accepted in its absence.
 const HAS_MISSED_A_LOSS: &str = "TRELLIS_HAS_MISSED_A_LOSS";
 
@@ -108,6 +114,9 @@ fn find_place(config: &Config, ports: &Ports) -> Result<Admitted> {
 /// The allocator keeps freed memory for a second, which in a flood is some 20 MiB for each worker. It reads its settings
 /// before `main`, so the process begins anew.
 fn return_freed_memory_sooner() -> Result<()> {
+    // With 8 workers and a budget of 256 MiB, this and a smaller slack of the cache took a flood's peak from 347 to
+    // 233 MiB. Off once a worker has 256 MiB or more, since its CPU was not measured. Set the variable yourself if a
+    // larger node overruns its budget. See journal/small-budgets.md.
     const SETTING: &str = "MIMALLOC_PURGE_DELAY";
     const MILLIS: &str = "10";
     if std::env::var_os(SETTING).is_some() {

@@ -8,6 +8,9 @@ use crate::Access;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct AccessArgs {
+    // This and the credential gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU (docs/performance.md),
+    // and the client's cost was not measured. Off, since a node without [tls] speaks no TLS; give them for any node
+    // that has it. See journal/security.md.
     /// Use TLS, and trust nodes whose certificates this authority signed
     #[arg(long, env = "TRELLIS_CA", value_name = "FILE", help_heading = "Security")]
     ca: Option<PathBuf>,

@@ -74,9 +74,15 @@ impl Feature {
             Self::LogHoles => 0.1,
             Self::OldDisks => 0.1,
             // Shedding is an answer that other seeds must never give, so CI runs these seeds besides, and not in their place.
+            // It reaches the paths that shed: with `holes` and `log-holes`, 2 of 600 such seeds showed a bug. Use
+            // `--with overload` after a change to a queue or the cache. No journal entry covers the feature;
+            // journal/bug-accepted-loss-gave-up-logged-claims.md has that find.
             Self::Overload => 0.0,
             Self::FailedSyncs => 0.08,
             // The word would end a repair that is stuck, and so hide it.
+            // It checks that an early word gives up nothing that has a copy; what it finds was not counted. Use
+            // `--with early-acceptance` after a change to repairs or to `accept-loss`. See
+            // journal/bug-accepted-loss-gave-up-logged-claims.md, "Test".
             Self::EarlyAcceptance => 0.0,
         }
     }

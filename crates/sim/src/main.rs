@@ -25,6 +25,8 @@ struct Args {
     /// Give every seed these features, besides those that it draws.
     #[arg(long, value_delimiter = ',')]
     with: Vec<Feature>,
+    // Shows when the seeds have stopped reaching a path; there is no gain to measure. Off, since a short run misses
+    // the rare ones. Use it with thousands of seeds, as CI does. No journal entry covers it.
     /// Fail if some path that the replicas count was never taken.
     #[arg(long)]
     every_path: bool,

@@ -45,6 +45,7 @@ class Counter(Subject):
         """The amount may be negative."""
         return self._edit("add", "nothing", id, amount=amount)
 
+    # `claim` in lists.py says what each `sync` gains, and when to use it. None was measured on counters.
     def take(self, amount: int, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
         """Takes this much, or what there is if that is less."""
         return self._order("take", id, amount=amount, sync=sync)
@@ -53,6 +54,8 @@ class Counter(Subject):
         """Takes away all that it sees. Additions that it does not see count afterwards."""
         return self._order("reset", id, sync=sync)
 
+    # `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
+    # when a stale answer will not do. No journal entry covers it.
     def read(self, *, ordered: bool = False) -> CounterShown:
         answer = self._read(ordered)
         state = CounterState(answer["counter"]["value"], answer["counter"]["position"])

@@ -84,6 +84,12 @@ class Session(Subject):
     def remove(self, item: str, *, id: str | None = None) -> Edited:
         return self._edit("remove", "all", id, item=item)
 
+    # Here and in `release` and `checkout`:
+    # `sync`: "session" cut a claim's p50 from 127-159 ms to 98-148, but can miss others' edits; use it where those do
+    # not matter (journal/one-round-trip.md). "all" misses none (wait not measured), but fails while a region is away;
+    # use it where a refusal is the lesser harm (journal/succession.md).
+    # `brief` saves sending the list (gain not measured). Off, so that the answer shows the agreed list; use it on
+    # long lists. No journal entry covers it.
     def claim(
         self, item: str, shopper: str, *, id: str | None = None, sync: Sync = "reachable", brief: bool = False
     ) -> Decided:
@@ -101,6 +107,8 @@ class Session(Subject):
         """Buys all that is on the list, if `round` is still the current one."""
         return self._order("checkout", id, shopper=shopper, round=round, sync=sync, brief=brief)
 
+    # `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
+    # when a stale answer will not do. No journal entry covers it.
     def read(self, *, ordered: bool = False) -> Shown:
         """An ordered read shows what a claim sent now would see, and needs a majority."""
         return _shown(self._read(ordered))

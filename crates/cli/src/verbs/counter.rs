@@ -34,6 +34,8 @@ pub enum CounterVerb {
     Show {
         #[command(flatten)]
         on: Subject,
+        // `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use
+        // it when a stale answer will not do. No journal entry covers it.
         /// Show what a take sent now would see. Needs a majority
         #[arg(long)]
         ordered: bool,

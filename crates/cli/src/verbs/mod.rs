@@ -51,6 +51,8 @@ pub enum Verb {
     Show {
         #[command(flatten)]
         on: Subject,
+        // `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use
+        // it when a stale answer will not do. No journal entry covers it.
         /// Show what a claim sent now would see. Needs a majority
         #[arg(long)]
         ordered: bool,
@@ -130,6 +132,9 @@ pub struct Ordered {
     /// A UUIDv7. Sent again under the same id, the operation gives its first outcome
     #[arg(long)]
     id: Option<String>,
+    // `sync`: "session" cut a claim's p50 from 127-159 ms to 98-148, but can miss others' edits; use it where those
+    // do not matter (journal/one-round-trip.md). "all" misses none (wait not measured), but fails while a region is
+    // away; use it where a refusal is the lesser harm (journal/succession.md).
     /// Whose edits it must see, beyond the session's own
     #[arg(long, value_enum, default_value_t = SyncLevel::Reachable)]
     sync: SyncLevel,

@@ -30,8 +30,12 @@ pub struct ClusterConfig {
     pub settings: Table,
     /// Added to each node's environment.
     pub env: Vec<(String, String)>,
+    // Off, as TLS is in a node. `trellis bench --tls` and the tests of security turn it on. It gains no speed: see
+    // `tls` in the node's `Config` for its cost, and journal/security.md.
     /// TLS everywhere, and credentials. `LocalCluster::access` is then an admin's.
     pub secured: bool,
+    // Sets the nodes' `demo_control`; there is nothing to measure. Off, since only `trellis demo` listens there, and
+    // it turns this on. No journal entry covers it.
     /// Whether orders are taken at the cluster's spare address, so that the console may offer them.
     pub takes_orders: bool,
     pub network: NetworkConfig,

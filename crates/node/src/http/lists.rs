@@ -45,6 +45,9 @@ type Options<T> = Result<Query<T>, QueryRejection>;
 #[serde(default, deny_unknown_fields)]
 struct ReadOptions {
     token: String,
+    // Gains what a claim sent now would see, with no token; its wait was not measured apart. Off, since it waits for
+    // other regions and fails without a majority. Ask for it when a read must show other sessions' latest. No journal
+    // entry covers it.
     ordered: bool,
 }
 
@@ -108,6 +111,9 @@ fn target<N, O>(names: Names<N>, options: Options<O>) -> Result<(N, O), Error> {
     Ok((names, options))
 }
 
+// With the time, a copy that a gateway held up is refused and does not count twice; its cost was not measured. Off,
+// since only the client can say it. Send it with every edit that may be repeated, as the libraries do. See
+// journal/bug-first-copy-in-a-paused-node.md.
 /// 0 if the client does not say.
 fn sent_unix_millis(headers: &HeaderMap) -> u64 {
     headers.get(trellis_api::SENT_HEADER).and_then(|text| text.to_str().ok()?.parse().ok()).unwrap_or(0)

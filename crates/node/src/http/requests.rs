@@ -17,7 +17,13 @@ use crate::errors::invalid;
 enum Sync {
     #[default]
     Reachable,
+    // Gains every acknowledged edit of every replica, or else a refusal; its wait was not measured. Not the default,
+    // since one absent region then stops every such claim. Ask for it where a missed edit is worse than a refusal.
+    // See journal/protocol.md and journal/succession.md.
     All,
+    // Gains time: a claim's p50 was 98 to 148 ms by region, against 127 to 159, and its p99 160 against 163. Not the
+    // default, since it can miss other shoppers' latest edits. Ask for it where those do not matter. See
+    // journal/one-round-trip.md.
     Session,
 }
 
@@ -48,6 +54,12 @@ macro_rules! read_edit {
         read_body!(
             $body => $id, $token, $writer: Option<String>, $number: Option<u64>, $only_seen: Option<bool>, $($field: $type),*
         );
+        // `only_seen` keeps a late or repeated removal from taking what was added since. Its speed was not measured.
+        // Off, since without a fresh token it takes too little. Send it with every `remove` and `set`, after a read,
+        // as the libraries do. See journal/bug-late-first-copy.md.
+        // `writer` and `number` without an id make an edit count once for 30 days, not a minute; no other gain was
+        // measured. Off, since the client must keep the count, and gaps take room. Send them from a device that goes
+        // offline. See journal/late-copies-and-gaps.md, "Gaps".
         let (($writer, $number), $only_seen) = (numbered($writer, $number)?, $only_seen.unwrap_or(false));
     };
 }
@@ -173,6 +185,9 @@ fn manner(sync: Option<Sync>, brief: Option<bool>) -> (i32, bool) {
         Sync::All => trellis_api::Sync::All,
         Sync::Session => trellis_api::Sync::Session,
     };
+    // `brief` saves writing out and sending the list; that gain was not measured. Off, so that an answer shows the
+    // list that was agreed. Ask for it on long lists. No journal entry covers it: journal/long-lists.md only measures
+    // with it on.
     (sync.into(), brief.unwrap_or(false))
 }
 

@@ -92,6 +92,9 @@ pub struct Limits {
     /// How long an edit from behind damage in the log waits for an ordered operation that it saw. Only the loss of
     /// several disks can lose one, but even that must not keep the log for ever.
     pub salvage_timeout: Duration,
+    // Makes collections common, so that short simulations reach them. Off, since waiting for more garbage saved over
+    // half of the CPU of collecting; this switch itself was not measured. Turn it on only in tests, as `tiny` does.
+    // journal/cpu-of-forgetting.md has the waiting, but not the switch.
     /// Whether an entry collects an object that has only a few edits to forget, or a small share.
     pub collects_little: bool,
     /// An object that takes this much memory is collected on another thread. A smaller one takes some milliseconds.
