@@ -43,7 +43,8 @@ with its tokens, which say what its replica had seen, and a script replayed the 
 The first script missed one, because it forgot that a replica that is behind its session clears nothing. The edits of the
 full-size run were not recorded, so that case is only known to have the same shape.
 
-The ledger now allows an item to end higher, by the decreases that could have been cleared (`ledger/clearing.rs`). Both
+Until `a9cf225`, when [changes had come to add up](edit-names.md) and exact sums were demanded again, the rule was as follows.
+The ledger allows an item to end higher, by the decreases that could have been cleared. Both
 scenarios are then clean. It never allows less. That is stricter than the store: two replicas that each clear the same
 decrease, with different increases, leave less than the sum, and a story in the simulator shows it. But to allow that
 would hide a lost increase. `trellis check` allows both, and so is the looser here.

@@ -23,7 +23,7 @@ its way, which then counted. An edit that is already removed when it is taken no
 
 Rows behind a gap in a writer's numbers cannot be dropped for 30 days, and counted for nothing: 75,000 changes by 0 left 30 MiB in an
 empty list. Now 16,384 are taken and the rest refused. Writers were unbounded in the same way, and are now held to 65,536. Neither counts
-against the items' 16 MiB, since removing items would then make no room. A `remove` is never refused, so those still pile up behind a gap.
+against the items' 16 MiB, since removing items would then make no room. A `remove` was never refused, so those piled up behind a gap, until they got [a bound too](bug-removes-behind-a-gap.md).
 
 One such row also kept every edit that had seen it from being summed. Now the fold goes around it, and takes the amount that
 leaves the total as it was. That is not quite exact. The missing edit comes after the summed ones, and before the row that they saw,

@@ -84,6 +84,8 @@ Hence `Object::prefetch`: a caller with a batch in hand should touch every objec
 - A fold forgets ids. A twin that is not yet agreed when its partner is folded counts a second time, so a fold must wait
   until whatever was concurrent with its dots is agreed.
 
+The list is of this first design. Origins [are now retired](collection.md), and edits [have names](edit-names.md).
+
 ## How we know that it is right
 
 `tests/lattice` runs replicas under loss, stale deltas, roaming sessions, retries, old disks and reckless folds. After

@@ -55,7 +55,7 @@ their ratio is 1.28 ([scaling](../docs/scaling.md)).
   register first.
 - In `faults.toml`, claims missed edits of a region that they had heard. A founder had lost its disk, and with it the
   map, and for some seconds took edits for shards that had moved. A node now asks its neighbours for the map before
-  it opens its doors, for at most 1.5 s. One that reaches nobody still serves; `docs/operating.md` states that limit.
+  it opens its doors, for at most 1.5 s. One that reached nobody still served. Today a node on an empty folder [waits until it has reached a member](../docs/operating.md#when-a-node-dies).
 - `/readyz/ordered` flapped on every node during moves, because some shard was always between leaders. Shards on the
   move no longer count.
 - A node stayed `leaving` for ever, in two of ten runs on a busy machine. It had left a shard, saw that the others had

@@ -85,7 +85,8 @@ Writing it showed [two ways to a second winner](bug-signs-of-a-loss-were-dropped
 - **Edits.** The gather, folds, stamps and the expiry of ids are the simulator's. The model counts no earlier link of a
   chain as heard; the replica does where every witness vouches for it (`Report::heard_after`).
 - **Other numbers of seats**, founding a cluster, `vouch`, snapshots and partial appends.
-- **Two forgetful disks at once do lose data** (`TwoOldDisksAtOnce`). A seat that moves is such a disk until it is settled.
+- **Two forgetful disks at once did lose data** under the rules of that day, and a seat that moved was such a disk. Since then [a move forgets nothing](succession.md),
+  and [the rule for rejoining](bug-two-old-disks-forked-lists.md) has changed. The models now have two such disks, founding and `vouch`.
 
 ## What made it feasible
 

@@ -8,7 +8,7 @@ Clients' histories go to `trellis-check`. From inside it adds: equal turns have 
 within five seconds; a connected, settled majority orders, and a minority refuses within a second; a healed cluster settles, converges
 without the help of a claim, and falls silent with nothing pending; a calm one fails no request. One seed in 32 is run twice, and must give one trace.
 
-    cargo run --release -p trellis-sim -- --seeds 10000          # 30 to 80 ms of one core for each
+    cargo run --release -p trellis-sim -- --seeds 10000          # 30 to 80 ms of one core for each, before its world was widened
     cargo run --release -p trellis-sim -- --seed 7 --messages
 
 A seed means something only on the commit that ran it, so each bug is kept as a story (`tests/bugs`), not as a seed.

@@ -49,6 +49,7 @@ unheard, which a healthy cluster must not do. Nor was a slower pace of moves tri
   the guarantees did not say so. The other way is to refuse every `sync: all` on the node's shards until it returns or is
   declared destroyed. We kept the behaviour and wrote the limit down. The fault `lose` now tells both checks, which still
   demand the edits in the end. With it, two such runs were clean, with every list in the history.
+  That limit is past: a replaced node [now counts until it has handed over](succession.md).
 - **Runs must not overlap.** Our first sweep began each run while the last was comparing its replicas. It reported
   thousands of items that nobody had added, and was done again.
 - **Final reads are final once.** Two runs' histories, put together as they were, gave 10,367 violations. With the first

@@ -70,7 +70,7 @@ Rot, the operator's slips and the new kinds of edit were not run against the old
   plot as the last thing that happens finds it in one seed of seven.
 - **The first demand on a list's size measured the object,** and passed 60 seeds of the old code. The origins were in the row around it.
   A new demand is worth nothing until it has been seen to fail.
-- **Thirty seconds to recover** is wrong when 800 outcomes travel one to a page. That limit now grows by a round trip for each outcome, in those seeds only.
+- **Thirty seconds to recover** is wrong when 800 outcomes travel one to a page. For a while that limit grew by a round trip for each outcome, in those seeds only. `1f52bbe` took that back.
 - Six failures were the simulator's own: a controller that could not learn its own map, a new machine that bridged a cut, an operator who waited for
   a newcomer that waited for the operator, and the like. Each restated task is a place for those.
 
