@@ -112,6 +112,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
 - [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
+- [A backup through a replaced machine passed for whole](bug-backup-through-a-replaced-machine.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
 - [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)
@@ -122,6 +123,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Edits that took milliseconds were priced at 80 µs](bug-dear-edits-at-a-flat-price.md)
 - [A session's decrease was undone by a second copy of its own set](bug-decrease-died-with-a-second-copy-of-a-set.md)
 - [Edits were lost among hundreds of repeated ones](bug-decrease-lost-among-repeats.md)
+- [`node remove --destroyed` gave up another machine's disk](bug-destroyed-named-the-wrong-disk.md)
 - [An edit on top of turns that were given up stalled its replica](bug-edit-on-given-up-turns.md)
 - [Emptied founders entered the cluster that a restore was to replace](bug-emptied-founders-entered-the-old-cluster.md)
 - [An emptied heir inherited again, and hid the loss of a majority](bug-emptied-heir-inherited-again.md)

@@ -21,10 +21,10 @@ pub struct Survey {
     pub node: NodeId,
     pub name: String,
     pub shards: u32,
-    /// Their names and regions. The map that the backup goes by may be too old to name them all.
-    pub neighbours: Vec<(String, String)>,
-    /// Nodes that were replaced or removed and have not handed over their edits, with their regions.
-    pub awaited: Vec<(NodeId, String)>,
+    /// The nodes that must answer too, with their regions: its neighbours, and those that were replaced or removed and
+    /// have not handed over their edits. They go by number, since the map that the backup follows may be so old that a
+    /// name there is another machine's now.
+    pub must_answer: Vec<(NodeId, String)>,
     pub seated: Vec<ShardId>,
     pub reaches: Vec<(ShardId, Reach)>,
 }

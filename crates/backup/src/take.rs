@@ -131,7 +131,7 @@ fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<St
         }
     }
     let first = &nodes.first().ok_or(failure).context("no node of the cluster could be surveyed")?.survey;
-    let names: BTreeSet<_> = source.members.iter().map(|member| &member.name).collect();
+    let answered: BTreeSet<_> = nodes.iter().map(|it| it.survey.node).collect();
     for Surveyed { member, survey, .. } in &nodes {
         ensure!(
             survey.cluster_id == first.cluster_id,
@@ -139,10 +139,8 @@ fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<St
             member.http,
             nodes[0].member.http
         );
-        let unasked = survey.neighbours.iter().filter(|(name, _)| !names.contains(name));
-        unheard.extend(unasked.map(|(_, region)| region.clone()));
-        let away = survey.awaited.iter().filter(|(away, _)| nodes.iter().all(|it| it.survey.node != *away));
-        unheard.extend(away.map(|(_, region)| region.clone()));
+        let missing = survey.must_answer.iter().filter(|(node, _)| !answered.contains(node));
+        unheard.extend(missing.map(|(_, region)| region.clone()));
     }
     Ok((nodes, unheard))
 }

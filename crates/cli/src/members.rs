@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use trellis_client::api::Member;
-use trellis_node::{ClusterStatus, MemberCommand, MemberStatus, Standing};
+use trellis_node::{ClusterStatus, MemberCommand, MemberStatus, Standing, split_number};
 
 use crate::admin::{Admin, AskError};
 use crate::target::Target;
@@ -32,6 +32,7 @@ pub enum NodeCommand {
 
 #[derive(clap::Args)]
 pub struct Change {
+    /// The node. To remove one of several machines that have had a name, give NAME@NUMBER
     name: String,
     /// Return once the change has begun
     #[arg(long)]
@@ -69,7 +70,7 @@ impl Follower<'_> {
     /// Gives the command to the first node that answers, other than the one that it is about.
     fn order(&self, command: &MemberCommand) -> Result<ClusterStatus, AskError> {
         let mut members: Vec<&Member> = self.admin.members().collect();
-        members.sort_by_key(|member| member.name == self.name);
+        members.sort_by_key(|member| member.name == split_number(self.name).0);
         let mut answers =
             members.into_iter().map(|member| self.admin.post(member, "/v1/admin/members", command));
         let answer = answers.find(|answer| !matches!(answer, Err(AskError::Silent(_))));
@@ -102,10 +103,13 @@ impl Follower<'_> {
         }
         self.epoch = status.epoch;
         let name = self.name;
-        let (line, is_over) = match status.members.iter().find(|member| member.name == name) {
-            None if status.awaited.iter().any(|it| it == name) => {
-                (format!("{name} is removed. {}", awaiting(name)), true)
-            }
+        let (plain, number) = split_number(name);
+        let is_meant =
+            |it: &&MemberStatus| it.name == plain && number.is_none_or(|number| number == it.number);
+        let awaited = status.awaited.iter().filter(|it| split_number(it).0 == plain);
+        let awaited = Vec::from_iter(awaited.map(|it| awaiting(it))).join(" ");
+        let (line, is_over) = match status.members.iter().find(is_meant) {
+            None if !awaited.is_empty() => (format!("{name} is removed. {awaited}"), true),
             None => (format!("{name} is removed, and holds nothing that the cluster waits for"), true),
             Some(member) => match progress(member) {
                 None => (format!("{name} holds its share: {} shards", member.shards), true),

@@ -45,7 +45,7 @@ mod worker;
 pub use backup::{Restore, forgotten_founders};
 pub use config::{Config, Listen, ServeArgs};
 pub use digests::{DigestQuery, DigestScope, Digests};
-pub use membership::{ClusterStatus, MemberCommand, MemberStatus};
+pub use membership::{ClusterStatus, MemberCommand, MemberStatus, split_number};
 pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;
 pub use tls::TlsFiles;

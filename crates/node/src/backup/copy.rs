@@ -63,8 +63,8 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
         .await
         .map_err(|_| errors::overloaded("this node is still recovering"))?;
     let map = node.map.borrow().clone();
-    let neighbours = map.neighbours(node.id).into_iter().filter_map(|other| map.members.get(&other));
-    let awaited = map.awaited().into_keys().filter_map(|away| Some((away, map.member(away)?.region.clone())));
+    let neighbours = map.neighbours(node.id).into_iter().filter(|other| map.members.contains_key(other));
+    let must_answer = neighbours.chain(map.awaited().into_keys());
     Ok(Survey {
         cluster: node.cluster.clone(),
         cluster_id: map.charter.id.to_string(),
@@ -72,8 +72,7 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
         node: node.id,
         name: map.member(node.id).map(|me| me.name.clone()).unwrap_or_default(),
         shards: map.shards.len() as u32,
-        neighbours: neighbours.map(|member| (member.name.clone(), member.region.clone())).collect(),
-        awaited: awaited.collect(),
+        must_answer: must_answer.filter_map(|it| Some((it, map.member(it)?.region.clone()))).collect(),
         seated: map.shard_ids().filter(|shard| map.is_seated(node.id, *shard)).collect(),
         reaches,
     })

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use trellis_api::{Error, ErrorCode, Founded};
 use trellis_map::{Change, Obstacle, Refusal, Standing};
-use trellis_mesh::NodeId;
 
 use super::message::{Message, probe};
+use super::namesakes::{self, split_number};
 use super::{current, register};
 use crate::errors::invalid;
 use crate::map::ClusterMap;
@@ -26,6 +26,7 @@ pub enum MemberCommand {
     /// Takes back a node that is leaving or was removed.
     Add { name: String },
     Remove {
+        /// `NAME@NUMBER` picks one of several machines that have had the name.
         name: String,
         // Ends the wait for that node: `sync: all` and whole backups work again. There is nothing to measure. Off,
         // since it gives up the edits that only that disk has. Say it only when the disk is gone for good. See
@@ -51,12 +52,16 @@ pub struct ClusterStatus {
     pub at_rest: bool,
     pub members: Vec<MemberStatus>,
     /// Replaced or removed nodes that may have edits which nobody else has. Their regions count as unheard.
+    /// One that shares its name with another machine is given as `NAME@NUMBER`.
     pub awaited: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MemberStatus {
     pub name: String,
+    /// No other machine of this name has had the same.
+    #[serde(default)]
+    pub number: u16,
     pub region: String,
     /// Where other nodes dial it.
     pub peer: String,
@@ -78,6 +83,7 @@ impl ClusterStatus {
         let shares = map.shares();
         let members = map.members.iter().map(|(&node, member)| MemberStatus {
             name: member.name.clone(),
+            number: node.0,
             region: member.region.clone(),
             peer: member.peer.clone(),
             seen_at: reception.last_seen(node).map(|it| it.http).filter(|http| *http != member.http),
@@ -87,8 +93,6 @@ impl ClusterStatus {
             arriving: shares[&node].arriving,
             departing: shares[&node].departing,
         });
-        let awaited =
-            map.awaited().into_keys().filter_map(|node| Some(map.member(node)?.name.clone())).collect();
         Self {
             id: map.charter.id.to_string(),
             epoch: map.epoch,
@@ -96,7 +100,7 @@ impl ClusterStatus {
             announced_loss: node.membership.announced_loss.load(Relaxed),
             at_rest: map.is_at_rest(),
             members: members.collect(),
-            awaited,
+            awaited: namesakes::awaited(&map),
         }
     }
 }
@@ -106,14 +110,12 @@ impl MemberCommand {
     pub(crate) async fn run(&self, node: &Node) -> Result<ClusterStatus, Error> {
         let (Self::Add { name } | Self::Remove { name, .. }) = self;
         let (map, has_majority) = latest(node).await;
-        // A later node may have taken the name of the one whose disk is meant.
-        let is_named = |node: &NodeId| map.member(*node).is_some_and(|member| member.name == *name);
-        let awaited = map
-            .awaited()
-            .into_keys()
-            .find(is_named)
-            .filter(|_| matches!(self, Self::Remove { destroyed: true, .. }));
-        let subject = awaited.or(map.node_once_named(name)).ok_or_else(|| refused(Refusal::NoSuchNode))?;
+        let subject = match self {
+            Self::Add { .. } => map.node_once_named(name),
+            Self::Remove { destroyed, .. } => namesakes::to_remove(&map, name, *destroyed)?,
+        };
+        let subject = subject.ok_or_else(|| refused(Refusal::NoSuchNode))?;
+        let (name, _) = split_number(name);
         let change = match *self {
             Self::Add { .. } if probe(node, [subject].into()).await.is_empty() => {
                 bring_about(node, Change::ForgetAddresses(subject)).await?;
