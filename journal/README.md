@@ -112,6 +112,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
 - [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
+- [A backup passed for whole though a majority had lost its disks](bug-backup-hides-a-lost-majority.md)
 - [A backup through a replaced machine passed for whole](bug-backup-through-a-replaced-machine.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)

@@ -1,5 +1,7 @@
 //! What `trellis backup` and a node say to each other over HTTP, in postcard.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
@@ -26,6 +28,8 @@ pub struct Survey {
     /// name there is another machine's now.
     pub must_answer: Vec<(NodeId, String)>,
     pub seated: Vec<ShardId>,
+    /// The shards whose reaches take in all that its seat has promised. In the others its disk may be empty or old.
+    pub settled: BTreeSet<ShardId>,
     pub reaches: Vec<(ShardId, Reach)>,
 }
 

@@ -1,12 +1,13 @@
 //! Taking a backup: survey every node, then copy each shard from a replica that has all that the survey found.
 //!
 //! A region is *unheard* if one of its nodes did not answer the survey, or answered with something that the
-//! best copy of some shard lacks, as when it has taken edits behind a cut.
+//! best copy of some shard lacks, as when it has taken edits behind a cut. So is one that has not settled in a shard
+//! in which most have not.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
@@ -22,6 +23,9 @@ use crate::{Manifest, Progress};
 
 const SURVEYED_AT_ONCE: usize = 64;
 const SURVEY_PATIENCE: Duration = Duration::from_secs(10);
+/// For nodes that have only just started.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+const SURVEY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const MOST_SURVEY_BYTES: u64 = 1 << 30;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 /// For a copy to begin, and then for each further byte. One that keeps coming takes as long as it needs.
@@ -60,7 +64,7 @@ struct Copier<'a> {
 
 pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manifest> {
     let began_unix_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
-    let (nodes, mut unheard) = survey_all(source)?;
+    let (nodes, mut unheard) = survey_once_settled(source)?;
     let first = &nodes[0].survey;
     let (cluster, cluster_id, founders) =
         (first.cluster.clone(), first.cluster_id.clone(), first.founders.clone());
@@ -96,6 +100,41 @@ fn threads(count: usize) -> Result<rayon::ThreadPool> {
     Ok(rayon::ThreadPoolBuilder::new().num_threads(count.max(1)).build()?)
 }
 
+/// As [`survey_all`], with the [unsettled majorities](unsettled_majorities) among the unheard. Waits a little for them, if that can make the backup whole.
+fn survey_once_settled<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<String>)> {
+    let deadline = Instant::now() + SETTLE_TIMEOUT;
+    loop {
+        let (nodes, unheard) = survey_all(source)?;
+        let unsettled = unsettled_majorities(source.members, &nodes);
+        if unsettled.is_empty() || !unheard.is_empty() || Instant::now() >= deadline {
+            return Ok((nodes, &unheard | &unsettled));
+        }
+        std::thread::sleep(SURVEY_AGAIN_AFTER);
+    }
+}
+
+/// The regions that have not settled in some shard, where those are a majority.
+///
+/// A majority may have decided claims that the rest never heard of. A disk that has not settled may be empty or old, with or
+/// without a sign of it, so a copy can cover every reach and still lack those claims.
+fn unsettled_majorities(members: &[Member], nodes: &[Surveyed]) -> BTreeSet<String> {
+    let regions: BTreeSet<_> = members.iter().map(|member| &member.region).collect();
+    let shards = nodes[0].survey.shards;
+    let (mut settled, mut unsettled) = (BTreeSet::new(), BTreeSet::new());
+    for Surveyed { member, survey, .. } in nodes {
+        for &shard in &survey.seated {
+            let seats = if survey.settled.contains(&shard) { &mut settled } else { &mut unsettled };
+            seats.insert((shard, &member.region));
+        }
+    }
+    // While a seat changes hands, two nodes may each take it for theirs.
+    let settled = &settled - &unsettled;
+    let others =
+        |shard| Vec::from_iter(regions.iter().filter(|it| !settled.contains(&(ShardId(shard), **it))));
+    let majorities = (0..shards).map(others).filter(|others| 2 * others.len() > regions.len());
+    majorities.flatten().map(|region| (*region).clone()).collect()
+}
+
 /// The nodes that answered, of which there is at least one, and the regions of the others.
 fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<String>)> {
     let http = Http::new(source.access, SURVEY_PATIENCE)?;
@@ -111,6 +150,7 @@ fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<St
     // too early to have it. Its second answer, given after all the first, does.
     let again = |(member, first): (&Member, Result<Survey>)| {
         let (first, mut second) = (first?, ask(member)?);
+        second.settled.retain(|shard| first.settled.contains(shard));
         second.reaches.extend(first.reaches);
         second.reaches.sort_by_key(|(shard, _)| *shard);
         Ok(second)

@@ -97,7 +97,7 @@ fn describe(Manifest { cluster, began_unix_seconds, unheard, contents, .. }: &Ma
     let but = match Vec::from_iter(unheard.iter().cloned()).join(", ") {
         regions if regions.is_empty() => regions,
         regions => format!(
-            ", but perhaps not the latest from {regions}, which could not be heard or reported a loss"
+            ", but perhaps not the latest from {regions}, which could not be heard, had not settled after a start, or reported a loss"
         ),
     };
     format!(

@@ -48,9 +48,12 @@ pub async fn on_host<T: Send + 'static>(
 }
 
 pub async fn survey(node: &Node) -> Result<Survey, Error> {
-    let mut reaches = Vec::new();
+    let (mut reaches, mut settled) = (Vec::new(), BTreeSet::new());
     let ask_all = async {
         for worker in 0..node.inboxes.all().len() {
+            // This comes first: a reach from before a replica has settled may lack what it has got back since.
+            let shards = on_host(node, worker, |host| host.status().shards).await;
+            settled.extend(shards.iter().filter(|it| it.settled).map(|it| it.shard));
             loop {
                 match on_host(node, worker, |host| host.reaches()).await {
                     Some(found) => break reaches.extend(found),
@@ -74,6 +77,7 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
         shards: map.shards.len() as u32,
         must_answer: must_answer.filter_map(|it| Some((it, map.member(it)?.region.clone()))).collect(),
         seated: map.shard_ids().filter(|shard| map.is_seated(node.id, *shard)).collect(),
+        settled,
         reaches,
     })
 }
