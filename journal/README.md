@@ -86,6 +86,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
 - [Hot lists made other lists' claims time out](bug-hot-lists-on-starved-nodes.md)
 - [The first copy of a remove came last, and took later adds for good](bug-late-first-copy.md)
+- [The first copy of a decrease came last, and took a later add](bug-late-first-copy-of-a-decrease.md)
 - [A leader kept its shard while only its heartbeats got through](bug-leader-behind-blocked-lanes.md)
 - [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md)
 - [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)

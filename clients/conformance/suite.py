@@ -449,6 +449,21 @@ class Conformance:
             self.post(region, verb, **terms, **dict(zip(["item", "quantity"], args)))
             self.shows(self.open(region), {"milk": left})
 
+    def test_a_decrease_does_not_end_while_a_node_would_still_take_a_copy_that_is_in_doubt(self):
+        gateway = self.gateway(["west"])
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.add("milk", 5)
+        ann.read()
+
+        def seconds_of_a_prompt_decrease():
+            gateway.script("dropped")
+            report = ann.start(call("change", "milk", -1)).result(PATIENCE)
+            self.assertIn("answer", report)
+            return not gateway.log()[0].get("only_seen") and (report["answered_us"] - report["sent_us"]) / 1e6
+
+        # A node takes such a copy for 2 s, and may then wait 1 s for the list.
+        self.assertGreater(eventually("a first copy is not late", seconds_of_a_prompt_decrease), 2.9)
+
     def test_a_remove_takes_what_its_replica_has_though_the_session_was_not_shown_it(self):
         ann = self.open("west")
         ann.read()

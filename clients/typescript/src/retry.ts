@@ -5,7 +5,15 @@
 import { Moment, plainId, type Clock } from "./clock.js";
 import { Failed, Refused, Unknown, type Code } from "./errors.js";
 import type { Answer, Body, Node } from "./node.js";
-import { FirstCopies, handoverText, isTooOldToRepeat, needsOnlySeen, type FirstCopy, type Handover } from "./repeats.js";
+import {
+  DECREASE_LANDS_WITHIN_MS,
+  FirstCopies,
+  handoverText,
+  isTooOldToRepeat,
+  needsOnlySeen,
+  type FirstCopy,
+  type Handover,
+} from "./repeats.js";
 
 export type Kind = "read" | "watch" | "edit" | "ordered";
 
@@ -76,6 +84,11 @@ export class Call {
     return this.kind === "edit" || this.kind === "ordered";
   }
 
+  /** Whether its latest copy takes from whatever its replica has when it arrives. */
+  get isUnlimitedDecrease(): boolean {
+    return this.first?.takes === "part" && !this.onlySeen;
+  }
+
   /** What to throw at the caller. */
   error(last: unknown): unknown {
     if (!(last instanceof Failed)) return last;
@@ -121,11 +134,19 @@ export class Cluster {
   async send<A extends Answer>(call: Call, path: string, body: Body | undefined, expected: string): Promise<A> {
     if (call.hasEffect) call.id ||= this.clock.newId(call.made.ageMs);
     const attempts = new Attempts(this, call);
+    let mayLandUntil = 0;
     for (;;) {
       const copy = body && call.hasEffect ? call.copyOf(body) : body;
+      const sent = performance.now();
       try {
-        return await attempts.node.ask<A>(path, copy, expected, attempts.timeoutMs);
+        const answer = await attempts.node.ask<A>(path, copy, expected, attempts.timeoutMs);
+        const waitMs = Math.min(mayLandUntil, call.until) - performance.now();
+        if (waitMs > 0) await sleep(waitMs);
+        return answer;
       } catch (failure) {
+        if (failure instanceof Failed && leavesDoubt(failure.code) && call.isUnlimitedDecrease) {
+          mayLandUntil = sent + DECREASE_LANDS_WITHIN_MS;
+        }
         await attempts.failed(failure);
       }
     }

@@ -30,7 +30,7 @@ pub trait CallExt {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Takes {
     Nothing,
-    /// A decrease. Sent again, it takes no more than before.
+    /// A decrease. Sent again at once, it takes no more than before.
     Part,
     /// A `remove` or a `set`. Sent again, it could take what has been added since.
     All,
@@ -51,6 +51,11 @@ pub(crate) fn unlimited_removal(call: &Call) -> Option<(&str, &str)> {
         Call::Set(request) if !request.only_seen => Some((&request.list, &request.item)),
         _ => None,
     }
+}
+
+/// Whether it is a decrease that would take from whatever its replica has when it arrives.
+pub(crate) fn is_unlimited_decrease(call: &Call) -> bool {
+    matches!(call, Call::Change(change) if change.by < 0 && !change.only_seen)
 }
 
 /// An edit that changes nothing. Its answer's token covers all that the replica has of the list.

@@ -8,6 +8,9 @@
 //! client sends it with `only_seen` too. To take what its replica has all the same, it carries the token of a read
 //! that is made for it.
 //!
+//! A decrease cannot go that way, since with `only_seen` it would not add up with concurrent changes. Instead nodes refuse
+//! a copy that comes late, and a call does not end while a copy that is in doubt could still be taken.
+//!
 //! A repeat in another process needs the same terms. They travel as a [`Handover`], in the token of the call's error.
 
 use std::collections::{HashMap, VecDeque};
@@ -25,6 +28,8 @@ use crate::clock::{Clock, Moment, parse_id};
 pub(crate) const REPEAT_EDITS_FOR: Duration = Duration::from_secs(50);
 /// An edit that leaves later than this may meet what its caller could not have meant.
 pub(crate) const LATE_AFTER: Duration = Duration::from_secs(1);
+/// For how long after it has left a node may take a decrease without `only_seen`: 2 s for the way, and 1 s to get the list.
+pub(crate) const DECREASE_LANDS_WITHIN: Duration = Duration::from_secs(3);
 /// A list that was read only for `only_seen` serves the decreases that follow this closely.
 pub(crate) const GLANCE_LASTS: Duration = Duration::from_secs(1);
 /// Further than any node lets an id be ahead of its clock.

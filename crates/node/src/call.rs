@@ -31,7 +31,7 @@ pub struct Call {
     /// The nodes that have had it and could not serve it.
     pub tried: SmallVec<[NodeId; 4]>,
     /// How long it took to reach the first node, if the client said when it sent it.
-    pub held_up_millis: u64,
+    pub held_up_millis: Option<u64>,
     /// When the first node took it, by the clock of the node that has it now. None for a node's own call.
     pub taken_unix_millis: Option<u64>,
 }
@@ -45,7 +45,7 @@ impl Call {
             action,
             awaits_change: false,
             tried: SmallVec::new(),
-            held_up_millis: 0,
+            held_up_millis: None,
             taken_unix_millis: None,
         }
     }

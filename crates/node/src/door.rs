@@ -118,7 +118,7 @@ impl<'a> Door<'a> {
         }
         // The client goes by this node's clock, so it does not matter what the other regions' show.
         let held_up_millis =
-            sent_unix_millis(request).map_or(0, |sent| self.rules.now_unix_millis.saturating_sub(sent));
+            sent_unix_millis(request).map(|sent| self.rules.now_unix_millis.saturating_sub(sent));
         Ok(Call { held_up_millis, taken_unix_millis: Some(self.rules.now_unix_millis), ..call })
     }
 

@@ -7,6 +7,9 @@ for a caller who makes it again under its id.
 The first copy is as dangerous: it may be held up on its way, and arrive after a repeat has been answered. So it too goes
 with `only_seen`. To take what its replica has all the same, it carries the token of a read that is made for it.
 
+A decrease cannot go that way, since with `only_seen` it would not add up with concurrent changes. Instead nodes refuse
+a copy that comes late, and a call does not end while a copy that is in doubt could still be taken.
+
 A repeat in another process needs the same terms. They travel as a `Handover`, in the token of the call's `Unknown`.
 """
 
@@ -25,6 +28,8 @@ Takes = Literal["nothing", "part", "all"]
 REPEAT_EDITS_FOR_SECONDS = 50.0
 # An edit that leaves later than this may meet what its caller could not have meant.
 LATE_AFTER_SECONDS = 1.0
+# For how long after it has left a node may take a decrease without `only_seen`: 2 s for the way, and 1 s to get the list.
+DECREASE_LANDS_WITHIN_SECONDS = 3.0
 # A list that was read only for `only_seen` serves the decreases that follow this closely.
 GLANCE_LASTS_SECONDS = 1.0
 # Further than any node lets an id be ahead of its clock.

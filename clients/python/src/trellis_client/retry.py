@@ -13,7 +13,7 @@ from .clock import Clock, Moment, plain_id
 from .errors import Failed, Refused, TrellisError, Unknown
 from .forks import PerProcess
 from .node import Json, Node
-from .repeats import FirstCopies, FirstCopy, Handover
+from .repeats import DECREASE_LANDS_WITHIN_SECONDS, FirstCopies, FirstCopy, Handover
 
 Kind = Literal["read", "watch", "edit", "ordered"]
 
@@ -62,6 +62,10 @@ class Call:
     def may_be_repeat(self) -> bool:
         return self.in_doubt or self.is_given
 
+    def is_unlimited_decrease(self) -> bool:
+        """Whether its latest copy takes from whatever its replica has when it arrives."""
+        return self.first is not None and self.first.takes == "part" and not self.only_seen
+
     def error(self, last: Failed) -> TrellisError:
         # After `id_reused` the id is another request's, so this one can never have run under it.
         if self.in_doubt or (self.is_given and last.code != "id_reused"):
@@ -86,13 +90,20 @@ class Cluster:
         """Raises the last attempt's `Failed`, which `call.error` turns into the caller's."""
         if call.kind != "read" and not call.id:
             call.id = self.clock.new_id(call.made.age())
-        attempts = Attempts(self, call)
+        attempts, may_land_until = Attempts(self, call), 0.0
         while True:
             this_copy = body if body is None or call.kind == "read" else _copy_of(call, body)
+            sent = time.monotonic()
             try:
-                return attempts.node.ask(path, this_copy, expected, attempts.timeout())
+                answer = attempts.node.ask(path, this_copy, expected, attempts.timeout())
             except Failed as failure:
+                if failure.code in DOUBTFUL and call.is_unlimited_decrease():
+                    may_land_until = sent + DECREASE_LANDS_WITHIN_SECONDS
                 attempts.failed(failure)
+            else:
+                if (wait := min(may_land_until, call.until) - time.monotonic()) > 0:
+                    time.sleep(wait)
+                return answer
 
 
 def _copy_of(call: Call, body: Json) -> Json:

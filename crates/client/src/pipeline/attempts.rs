@@ -13,7 +13,7 @@ use crate::call::{self, Takes};
 use crate::clock::parse_id;
 use crate::link::State;
 use crate::retry::{self, Next, Standing};
-use crate::terms::{LATE_AFTER, REPEAT_EDITS_FOR, Terms};
+use crate::terms::{DECREASE_LANDS_WITHIN, LATE_AFTER, REPEAT_EDITS_FOR, Terms};
 use crate::{Attempt, CallExt, Error, Route};
 
 /// A node answers every request within five seconds, if only with `unknown`.
@@ -30,6 +30,8 @@ pub(super) struct Pending<T> {
     /// The link that may hold a copy of this edit.
     prefer: Option<usize>,
     in_doubt: bool,
+    /// Until then a copy of this decrease may still be taken, so the call must not end.
+    may_land_until: Option<Instant>,
     met_no_replica: bool,
     last_error: Option<Box<trellis_api::Error>>,
     /// The token that the call came with, once `terms.found` or `terms.seen` has taken its place.
@@ -55,6 +57,7 @@ impl<T> Pending<T> {
             avoid: SmallVec::new(),
             prefer: None,
             in_doubt: false,
+            may_land_until: None,
             met_no_replica: false,
             last_error: None,
             displaced_token: None,
@@ -216,7 +219,7 @@ impl<T> Pipeline<T> {
                 self.retry(key, link, error, now);
             }
             mut answer => {
-                let Pending { context, submission, terms, in_doubt, displaced_token, precedes, .. } =
+                let Pending { context, submission, terms, in_doubt, may_land_until, displaced_token, precedes, .. } =
                     self.pending.remove(key);
                 // The owner will take this token to cover the one that it submitted, as `found` does and `seen` need not.
                 if let Some(displaced) =
@@ -227,10 +230,11 @@ impl<T> Pipeline<T> {
                 }
                 self.retries.earn(submission.call.is_ordered());
                 let (call, node) = (submission.call, Some(self.router.links[link].member.clone()));
-                self.finish(
-                    Finished { context, call, result: Ok(answer), repeated: in_doubt, node },
-                    precedes,
-                );
+                let finished = Finished { context, call, result: Ok(answer), repeated: in_doubt, node };
+                match may_land_until.filter(|until| *until > now) {
+                    Some(until) => self.held_back.push((until.min(terms.deadline), finished)),
+                    None => self.finish(finished, precedes),
+                }
             }
         }
     }
@@ -243,6 +247,12 @@ impl<T> Pipeline<T> {
         let pending = &mut self.pending[key];
         let call = &pending.submission.call;
         pending.in_doubt |= retry::leaves_doubt(code) && (call.is_edit() || call.is_ordered());
+        if let Place::Sent { at, .. } = pending.place
+            && retry::leaves_doubt(code)
+            && call::is_unlimited_decrease(call)
+        {
+            pending.may_land_until = Some(at + DECREASE_LANDS_WITHIN);
+        }
         pending.met_no_replica |= code == ErrorCode::NoReplica;
         pending.last_error = Some(Box::new(error));
         if pending.terms.deadline <= now {

@@ -69,6 +69,8 @@ pub struct Pipeline<T> {
     retries: Budget,
     /// The keys of the calls that wait for their next attempt.
     waiting: Vec<usize>,
+    /// Answered decreases, each until no other copy of it can be taken.
+    held_back: Vec<(Instant, Finished<T>)>,
     finished: Vec<Finished<T>>,
     pub(crate) clock: Arc<Clock>,
     /// Whether anyone still waits for a call. If not, it gets no further attempt.
@@ -87,7 +89,7 @@ impl<T> Pipeline<T> {
         }
         let mut ticker = tokio::time::interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (pending, retries, waiting, finished) = Default::default();
+        let (pending, retries, waiting, held_back, finished) = Default::default();
         let mut pipeline = Self {
             options,
             router,
@@ -98,6 +100,7 @@ impl<T> Pipeline<T> {
             serial: 0,
             retries,
             waiting,
+            held_back,
             finished,
             clock: Arc::default(),
             is_wanted: |_| true,
@@ -116,11 +119,11 @@ impl<T> Pipeline<T> {
     }
 
     pub fn in_flight(&self) -> usize {
-        self.pending.len()
+        self.pending.len() + self.held_back.len()
     }
 
     pub fn has_room(&self) -> bool {
-        self.pending.len() < self.options.max_in_flight
+        self.in_flight() < self.options.max_in_flight
     }
 
     /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
@@ -304,6 +307,7 @@ impl<T> Pipeline<T> {
             }
         }
         self.resume_waiting(now);
+        self.finished.extend(self.held_back.extract_if(.., |(until, _)| *until <= now).map(|(_, call)| call));
         if self.ticks.is_multiple_of(TICKS_PER_SWEEP) {
             self.expire_attempts(now);
             self.router.rank_regions();

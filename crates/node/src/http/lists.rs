@@ -111,8 +111,8 @@ fn target<N, O>(names: Names<N>, options: Options<O>) -> Result<(N, O), Error> {
     Ok((names, options))
 }
 
-// With the time, a copy that a gateway held up is refused and does not count twice; its cost was not measured. Off,
-// since only the client can say it. Send it with every edit that may be repeated, as the libraries do. See
+// With the time, a copy that a gateway held up is refused, and neither counts twice nor takes a later add; its cost was
+// not measured. Off, since only the client can say it. Send it with every edit that may be repeated, as the libraries do. See
 // journal/bug-first-copy-in-a-paused-node.md.
 /// 0 if the client does not say.
 fn sent_unix_millis(headers: &HeaderMap) -> u64 {

@@ -6,10 +6,14 @@
 //! The time in the id cannot settle this alone, since a device's clock may be wrong and its edits must still be taken.
 //! So an edit is refused only if there is other evidence of a delay, and the id is not plainly young. That is a stall of
 //! this worker, or the time of sending. A client that has that time wrong learns the right one from the refusal.
+//!
+//! A decrease without `only_seen` does harm much sooner: it takes from whatever was added while it was held up. So one that
+//! says when it was sent is taken only if it is prompt. Its client then knows when no copy can be taken any more.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trellis_lattice::list::{self, Edit};
 use trellis_mesh::{Clock, NodeId};
 use trellis_replica::Action;
 
@@ -50,19 +54,34 @@ impl Delays {
         }
     }
 
-    pub fn may_count_twice(&mut self, call: &Call, now: Duration, clock: &Clock) -> bool {
+    pub fn is_held_up(&mut self, call: &Call, now: Duration, clock: &Clock) -> bool {
+        self.may_count_twice(call, now, clock) || may_take_a_later_add(call, clock)
+    }
+
+    fn may_count_twice(&mut self, call: &Call, now: Duration, clock: &Clock) -> bool {
         // An edit that only its writer and number name is remembered for 30 days.
         let Action::Edit { id: Some(id), .. } = call.action else { return false };
         self.note_running(now);
         let (stall, until) = self.stall;
-        // A stamp from the future was made by another clock, and says as little for the edit as an old one.
-        let since_taken = call.taken_unix_millis.map_or(0, |then| then.abs_diff(clock.wall_micros / 1000));
-        let delay = Duration::from_millis(call.held_up_millis.saturating_add(since_taken))
-            .max(if now < until { stall } else { Duration::ZERO });
+        let delay = delay_by_stamps(call, clock).max(if now < until { stall } else { Duration::ZERO });
         let age = Duration::from_millis(id.unix_millis().abs_diff(clock.wall_micros / 1000));
         // The longer the delay, the more likely an id only looks young because its device's clock is fast.
         delay > MAX_UNNOTICED && age > REPEAT_WINDOW.saturating_sub(delay).max(JUST_MADE)
     }
+}
+
+fn may_take_a_later_add(call: &Call, clock: &Clock) -> bool {
+    let Action::Edit { only_seen: false, edit, .. } = &call.action else { return false };
+    call.held_up_millis.is_some()
+        && delay_by_stamps(call, clock) > MAX_UNNOTICED
+        && call.key.kind() == Some(list::KIND)
+        && matches!(Edit::decode(edit), Ok(Edit::Change { by: ..0, .. }))
+}
+
+fn delay_by_stamps(call: &Call, clock: &Clock) -> Duration {
+    // A stamp from the future was made by another clock, and says as little for the edit as an old one.
+    let since_taken = call.taken_unix_millis.map_or(0, |then| then.abs_diff(clock.wall_micros / 1000));
+    Duration::from_millis(call.held_up_millis.unwrap_or(0).saturating_add(since_taken))
 }
 
 /// The clocks of the nodes that calls are passed on to, as their latest answers showed them.
@@ -102,7 +121,7 @@ pub fn restamped(call: &Call, lead: i64) -> Call {
 
 #[cfg(test)]
 mod tests {
-    use trellis_lattice::{Key, list};
+    use trellis_lattice::Key;
     use trellis_replica::RequestId;
 
     use super::*;
@@ -134,7 +153,7 @@ mod tests {
     }
 
     fn refuses(delays: &mut Delays, call: Call, clock: Clock) -> bool {
-        delays.may_count_twice(&call, clock.uptime, &clock)
+        delays.is_held_up(&call, clock.uptime, &clock)
     }
 
     #[test]
@@ -172,7 +191,7 @@ mod tests {
         let unheard = Clock { passed_micros: 0, passed_everywhere_micros: 0, ..at(180) };
         assert!(refuses(
             &mut running_until(180),
-            Call { held_up_millis: 80_000, ..edit(100, None) },
+            Call { held_up_millis: Some(80_000), ..edit(100, None) },
             unheard
         ));
     }
@@ -181,6 +200,22 @@ mod tests {
     fn an_edit_that_was_held_up_between_nodes_is_refused_while_a_regions_clock_is_unheard() {
         let unheard = Clock { passed_everywhere_micros: 0, ..at(180) };
         assert!(refuses(&mut running_until(180), edit(100, Some(100)), unheard), "the late copy is taken");
+    }
+
+    #[test]
+    fn a_decrease_that_says_when_it_was_sent_is_taken_only_if_it_is_prompt_or_says_only_seen() {
+        let is_refused = |by, only_seen, held_up_millis, arrived| {
+            let mut call = Call { held_up_millis, ..edit(177, Some(arrived)) };
+            let Action::Edit { only_seen: flag, edit, .. } = &mut call.action else { unreachable!() };
+            (*flag, *edit) = (only_seen, Edit::Change { item: "milk", by }.encode());
+            refuses(&mut running_until(180), call, at(180))
+        };
+        assert!(is_refused(-1, false, Some(3000), 180), "held up before the first node");
+        assert!(is_refused(-1, false, Some(0), 177), "held up after it");
+        assert!(!is_refused(-1, false, Some(1000), 180));
+        assert!(!is_refused(-1, true, Some(3000), 180));
+        assert!(!is_refused(-1, false, None, 177));
+        assert!(!is_refused(1, false, Some(3000), 180));
     }
 
     #[test]

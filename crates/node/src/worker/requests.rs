@@ -66,7 +66,7 @@ impl Worker {
         awaits: Awaits,
         request @ Tagged { list, call, .. }: &Tagged,
     ) -> Result<Option<Wait>, Overload> {
-        if self.may_count_twice(call) {
+        if self.is_held_up(call) {
             return Err(Overload::HeldUp);
         }
         let account = self.replies.account(reply);
@@ -96,8 +96,8 @@ impl Worker {
     }
 
     /// It reads the clocks afresh, since the process may have been paused in the middle of this turn.
-    fn may_count_twice(&mut self, call: &Call) -> bool {
-        call.may_take_effect() && self.delays.may_count_twice(call, uptime(), &self.node.clock())
+    fn is_held_up(&mut self, call: &Call) -> bool {
+        call.may_take_effect() && self.delays.is_held_up(call, uptime(), &self.node.clock())
     }
 
     /// What the account is charged for as long as the request waits.
@@ -179,7 +179,7 @@ impl Worker {
                 return;
             }
             for pending in ready {
-                if self.may_count_twice(&pending.call) {
+                if self.is_held_up(&pending.call) {
                     self.fail(&pending, &Overload::HeldUp.into());
                     continue;
                 }

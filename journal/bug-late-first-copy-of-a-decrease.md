@@ -1,0 +1,45 @@
+# The first copy of a decrease came last, and took a later add
+
+Status: fixed for a copy that says when it was sent, as the libraries' do. It is open for one that does not.
+
+## How it showed
+
+A tester of the client libraries found it, in all three. A list had milk 5. Ann's `change -1` was held up on its way to west, her library
+repeated it at east behind a cut, and the call returned. Bob then removed the milk at west and added 1. The first copy arrived and took that.
+Bob's claim got `absent`. If he checked out before the heal, his milk was on no receipt and no list.
+
+## Cause
+
+A decrease names the increases that its replica has when it arrives. The libraries judged only whether a copy *left* late,
+and nodes refused a late copy only if it could count twice, which takes about a minute.
+
+## Fix
+
+A node refuses a decrease without `only_seen` that says when it was sent, and is over 2 s late (`node/src/worker/delays.rs`). A library that has
+such a copy in doubt sends the repeat at once as before, but returns no sooner than 3 s after that copy left. The third second is for a replica that waits for the list.
+So any copy that is taken is taken during the call.
+
+| Weighed | Set aside because |
+|---|---|
+| Send every decrease with `only_seen`, as [a remove](bug-late-first-copy.md) | It would no longer add up with concurrent changes: `5 ‖ (-3, +7)` would give 12. |
+| Put off the repeat rather than the answer | It would then be late, and go with `only_seen`, after every crash of a node. |
+| Let the node treat a late copy as `only_seen` | A wrong clock would then make decreases take too little, without a word. |
+
+## What is open
+
+A copy that does not say when it was sent looks like a new edit, so west must take it, [as it must a remove](bug-late-first-copy.md#what-cannot-be-fixed).
+The add returns when the copies meet, unless a checkout has taken both it and the first copy. A checkout leaves what the first copy of a *remove* hid.
+For a decrease it would have to leave a part of an add. That has not been tried.
+
+A library cannot wait past its deadline, or for a copy that an earlier call sent. The wait is also short by as much as the library has the node's clock wrong,
+which is at most a round trip once it has heard that node.
+
+## Test
+
+`tests/cases/libraries-06-late-first-copy-of-a-decrease`, `edits-16-late-first-copy-of-a-decrease`, a unit test in `delays.rs`, and
+`test_a_decrease_does_not_end_while_a_node_would_still_take_a_copy_that_is_in_doubt` in `clients/conformance/suite.py`. The variant `edits-16-…:unstamped` is expected to fail.
+
+## Cost
+
+A decrease that is under way when its connection breaks takes 3 s. One that spends over 2 s on its way or in a node's queue is refused once,
+and sent again with `only_seen`. A call that is passed on says whether it was stamped, within version 6 between nodes. Not measured.
