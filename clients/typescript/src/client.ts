@@ -10,7 +10,7 @@ export interface ClientOptions {
   // This and a `fetch` that trusts the authority gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
   // (docs/performance.md), and the client's cost was not measured. Off, since a node without [tls] speaks no TLS;
   // give them for any node that has it. See journal/security.md.
-  /** Sent as a bearer. */
+  /** Sent as a bearer, so every URL must begin with `https://`. */
   credential?: string;
   /** How long a call may take, retries included. An edit that may have arrived is sent again for at most 50 s. */
   deadlineMs?: number;

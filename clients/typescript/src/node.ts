@@ -36,6 +36,7 @@ export class Node {
 
   constructor(url: string, fetch: Fetch, credential: string | undefined, clock: Clock) {
     if (!/^https?:\/\//.test(url)) throw new TypeError(`${url} must begin with http:// or https://`);
+    if (credential && !url.startsWith("https:")) throw new TypeError(`${url} would get the credential without TLS`);
     this.#url = new URL(url).href.replace(/\/$/, "");
     this.#fetch = (url, request) => fetch(url, request);
     this.#headers = credential ? { authorization: `Bearer ${credential.trim()}` } : {};

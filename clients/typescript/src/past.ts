@@ -43,6 +43,8 @@ export class Past {
   /** A slow call's list may be older than one that came before it, so those of concurrent calls are all kept. */
   readonly #shown = new Map<string, number>();
   #resumed?: string;
+  /** A request that left before this mark may lack an edit that another session numbered. */
+  #foreignMark = NOTHING_SENT;
   readonly #writer = randomHex(8);
   #edits = 0;
   #joining?: Promise<Carried>;
@@ -71,6 +73,7 @@ export class Past {
     if (writer === this.#writer) return;
     this.#shown.clear();
     this.#resumed = this.token || undefined;
+    this.#foreignMark = this.#mark;
   }
 
   placeEdit(): Place {
@@ -155,7 +158,8 @@ export class Past {
     if (!this.#marks.has(token)) this.#marks.set(token, ++this.#mark);
     if (!showsList) return;
     drop(this.#shown, sent);
-    if (!this.#shown.has(token)) this.#shown.set(token, this.#mark);
+    const shown = sent < this.#foreignMark && this.#resumed ? `${this.#resumed},${token}` : token;
+    if (!this.#shown.has(shown)) this.#shown.set(shown, this.#mark);
   }
 }
 

@@ -30,6 +30,13 @@ export const FINAL = new Set<Code>([
 ]);
 /** Another node may well serve what one has failed with these. */
 const LOCAL = new Set<Code>(["unknown", "no_majority", "behind", "no_replica", "disk_full"]);
+/**
+ * A browser sends a request again by itself if a connection closes before the answer, and tells nobody. So a refusal there
+ * may be of a second copy. Only the `fetch` of Node.js is known not to.
+ */
+const RESENDS_UNSEEN = typeof navigator !== "undefined" && !/^Node\.js/.test(navigator.userAgent);
+/** Whichever node got the first copy refused that too. */
+const OF_EVERY_COPY = new Set<Code>(["invalid", "forbidden", "id_reused", "id_expired"]);
 /** A node answers within five seconds, if only with `unknown`. */
 const ATTEMPT_MS = 6000;
 /** More would turn an overload into a storm of retries. */
@@ -58,6 +65,8 @@ export class Call {
   found?: string;
   /** Some attempt may have taken effect, so only an answer can settle the call. */
   inDoubt = false;
+  /** Every attempt was refused, but a browser's own copy of one may not have been. It ends as early, though as `Unknown`. */
+  mayHaveUnseenCopy = false;
   /** Its copies now carry `first.seen` in place of the session's token. */
   onlySeen = false;
   /** Of an edit: the session's token when it was made. */
@@ -76,8 +85,12 @@ export class Call {
     this.isGiven = given !== undefined;
   }
 
+  get mayHaveLanded(): boolean {
+    return this.inDoubt || this.mayHaveUnseenCopy;
+  }
+
   get mayBeRepeat(): boolean {
-    return this.inDoubt || this.isGiven;
+    return this.mayHaveLanded || this.isGiven;
   }
 
   get hasEffect(): boolean {
@@ -93,7 +106,7 @@ export class Call {
   error(last: unknown): unknown {
     if (!(last instanceof Failed)) return last;
     // After `id_reused` the id is another request's, so this one can never have run under it.
-    if (this.inDoubt || (this.isGiven && last.code !== "id_reused")) {
+    if (this.mayHaveLanded || (this.isGiven && last.code !== "id_reused")) {
       const terms = this.first ?? this.handedOver;
       const token = [this.own, terms && handoverText(this.id, terms)].filter(Boolean).join(",");
       return new Unknown(this.id, last.code, last.message, token);
@@ -178,6 +191,7 @@ export class Attempts {
     const [{ call }, { code }, hasStayed] = [this, failure, this.#hasStayed];
     this.#count += 1;
     call.inDoubt ||= leavesDoubt(code) && call.hasEffect;
+    call.mayHaveUnseenCopy ||= RESENDS_UNSEEN && call.hasEffect && !OF_EVERY_COPY.has(code);
     this.#missesReplica ||= code === "no_replica";
     this.#tried.add(this.node);
     this.#hasStayed = false;

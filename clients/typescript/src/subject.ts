@@ -92,7 +92,7 @@ export abstract class Subject {
         this.#past.takeForeignEdit(call.first.writer);
         return { id: answer.id };
       } catch (failure) {
-        if (call.inDoubt) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
+        if (call.mayHaveLanded) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
         throw failure;
       }
     });

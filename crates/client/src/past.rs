@@ -36,6 +36,8 @@ struct State {
     shown: VecDeque<(Arc<str>, Sent)>,
     /// The tokens that the caller gave.
     resumed: Option<Arc<str>>,
+    /// A request that left before this mark may lack what `resumed` covers.
+    resumed_mark: Sent,
     /// The edits in doubt that came with them.
     handovers: Vec<Handover>,
     writer: Option<Arc<str>>,
@@ -201,8 +203,12 @@ impl State {
         self.tokens.answered(sent, token);
         if shows_list {
             self.drop_shown(sent);
-            if self.shown.back().is_none_or(|(last, _)| **last != *token) {
-                self.shown.push_back((token.into(), self.tokens.mark()));
+            let shown: Arc<str> = match self.resumed.as_ref().filter(|_| sent < self.resumed_mark) {
+                Some(resumed) => format!("{resumed},{token}").into(),
+                None => token.into(),
+            };
+            if self.shown.back().is_none_or(|(last, _)| *last != shown) {
+                self.shown.push_back((shown, self.tokens.mark()));
             }
         }
     }
@@ -211,6 +217,7 @@ impl State {
     fn outgrow_shown(&mut self) {
         self.shown.clear();
         self.resumed = Some(self.tokens.send().0.into());
+        self.resumed_mark = self.tokens.mark();
     }
 
     fn lose(&mut self, sent: Sent) {
@@ -268,6 +275,20 @@ mod tests {
         let glance = || past.glance(read(), Duration::ZERO);
         assert_eq!(tokio::join!(glance(), glance(), glance()), ("1".into(), "2".into(), "2".into()));
         assert_eq!(past.glance(read(), Duration::from_secs(3600)).await, "2");
+    }
+
+    #[tokio::test]
+    async fn a_list_that_was_asked_for_before_another_writers_edit_does_not_hide_it_from_a_repeated_remove() {
+        let past = Past::default();
+        past.resume("opened");
+        let before = past.state().tokens.mark();
+        past.answered(before, "added", false).await;
+        past.take_edit_of("another writer");
+        past.answered(before, "older", true).await;
+        assert_eq!(past.place_edit().shown, Shown::Lists("added,older".into()));
+        let after = past.state().tokens.mark();
+        past.answered(after, "newer", true).await;
+        assert_eq!(past.place_edit().shown, Shown::Lists("newer".into()));
     }
 
     #[tokio::test]

@@ -34,6 +34,13 @@ export async function post(url, body) {
   return (await send(url, request, String(Math.random()))).json();
 }
 
+/** A UUIDv7. A browser sends a request again by itself if a connection closes, and without an id an edit would count twice. */
+export function newId() {
+  const random = [...crypto.getRandomValues(new Uint8Array(9))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${random.slice(0, 3)}-8${random.slice(3, 6)}-${random.slice(6)}`;
+}
+
 export const listUrl = (member, list) => `${member.url}/v1/lists/${encodeURIComponent(list)}`;
 
 /** Calls `show` with each state of a list from `token` on, and `fail` with each interruption, until `signal` aborts. */

@@ -1,6 +1,6 @@
 // One shopper of the demo: a session at one node, and a log of what each request came to.
 
-import { Failure, listUrl, post, watch } from "./api.js";
+import { Failure, listUrl, newId, post, watch } from "./api.js";
 import { html, milliseconds, setPill } from "./dom.js";
 import { drawItems } from "./items.js";
 
@@ -88,7 +88,8 @@ export class Shopper {
     const [sent, began, isEdit] = [[...this.#tokens], performance.now(), EDITS.includes(verb)];
     let line;
     try {
-      const answer = await post(`${listUrl(this.member, this.list)}/${verb}`, { ...fields, token: sent.join(",") });
+      const body = { ...fields, ...(isEdit && { id: newId() }), token: sent.join(",") };
+      const answer = await post(`${listUrl(this.member, this.list)}/${verb}`, body);
       sent.forEach((token) => this.#tokens.delete(token));
       this.#tokens.add(answer.token);
       this.#watchAnew();

@@ -40,11 +40,13 @@ MOST_IDLE_CONNECTIONS = 32
 
 class Node:
     def __init__(self, address: str, tls: ssl.SSLContext | None, credential: str | None, clock: Clock) -> None:
-        url = urlsplit(address if "://" in address else f"{'https' if tls else 'http'}://{address}")
+        url = urlsplit(address if "://" in address else f"{'https' if tls or credential else 'http'}://{address}")
         if url.scheme not in ("http", "https") or not url.hostname:
             raise ValueError(f"{address!r} is neither a host:port nor an HTTP URL")
         if tls and url.scheme == "http":
             raise ValueError(f"{address!r} would not use the CA file; write it with https://")
+        if credential and url.scheme == "http":
+            raise ValueError(f"{address!r} would get the credential without TLS; write it with https://")
         self._address, self._clock = address, clock
         self._host, self._port, self._root = url.hostname, url.port, url.path.rstrip("/")
         self._tls = (tls or ssl.create_default_context()) if url.scheme == "https" else None

@@ -52,6 +52,8 @@ class Past:
         self._resumed = resumed or None
         # A slow call's list may be older than one that came before it, so those of concurrent calls are all kept.
         self._shown: OrderedDict[str, int] = OrderedDict()
+        # A request that left before this mark may lack an edit that another session numbered.
+        self._foreign_mark = NOTHING_SENT
         self._writer, self._edits = secrets.token_hex(8), 0
         self._joining, self._joined = threading.Lock(), ("", NOTHING_SENT)
         self._glancing, self._glanced = threading.Lock(), ("", -math.inf)
@@ -79,7 +81,7 @@ class Past:
         with self._lock:
             if writer != self._writer:
                 self._shown.clear()
-                self._resumed = self.token() or None
+                self._resumed, self._foreign_mark = self.token() or None, self._mark
 
     def place_edit(self) -> Place:
         with self._lock:
@@ -157,6 +159,8 @@ class Past:
         _drop(self._marks, sent)
         if shows_list:
             _drop(self._shown, sent)
+            if sent < self._foreign_mark and self._resumed:
+                token = f"{self._resumed},{token}"
             self._shown.setdefault(token, self._mark)
 
     def _replace(self, joined: str, sent: int) -> None:

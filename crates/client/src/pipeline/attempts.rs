@@ -219,8 +219,16 @@ impl<T> Pipeline<T> {
                 self.retry(key, link, error, now);
             }
             mut answer => {
-                let Pending { context, submission, terms, in_doubt, may_land_until, displaced_token, precedes, .. } =
-                    self.pending.remove(key);
+                let Pending {
+                    context,
+                    submission,
+                    terms,
+                    in_doubt,
+                    may_land_until,
+                    displaced_token,
+                    precedes,
+                    ..
+                } = self.pending.remove(key);
                 // The owner will take this token to cover the one that it submitted, as `found` does and `seen` need not.
                 if let Some(displaced) =
                     displaced_token.filter(|token| !token.is_empty() && terms.found.is_none())

@@ -106,6 +106,20 @@ test("a gateway's error is no refusal, and a shopper's list follows on from each
   await ann.getByText("Ann has it").waitFor();
 });
 
+test("an edit that the browser sends twice counts once", async (context) => {
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  const ann = page.locator("#ann");
+  await eventually(async () => (await items(ann)()).length > 0, true);
+  await page.route(/\/add$/, async (route) => {
+    await route.fetch();
+    await route.fulfill({ response: await route.fetch() });
+  });
+  await add(ann, "rice");
+  await ann.getByText("Added rice").waitFor();
+  await press(ann, "Claim rice");
+  await eventually(async () => (await items(ann)()).filter((row) => row.startsWith("rice")), ["rice | Ann has it | 1"]);
+});
+
 test("any node serves it, a list is shown live and as text, and the plots follow the traffic", async (context) => {
   const page = await open(context, `http://${demo.nodes[3].http.replace("127.0.0.1", "localhost")}/console`);
   const [card, name, markup] = [page.locator("#browser"), "a list/with?marks", "<img src=x onerror=alert(1)>"];
