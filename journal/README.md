@@ -118,6 +118,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [In a browser, a claim that had won was called refused](bug-browser-resent-a-refused-claim.md)
 - [Two libraries sent a credential without TLS](bug-credential-sent-in-clear.md)
 - [A `set` left an add that its own session had settled](bug-set-missed-a-settled-add.md)
+- [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
 - [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)

@@ -149,6 +149,11 @@ impl Expiry {
         self.horizon.as_millis() as u64
     }
 
+    /// A Unix millisecond that the present may have reached. Unlike the horizon, it does not fall back with slow clocks.
+    pub fn latest(&self) -> u64 {
+        self.horizon().max(self.present()).max(self.forgotten.end())
+    }
+
     /// The times of the ids whose outcomes every replica should have.
     ///
     /// Under clocks that were ahead, replicas may have dropped outcomes from a time that is yet to come. They need not agree
@@ -332,6 +337,16 @@ mod tests {
             [self.expiry.expired_before(), self.expiry.forgotten().end()]
                 .map(|millis| (self.now - HOUR).checked_sub(millis / 1000).expect("it is early"))
         }
+    }
+
+    #[test]
+    fn the_latest_time_does_not_fall_back_with_slow_clocks() {
+        let mut node = Node::start(0);
+        node.run(2 * HOUR, 0, 0);
+        let was = node.now;
+        node.now -= 2 * MONTH;
+        node.run(30 * HOUR, 0, 0);
+        assert!(node.expiry.latest() >= (was - HOUR) * 1000);
     }
 
     #[test]

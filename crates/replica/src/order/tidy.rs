@@ -209,6 +209,7 @@ impl<O: Object> Visit<'_, O> {
             // Edits whose origin died before its stream had brought them are in no replica's progress.
             seen.join(slot.object.seen(Point::Agreed));
         }
+        // A writer is dated by the latest and forgotten by the earliest, so that wrong clocks can only keep it for longer.
         let (earliest, wall) = (self.cx.expiry.horizon(), self.cx.clock.wall_micros / 1000);
         let day = |millis: u64| u32::try_from(millis / MILLIS_A_DAY).unwrap_or(u32::MAX);
         let stable = Cut {
@@ -216,7 +217,7 @@ impl<O: Object> Visit<'_, O> {
             turn: slot.turn_passed_at(passed_index),
             ended: Seen::default(),
             unfolded: self.replica.stability.allows_folding().then_some(UNFOLDED_EDITS),
-            days: (day(earliest), day(earliest.max(wall))),
+            days: (day(earliest), day(self.cx.expiry.latest().max(wall))),
         };
         // A dot that the shard has long had, and the object does not name, was retired.
         let is_ended = |dot: Dot| aged.seen.has(dot) || self.cx.destroyed.contains(&node_of(dot.origin));
