@@ -97,6 +97,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A repeated add can forgive a part of a later decrease](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
+- [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
@@ -118,7 +119,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [In a browser, a claim that had won was called refused](bug-browser-resent-a-refused-claim.md)
 - [Two libraries sent a credential without TLS](bug-credential-sent-in-clear.md)
 - [A `set` left an add that its own session had settled](bug-set-missed-a-settled-add.md)
-- [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
 - [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)

@@ -1,6 +1,6 @@
 # Two minutes of slow clocks made a list forget its writers
 
-Status: fixed
+Status: fixed, but for clocks that are all slow in a cluster's first hour.
 
 ## How it showed
 
@@ -16,12 +16,16 @@ But it came from the wall clock and the horizon of ids, and both fall back with 
 
 The day is also no earlier than the time that the node believed before, or than the ids that it has forgotten (`Expiry::latest`). Neither falls back in a cluster that is over an hour old.
 
-If all clocks go slow in a cluster's first hour, the nodes take the earlier time for the wrong one. The correction is then a leap ahead, which is believed after a day.
-That is one of [the limits of wrong clocks](../docs/guarantees.md#errors-and-retries), since it cannot be told from clocks that were right and leapt.
+## What is open
+
+If all clocks are slow at a cluster's founding or in its first hour, the nodes believe them. The correction is then a leap ahead, which is believed after a day,
+and the writers from before it look as old as the leap was long. To the nodes that is the same as machines that were suspended for so long.
+Ageing writers by running time alone would mend it. That changes what a collection carries, and has not been tried.
 
 ## Test
 
 `tests/cases/clocks-10-slow-clocks-forget-writers`, and `the_latest_time_does_not_fall_back_with_slow_clocks`.
+`known_issue_a_writer_is_forgotten_early_if_all_clocks_were_slow_in_the_first_hour` shows what is open, by the nodes' dates alone.
 
 ## Cost
 

@@ -350,6 +350,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a writer of yesterday looks a month old")]
+    fn known_issue_a_writer_is_forgotten_early_if_all_clocks_were_slow_in_the_first_hour() {
+        let mut node =
+            Node { expiry: Expiry::new(Duration::from_secs(HOUR), Duration::ZERO), ..Node::start(0) };
+        node.expiry.trust_clocks();
+        node.now -= 2 * MONTH;
+        node.run(600, 0, 0);
+        let dated = node.expiry.latest();
+        node.now += 2 * MONTH;
+        node.run(26 * HOUR, 0, 0);
+        assert!(node.expiry.horizon() < dated + MONTH * 1000, "a writer of yesterday looks a month old");
+    }
+
+    #[test]
     fn a_leap_of_any_clocks_expires_nothing_early() {
         for slowest_ahead in [0, MONTH] {
             let mut node = Node::start(0);
