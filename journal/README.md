@@ -91,6 +91,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md)
 - [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)
 - [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
+- [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)
 - [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
 - [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
@@ -119,6 +120,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [In a browser, a claim that had won was called refused](bug-browser-resent-a-refused-claim.md)
 - [Two libraries sent a credential without TLS](bug-credential-sent-in-clear.md)
 - [A `set` left an add that its own session had settled](bug-set-missed-a-settled-add.md)
+- [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
+- [A starting node let requests hang until it had recovered](bug-starting-node-let-requests-hang.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
 - [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)

@@ -516,7 +516,7 @@ class Conformance:
         ann.read(), ann.add("milk", 5)
         gateway.script("pass", "dropped", "forbidden")
         doubt = self.unknown("forbidden", lambda: ann.set("milk", 3))
-        self.assertRegex(doubt.token, rf"^[\w,-]+,edit\.{doubt.id}\.[0-9a-f]{{16}}\.2\.[\w-]+$")
+        self.assertRegex(doubt.token, rf"^[\w,-]+,edit\.{doubt.id}\.[0-9a-f]{{16}}\.2-\d{{13}}\.[\w-]+$")
         self.post("west", "add", item="milk", quantity=100)
         later = self.open_at(gateway.nodes, token=doubt.token, is_patient=True)
         later.set("milk", 3, id=doubt.id)

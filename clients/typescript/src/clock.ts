@@ -44,6 +44,10 @@ export class Moment {
     this.#wall = Date.now() - agoMs;
   }
 
+  get unixMs(): number {
+    return Math.max(0, Math.floor(this.#wall));
+  }
+
   /** By whichever clock makes it older. */
   get ageMs(): number {
     return Math.max(performance.now() - this.#monotonic, Date.now() - this.#wall);

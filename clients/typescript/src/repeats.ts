@@ -12,7 +12,7 @@
 //
 // A repeat in another process needs the same terms. They travel as a `Handover`, in the token of the call's `Unknown`.
 
-import type { Clock, Moment } from "./clock.js";
+import { Moment, type Clock } from "./clock.js";
 
 /** What an edit takes away of an item: a decrease takes a part, and a `remove` or `set` all. */
 export type Takes = "nothing" | "part" | "all";
@@ -50,20 +50,26 @@ export function isTooOldToRepeat({ made }: FirstCopy): boolean {
 /**
  * The terms of an edit in doubt, as one more part of a session's token. Every client writes and reads it alike.
  *
- * Its text is `edit.ID.WRITER.NUMBER`, and then each token of `seen` after a dot. No node's token has a dot.
+ * Its text is `edit.ID.WRITER.NUMBER-MADE`, and then each token of `seen` after a dot. No node's token has a dot.
  */
-export type Handover = Pick<FirstCopy, "writer" | "number" | "seen">;
+export type Handover = Pick<FirstCopy, "writer" | "number" | "seen"> & {
+  /** When the call was first made, by that device's clock. The time in the id may be from one node whose clock was ahead. */
+  made?: Moment;
+};
 
-export function handoverText(id: string, { writer, number, seen = "" }: Handover): string {
-  return ["edit", id, writer, number, ...seen.split(",").filter(Boolean)].join(".");
+const HANDOVER = /^edit\.([^.]+)\.([^.]+)\.([0-9]{1,15})(?:-([0-9]{1,15}))?(?:\.(.+))?$/;
+
+export function handoverText(id: string, { writer, number, made, seen = "" }: Handover): string {
+  return ["edit", id, writer, made ? `${number}-${made.unixMs}` : number, ...seen.split(",").filter(Boolean)].join(".");
 }
 
 /** The parts of a token that are for the nodes, and the handovers by their ids. */
 export function splitHandovers(token: string): { plain: string; handovers: Map<string, Handover> } {
   const [plain, handovers] = [new Array<string>(), new Map<string, Handover>()];
   for (const part of token.split(",")) {
-    const [, id, writer, number, seen] = /^edit\.([^.]+)\.([^.]+)\.([0-9]{1,15})(?:\.(.+))?$/.exec(part) ?? [];
-    if (id && writer) handovers.set(id, { writer, number: Number(number), seen: seen?.replace(/\./g, ",") });
+    const [, id, writer, number, madeMs, seen] = HANDOVER.exec(part) ?? [];
+    const made = madeMs ? new Moment(Date.now() - Number(madeMs)) : undefined;
+    if (id && writer) handovers.set(id, { writer, number: Number(number), made, seen: seen?.replace(/\./g, ",") });
     else plain.push(part);
   }
   return { plain: plain.join(","), handovers };

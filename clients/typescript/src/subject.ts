@@ -154,7 +154,8 @@ export abstract class Subject {
     }
     if (call.isGiven) {
       if (clock.isAhead(call.id)) throw new Failed("invalid", ID_AHEAD);
-      first.made = clock.momentOf(call.id);
+      const [byId, byDevice] = [clock.momentOf(call.id), call.handedOver?.made];
+      first.made = byDevice && byDevice.ageMs > byId.ageMs ? byDevice : byId;
       firstCopies.remember(this.#path, call.id, first);
     }
     return first;
@@ -174,7 +175,9 @@ export abstract class Subject {
   async #send<A>(call: Call, sent: number, rest: string, body: Body | undefined, expected: string): Promise<A> {
     const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected));
     // With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
-    await this.#past.answered(call.onlySeen ? NOTHING_SENT : sent, answer.token, "list" in answer);
+    const covered = call.onlySeen ? NOTHING_SENT : sent;
+    // An outcome tells of the list even if that is left out.
+    await this.#past.answered(covered, answer.token, "list" in answer || "outcome" in answer);
     return answer;
   }
 

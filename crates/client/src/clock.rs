@@ -111,6 +111,14 @@ impl Moment {
         Self { monotonic: now, device_millis: device_millis() }
     }
 
+    pub fn unix_millis(&self) -> u64 {
+        self.device_millis.max(0) as u64
+    }
+
+    pub fn no_later_than(self, unix_millis: u64) -> Self {
+        Self { device_millis: self.unix_millis().min(unix_millis) as i64, ..self }
+    }
+
     /// By whichever clock makes it older.
     pub fn age(&self, now: Instant) -> Duration {
         let by_device = Duration::from_millis((device_millis() - self.device_millis).max(0) as u64);

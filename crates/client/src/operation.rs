@@ -61,8 +61,9 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         return Err(not_sent(Error::refused(ErrorCode::Invalid, ID_AHEAD)));
     }
     first = first.or_else(|| {
-        let Handover { writer, number, seen, .. } = session.past.handover(given_edit?)?;
-        Some(FirstCopy { writer, number, made: terms.made, seen })
+        let Handover { writer, number, made_millis, seen, .. } = session.past.handover(given_edit?)?;
+        let made = terms.made.no_later_than(made_millis.unwrap_or(u64::MAX));
+        Some(FirstCopy { writer, number, made, seen })
     });
     // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
     let place = (call.is_edit() && first.is_none()).then(|| session.past.place_edit());
@@ -87,8 +88,8 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     let mut result = session.send(terms, call).await;
     match &mut result {
         Ok(answer) => {
-            let shows_list =
-                matches!(answer, Answer::Shown(_) | Answer::Decided(Decided { list: Some(_), .. }));
+            // An outcome tells of the list even if that is left out.
+            let shows_list = matches!(answer, Answer::Shown(_) | Answer::Decided(_) | Answer::Recorded(_));
             session.past.answered(sent, call::token_mut(answer).map_or("", |token| token), shows_list).await;
             if let Some(first) = &first {
                 session.past.take_edit_of(&first.writer);
@@ -100,8 +101,9 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     if let (Err(Error::Unknown { id, token, .. }), Some(first)) = (&mut result, first)
         && let Some(id) = parse_id(id)
     {
-        let FirstCopy { writer, number, seen, .. } = first.clone();
-        *token = format!("{own},{}", Handover { id, writer, number, seen }).trim_start_matches(',').into();
+        let FirstCopy { writer, number, made, seen } = first.clone();
+        let handover = Handover { id, writer, number, made_millis: Some(made.unix_millis()), seen };
+        *token = format!("{own},{handover}").trim_start_matches(',').into();
         client.first_copies().remember(&session.list, id, first, &client.clock);
     }
     result

@@ -109,12 +109,14 @@ pub(crate) struct FirstCopy {
 
 /// The terms of an edit in doubt, as one more part of a session's token. Every client writes and reads it alike.
 ///
-/// Its text is `edit.ID.WRITER.NUMBER`, and then each token of `seen` after a dot. No node's token has a dot.
+/// Its text is `edit.ID.WRITER.NUMBER-MADE`, and then each token of `seen` after a dot. No node's token has a dot.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Handover {
     pub id: Uuid,
     pub writer: Arc<str>,
     pub number: u64,
+    /// When the call was first made, by that device's clock. The time in the id may be from one node whose clock was ahead.
+    pub made_millis: Option<u64>,
     pub seen: Option<Arc<str>>,
 }
 
@@ -122,11 +124,13 @@ impl Handover {
     /// `None` if this part of a token is for the nodes.
     pub fn parse(part: &str) -> Option<Self> {
         let mut fields = part.strip_prefix("edit.")?.splitn(4, '.');
-        let (id, writer, number) = (parse_id(fields.next()?)?, fields.next()?, fields.next()?.parse().ok()?);
+        let (id, writer, mut place) =
+            (parse_id(fields.next()?)?, fields.next()?, fields.next()?.splitn(2, '-'));
         Some(Self {
             id,
             writer: writer.into(),
-            number,
+            number: place.next()?.parse().ok()?,
+            made_millis: place.next().map(str::parse).transpose().ok()?,
             seen: fields.next().map(|it| it.replace('.', ",").into()),
         })
     }
@@ -135,6 +139,7 @@ impl Handover {
 impl fmt::Display for Handover {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "edit.{}.{}.{}", self.id, self.writer, self.number)?;
+        self.made_millis.iter().try_for_each(|millis| write!(f, "-{millis}"))?;
         let mut seen = self.seen.as_deref().unwrap_or_default().split(',').filter(|token| !token.is_empty());
         seen.try_for_each(|token| write!(f, ".{token}"))
     }

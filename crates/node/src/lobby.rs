@@ -1,6 +1,7 @@
 //! A node's ports while it has no place in a cluster. It answers other nodes' inquiries and `trellis init`, and gives
-//! every client `no_replica`.
+//! every client `no_replica`. Clients get that during a slow recovery too.
 
+use std::convert::Infallible;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -12,9 +13,10 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use trellis_api::{Error, ErrorCode, Founded};
 use trellis_map::{Folder, Obstacle, Place, Way};
@@ -29,7 +31,7 @@ use crate::membership::{self, Arrival, Reception};
 use crate::node::budget_for_clients;
 use crate::site::Site;
 use crate::tls::Tls;
-use crate::{grpc, guard};
+use crate::{Config, grpc, guard};
 
 /// For the first founder's own survey, and for this node to hear of the result.
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(10);
@@ -71,22 +73,11 @@ pub async fn wait(
         Lobby { reception: reception.clone(), signer, obstacle, has_arrived: has_arrived.subscribe() };
     let reply = move |question: &[u8]| answerer.answer(question).map(|it| it.0).unwrap_or_default();
 
-    let (mut servers, admission) =
-        (JoinSet::new(), Admission::new(budget_for_clients(reception.config(), 0)));
+    let mut doors = Doors::new(reception.config(), tls.map(|tls| tls.for_clients.clone()), &has_arrived);
     let open_doors = async {
         // A node that finds its place at once has turned nobody away.
         let _ = timeout(MAX_SILENCE, lobby.obstacle.clone().wait_for(Option::is_some)).await;
-        for (port, router) in [(&ports.http, http_routes(&lobby)), (&ports.grpc, grpc_routes(&lobby))] {
-            let (admission, tls) = (admission.clone(), tls.map(|tls| tls.for_clients.clone()));
-            let listener = Listener {
-                threads: [Handle::current()].into(),
-                admission,
-                tls,
-                router,
-                is_closing: has_arrived.subscribe(),
-            };
-            servers.spawn(listener.serve(port.try_clone()?.try_into()?));
-        }
+        doors.open(ports, http_routes(&lobby), grpc_routes(&lobby))?;
         std::future::pending().await
     };
     let place = tokio::select! {
@@ -94,15 +85,91 @@ pub async fn wait(
         failed = open_doors => return failed,
         () = reception.inquirer.clone().serve(ports.peer.try_clone()?.try_into()?, reply) => unreachable!(),
     };
-    servers.shutdown().await;
-    has_arrived.send_replace(true);
-    let all_have_left = async {
-        while admission.usage().connections > 0 {
-            sleep(Duration::from_millis(1)).await;
-        }
-    };
-    let _ = timeout(LINGER, all_have_left).await;
+    doors.close().await;
     Ok(place)
+}
+
+/// Runs `recover`, and turns clients away if that keeps them waiting for long. They have `waited` already.
+pub fn turn_away_during<T>(
+    config: &Config,
+    (ports, tls): (&Ports, Option<TlsAcceptor>),
+    waited: Duration,
+    recover: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let refusal = || Error::new(ErrorCode::NoReplica, "this node is still starting; ask another");
+    let http = Router::new().fallback(async move || refuse_and_close(refusal()));
+    let http = crate::http::labelled(http, Arc::new(unix_millis));
+    let grpc = Router::new().fallback(async move || -> Response { Status::from(refusal()).into_http() });
+    let (is_recovering, has_recovered) = oneshot::channel::<()>();
+    let turn_away = || {
+        let is_closing = watch::Sender::new(false);
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let (mut doors, mut has_recovered) = (Doors::new(config, tls, &is_closing), has_recovered);
+            if timeout(MAX_SILENCE.saturating_sub(waited), &mut has_recovered).await.is_err() {
+                doors.open(ports, http, grpc)?;
+                let _ = has_recovered.await;
+                doors.close().await;
+            }
+            anyhow::Ok(())
+        })
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            turn_away().inspect_err(|error| tracing::warn!("clients must wait for the start: {error}"))
+        });
+        let recovered = recover();
+        drop(is_recovering);
+        recovered
+    })
+}
+
+/// The clients' ports, lent until the node proper takes them.
+struct Doors<'a> {
+    servers: JoinSet<Infallible>,
+    admission: Arc<Admission>,
+    tls: Option<TlsAcceptor>,
+    is_closing: &'a watch::Sender<bool>,
+}
+
+impl<'a> Doors<'a> {
+    fn new(config: &Config, tls: Option<TlsAcceptor>, is_closing: &'a watch::Sender<bool>) -> Self {
+        Self {
+            servers: JoinSet::new(),
+            admission: Admission::new(budget_for_clients(config, 0)),
+            tls,
+            is_closing,
+        }
+    }
+
+    fn open(&mut self, ports: &Ports, http: Router, grpc: Router) -> Result<()> {
+        for (port, router) in [(&ports.http, http), (&ports.grpc, grpc)] {
+            let listener = Listener {
+                threads: [Handle::current()].into(),
+                admission: self.admission.clone(),
+                tls: self.tls.clone(),
+                router,
+                is_closing: self.is_closing.subscribe(),
+            };
+            self.servers.spawn(listener.serve(port.try_clone()?.try_into()?));
+        }
+        Ok(())
+    }
+
+    async fn close(mut self) {
+        self.servers.shutdown().await;
+        self.is_closing.send_replace(true);
+        let all_have_left = async {
+            while self.admission.usage().connections > 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let _ = timeout(LINGER, all_have_left).await;
+    }
+}
+
+/// An unread body may end the connection. A client that reused it could not tell whether its next request was taken.
+fn refuse_and_close(refusal: Error) -> impl IntoResponse {
+    ([(header::CONNECTION, "close")], Failure::from(refusal))
 }
 
 fn http_routes(lobby: &Lobby) -> Router {
@@ -125,10 +192,7 @@ fn http_routes(lobby: &Lobby) -> Router {
         .route("/readyz", unready.clone())
         .route("/readyz/ordered", unready)
         .route("/v1/admin/init", post(init))
-        // An unread body may end the connection. A client that reused it could not tell whether its next request was taken.
-        .fallback(async |State(lobby): State<Lobby>| {
-            ([(header::CONNECTION, "close")], Failure::from(lobby.refusal()))
-        })
+        .fallback(async |State(lobby): State<Lobby>| refuse_and_close(lobby.refusal()))
         .with_state(lobby.clone());
     let router = lobby.protect(router, |error| Failure::from(error).into_response());
     crate::http::labelled(router, Arc::new(unix_millis))

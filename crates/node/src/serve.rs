@@ -62,8 +62,12 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     allow_many_files();
     let (ports, began) = (Ports { http, grpc, peer }, uptime());
     let admitted = find_place(&config, &ports)?;
-    let (Ports { http, grpc, peer }, waited) = (ports, uptime() - began);
-    let node = Node::start(&config, admitted, peer)?;
+    let (waited, peer) = (uptime() - began, ports.peer.try_clone()?);
+    let tls = admitted.tls.as_ref().map(|tls| tls.for_clients.clone());
+    let start = || Node::start(&config, admitted, peer);
+    let node = lobby::turn_away_during(&config, (&ports, tls), waited, start)?;
+    let Ports { http, grpc, peer } = ports;
+    drop(peer);
     tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
 
     if let Some(why) = node.membership.why_closed() {

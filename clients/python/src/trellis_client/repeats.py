@@ -59,25 +59,36 @@ class FirstCopy:
 class Handover:
     """The terms of an edit in doubt, as one more part of a session's token. Every client writes and reads it alike.
 
-    Its text is `edit.ID.WRITER.NUMBER`, and then each token of `seen` after a dot. No node's token has a dot.
+    Its text is `edit.ID.WRITER.NUMBER-MADE`, and then each token of `seen` after a dot. No node's token has a dot.
     """
 
     id: str
     writer: str
     number: int
     seen: str | None
+    made_millis: int | None
+    """When the call was first made, by that device's clock. The time in the id may be from one node whose clock was ahead."""
+
+    @staticmethod
+    def of(id: str, first: FirstCopy) -> "Handover":
+        return Handover(id, first.writer, first.number, first.seen, max(0, int(first.made.wall * 1000)))
+
+    def earlier_of(self, made: Moment) -> Moment:
+        return made if self.made_millis is None else Moment(made.monotonic, min(made.wall, self.made_millis / 1000))
 
     def __str__(self) -> str:
-        return ".".join(["edit", self.id, self.writer, str(self.number), *filter(None, (self.seen or "").split(","))])
+        place = str(self.number) if self.made_millis is None else f"{self.number}-{self.made_millis}"
+        return ".".join(["edit", self.id, self.writer, place, *filter(None, (self.seen or "").split(","))])
 
     @staticmethod
     def split(token: str) -> tuple[str, dict[str, "Handover"]]:
         """The parts of a token that are for the nodes, and the handovers by their ids."""
         plain, handovers = [], {}
         for part in token.split(","):
-            if match := re.fullmatch(r"edit\.([^.]+)\.([^.]+)\.([0-9]{1,15})(?:\.(.+))?", part):
-                id, writer, number, seen = match.groups()
-                handovers[id] = Handover(id, writer, int(number), seen and seen.replace(".", ","))
+            if match := re.fullmatch(r"edit\.([^.]+)\.([^.]+)\.([0-9]{1,15})(?:-([0-9]{1,15}))?(?:\.(.+))?", part):
+                id, writer, number, made, seen = match.groups()
+                seen = seen and seen.replace(".", ",")
+                handovers[id] = Handover(id, writer, int(number), seen, int(made) if made else None)
             else:
                 plain.append(part)
         return ",".join(plain), handovers

@@ -120,7 +120,8 @@ class Subject:
             return FirstCopy(place.writer, place.number, call.made, takes, seen)
         if clock.is_ahead(call.id):
             raise Failed("invalid", ID_AHEAD)
-        first = FirstCopy(place.writer, place.number, clock.moment_of(call.id), takes, seen)
+        made = place.earlier_of(clock.moment_of(call.id)) if isinstance(place, Handover) else clock.moment_of(call.id)
+        first = FirstCopy(place.writer, place.number, made, takes, seen)
         self._cluster.first_copies.get().remember(self._path, call.id, first)
         return first
 
@@ -144,7 +145,9 @@ class Subject:
         with self._carrying(sent):
             answer = self._cluster.send(call, self._path + rest, body, expected)
         # With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
-        self._past.get().answered(NOTHING_SENT if call.only_seen else sent, answer["token"], "list" in answer)
+        covered = NOTHING_SENT if call.only_seen else sent
+        # An outcome tells of the list even if that is left out.
+        self._past.get().answered(covered, answer["token"], "list" in answer or "outcome" in answer)
         return answer
 
     @contextmanager

@@ -1,0 +1,30 @@
+# One node's fast clock made a library repeat an edit for too long
+
+Status: fixed for a repeat that has the error's token. It is open for one that has only the id.
+
+## How it showed
+
+A tester of the client libraries restarted west behind a cut, with a clock that was 150 s fast. A Python or TypeScript client added milk there, and ended in Unknown.
+The cut healed, and the milk was bought. After 165 s another process settled the call at central, and the milk was on the list again.
+
+## Cause
+
+An id takes [the nodes' time](bug-fast-device-resends-too-long.md), and those clients had heard only west. The other process had only the id by which to tell the call's age, and took it for 15 s.
+
+## Fix
+
+The error's token also says when the call was made by the device's own clock. A repeat goes by whichever time makes the call older, so it is enough that either clock was right.
+
+## What is open
+
+A process that has only the stored id has only west's time. Dating ids by the earlier of the two clocks was weighed and set aside: every edit under a stored id
+would then look too old on a device whose clock is slow, which is far commoner. A node could say that its clock is unconfirmed, so that this price is paid only there. That has not been tried.
+
+## Test
+
+`tests/cases/libraries-10-one-fast-node-dates-the-id`. Its variant `stored` is expected to fail. The conformance suite's pattern for such a token now demands the time.
+
+## Cost
+
+The token of an Unknown grows by 14 characters. Earlier tokens are still read, but an earlier library cannot read a new one.
+A call from a device whose clock is over 50 s slow can no longer be settled on another device: it ends in Unknown, with `id_expired`.
