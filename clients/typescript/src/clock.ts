@@ -40,8 +40,8 @@ export class Moment {
   readonly #monotonic = performance.now();
   readonly #wall: number;
 
-  constructor(agoMs = 0) {
-    this.#wall = Date.now() - agoMs;
+  constructor(unixMs = Date.now()) {
+    this.#wall = unixMs;
   }
 
   get unixMs(): number {
@@ -86,7 +86,7 @@ export class Clock {
 
   /** When the id says that it was made. */
   momentOf(id: string): Moment {
-    return new Moment(Math.max(0, this.#ageOf(id)));
+    return new Moment(Date.now() - Math.max(0, this.#ageOf(id)));
   }
 
   /** Whether the id is from the future, so that it says nothing of when its call was first made. */

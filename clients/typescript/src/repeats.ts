@@ -68,7 +68,7 @@ export function splitHandovers(token: string): { plain: string; handovers: Map<s
   const [plain, handovers] = [new Array<string>(), new Map<string, Handover>()];
   for (const part of token.split(",")) {
     const [, id, writer, number, madeMs, seen] = HANDOVER.exec(part) ?? [];
-    const made = madeMs ? new Moment(Date.now() - Number(madeMs)) : undefined;
+    const made = madeMs ? new Moment(Number(madeMs)) : undefined;
     if (id && writer) handovers.set(id, { writer, number: Number(number), made, seen: seen?.replace(/\./g, ",") });
     else plain.push(part);
   }

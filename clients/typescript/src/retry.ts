@@ -107,7 +107,7 @@ export class Call {
     if (!(last instanceof Failed)) return last;
     // After `id_reused` the id is another request's, so this one can never have run under it.
     if (this.mayHaveLanded || (this.isGiven && last.code !== "id_reused")) {
-      const terms = this.first ?? this.handedOver;
+      const terms = this.handedOver ?? this.first;
       const token = [this.own, terms && handoverText(this.id, terms)].filter(Boolean).join(",");
       return new Unknown(this.id, last.code, last.message, token);
     }

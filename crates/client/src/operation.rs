@@ -102,7 +102,8 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         && let Some(id) = parse_id(id)
     {
         let FirstCopy { writer, number, made, seen } = first.clone();
-        let handover = Handover { id, writer, number, made_millis: Some(made.unix_millis()), seen };
+        let own_terms = Handover { id, writer, number, made_millis: Some(made.unix_millis()), seen };
+        let handover = session.past.handover(id).unwrap_or(own_terms);
         *token = format!("{own},{handover}").trim_start_matches(',').into();
         client.first_copies().remember(&session.list, id, first, &client.clock);
     }

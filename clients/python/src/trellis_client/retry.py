@@ -69,8 +69,8 @@ class Call:
     def error(self, last: Failed) -> TrellisError:
         # After `id_reused` the id is another request's, so this one can never have run under it.
         if self.in_doubt or (self.is_given and last.code != "id_reused"):
-            handover = self.first and Handover.of(self.id, self.first)
-            token = f"{self.own},{handover or self.handed_over or ''}".strip(",")
+            handover = self.handed_over or (self.first and Handover.of(self.id, self.first))
+            token = f"{self.own},{handover or ''}".strip(",")
             return Unknown(self.id, last.code, last.message, token)
         return Refused("no_replica" if last.code in DOUBTFUL else last.code, last.message)
 
