@@ -149,6 +149,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A shard waited for an operator after its logs rotted soon after a move](bug-heir-of-a-rotten-log-counts-as-empty.md)
 - [An heir's snapshot passed for sound beside a hole](bug-heirs-snapshot-passed-for-sound.md)
 - [A new leader skipped a claim that was held on a lost list](bug-held-claim-on-a-lost-list.md)
+- [A decrease outlived its add while a removal hid it](bug-hidden-decrease-outlived-its-add.md)
 - [Closing an idle connection lost the frame that was on its way](bug-idle-connection-lost-a-frame.md)
 - [Ids from ahead: edits were refused for them, and outcomes kept for a day](bug-ids-from-ahead.md)
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)

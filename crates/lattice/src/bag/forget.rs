@@ -106,7 +106,8 @@ impl Pass<'_> {
         let is_gone = |dot: Dot| {
             !fates.get(&dot).copied().unwrap_or_else(|| folds.iter().any(|fold| fold.may_sum(dot)))
         };
-        let may_shrink = |at: &usize| stands[*at] && any_goes && rows[*at].blind().is_some();
+        // A spent decrease must shrink too. It stands again if the repeat of its removal turns out to have lacked it.
+        let may_shrink = |at: &usize| stays[*at] && any_goes && rows[*at].blind().is_some();
         let blind = Vec::from_iter((0..rows.len()).filter(may_shrink).map(|at| &rows[at]));
         let mut removed = tally.removed_since_each(scene, &blind, goes).into_iter();
         let shrinks =

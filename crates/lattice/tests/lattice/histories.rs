@@ -616,6 +616,8 @@ const STORIES: &[(&str, &[i64])] = &[
         &[1, 2, 0],
     ),
     ("ann +5 a; heal; ann remove c only_seen; bob +2 a; checkout a; first 1 a; checkout a", &[7, 0, 0]),
+    // The first copy hides a decrease, while a collection forgets the removed add that it decreased.
+    ("ann +2 c; bob remove c; ann -1 a; sync c ab; minute; bob =3 a; report abc; again 3 c; collect a", &[3]),
     // A removal saw one copy of its session's add, and a checkout has only the other.
     ("ann +1 b; forget ann; again 0 c; ann remove a; sync b a; checkout a", &[0, 0]),
     ("ann +1 b; forget ann; again 0 c; sync b a; ann =2 a only_seen; checkout a", &[2, 0]),
