@@ -95,7 +95,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
 - [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
-- [A repeated add can forgive a part of a later decrease](bug-repeated-add-forgives-a-decrease.md)
+- [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)

@@ -32,6 +32,7 @@ zero. They are counted the cheaper way before a fold, and exactly once it has ma
 exact rule gives. That happened in about two of a hundred random histories near zero, by up to 14. Only an exact rule for long items would cure it.
 A decrease now [tries more offers](bug-one-item-freezes-nodes.md#fix), which cured the first history that was written down for this. But the two rules still
 differed in 17 of 300 random histories of 500 edits, where they had in 21, and in 13 if every offer was tried. Most of those have many repeats.
+Looks that grow with the item [were tried too](bug-one-item-freezes-nodes.md#still-open). They cure the test below, but a second decrease still misses the offer.
 Nor can the fold keep the cheaper rule in force for the later edits: what that rule misses depends on the very rows that the fold sums.
 `known_issue_a_fold_can_move_a_long_item_that_has_edits_on_their_way`.
 

@@ -71,8 +71,9 @@ left something in 12 while it tried only the likely offers. With the newest too,
 
 | Tried or weighed | |
 |---|---|
-| Try every offer | It costs the square of the edits, and a few histories with many repeats still end 1 too high. |
+| Try every offer | It costs the square of the edits, and a few histories with many repeats still end 1 too high. Counting 8,000 racing changes with `only_seen` took 19 s of processor time in place of 0.35 s, and gave 0 in place of 12. |
 | Look at 32,768 / *k* increases | One recount of 600 repeated edits took about a quarter of a second, and each further repeat causes one. |
+| Let the *k*-th decrease look at one in *k* of all increases | It was built, and took about 1.5 times as long. It cures that test and [the fold's](bug-collection-moved-a-long-item.md), but not the bug: with one small decrease before the large one, 10 are left again. And it changes quantities at an upgrade. |
 | Try the last and the deepest offer of each lane | That was the rule before. One history in ten failed. |
 | Also try the increases that it knows only by another copy | It was built, and cured one of three such histories. |
 | Take the most that it could have seen | It could then take a concurrent add, which is the worse mistake. |

@@ -370,3 +370,37 @@ fn known_issue_it_can_on_a_long_item_where_it_does_not_on_a_short_one() {
     assert_eq!(after_requests(0, &requests), 1);
     assert_eq!(after_requests(300, &requests), 1, "the repeat raised the quantity");
 }
+
+/// East is cut off, and two shoppers there each take off the only milk. One copy of an add reaches east after that, and
+/// another reaches west. Returns all rows, and the quantity as it was before the second copy.
+fn with_two_copies_of_an_add(is_first_at_east: bool) -> (Replica, i64) {
+    let mut west = Replica::new(list::KIND, 1);
+    west.edit(&change(1));
+    let mut east = west.copy(2);
+    let add = |replica: &mut Replica| drop(replica.try_edit(&change(1), &Manner::under(u64::MAX)).unwrap());
+    if !is_first_at_east {
+        add(&mut west);
+    }
+    (0..2).for_each(|_| drop(east.edit(&change(-1))));
+    if is_first_at_east {
+        add(&mut east);
+    }
+    let before = milk(&west.join(&east));
+    add(if is_first_at_east { &mut west } else { &mut east });
+    (west.join(&east), before)
+}
+
+/// So under any rule, the second copy moves the quantity in one of them.
+#[test]
+fn two_histories_of_a_repeated_add_leave_the_same_rows_and_call_for_different_quantities() {
+    let [(add_first, added_up), (add_last, not_swallowed)] = [false, true].map(with_two_copies_of_an_add);
+    assert_eq!((added_up, not_swallowed), (0, 1));
+    assert_eq!(add_first.bytes(), add_last.bytes());
+}
+
+#[test]
+#[should_panic(expected = "the repeat lowered the quantity")]
+fn known_issue_a_repeated_add_can_be_swallowed_by_decreases_that_its_first_copy_saw() {
+    let (all, before) = with_two_copies_of_an_add(true);
+    assert_eq!(milk(&all), before, "the repeat lowered the quantity");
+}
