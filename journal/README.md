@@ -122,6 +122,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A `set` left an add that its own session had settled](bug-set-missed-a-settled-add.md)
 - [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
 - [A starting node let requests hang until it had recovered](bug-starting-node-let-requests-hang.md)
+- [A majority of emptied disks passed for a restore](bug-lost-majority-passed-for-a-restore.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
 - [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)

@@ -33,6 +33,7 @@ impl Rig {
             hosts: 1,
             regions: 5,
             founder: false,
+            began_a_restore: false,
             files: crate::FilesId(0),
             seed: 0,
             cache_bytes: 1 << 24,

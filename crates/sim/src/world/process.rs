@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use trellis_lattice::{AnyObject, Malformed};
-use trellis_map::ClusterMap;
+use trellis_map::{ClusterMap, DiskId};
 use trellis_mesh::{Condition, Mesh, NodeId, Now, Region};
 use trellis_replica::{BatchId, Done, FilesId, Host, Job, Output, Request, Settings, ShardStatus};
 use trellis_storage::{
@@ -62,7 +62,7 @@ pub struct Process {
 
 impl Process {
     pub fn start(
-        (id, founder, files): (NodeId, bool, FilesId),
+        (id, founder, disk_id, files): (NodeId, bool, DiskId, FilesId),
         shape: &Shape,
         (disk, store, map): (SimulatedDisk, &SharedSimulatedDisk, &Rc<ClusterMap>),
         (started, now): (Duration, Now),
@@ -76,6 +76,7 @@ impl Process {
             hosts: shape.hosts,
             regions,
             founder,
+            began_a_restore: map.charter.was_restored_with(disk_id),
             files,
             seed: dice.number(),
             cache_bytes: shape.cache_bytes,

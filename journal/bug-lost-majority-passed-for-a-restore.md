@@ -1,0 +1,26 @@
+# A majority of emptied disks passed for a restore
+
+Status: fixed
+
+## How it showed
+
+A tester of the operator's tools restored three regions, and cut east off in the second between its rejoining and the first election. West and central
+went on, and Ann won the milk. Both then started on empty folders, and east returned. The cluster went back to the backup without a word, and Bob won the milk too.
+
+## Cause
+
+A restore may fill a single region, so a majority of empty disks may go on beside one that is as a restore has left it. East still was.
+Nothing asked whether the empty disks were those that the restored cluster had begun with.
+
+## Fix
+
+The cluster's charter names those disks. Each replica now says whether it is on one, and the rule holds only while the others are a minority (`is_a_restore` in `life/rejoin.rs`).
+It only takes an exception away, so such a shard waits for `accept-loss` as any other would. The models have no restores, and did not check it.
+
+## Test
+
+`tests/cases/members-19-lost-majority-passes-for-a-restore`.
+
+## Cost
+
+If most of the folders are replaced in a restored cluster's first second, it needs `accept-loss` or another restore. One more byte in the answer to a rejoining replica, within version 6 between nodes.
