@@ -31,13 +31,14 @@ A copy that does not say when it was sent looks like a new edit, so west must ta
 The add returns when the copies meet, unless a checkout has taken both it and the first copy. A checkout leaves what the first copy of a *remove* hid.
 For a decrease it would have to leave a part of an add. That has not been tried.
 
-A library cannot wait past its deadline, or for a copy that an earlier call sent. The wait is also short by as much as the library has the node's clock wrong,
+A library cannot wait past its deadline, or for a copy that an earlier call sent. Nor can it see [a browser's own second copy](bug-browser-resent-a-refused-claim.md), as a second tester showed,
+unless every decrease there waits for 3 s. The wait is also short by as much as the library has the node's clock wrong,
 which is at most a round trip once it has heard that node.
 
 ## Test
 
 `tests/cases/libraries-06-late-first-copy-of-a-decrease`, `edits-16-late-first-copy-of-a-decrease`, a unit test in `delays.rs`, and
-`test_a_decrease_does_not_end_while_a_node_would_still_take_a_copy_that_is_in_doubt` in `clients/conformance/suite.py`. The variant `edits-16-…:unstamped` is expected to fail.
+`test_a_decrease_does_not_end_while_a_node_would_still_take_a_copy_that_is_in_doubt` in `clients/conformance/suite.py`. The variant `edits-16-…:unstamped` and `libraries-13-browser-resends-a-decrease` are expected to fail.
 
 ## Cost
 

@@ -13,12 +13,16 @@ A `remove` or `set` that may be a repeat takes only from the lists that its sess
 
 ## Fix
 
-An outcome counts as a list that was shown, also one that is looked up.
+Such a call is no longer sent if its session has no token to start from, has been shown no list, and has made no edit. The error says to read the list first.
+Before, any token let it through. With a list or an edit it takes those, as the contract says.
+
+A first fix counted every outcome as a list that was shown. A second tester found that a repeated `remove` then took a later add for good, since the token of a lookup
+covers all that is agreed by now. That fix was undone.
 
 ## Test
 
-`tests/cases/libraries-11-remove-after-a-brief-claim`.
+`tests/cases/libraries-11-remove-after-a-brief-claim`, and `libraries-12-lookup-widens-a-repeated-remove` for the first fix.
 
 ## Cost
 
-None.
+Such a session must read before it can remove under a stored id.

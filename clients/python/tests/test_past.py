@@ -21,7 +21,7 @@ class ForeignEdits(unittest.TestCase):
         past = Past("opened")
         _, before = past.to_send(lambda *_: "joined", time.monotonic() + 60)
         past.answered(before, "added", shows_list=False)
-        past.take_foreign_edit("another writer")
+        past.take_edit_of("another writer")
         past.answered(before, "older", shows_list=True)
         self.assertEqual(past.place_edit().shown, "added,older")
         past.answered(past.to_send(lambda *_: "joined", time.monotonic() + 60)[1], "newer", shows_list=True)

@@ -34,6 +34,8 @@ export interface Place {
   hasManyShown: boolean;
   /** The token that the session was opened with. */
   resumed?: string;
+  /** An earlier edit of the session has been answered. */
+  hasEdited: boolean;
 }
 
 export class Past {
@@ -47,6 +49,7 @@ export class Past {
   #foreignMark = NOTHING_SENT;
   readonly #writer = randomHex(8);
   #edits = 0;
+  #hasEdited = false;
   #joining?: Promise<Carried>;
   #glancing?: Promise<void>;
   #glanced = { token: "", at: -Infinity };
@@ -68,8 +71,9 @@ export class Past {
     this.#resumed = undefined;
   }
 
-  /** Notes an answered edit that another session numbered. No later `remove` may go by the lists shown before it. */
-  takeForeignEdit(writer: string): void {
+  /** Notes an answered edit. If another session numbered it, no later `remove` may go by the lists shown before it. */
+  takeEditOf(writer: string): void {
+    this.#hasEdited = true;
     if (writer === this.#writer) return;
     this.#shown.clear();
     this.#resumed = this.token || undefined;
@@ -80,7 +84,8 @@ export class Past {
     this.#edits += 1;
     const hasManyShown = this.#shown.size > MAX_TOKENS_SENT;
     const shown = hasManyShown ? undefined : [...this.#shown.keys()].join(",") || undefined;
-    return { writer: this.#writer, number: this.#edits, shown, hasManyShown, resumed: this.#resumed };
+    const [resumed, hasEdited] = [this.#resumed, this.#hasEdited];
+    return { writer: this.#writer, number: this.#edits, shown, hasManyShown, resumed, hasEdited };
   }
 
   /** A short text that covers all the answers so far. `join` asks a node for one token in place of many. */

@@ -89,7 +89,7 @@ export abstract class Subject {
       call.first ??= await this.#firstCopy(call, takes, terms, fields);
       try {
         const answer = await this.#send<Edited>(call, sent, `/${verb}`, { ...fields, token }, "id");
-        this.#past.takeForeignEdit(call.first.writer);
+        this.#past.takeEditOf(call.first.writer);
         return { id: answer.id };
       } catch (failure) {
         if (call.mayHaveLanded) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
@@ -168,16 +168,14 @@ export abstract class Subject {
     if (place.shown || place.hasManyShown) return place.shown ?? own;
     if (!call.isGiven) return takes === "all" ? call.found : joined(own, await this.#glance(halfway(call), GLANCE_LASTS_MS));
     // Reading now could show what was added after the first copy, so the caller's word is all that there is.
-    if (takes === "all" && !own) throw new Failed("invalid", NOTHING_SEEN);
+    if (takes === "all" && !(own && (place.resumed || place.hasEdited))) throw new Failed("invalid", NOTHING_SEEN);
     return place.resumed;
   }
 
   async #send<A>(call: Call, sent: number, rest: string, body: Body | undefined, expected: string): Promise<A> {
     const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected));
     // With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
-    const covered = call.onlySeen ? NOTHING_SENT : sent;
-    // An outcome tells of the list even if that is left out.
-    await this.#past.answered(covered, answer.token, "list" in answer || "outcome" in answer);
+    await this.#past.answered(call.onlySeen ? NOTHING_SENT : sent, answer.token, "list" in answer);
     return answer;
   }
 

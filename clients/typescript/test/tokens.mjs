@@ -19,7 +19,7 @@ test("a list that was asked for before another writer's edit does not hide it fr
   const mark = async () => (await past.toSend(async () => "joined")).sent;
   const before = await mark();
   await past.answered(before, "added", false);
-  past.takeForeignEdit("another writer");
+  past.takeEditOf("another writer");
   await past.answered(before, "older", true);
   assert.equal(past.placeEdit().shown, "added,older");
   await past.answered(await mark(), "newer", true);

@@ -88,8 +88,8 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     let mut result = session.send(terms, call).await;
     match &mut result {
         Ok(answer) => {
-            // An outcome tells of the list even if that is left out.
-            let shows_list = matches!(answer, Answer::Shown(_) | Answer::Decided(_) | Answer::Recorded(_));
+            let shows_list =
+                matches!(answer, Answer::Shown(_) | Answer::Decided(Decided { list: Some(_), .. }));
             session.past.answered(sent, call::token_mut(answer).map_or("", |token| token), shows_list).await;
             if let Some(first) = &first {
                 session.past.take_edit_of(&first.writer);
@@ -127,7 +127,7 @@ async fn seen_before(
         // Reading now could show what was added after the first copy, so the caller's word is all that there is.
         past::Shown::Resumed(token) => Some(token),
         past::Shown::Nothing if takes == Takes::Part => None,
-        past::Shown::Nothing if own.is_empty() => {
+        past::Shown::Nothing if own.is_empty() || !session.past.has_edited() => {
             return Err(Error::refused(ErrorCode::Invalid, NOTHING_SEEN));
         }
         past::Shown::Nothing => Some("".into()),

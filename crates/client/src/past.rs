@@ -42,6 +42,7 @@ struct State {
     handovers: Vec<Handover>,
     writer: Option<Arc<str>>,
     edits: u64,
+    has_edited: bool,
     watch_turn_until: Option<Instant>,
 }
 
@@ -92,9 +93,15 @@ impl Past {
     /// Notes an answered edit, which another session may have numbered.
     pub fn take_edit_of(&self, writer: &str) {
         let mut state = self.state();
+        state.has_edited = true;
         if state.writer.as_deref() != Some(writer) {
             state.outgrow_shown();
         }
+    }
+
+    /// Whether some edit of the session has been answered.
+    pub fn has_edited(&self) -> bool {
+        self.state().has_edited
     }
 
     pub fn forget(&self) {

@@ -40,6 +40,8 @@ class Place:
     """There are more of those than a request should name. The session's own token covers them."""
     resumed: str | None
     """The token that the session was opened with."""
+    has_edited: bool
+    """An earlier edit of the session has been answered."""
 
 
 class Past:
@@ -55,6 +57,7 @@ class Past:
         # A request that left before this mark may lack an edit that another session numbered.
         self._foreign_mark = NOTHING_SENT
         self._writer, self._edits = secrets.token_hex(8), 0
+        self._has_edited = False
         self._joining, self._joined = threading.Lock(), ("", NOTHING_SENT)
         self._glancing, self._glanced = threading.Lock(), ("", -math.inf)
         self._watch_turn_until = -math.inf
@@ -76,9 +79,10 @@ class Past:
             _drop(self._shown, sent)
             self._resumed = None
 
-    def take_foreign_edit(self, writer: str) -> None:
-        """Notes an answered edit that another session numbered. No later `remove` may go by the lists shown before it."""
+    def take_edit_of(self, writer: str) -> None:
+        """Notes an answered edit. If another session numbered it, no later `remove` may go by the lists shown before it."""
         with self._lock:
+            self._has_edited = True
             if writer != self._writer:
                 self._shown.clear()
                 self._resumed, self._foreign_mark = self.token() or None, self._mark
@@ -88,7 +92,7 @@ class Past:
             self._edits += 1
             has_many = len(self._shown) > MAX_TOKENS_SENT
             shown = None if has_many else ",".join(self._shown) or None
-            return Place(self._writer, self._edits, shown, has_many, self._resumed)
+            return Place(self._writer, self._edits, shown, has_many, self._resumed, self._has_edited)
 
     def to_send(self, join: Callable[[str, int], str], until: float) -> tuple[str, int]:
         """A short text that covers all the answers so far, and its mark. `join` asks a node for one token for many."""

@@ -69,7 +69,7 @@ class Subject:
                 if call.in_doubt:
                     self._cluster.first_copies.get().remember(self._path, call.id, call.first)
                 raise
-            self._past.get().take_foreign_edit(call.first.writer)
+            self._past.get().take_edit_of(call.first.writer)
             return Edited(answer["id"])
 
     def _decide(self, verb: str, id: str | None, fields: Json) -> Json:
@@ -137,7 +137,7 @@ class Subject:
                 return call.found
             return _joined(own, self._glance(_halfway(call), GLANCE_LASTS_SECONDS))
         # Reading now could show what was added after the first copy, so the caller's word is all that there is.
-        if takes == "all" and not own:
+        if takes == "all" and not (own and (place.resumed or place.has_edited)):
             raise Failed("invalid", NOTHING_SEEN)
         return place.resumed
 
@@ -145,9 +145,7 @@ class Subject:
         with self._carrying(sent):
             answer = self._cluster.send(call, self._path + rest, body, expected)
         # With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
-        covered = NOTHING_SENT if call.only_seen else sent
-        # An outcome tells of the list even if that is left out.
-        self._past.get().answered(covered, answer["token"], "list" in answer or "outcome" in answer)
+        self._past.get().answered(NOTHING_SENT if call.only_seen else sent, answer["token"], "list" in answer)
         return answer
 
     @contextmanager
