@@ -33,7 +33,8 @@ For a decrease it would have to leave a part of an add. That has not been tried.
 
 A library cannot wait past its deadline, or for a copy that an earlier call sent. Nor can it see [a browser's own second copy](bug-browser-resent-a-refused-claim.md), as a second tester showed,
 unless every decrease there waits for 3 s. The wait is also short by as much as the library has the node's clock wrong,
-which is at most a round trip once it has heard that node.
+which is at most a round trip once it has heard that node. Until then Python and TypeScript go by the earliest clock of the other nodes.
+They went by the device's at first, and the same tester lost an add with a device that was 4 s ahead (`libraries-15-decrease-at-an-unheard-node`).
 
 ## Test
 

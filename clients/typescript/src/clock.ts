@@ -66,10 +66,10 @@ export class Clock {
     this.#readings.set(node, { leadMs, at: performance.now() });
   }
 
-  /** The time at that node, or at most nodes if it has not been heard yet. */
+  /** The time at that node. If it has not been heard yet, the earliest at any, since a later one would hide a delay. */
   unixMsAt(node: string): number {
     const reading = this.#readings.get(node);
-    return Math.max(0, Math.round(reading ? Date.now() + reading.leadMs : this.#now()));
+    return Math.max(0, Math.round(Date.now() + (reading?.leadMs ?? this.#leads()[0] ?? 0)));
   }
 
   get isChecked(): boolean {

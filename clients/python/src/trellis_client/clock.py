@@ -64,9 +64,9 @@ class Clock:
         self._readings[node] = (seconds - min(max(seconds, now - asked.age()), now), time.monotonic())
 
     def millis_at(self, node: str) -> int:
-        """The time at that node, or at most nodes if it has not been heard yet."""
+        """The time at that node. If it has not been heard yet, the earliest at any, since a later one would hide a delay."""
         reading = self._readings.get(node)
-        return max(0, int((time.time() + reading[0] if reading else self._now()) * 1000))
+        return max(0, int((time.time() + (reading[0] if reading else min(self._leads(), default=0.0))) * 1000))
 
     def is_checked(self) -> bool:
         return bool(self._readings)

@@ -43,6 +43,8 @@ pub struct Expiry {
     last_uptime: Duration,
     /// The latest time that this node or a peer is known to have believed, moved on since. Zero if none.
     reference: Duration,
+    /// The latest reference that was given up since this start, as from wrong clocks. It may have been the right one.
+    abandoned: Duration,
     /// A running peer has vouched for the reference, so clocks that are ahead of it show no downtime. They are wrong.
     is_vouched_for: bool,
     /// The cluster is being founded, so there can be no earlier belief.
@@ -79,6 +81,7 @@ impl Expiry {
             trusted: Duration::ZERO,
             last_uptime: uptime,
             reference: Duration::ZERO,
+            abandoned: Duration::ZERO,
             is_vouched_for: false,
             is_founding: false,
             earliest: Duration::MAX,
@@ -151,7 +154,7 @@ impl Expiry {
 
     /// A Unix millisecond that the present may have reached. Unlike the horizon, it does not fall back with slow clocks.
     pub fn latest(&self) -> u64 {
-        self.horizon().max(self.present()).max(self.forgotten.end())
+        (self.horizon.max(self.reference).max(self.abandoned).as_millis() as u64).max(self.forgotten.end())
     }
 
     /// The times of the ids whose outcomes every replica should have.
@@ -212,6 +215,7 @@ impl Expiry {
             && (Duration::from_millis(self.forgotten.end()) < self.limit
                 || self.believed.iter().chain(&self.rival).any(has_lasted))
         {
+            self.abandoned = self.abandoned.max(self.reference);
             (self.believed, self.reference, self.is_vouched_for) = (None, Duration::ZERO, false);
         }
         let Some(Timeline { age, confirmed_for: Some(confirmed_for), .. }) =
@@ -310,6 +314,12 @@ mod tests {
             Self { expiry, uptime: 0, now }
         }
 
+        fn found() -> Self {
+            let mut expiry = Expiry::new(Duration::from_secs(HOUR), Duration::ZERO);
+            expiry.trust_clocks();
+            Self { expiry, ..Self::start(0) }
+        }
+
         /// While a majority of the regions, and the slowest, are ahead by so many seconds.
         fn run(&mut self, seconds: u64, majority_ahead: u64, slowest_ahead: u64) {
             for _ in 0..seconds {
@@ -341,20 +351,19 @@ mod tests {
 
     #[test]
     fn the_latest_time_does_not_fall_back_with_slow_clocks() {
-        let mut node = Node::start(0);
-        node.run(2 * HOUR, 0, 0);
-        let was = node.now;
-        node.now -= 2 * MONTH;
-        node.run(30 * HOUR, 0, 0);
-        assert!(node.expiry.latest() >= (was - HOUR) * 1000);
+        for (mut node, age) in [(Node::start(0), 2 * HOUR), (Node::found(), 60)] {
+            node.run(age, 0, 0);
+            let was = node.now;
+            node.now -= 2 * MONTH;
+            node.run(30 * HOUR, 0, 0);
+            assert!(node.expiry.latest() >= (was - HOUR) * 1000);
+        }
     }
 
     #[test]
     #[should_panic(expected = "a writer of yesterday looks a month old")]
-    fn known_issue_a_writer_is_forgotten_early_if_all_clocks_were_slow_in_the_first_hour() {
-        let mut node =
-            Node { expiry: Expiry::new(Duration::from_secs(HOUR), Duration::ZERO), ..Node::start(0) };
-        node.expiry.trust_clocks();
+    fn known_issue_a_writer_is_forgotten_early_if_all_clocks_were_slow_at_the_founding() {
+        let mut node = Node::found();
         node.now -= 2 * MONTH;
         node.run(600, 0, 0);
         let dated = node.expiry.latest();
