@@ -29,7 +29,7 @@ Where the names do not reach, a repair assumes the worst if some stored edit is 
 [At first the names reached less far](bug-false-alarm-of-lost-edits.md).
 
 A loss of which no trace is left is not noted: an emptied disk, or a hole in the log after which its node made no edit in that shard.
-A gap is forgotten if the node checkpoints and restarts again before every peer has answered.
+[At first a gap was forgotten](bug-gap-in-a-log-was-forgotten.md) if the node made a checkpoint and restarted before every peer had answered.
 
 ## Test
 

@@ -25,13 +25,13 @@ then either has an edit, or the edit is named. Three rules follow.
 **Where the names do not reach**, a repair still says that edits *may* be lost, since it cannot know: if no sound copy has come as far as some stored edit, and
 that edit's node has since edited over 1,024 other lists of the shard (128, if another replica has those edits too), or the log with the names is damaged too.
 
-By reading, a true loss can still be hidden if the base and the log are both lost, or if the record is of an earlier build and omits an edit that was stored ahead of its stream. Neither has a test.
+A true loss [is still hidden if the base and the log are both lost](bug-loss-without-a-trace.md). By reading, so is one whose record is of an earlier build and omits an edit that was stored ahead of its stream. That has no test.
 
 ## Test
 
 In `crates/sim/tests/bugs/holes.rs`: `a_backup_is_whole_if_rot_in_two_cut_off_stores_has_spared_every_edit` and
 `a_backup_is_whole_if_rot_in_four_stores_has_spared_an_edit_that_the_fifth_lacks`. The three that begin with `a_backup_is_not_whole_if_rot_takes` show that true losses are still told.
-`known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name` shows the limit.
+`known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name` and `known_issue_edits_may_be_called_lost_if_rot_takes_the_log_and_another_row` show the limits.
 
 ## Cost
 

@@ -231,6 +231,7 @@ impl Founding {
                     loss_details: Default::default(),
                     former_have: Seen::default(),
                     was_base_lost: false,
+                    gaps: Vec::new(),
                 };
                 let base = Base { shard: self.shard, generation: 1, forgotten, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

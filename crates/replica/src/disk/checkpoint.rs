@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Key, Object, Seen};
+use trellis_lattice::{Dot, Key, Object, Seen};
 
 use super::job::{CopiedRow, Job, Work, base_row, object_key, outcome_rows};
 use super::record::Record;
@@ -78,6 +78,9 @@ pub struct State {
     /// See [`Checkpoints::was_base_lost`].
     #[serde(deserialize_with = "wire::unless_ended")]
     pub was_base_lost: bool,
+    /// See [`Salvage::has_gaps`].
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub gaps: Vec<Dot>,
 }
 
 impl Base {
@@ -373,6 +376,7 @@ impl<O: Object> Shard<O> {
             loss_details: replica.losses.details().clone(),
             former_have: replica.damage.former_have().clone(),
             was_base_lost: replica.checkpoints.was_base_lost && replica.is_refilling(),
+            gaps: replica.checkpoints.salvage.gaps.clone(),
         };
         let base = Base {
             shard: id,

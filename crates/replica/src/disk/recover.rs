@@ -56,6 +56,7 @@ impl Replica {
         self.lives.restore(&state.lives);
         self.standing.disk = state.disk;
         self.checkpoints.was_base_lost = state.was_base_lost;
+        self.checkpoints.salvage.gaps = state.gaps;
         (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
         cx.expiry.corroborate(state.present, false);
         for (key, remains) in state.unsalvaged {

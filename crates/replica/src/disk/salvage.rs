@@ -25,6 +25,7 @@ use trellis_lattice::{
 
 use super::lost_holds::HoldName;
 use super::record::Record;
+use super::recover::Chain;
 use crate::host::context::Context;
 use crate::life::lives::Life;
 use crate::object::task::Task;
@@ -99,10 +100,11 @@ pub struct Salvage {
     pub(super) lost_holds: Vec<HoldName>,
     /// As the last salvaged record of them has it.
     lives: Vec<Life>,
-    /// This node's latest edits behind the hole.
+    /// This node's latest edits that the store or the log is known to have, whether or not their streams count them.
     own_edits: Seen,
     /// The last dot of each stretch of this node's edits that the log skips, until the peers have said whether they have it.
-    gaps: Vec<Dot>,
+    /// Checkpoints keep them, since the log that showed them is then let go.
+    pub(super) gaps: Vec<Dot>,
 }
 
 impl Salvage {
@@ -181,9 +183,7 @@ impl Replica {
             Record::FormerHave(have) => self.damage.note_former_have(&have),
             Record::UnspreadEdits(named) if generation >= self.checkpoints.stored => {
                 self.unspread_edits.restore(named);
-                if self.has_met_a_hole() {
-                    self.look_for_unstored_edits();
-                }
+                self.look_for_unstored_edits(generation);
             }
             other => return Some(other),
         }
@@ -331,10 +331,18 @@ impl Replica {
     }
 
     /// A store that was removed or put back has no hole to repair. Only the log tells which edits a later one had.
-    fn look_for_unstored_edits(&mut self) {
+    ///
+    /// What the store's own checkpoint named is in the store. That holds too for an edit that was salvaged after an earlier
+    /// hole. No `have` ever counts that one, so it would pass for lost though every replica has it.
+    fn look_for_unstored_edits(&mut self, generation: u64) {
         let named: Seen = self.own_unspread_edits().map(|(_, dot)| dot).collect();
+        let is_stored = generation == self.checkpoints.stored && self.checkpoints.chain != Chain::Broken;
+        let may_be_unstored = self.has_met_a_hole() && !self.damage.exists();
         let Salvage { own_edits, gaps, .. } = &mut self.checkpoints.salvage;
-        for dot in named.iter().filter(|dot| !dot.origin.is_shadow() && !self.damage.exists()) {
+        if is_stored {
+            own_edits.join(&named);
+        }
+        for dot in named.iter().filter(|dot| may_be_unstored && !dot.origin.is_shadow()) {
             if !own_edits.has(dot) && dot.number >= self.streams.next_of(dot.origin).number {
                 gaps.push(dot);
                 own_edits.add(dot);

@@ -1018,6 +1018,68 @@ fn a_backup_is_not_whole_if_rot_takes_an_edit_that_was_stored_ahead_and_whose_na
     );
 }
 
+/// South alone has the zebra, and loses its log.
+fn with_a_lost_row_and_no_log(rot: &str, then: &str) {
+    let then = format!(
+        "
+        with log holes
+        crash south
+        {rot}
+        erase * south
+        heal
+        wait 20000
+        {then}
+    "
+    );
+    with_an_unspread_edit("south", &then);
+}
+
+#[test]
+fn a_backup_is_not_whole_if_rot_takes_an_edit_and_the_log_but_not_the_base() {
+    with_a_lost_row_and_no_log("rot-rows zebra south", "backup falls short");
+}
+
+/// The base counts an edit that no peer has, and only the log knew its list.
+#[test]
+#[should_panic(expected = "the backup is not whole")]
+fn known_issue_edits_may_be_called_lost_if_rot_takes_the_log_and_another_row() {
+    with_a_lost_row_and_no_log("rot-rows milk south", "cat@west:1 read -> tea 1, zebra 1\nbackup");
+}
+
+#[test]
+#[should_panic(expected = "the backup passes for whole")]
+fn known_issue_a_loss_goes_unreported_if_rot_takes_the_row_the_base_and_the_log() {
+    with_a_lost_row_and_no_log(
+        "rot-rows zebra south\nrot-bases south",
+        "cat@west:1 read -> session_lost\nbackup falls short",
+    );
+}
+
+/// The same without the zebra. South is left with the same disk, so an alarm for that loss would sound here too.
+#[test]
+fn a_backup_is_whole_if_rot_takes_a_row_the_base_and_the_log_but_no_edit() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1       -> ok
+        bob@west:1 add tea 1      -> ok
+        wait 2000
+        cut south
+        wait 8000
+        crash south
+        rot-rows tea south
+        rot-bases south
+        erase * south
+        heal
+        wait 20000
+        backup
+    ",
+    );
+}
+
 /// The lists whose names sort next to the first one's, or last, get bread, so that the rot spares the first.
 #[test]
 fn a_session_is_not_called_lost_over_a_surviving_edit_however_many_lists_lost_one() {

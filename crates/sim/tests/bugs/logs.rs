@@ -223,6 +223,82 @@ fn a_backup_is_not_whole_over_an_edit_that_is_known_to_have_been_in_a_hole() {
     }
 }
 
+/// The gap cannot be called a loss while north may have the edit, and the checkpoint lets go of the log that showed it.
+#[test]
+fn a_backup_is_not_whole_over_an_edit_in_a_hole_though_its_node_restarts_before_all_have_answered() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        cut west
+        ann@west add apples 1     -> ok
+        wait 200
+        bob@west:1 add eggs 6     -> ok
+        crash west
+        erase apples west
+        heal
+        cut north
+        wait 2000
+        checkpoint west
+        crash west
+        heal
+        settle
+        rest
+        backup falls short
+        accept-loss west central north south east
+        wait 100
+        backup
+    ",
+    );
+}
+
+/// The eggs are salvaged from behind a first hole. Every replica gets them, but no stream ever counts them.
+fn with_a_salvaged_edit_and_a_second_hole(second_hole: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 3 lists
+        ann@west add apples 1     -> ok
+        wait 2000
+        cut west
+        bob@west:1 add eggs 6     -> ok
+        wait 200
+        cat@west:2 add ham 1      -> ok
+        crash west
+        erase apples west
+        heal
+        wait 6000
+        dan@east:1 read           -> eggs 6
+        {second_hole}
+        heal
+        settle
+        rest
+        bob@east:1 read           -> eggs 6
+        cat@east:2 read           -> ham 1
+        backup
+    "
+    ));
+}
+
+#[test]
+fn a_backup_is_whole_if_a_second_hole_follows_the_checkpoint_of_a_salvaged_edit() {
+    with_a_salvaged_edit_and_a_second_hole(
+        "
+        eve@east add figs 1       -> ok
+        wait 100
+        checkpoint west
+        crash west
+        erase figs west
+    ",
+    );
+}
+
+#[test]
+#[should_panic(expected = "the backup is not whole")]
+fn known_issue_a_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a_checkpoint() {
+    with_a_salvaged_edit_and_a_second_hole("crash west\nerase eggs west");
+}
+
 #[test]
 fn a_removal_that_saw_an_edit_takes_it_though_its_predecessor_is_lost() {
     let removal = "bob@east remove eggs seen -> ok";

@@ -1,0 +1,42 @@
+# An edit that had been salvaged passed for lost after a second hole
+
+Status: fixed once a checkpoint has the edit. Open before that.
+
+## How it showed
+
+The [audit](../docs/audit.md) found it in `rot`, with seed 105: all five nodes reported lost edits to a backup, though the record shows none.
+A developer ran that seed five times more, on a build that printed each loss as it was noted. Three runs failed in the same way.
+
+- In two, the reports came from gaps in a log. Each of the four gaps was the last edit before a kill, at a node whose log had then rotted. All five nodes had given tokens with that edit.
+- In one, a node that was cut off lost rows and a part of its log together. That is [the false alarm that was known](bug-false-alarm-of-lost-edits.md).
+
+The first run printed nothing of the kind, so which of the two it met is not known.
+
+## Cause
+
+An edit that is salvaged from behind a hole is merged into its list, and spreads from there. Its stream has ended, so no replica's progress ever counts it.
+The next checkpoint names it as one that some peer may lack.
+
+After a second hole, the start took every named edit that its progress did not count for one that only a removed or later store had had.
+It then asked the peers' progress, which did not count it either, and noted a loss.
+
+## Fix
+
+What the store's own checkpoint has named is in the store, and is no gap (`look_for_unstored_edits` in `disk/salvage.rs`).
+The names of an edit that is truly lost are passed on from one checkpoint to the next too, so this needed [gaps to be kept in the base](bug-gap-in-a-log-was-forgotten.md).
+
+## Still open
+
+If the second hole comes before that checkpoint, takes the salvaged edit and spares a later one, the log shows a gap. It does not tell the edit's list, and no progress counts the edit.
+A fix would let a node's progress count its salvaged edits. Collection and catching up rely on that progress, so this was not tried.
+
+## Test
+
+In `crates/sim/tests/bugs/logs.rs`: `a_backup_is_whole_if_a_second_hole_follows_the_checkpoint_of_a_salvaged_edit`, and for what is open,
+`known_issue_a_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a_checkpoint`.
+
+After the fix, three runs of seed 105 were clean. The false alarms that are still open can fail it again.
+
+## Cost
+
+None.
