@@ -19,7 +19,7 @@ use trellis_map::{
     Place, Refusal, Role, Strangers, Unfit, Way, prevailing_cluster,
 };
 use trellis_mesh::NodeId;
-use trellis_storage::DataFolder;
+use trellis_storage::{DataFolder, FolderError};
 
 use super::disk;
 use super::reception::{Answer, Contact, NoAnswer, Plea, Reception, who_answered};
@@ -49,6 +49,8 @@ const AWAITING_ADDRESSES: &str = "the cluster is moving to new addresses, and th
 
 const AWAITING_NAME: &str = "this folder has moved, and its old machine runs under its name on an empty one; it is taking \
                              the name back. If this lasts, stop the old machine, and do not run `trellis accept-loss`";
+
+const AWAITING_ROOM: &str = "this node's disk is full; it goes on as soon as there is room";
 
 fn awaiting_twin(name: &str) -> String {
     format!(
@@ -114,13 +116,16 @@ impl Arrival<'_> {
             History::Member(place) => self.resume(*place).await?,
             _ => {
                 let place = self.acquire_history(&folder).await?;
-                disk::note_entry(self.data);
+                self.once_there_is_room(|| disk::note_entry(self.data)).await?;
                 self.reception.set_time_since_entry(Some(Duration::ZERO));
                 (place, None)
             }
         };
         // First, or a crash would leave the name with a number that no folder has.
-        self.take(folder.disk, &mut place)?;
+        self.once_there_is_room(|| self.take(folder.disk, &mut place)).await?;
+        if !self.data.has_data() {
+            self.once_there_is_room(|| disk::create_store(self.data)).await?;
+        }
         if let Some(node) = outranked {
             let known = place.clone();
             self.supplant(node, &mut place).await;
@@ -130,14 +135,25 @@ impl Arrival<'_> {
         Ok(place)
     }
 
-    fn take(&self, disk: DiskId, place: &mut Place) -> Result<()> {
+    /// For a write without which the node cannot start. To its peers, the wait is no different from a slow disk.
+    async fn once_there_is_room(&self, mut write: impl FnMut() -> Result<(), FolderError>) -> Result<()> {
+        loop {
+            match write() {
+                Err(error) if disk::is_lack_of_room(&error) => self.wait_because(AWAITING_ROOM.into()),
+                result => return Ok(result?),
+            }
+            tokio::time::sleep(BETWEEN_ROUNDS.1).await;
+        }
+    }
+
+    fn take(&self, disk: DiskId, place: &mut Place) -> Result<(), FolderError> {
         let record = Folder::encode_member(disk, place.node, place.is_founding, &place.map.encode());
         // Writing it also mends a damaged copy. A full disk must not stop a node whose folder already has its number,
         // but it goes only by a map that is saved: see `gossip::adopt`.
         if let Err(error) = disk::save(self.data, &record) {
             match disk::load(self.data).map(|saved| saved.history) {
                 Ok(History::Member(saved)) if saved.node == place.node => *place = *saved,
-                _ => return Err(error.into()),
+                _ => return Err(error),
             }
         }
         disk::note_address(self.data, &self.intent.me.peer);

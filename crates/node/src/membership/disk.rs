@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail};
 use trellis_map::{ClusterMap, DiskId, Folder, History, Loss};
 use trellis_replica::{FilesId, ShardId};
-use trellis_storage::{DataFolder, FolderError, StoreOptions};
+use trellis_storage::{DataFolder, FolderError, LogError, StoreError, StoreOptions};
 
 const FILE: &str = "membership";
 const ADDRESS_FILE: &str = "address";
@@ -15,6 +15,8 @@ const FILES_FILE: &str = "files";
 const SECRET_FILE: &str = "secret-digest";
 const ENTRY_FILE: &str = "entered";
 const LOSS_FILE: &str = "accepted";
+/// For a store that is opened before the node serves.
+const OFFLINE_STORE: StoreOptions = StoreOptions { memory_bytes: 16 << 20 };
 
 /// A new folder is given its id here. Lists that cannot say which history they are from are never adopted.
 pub fn load(data: &DataFolder) -> Result<Folder> {
@@ -41,15 +43,19 @@ pub fn save(data: &DataFolder, encoded: &[u8]) -> Result<(), FolderError> {
 fn with_reserve(data: &DataFolder, write: impl Fn() -> Result<(), FolderError>) -> Result<(), FolderError> {
     loop {
         match write() {
-            Err(FolderError::Io { cause, .. })
-                if is_lack_of_room(&cause) && super::reserve::draw_on(data) => {}
+            Err(error) if is_lack_of_room(&error) && super::reserve::draw_on(data) => {}
             result => return result,
         }
     }
 }
 
-fn is_lack_of_room(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+pub fn is_lack_of_room(error: &FolderError) -> bool {
+    match error {
+        FolderError::Io { cause, .. } | FolderError::Log(LogError::Disk(cause)) => {
+            matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        }
+        other => matches!(other, FolderError::Store(StoreError::Full)),
+    }
 }
 
 /// The peer address at which this folder last served. The map may have yet to learn of it.
@@ -97,11 +103,14 @@ pub fn time_since_entry(data: &DataFolder) -> Option<Duration> {
     SystemTime::UNIX_EPOCH.elapsed().ok().map(|now| now.saturating_sub(Duration::from_secs(seconds)))
 }
 
-pub fn note_entry(data: &DataFolder) {
+pub fn note_entry(data: &DataFolder) -> Result<(), FolderError> {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    if let Err(error) = data.replace_file(ENTRY_FILE, &now.as_secs().to_le_bytes()) {
-        tracing::warn!(%error, "cannot save when this node entered its cluster");
-    }
+    data.replace_file(ENTRY_FILE, &now.as_secs().to_le_bytes())
+}
+
+/// Makes a new folder's log and store. Once they exist, a node starts on a full disk too.
+pub fn create_store(data: &DataFolder) -> Result<(), FolderError> {
+    data.open_store(OFFLINE_STORE).map(drop)
 }
 
 /// The last loss that was accepted with this folder in view. Its map may have yet to learn of it.
@@ -139,7 +148,6 @@ pub fn note_loss(data: &DataFolder, loss: &Loss, notices: Notices) -> Result<(),
 
 /// Erases this folder's copies of `shards`, whatever they hold. The node must not have opened its store yet.
 pub fn discard(data: &DataFolder, shards: &[ShardId]) -> Result<()> {
-    const MEMORY_BYTES: usize = 16 << 20;
-    let store = data.open_store(StoreOptions { memory_bytes: MEMORY_BYTES })?;
+    let store = data.open_store(OFFLINE_STORE)?;
     Ok(shards.iter().try_for_each(|&shard| trellis_replica::discard_shard(&store, shard))?)
 }
