@@ -1,6 +1,7 @@
 //! What `trellis backup` and a node say to each other over HTTP, in postcard.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_mesh::NodeId;
@@ -13,6 +14,10 @@ pub const SURVEY_PATH: &str = "/v1/admin/backup/survey";
 pub const COPY_PATH: &str = "/v1/admin/backup/copy";
 /// In the answer to an order: the nodes whose reaches the copy does not include, as a JSON array.
 pub const LACKS_HEADER: &str = "trellis-lacks";
+/// For what a peer in reach has. A replica that is further behind lets another make the copy.
+pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
+/// With an order: a shorter wait than that, in milliseconds.
+pub const PATIENCE_HEADER: &str = "trellis-patience";
 
 /// All that one node has acknowledged so far.
 #[derive(Serialize, Deserialize)]

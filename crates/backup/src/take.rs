@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -17,7 +17,9 @@ use trellis_replica::ShardId;
 use trellis_security::{Access, Http};
 
 use crate::archive::{Draft, FORMAT};
-use crate::protocol::{COPY_PATH, CopyOrder, LACKS_HEADER, SURVEY_PATH, Survey};
+use crate::protocol::{
+    CATCH_UP_PATIENCE, COPY_PATH, CopyOrder, LACKS_HEADER, PATIENCE_HEADER, SURVEY_PATH, Survey,
+};
 use crate::stream::Contents;
 use crate::{Manifest, Progress};
 
@@ -30,6 +32,8 @@ const MOST_SURVEY_BYTES: u64 = 1 << 30;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 /// For a copy to begin, and then for each further byte. One that keeps coming takes as long as it needs.
 const COPY_PATIENCE: Duration = Duration::from_secs(300);
+/// Enough to fetch an object from another region.
+const BRIEF_PATIENCE: Duration = Duration::from_millis(500);
 /// A node that has failed this many times in a row is asked only when no other has a copy.
 const FAILURES_TO_SHUN: u32 = 3;
 
@@ -60,6 +64,9 @@ struct Copier<'a> {
     http: Http,
     nodes: Vec<Surveyed<'a>>,
     draft: Draft,
+    surveyed_at: Instant,
+    /// Some shard has had no whole copy, so the backup will not be whole.
+    falls_short: AtomicBool,
 }
 
 pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manifest> {
@@ -70,7 +77,8 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
         (first.cluster.clone(), first.cluster_id.clone(), first.founders.clone());
     let shards = first.shards;
     let http = Http::new(source.access, COPY_PATIENCE)?;
-    let copier = Copier { source, http, nodes, draft: Draft::create(folder)? };
+    let (draft, surveyed_at) = (Draft::create(folder)?, Instant::now());
+    let copier = Copier { source, http, nodes, draft, surveyed_at, falls_short: AtomicBool::new(false) };
     let copy = |shard| {
         let copied = copier.copy(ShardId(shard)).with_context(|| format!("cannot copy shard {shard}"));
         copied.inspect(|copied| progress(&copied.contents))
@@ -206,6 +214,7 @@ impl Copier<'_> {
             }
         }
         declined.sort_by_key(|(lacks, _)| *lacks);
+        self.falls_short.store(true, Relaxed);
         order.may_lack = usize::MAX;
         for (_, node) in declined {
             match self.ask(node, &order) {
@@ -215,6 +224,15 @@ impl Copier<'_> {
             }
         }
         Err(failure)
+    }
+
+    /// A claim that no majority can decide never arrives, and every replica of every shard would wait for it in turn.
+    /// So once the backup falls short anyway, all shards share one wait, which begins at the survey.
+    fn patience(&self) -> Duration {
+        match self.falls_short.load(Relaxed) {
+            true => CATCH_UP_PATIENCE.saturating_sub(self.surveyed_at.elapsed()).max(BRIEF_PATIENCE),
+            false => CATCH_UP_PATIENCE,
+        }
     }
 
     /// Best first. Among equals each shard starts at another, which spreads the work.
@@ -236,8 +254,10 @@ impl Copier<'_> {
     /// The inner error is how many nodes' reaches it lacks, if that is more than the order allows.
     fn ask(&self, node: &Surveyed, order: &CopyOrder) -> Result<Result<Copied, usize>> {
         let attempt = || {
-            let request = self.http.post(&node.member.http, COPY_PATH).config();
+            let request = self.http.post(&node.member.http, COPY_PATH);
             let answer = request
+                .header(PATIENCE_HEADER, self.patience().as_millis().to_string())
+                .config()
                 .timeout_connect(Some(CONNECT_PATIENCE))
                 .timeout_global(None)
                 .timeout_per_read(Some(COPY_PATIENCE))

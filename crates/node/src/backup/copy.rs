@@ -28,8 +28,6 @@ use crate::worker::{Event, Host};
 
 const ASK_AGAIN: Duration = Duration::from_millis(10);
 const SURVEY_PATIENCE: Duration = Duration::from_secs(4);
-/// For what a peer in reach has. A replica that is further behind lets another make the copy.
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(20);
 const READER_PATIENCE: Duration = Duration::from_secs(60);
 const QUEUED_CHUNKS: usize = 8;
@@ -83,9 +81,9 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
 }
 
 /// Comes up to the order's reaches as far as it can, and gives the nodes whose reaches it still lacks.
-pub async fn catch_up(node: &Node, order: CopyOrder) -> BTreeSet<NodeId> {
+pub async fn catch_up(node: &Node, order: CopyOrder, patience: Duration) -> BTreeSet<NodeId> {
     let CopyOrder { shard, mut reaches, .. } = order;
-    let give_up = Instant::now() + CATCH_UP_PATIENCE;
+    let began = Instant::now();
     let (worker, mut round) = (shard.host(node.inboxes.all().len()), 0);
     loop {
         let step = move |host: &mut Host| {
@@ -99,7 +97,7 @@ pub async fn catch_up(node: &Node, order: CopyOrder) -> BTreeSet<NodeId> {
         round += 1;
         let is_hopeless =
             round > 2 && !reaches.iter().any(|(from, reach)| may_come(*from) && !reach.is_hopeless());
-        if reaches.is_empty() || is_hopeless || Instant::now() > give_up {
+        if reaches.is_empty() || is_hopeless || began.elapsed() > patience {
             return reaches.into_iter().map(|(from, _)| from).collect();
         }
         sleep(ASK_AGAIN).await;

@@ -2,15 +2,19 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, State};
+use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use trellis_backup::protocol::{COPY_PATH, CopyOrder, LACKS_HEADER, SURVEY_PATH};
+use trellis_backup::protocol::{
+    CATCH_UP_PATIENCE, COPY_PATH, CopyOrder, LACKS_HEADER, PATIENCE_HEADER, SURVEY_PATH,
+};
 
 use super::Failure;
 use crate::backup::copy;
@@ -31,11 +35,13 @@ async fn survey(State(node): Shared) -> Result<Vec<u8>, Failure> {
     Ok(postcard::to_stdvec(&copy::survey(&node).await?).expect("it can be written to memory"))
 }
 
-async fn copy(State(node): Shared, body: Bytes) -> Result<impl IntoResponse, Failure> {
+async fn copy(State(node): Shared, headers: HeaderMap, body: Bytes) -> Result<impl IntoResponse, Failure> {
     let order: CopyOrder = postcard::from_bytes(&body)
         .map_err(|_| invalid("the order cannot be read; run `trellis backup` from this node's build"))?;
     let (shard, may_lack) = (order.shard, order.may_lack);
-    let lacks = copy::catch_up(&node, order).await;
+    let asked = headers.get(PATIENCE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    let patience = asked.map_or(CATCH_UP_PATIENCE, Duration::from_millis).min(CATCH_UP_PATIENCE);
+    let lacks = copy::catch_up(&node, order, patience).await;
     let body = match lacks.len() <= may_lack {
         true => Body::from_stream(copy::copy(node, shard).await?.map(Ok::<_, Infallible>)),
         false => Body::empty(),
