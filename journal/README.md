@@ -80,6 +80,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Decreases that roamed between removes took the square of their number](bug-decreases-among-removes-froze-nodes.md)
 - [Edits from a restored or returning disk were undone, or swallowed later adds](bug-edits-from-a-returning-disk.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
+- [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
+- [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
 - [Another cluster's folder acknowledged edits behind a cut](bug-foreign-folder-took-edits.md)
 - [A held claim that was in a hole on every disk got a second winner](bug-held-claim-in-every-hole.md)
@@ -124,6 +126,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
 - [A starting node let requests hang until it had recovered](bug-starting-node-let-requests-hang.md)
 - [A majority of emptied disks passed for a restore](bug-lost-majority-passed-for-a-restore.md)
+- [A restart made a node forget an edit that its log had lost](bug-gap-in-a-log-was-forgotten.md)
+- [A backup waited for undecided claims in every shard, at every replica](bug-backup-waited-in-every-shard.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
 - [Waiting claims each copied a list that had grown meanwhile](bug-claims-copy-a-growing-list.md)
@@ -144,6 +148,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Nodes that a restore forgot never looked around](bug-forgotten-nodes-never-looked.md)
 - [A lost list that turned up was still reported as lost](bug-found-list-stays-lost.md)
 - [A full node never erased the shards that had left it](bug-full-node-never-let-go.md)
+- [A node on an empty folder exited if its disk filled while it waited](bug-new-node-exited-on-a-full-disk.md)
 - [A full node handed over on a map that it could not save](bug-handed-over-on-an-unsaved-map.md)
 - [A heal filled a disk that had room for all it fetched](bug-heal-filled-the-disk.md)
 - [Merging a backlog held up other lists, and got the busy lists' own edits refused](bug-heal-held-up-other-lists.md)
