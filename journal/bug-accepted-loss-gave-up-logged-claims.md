@@ -1,6 +1,6 @@
 # An accepted loss gave up claims that the logs still had
 
-Status: open if most replicas must first copy the shard, and it commits nothing for 12 s after the operator's word, or if the last whole copy hears too little of its peers.
+Status: fixed. The simulator found it, and stories that were written against the first fix found the rest.
 
 ## How it showed
 
@@ -27,19 +27,37 @@ At first it did so in any case, and a slow election or a blocked leader still ga
 
 A first attempt put off the whole word. Lists were then repaired as if there had been no loss, and a replica on an empty disk never got them.
 
-**What is left.** Where most replicas are refilling or need a snapshot, the shard may be able to commit only after the loss is given up. One that is merely slow then looks the same. The damaged replica knows that the entries are committed, and could tell
-its peers so without a leader. That needs a new message, and was not tried.
+### Taking turns from the logs
 
-A replica that is behind also judges what it is owed by what it hears. If it gets neither entries nor a majority's progress for ten seconds, it answers that it is behind,
-and the claims that it lacks are given up (`known_issue_an_accepted_loss_gives_up_a_claim_if_the_last_whole_row_hears_of_no_progress`).
-To keep silent then too was not tried. It could make a true loss wait for ever where most regions are gone.
+No wait could cover every case. Where most replicas are refilling, the shard may be able to commit only after the loss is given up. A replica that hears nothing of
+its peers does not know that it is owed entries. And an entry that is in no log [keeps all later ones from Raft](holes-in-logs.md#still-open).
+
+So a repair no longer depends on Raft for this (`repair/logged_turns.rs`). When the waits are over, the damaged replica asks every seat for its log, the entries behind its holes, and its holds.
+A list that is to be given up first takes each of those that is its next turn. Its new lineage then carries them to all replicas, so it does not matter whether Raft ever commits them.
+The answers come from the seats that a repair must hear anyway, so a true loss still ends.
+
+- An entry counts if a committed one, or the most up to date one, leads back to it. Any other may have been overwritten, and its operation may have run since.
+- A held offer counts if it is of the last opened term, and no witness that knows its promises lacks it. Without the holds, a claim that had taken one round trip was still given up.
+- The logs also name lists. One that was begun after the last whole store fell behind has no row anywhere.
+- A damaged replica keeps its entries for a peer that is away, as for one in reach. Without that, a restart of the last whole replica after the word had them trimmed (1 of 300 random stories).
+
+The extra round trips brought out a deadlock (seed 1229 with `total-loss`, `log-holes` and `early-acceptance`). All logs had begun again, and a damaged leader's objects were
+still at index 55. Its followers took that for entries which they were owed, and kept silent. They now go by its log (`a_leader_owes_no_entries_that_only_its_objects_have`).
+That also mended seed 3038 with those and `holes`, in which an accepted loss did not end on `5b39d953` either.
+
+**Limits.** A log is what a replica has in memory. A restart drops the entries that its checkpoint includes, and so does a region's absence of 15 s, unless damage has been noticed by then. A turn that no log has
+still takes its list's later ones with it. And a list whose row is whole does not get back outcomes that every store has lost.
 
 ## Test
 
 `an_accepted_loss_does_not_give_up_a_claim_that_it_lets_the_logs_commit` in `crates/sim/tests/bugs/logs.rs`.
 `an_accepted_loss_gives_up_no_logged_claim_though_the_shard_commits_nothing_for_long` holds the commit back for 40 s.
-`known_issue_an_accepted_loss_gives_up_a_logged_claim_if_most_replicas_refill_and_nothing_is_committed` shows what is left. Seeds `--with early-acceptance` give the word before any repair.
+`an_accepted_loss_gives_up_no_logged_claim_though_most_replicas_refill_and_nothing_is_committed`, `an_accepted_loss_gives_up_no_claim_though_the_last_whole_row_hears_of_no_progress`
+and the stories in `crates/sim/tests/bugs/logged_turns.rs` keep Raft from helping at all. Seeds `--with early-acceptance` give the word before any repair.
 
 ## Cost
 
-In a shard that was not ordering, and whose replicas have applied different entries, `accept-loss` takes effect up to 12 s after the election. If that needs `trellis vouch`, so does the repair. No format or message changes.
+In a shard that was not ordering, and whose replicas have applied different entries, `accept-loss` takes effect up to 12 s after the election. If that needs `trellis vouch`, so does the repair.
+
+There are two new messages, and no change of format. After the word, each damaged replica gets one copy of every seat's Raft log, and keeps the entries until its repair ends.
+That takes two more round trips. While it is damaged, its own log may be as long as if every peer were in reach.

@@ -31,7 +31,7 @@ bases, there is no leader until the operator has accepted the loss, and that nee
 In `crates/sim/tests/bugs/logs.rs`: `no_loss_is_reported_while_a_restarted_replica_waits_to_apply_its_own_log`,
 `no_loss_is_reported_while_a_replica_with_a_whole_row_follows_after_a_cut` and `an_operator_who_is_early_gives_up_no_claim_that_such_a_replica_is_about_to_get`.
 `no_loss_is_reported_though_the_last_whole_row_gets_no_entry_for_long` and `an_accepted_loss_waits_for_the_last_whole_row_whatever_keeps_its_entries_away`
-go beyond the ten seconds. What is open has [its test with `accept-loss`](bug-accepted-loss-gave-up-logged-claims.md#test).
+go beyond the ten seconds. An `accept-loss` after such a report [keeps the claims that the logs have](bug-accepted-loss-gave-up-logged-claims.md#taking-turns-from-the-logs).
 
 ## Cost
 

@@ -118,5 +118,9 @@ fetched records and in stores too, and excuses an edit only when the last of the
 
 ## Still open
 
-An entry that is in no log stops the piecing for every list, also if its own list has a whole row that includes it. Applying the later entries list by list would
-mend that, but nothing would then tell which list had missed one. `known_issue_a_list_is_pieced_together_though_every_log_lacks_an_entry_of_another` shows it.
+An entry that is in no log stops the piecing for every list, also if its own list has a whole row that includes it. A list that has rotted in the up-to-date stores
+is then reported as lost, and waits for `accept-loss`. That used to give up its later claims, and now [takes them from the logs](bug-accepted-loss-gave-up-logged-claims.md#taking-turns-from-the-logs).
+
+To do so without the operator was weighed, and not built. Nothing tells which list a lost entry was of. A list with a later entry could show by its turns that it has missed none,
+unless that entry only repeats a turn. But the other lists of the same rotten block have no such entry, so the shard would wait for the operator all the same.
+`known_issue_a_list_is_pieced_together_though_every_log_lacks_an_entry_of_another` shows the wait.

@@ -118,6 +118,9 @@ impl Message<'_> {
             | Self::Rejoined(_)
             | Self::Listed(..)
             | Self::Progress(..) => Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes()))),
+            Self::Repair(message) if matches!(**message, RepairMessage::Log(..)) => {
+                Some(Topic::Other(xxh3_64(b"Log")))
+            }
             _ => None,
         }
     }

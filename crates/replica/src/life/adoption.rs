@@ -28,8 +28,16 @@ pub struct Adopter<'a> {
 }
 
 impl Adopter<'_> {
-    /// Any offer may be decided that no witness which counts lacks. Three answers that count leave one of those for each turn.
     pub fn offers_to_adopt(&self, answers: &[Answer]) -> Vec<Offer> {
+        let best = self.best_for_each_turn(answers).into_iter();
+        let lacked =
+            best.filter(|(offer, holders)| offer.witnesses.has(self.seat) && !holders.has(self.seat));
+        lacked.map(|(offer, _)| offer.clone()).collect()
+    }
+
+    /// Any offer may be decided that no witness which counts lacks. Three answers that count leave one of those for each turn.
+    /// Each comes with the seats that hold it.
+    pub fn best_for_each_turn<'a>(&'a self, answers: &'a [Answer]) -> Vec<(&'a Offer, Seats)> {
         let mut holders = BTreeMap::<Attempt, (&Offer, Seats)>::new();
         for (seat, offers) in answers.iter().map(|it| (it.seat, it.holds)).chain([(self.seat, self.holds)]) {
             for offer in offers {
@@ -45,10 +53,7 @@ impl Adopter<'_> {
         unrefuted.sort_by_key(|(offer, holders)| self.precedence(offer, *holders));
         let by_turn =
             unrefuted.into_iter().map(|it @ (offer, _)| ((&offer.key, offer.term, offer.turn()), it));
-        let best = BTreeMap::from_iter(by_turn).into_values();
-        let lacked =
-            best.filter(|(offer, holders)| offer.witnesses.has(self.seat) && !holders.has(self.seat));
-        lacked.map(|(offer, _)| offer.clone()).collect()
+        BTreeMap::from_iter(by_turn).into_values().collect()
     }
 
     /// Of rivals for one turn, a decided one has the highest, once all have answered.

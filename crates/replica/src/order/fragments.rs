@@ -13,7 +13,7 @@
 //! from a store that has rotted, and that store waits for the follower's whole rows to come as far. So a follower that
 //! may wait for a snapshot in vain pieces its log together too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,7 +57,7 @@ impl Link {
         })
     }
 
-    fn of_log(log: &RaftLog, after: u64) -> impl Iterator<Item = Self> {
+    pub fn of_log(log: &RaftLog, after: u64) -> impl Iterator<Item = Self> {
         let index = after.clamp(log.start.index, log.end().index);
         let entries = (index + 1..).map_while(|index| log.get(index).cloned());
         Self::chain(LogEnd { term: log.term(index).unwrap_or_default(), index }, entries)
@@ -78,6 +78,26 @@ impl Link {
         let LogEnd { term, index } = self.at;
         (self.previous_term.max(1)..MAX_COUNT).contains(&term) && (1..MAX_COUNT).contains(&index)
     }
+}
+
+/// Of the links from several logs, the entries that are committed or may yet be, oldest first. There may be gaps.
+///
+/// Any other may have been overwritten, and its operation may have run since. A term has one leader, so an entry stands if
+/// a later one of its term does, or names it. The most up to date one stands too, unless a later one is `committed`.
+pub fn entries_that_stand(links: impl IntoIterator<Item = Link>, committed: &[LogEnd]) -> Vec<Entry> {
+    let mut pool = Fragments::default();
+    pool.extend(links);
+    let mut standing = BTreeSet::from_iter(committed.iter().copied());
+    standing.insert(pool.end().max(standing.last().copied().unwrap_or_default()));
+    let mut entries = Vec::new();
+    for link in pool.links.values().rev() {
+        if standing.range(link.at..).next().is_some_and(|later| later.term == link.at.term) {
+            standing.insert(link.previous());
+            entries.extend(link.entry());
+        }
+    }
+    entries.reverse();
+    entries
 }
 
 /// An operator's word that the entries which no replica has are to be given up.
@@ -198,8 +218,7 @@ impl Fragments {
 
     /// Drops the links that the log has committed, and those that a later leader has recovered or done without.
     fn prune(&mut self, log: &RaftLog) {
-        let committed =
-            LogEnd { term: log.term(log.hard.commit).unwrap_or_default(), index: log.hard.commit };
+        let committed = log.committed();
         self.links
             .retain(|at, _| at.term >= log.era && (at.term != committed.term || at.index > committed.index));
         if log.end() >= self.reached {
@@ -412,6 +431,27 @@ mod tests {
     fn no_chain_replaces_a_committed_entry_or_a_log_that_is_more_up_to_date() {
         assert_eq!(pool(&[(end(2, 6), &[3])]).better_than(&log(7)), None);
         assert_eq!(pool(&[(end(1, 5), &[1, 1, 1, 1])]).better_than(&log(5)), None);
+    }
+
+    #[test]
+    fn an_entry_stands_only_if_a_committed_one_or_the_latest_leads_back_to_it() {
+        let chain = |after: LogEnd, terms: &[u64]| {
+            let take = |(term, index): (&u64, u64)| {
+                let offer = crate::order::samples::offer(1).for_turn(10 * term + index);
+                let entry = offer.entry(Seats::first(5), Seats::NONE);
+                (*term, wire::encode(&Command::Take(Box::new(entry))).into())
+            };
+            Vec::from_iter(Link::chain(after, Vec::from_iter(terms.iter().zip(after.index + 1..).map(take))))
+        };
+        let standing = |pieces: &[(LogEnd, &[u64])], committed| {
+            let links = pieces.iter().flat_map(|(after, terms)| chain(*after, terms));
+            Vec::from_iter(entries_that_stand(links, &[committed]).iter().map(|entry| entry.turn))
+        };
+        let old = (end(1, 1), &[1, 1][..]);
+        assert_eq!(standing(&[old], end(1, 1)), [12, 13]);
+        assert_eq!(standing(&[old], end(1, 9)), [12, 13]);
+        assert_eq!(standing(&[old], end(2, 9)), [0; 0]);
+        assert_eq!(standing(&[old, (end(1, 2), &[2]), (end(2, 5), &[2])], end(2, 9)), [12, 23, 26]);
     }
 
     #[test]

@@ -554,6 +554,8 @@ impl Replica {
                 // A snapshot may be of no use to it, if this store has rotted.
                 Some(source) if source.progress.lacks_entries_it_had() => KEPT_FOR_CATCH_UP * most,
                 _ if cx.reaches(node) => most,
+                // Its rows and these entries may be all that is left of what this store has lost.
+                _ if self.damage.exists() => most,
                 // It will fetch these objects for their edits anyway, and the entries would clog the claims' lane.
                 Some(source) if cx.since(source.heard) > resend::KEEP_FOR => 0,
                 _ => most / 8,

@@ -51,6 +51,10 @@ impl RaftLog {
         LogEnd { term: self.entries.back().map_or(self.start.term, |(term, _)| *term), index }
     }
 
+    pub fn committed(&self) -> LogEnd {
+        LogEnd { term: self.term(self.hard.commit).unwrap_or_default(), index: self.hard.commit }
+    }
+
     pub fn prefetch_end(&self) {
         self.entries.back().map(trellis_lattice::prefetch);
     }

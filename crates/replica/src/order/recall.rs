@@ -176,7 +176,7 @@ impl Replica {
 /// What may be proposed again for one object, each with the offer that it must follow.
 ///
 /// A held offer may stand in for a lost entry, but not if a stranded one has its operation: that would then run twice.
-fn in_order(stranded: Vec<Entry>, held: &[Offer], seats: Seats) -> Vec<(Entry, Option<Attempt>)> {
+pub fn in_order(stranded: Vec<Entry>, held: &[Offer], seats: Seats) -> Vec<(Entry, Option<Attempt>)> {
     let ids: BTreeSet<_> = stranded.iter().flat_map(|entry| &entry.operations).map(|it| it.id).collect();
     let held = held.iter().filter(|offer| !ids.contains(&offer.operation.id));
     let held = held.map(|offer| (offer.entry(seats, Seats::NONE), offer.parent()));

@@ -17,10 +17,11 @@
 //! Each repair ends in one of two ways. A peer that has not lost the same rows has come as far as this replica had.
 //! Or all peers have answered, one of them has every entry, and so the edits that are still missing exist nowhere.
 //! Those go into the record of [`losses`]. If neither happens, no copy is left, and only an operator ends the wait
-//! ([`Replica::accept_loss`]). The object then begins a new [`lineage`].
+//! ([`Replica::accept_loss`]). The object then takes its [`logged_turns`], and begins a new [`lineage`].
 
 pub mod compare;
 pub mod lineage;
+mod logged_turns;
 pub mod losses;
 pub mod names;
 pub mod object;
@@ -40,6 +41,7 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Seen};
 use trellis_mesh::{Lane, NodeId};
 
 use self::compare::{Comparison, Differences, Page};
+use self::logged_turns::{LogCopy, LoggedTurns};
 use self::losses::{LossDetails, LossRecord};
 use self::names::{NameSearch, Names, NamesWanted};
 use self::object::{Provisional, Testimony};
@@ -104,6 +106,8 @@ pub enum RepairMessage {
     Compare(Page),
     OutcomesDiffer(Vec<Positions>),
     Losses(LossRecord, LossDetails),
+    LogWanted(Case),
+    Log(Case, LogCopy),
 }
 
 impl RepairMessage {
@@ -255,6 +259,7 @@ pub struct Damage {
     unexamined: usize,
     name_search: Option<NameSearch>,
     outcome_search: OutcomeSearch,
+    logged_turns: LoggedTurns,
     /// The generation of a checkpoint that replaces the lost base.
     base_rewritten_by: Option<u64>,
     is_narrowing: bool,
@@ -496,7 +501,9 @@ impl Replica {
         match self.group.leader().filter(|_| self.can_order(cx)) {
             Some(leader) => {
                 let source = self.sources.get(self.tenancy.node(leader));
-                can_commit && (has_uncommitted || source.is_some_and(|it| it.progress.copied > delivered))
+                // After an accepted loss, a leader's objects may be far ahead of a log that has begun again.
+                let has_more = |it: &Progress| it.copied > delivered && it.copying_to != Some(it.copied);
+                can_commit && (has_uncommitted || source.is_some_and(|it| has_more(&it.progress)))
             }
             // Logs with holes may elect nobody before the operator's word, and the report of a loss is what asks for that.
             None if self.knows_of_fragments() && !self.fragments.is_accepted() => false,
@@ -526,6 +533,7 @@ impl Replica {
             self.damage.objects.values_mut().for_each(Provisional::forget_answers);
             self.damage.name_search = None;
             self.damage.outcome_search.restart();
+            self.damage.logged_turns = LoggedTurns::default();
             self.damage.is_narrowing = false;
         }
     }
@@ -620,6 +628,7 @@ impl<O: Object> Shard<O> {
         self.replica.tick_provisional_objects(cx);
         let Some((case, mark)) = self.replica.damage.case.clone() else { return };
         if cx.can_write() && !self.replica.damage.is_narrowing && !self.replica.awaits_peers_logs(cx) {
+            self.replica.gather_logged_turns(cx, case);
             self.tick_name_search(cx, case, &mark);
             self.tick_outcome_search(cx, case);
             self.replace_lost_base(cx, case);
@@ -708,6 +717,13 @@ impl<O: Object> Shard<O> {
                 self.supply_outcomes(cx, from, case, wanted, max_bytes)
             }
             RepairMessage::Outcomes(case, supplied) => self.replica.on_outcomes(cx, from, case, supplied),
+            RepairMessage::LogWanted(case) => self.replica.send_repair(
+                cx,
+                from,
+                Lane::Bulk,
+                RepairMessage::Log(case, self.replica.copy_log()),
+            ),
+            RepairMessage::Log(case, copy) => self.replica.on_log_copy(from, case, copy),
             RepairMessage::Compare(page) => self.replica.on_compare(cx, from, page),
             RepairMessage::OutcomesDiffer(positions) => self.replica.damage.outcome_search.doubt(positions),
         }
@@ -752,4 +768,19 @@ fn outcomes_are_supplied_however_many_lists_wait_for_the_store() {
     let wanted = RepairMessage::OutcomesWanted(Case(1), vec![(key(), 1..2)], 1000);
     rig.shard.on_repair(&mut rig.cx, NodeId(1), wanted);
     assert!(rig.output().jobs.iter().any(|job| matches!(job.work, Work::Repair(_))));
+}
+
+/// The leader's recovery may wait for its repair, and that for this replica's answer.
+#[test]
+fn a_leader_owes_no_entries_that_only_its_objects_have() {
+    use crate::rig::{ME, Rig};
+    for (copying_to, is_owed) in [(None, true), (Some(55), false)] {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        rig.replica().standing.rejoined = Seats::first(5);
+        rig.replica().group.raft_mut().become_follower(1, crate::order::group::raft_id(Seat(1)));
+        rig.hear(NodeId(1), |it| (it.copied, it.copying_to) = (55, copying_to));
+        rig.hear(NodeId(2), |_| ());
+        let wanted = Mark { index: 55, ..Mark::default() };
+        assert_eq!(rig.shard.replica.is_owed_entries(&rig.cx, &wanted), is_owed);
+    }
 }

@@ -316,6 +316,10 @@ impl<O: Object> Shard<O> {
         let Some(mut search) = self.replica.damage.name_search.take() else { return };
         let has_heard_all = search.answered.covers(self.replica.tenancy.others());
         let is_given_up = has_heard_all && self.replica.damage.is_accepted;
+        // The logs may name objects that no store does.
+        if is_given_up && !self.replica.damage.logged_turns.are_known() {
+            return self.replica.damage.name_search = Some(search);
+        }
         let mut ids: Vec<u64> = search.holes.iter().map(|hole| hole.id).collect();
         ids.dedup();
         let rest_of = |id| {

@@ -349,7 +349,10 @@ impl<O: Object> Visit<'_, O> {
             match self.weigh_testimonies() {
                 Finding::Pending => self.ask_for_testimonies(),
                 Finding::Whole => return self.finish_repair(),
-                Finding::GivenUp if self.replica.awaits_peers_logs(self.cx) => {
+                Finding::GivenUp
+                    if self.replica.awaits_peers_logs(self.cx)
+                        || !self.replica.damage.logged_turns.are_known() =>
+                {
                     // They may be out of date by the time that the wait ends.
                     self.provisional().testimonies = Default::default();
                 }
@@ -540,6 +543,7 @@ impl<O: Object> Visit<'_, O> {
         let lineage = lineage_of(self.slot.head.turn);
         let has_begun_it = |it: &Testimony| it.is_sound() && lineage_of(it.digest.frontier.turn) == lineage;
         if lineage == 0 || !self.provisional().testimonies.iter().flatten().any(|it| has_begun_it(it)) {
+            self.take_logged_turns();
             self.begin_lineage();
         }
     }

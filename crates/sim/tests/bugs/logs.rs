@@ -630,7 +630,8 @@ fn whole_checkpoints_are_brought_up_to_date_from_the_logs_though_a_rotten_one_le
     with_rotten_checkpoints("heal\nwait 15000");
 }
 
-/// The first list's claim is in two logs, on top of whole rows. The entry before it was the second list's, whose rows are whole.
+/// The first list's claim is in two logs, on top of whole rows. The entry before it was the second list's.
+/// `accept-loss` would keep that claim, but nothing shows that the lost entry was not the first list's too.
 #[test]
 #[should_panic(expected = "but it was: behind")]
 fn known_issue_a_list_is_pieced_together_though_every_log_lacks_an_entry_of_another() {
@@ -779,10 +780,8 @@ fn an_accepted_loss_waits_for_the_last_whole_row_whatever_keeps_its_entries_away
 }
 
 /// South hears nothing of its leader's progress, so it does not know that it is owed entries.
-/// See journal/bug-accepted-loss-gave-up-logged-claims.md.
 #[test]
-#[should_panic(expected = "but it was: won 1")]
-fn known_issue_an_accepted_loss_gives_up_a_claim_if_the_last_whole_row_hears_of_no_progress() {
+fn an_accepted_loss_gives_up_no_claim_though_the_last_whole_row_hears_of_no_progress() {
     with_a_whole_row_that_lags(
         "drop Progress to south\naccept-loss west central north south east\nwait 25000",
     );
@@ -1350,10 +1349,9 @@ fn an_accepted_loss_gives_up_no_logged_claim_though_the_shard_commits_nothing_fo
     [15_000, 40_000].into_iter().for_each(accept_a_loss_before_a_commit);
 }
 
-/// South has the only whole row, and east's log has the claim. See journal/bug-accepted-loss-gave-up-logged-claims.md.
+/// South has the only whole row, and east's log has the claim.
 #[test]
-#[should_panic(expected = "but it was: won 1")]
-fn known_issue_an_accepted_loss_gives_up_a_logged_claim_if_most_replicas_refill_and_nothing_is_committed() {
+fn an_accepted_loss_gives_up_no_logged_claim_though_most_replicas_refill_and_nothing_is_committed() {
     tell(
         "
         with log holes

@@ -3,6 +3,7 @@
 mod disks;
 mod holes;
 mod ids;
+mod logged_turns;
 mod logs;
 mod moving;
 mod ordering;
