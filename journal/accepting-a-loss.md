@@ -77,6 +77,20 @@ A lineage for a whole shard would let their edits merge, but every comparison of
 when most regions have forgotten, and a folder that has neither the mark nor the operator's word is refused at its start. Each node saves the word first,
 since the map has no majority until it has taken effect. The price is the edits that only such a folder has. The mark is also in the handshake, for a folder that starts behind a cut.
 
+### The edits of such a folder
+
+They are still lost to the cluster: `known_issue_a_folder_from_before_an_accepted_loss_brings_back_the_edits_of_those_shards`. Two attempts to bring them back were not kept.
+[The first](bug-foreign-folder-took-edits.md#fix) failed because an edit names turns whose numbers the cluster has used again.
+
+The second took every turn and retirement out of the edits, those in the log and the unagreed ones in the store, and merged all of them as shadows. In stories, adds, removes,
+sets and decreases then arrived, and a `set` from before the loss left a later add alone. But:
+
+- **It gave a second winner.** The folder had an add and the claim that won it, and the cluster had neither. The add came back without its claim, and the item was won again, long after the operator's word.
+  To leave such adds out, the start would have to replay the old log first. They could then not be told from the agreed adds that nobody has claimed, short of judging each list's lost turns anew.
+- **A list closed at that node** (`behind`) while any region was away, since shadows need an answer from all.
+- By our reading, an edit that a lost turn had agreed on, and that the log had let go of, would still be lost.
+- A folder that holds only such shards, as with one node in a region, would have to be let in rather than refused. That was not built. No seed sets a shard aside either, so only stories would check it all.
+
 ## Still open
 
 If every replica that has a list's retirement has lost its progress, [a retired edit may still be merged again](bug-retired-edits-return-after-a-loss.md).

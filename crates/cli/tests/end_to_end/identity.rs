@@ -235,9 +235,9 @@ fn a_folder_from_before_an_accepted_loss_of_most_regions_is_refused() {
     cluster.restart(WEST);
 }
 
-#[test]
-fn a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest() {
-    let cluster = with_spares();
+/// West's folder alone has milk on each list, and is away while half of the shards are given up. Says for each list
+/// whether the milk has reached the cluster once that folder is back.
+fn return_after_an_accepted_loss(cluster: &Cluster) -> (Vec<List<'_>>, Vec<bool>) {
     JOINERS[1..].iter().for_each(|node| cluster.join(node).unwrap());
     cluster.wait_until_at_rest().unwrap();
     let lists = concurrently(0..32, |_| cluster.list());
@@ -250,8 +250,8 @@ fn a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_
     cluster.network().heal();
 
     // West holds every shard, and central-2 half of them. Only that half loses a majority.
-    wipe(&cluster, &[WEST, "central-2"]);
-    start_waiting(&cluster, &[WEST, "central-2"]);
+    wipe(cluster, &[WEST, "central-2"]);
+    start_waiting(cluster, &[WEST, "central-2"]);
     let status = |node| get(&cluster.url(node, "/v1/status"));
     eventually("only those are stuck", || when(status(WEST), |it| it.is_ok() && it["rejoining"] == 16));
     cluster.wait_until_takes_claims(CENTRAL).unwrap();
@@ -269,6 +269,22 @@ fn a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_
     let claim = json!({"item": "milk", "shopper": "ann", "sync": "all"});
     let kept =
         concurrently(&lists, |list| list.decide(EAST, "claim", claim.clone())["outcome"]["verdict"] == "won");
+    (lists, kept)
+}
+
+/// See journal/accepting-a-loss.md.
+#[test]
+#[should_panic(expected = "an acknowledged edit never reached the cluster")]
+fn known_issue_a_folder_from_before_an_accepted_loss_brings_back_the_edits_of_those_shards() {
+    let cluster = with_spares();
+    let (_, kept) = return_after_an_accepted_loss(&cluster);
+    assert!(!kept.contains(&false), "an acknowledged edit never reached the cluster");
+}
+
+#[test]
+fn a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest() {
+    let cluster = with_spares();
+    let (lists, kept) = return_after_an_accepted_loss(&cluster);
     assert!(kept.contains(&true) && kept.contains(&false), "{kept:?}");
     trellis(cluster.dir(), &format!("status --verify --nodes {}", cluster.grpc(EAST))).prints(0, " 0 differ");
 
