@@ -105,9 +105,10 @@ pub fn refused(refusal: Refusal) -> Error {
             "some of this session's edits are in a region that is out of reach; \
              try again later, or drop the token to go on without them",
         ),
-        Refusal::SessionLost => {
-            (ErrorCode::SessionLost, "the token names edits whose only disk was destroyed; drop the token")
-        }
+        Refusal::SessionLost => (
+            ErrorCode::SessionLost,
+            "the token names edits whose only disk was destroyed, or claims that were given up; drop the token",
+        ),
         Refusal::Behind => (
             ErrorCode::Behind,
             "no replica in reach has all that the token covers; \

@@ -145,6 +145,9 @@ impl<O: Object> Visit<'_, O> {
                 {
                     self.answer(&ask.caller, Answer::Unknown);
                 }
+                Next::Answer(Answer::Refused(refusal)) if refusal != Refusal::NotHere => {
+                    self.refuse(&ask.caller, ask.barrier.and_then(|it| it.token_refusal).unwrap_or(refusal));
+                }
                 Next::Answer(answer) => self.answer(&ask.caller, answer),
             }
             false
@@ -221,9 +224,17 @@ impl<O: Object> Visit<'_, O> {
             });
         }
         if ask.barrier.is_none() && !self.covers_session(&ask.caller.session) {
-            return self
-                .seek_session(&ask.caller, Refusal::SessionUnreachable)
-                .map_or(Some(Next::Wait), refuse);
+            let Some(refusal) = self.seek_session(&ask.caller, Refusal::SessionUnreachable) else {
+                return Some(Next::Wait);
+            };
+            if ask.offers > 0
+                || refusal == Refusal::SessionLost
+                || !self.may_be_given_up(ask.caller.session.turn)
+            {
+                return refuse(refusal);
+            }
+            let barrier = Barrier::for_token(refusal);
+            *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
         }
         if ask.sync == SyncLevel::All && ask.offers == 0 {
             let others = self.replica.tenancy.others();

@@ -31,6 +31,8 @@ pub struct Barrier {
     pub withholds: bool,
     /// None if the caller only looks the id up.
     pub repeat: Option<Repeat>,
+    /// It is about no id, but about the caller's token: see [`Self::for_token`].
+    pub token_refusal: Option<Refusal>,
 }
 
 /// What it takes to answer an ordered request from the record.
@@ -44,7 +46,25 @@ impl Barrier {
     /// The first that must pass before such a judgement may be given. It withholds nothing: a replica that merely lags
     /// would take from a winner the outcome that the barrier is about to bring.
     pub fn first(id: RequestId, judgement: &Judgement, repeat: Option<Repeat>) -> Self {
-        Self { id, expires: matches!(judgement, Judgement::TooOld), withholds: false, repeat }
+        Self {
+            id,
+            expires: matches!(judgement, Judgement::TooOld),
+            withholds: false,
+            repeat,
+            token_refusal: None,
+        }
+    }
+
+    /// Finds out whether the turn in the caller's token was given up. It was, if even this takes an earlier one.
+    /// Otherwise, and if it does not pass, the caller gets `refusal`.
+    pub fn for_token(refusal: Refusal) -> Self {
+        Self {
+            id: RequestId([0; 16]),
+            expires: false,
+            withholds: false,
+            repeat: None,
+            token_refusal: Some(refusal),
+        }
     }
 
     /// Not the earlier times too: if the clocks are ahead, right ids are still to come from those.
@@ -160,6 +180,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn on_barrier_passed(&mut self, caller: Caller, barrier: Barrier, agreed: &Frontier) {
+        if let Some(refusal) = barrier.token_refusal {
+            let is_given_up = agreed.turn < caller.session.turn;
+            return self.refuse(&caller, if is_given_up { Refusal::SessionLost } else { refusal });
+        }
         let passed = Passed { barrier, turn: agreed.turn, at: self.cx.now() };
         self.read(caller, Wants::Outcome(barrier.id, Some(passed)));
     }
@@ -191,7 +215,7 @@ fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id
         rig.slot.history.recent.push(Kept { newest_id: rank(id), outcome });
         let mut entry = super::samples::offer(1).for_turn(1).entry(Seats::first(5), Seats::NONE);
         let (barrier, operation) =
-            (Barrier { id, expires, withholds, repeat: None }, &mut entry.operations[0]);
+            (Barrier { id, expires, withholds, repeat: None, token_refusal: None }, &mut entry.operations[0]);
         (operation.id, operation.step) = (barrier.own_id(RequestId([7; 16])), None);
         operation.expires = barrier.expired_times();
         rig.visit().take_entry(&entry);

@@ -2,6 +2,9 @@
 //!
 //! An edit is lost if every seat lacks it, and the disk that took it is known to be gone. An operator may say so,
 //! or its node may answer from another disk, or may have handed over and left without it. A node that was only replaced may yet come back with the edit.
+//!
+//! A turn is lost if an operator has given it up with most of the shard's disks. The shard then uses those turns again, so
+//! a token can be ahead of its object for good.
 
 use std::collections::VecDeque;
 use std::iter::once;
@@ -100,6 +103,18 @@ impl<O: Object> Visit<'_, O> {
     /// A node that has been taken back may be known here as a tenant before the map says so.
     fn had_departed(&self, node: NodeId, time: Duration) -> bool {
         self.cx.departed.get(&node).is_some_and(|since| *since < time) && !self.replica.tenancy.names(node)
+    }
+
+    /// Whether nothing here explains why no peer has supplied this turn. It may still be among the holds or in the logs of
+    /// others, so only [a barrier](crate::order::lookup::Barrier::for_token) can tell that it is gone.
+    pub fn may_be_given_up(&self, turn: u64) -> bool {
+        let replica = &*self.replica;
+        turn > self.slot.head.turn
+            && !self.may_yet_take(turn)
+            && replica.is_settled()
+            && !replica.damage.exists()
+            && replica.can_order(self.cx)
+            && replica.peers_in_reach(self.cx) == replica.tenancy.others()
     }
 
     /// Whether this turn may be in no replica's object yet, only among their holds or in their logs. It would bring

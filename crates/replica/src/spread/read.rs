@@ -8,7 +8,7 @@ use trellis_mesh::Lane;
 use crate::object::slot::Tenths;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::order::lookup::Passed;
+use crate::order::lookup::{Barrier, Passed};
 use crate::{Answer, Refusal, RequestId, Seat, Seats};
 
 /// How long a request waits for a peer that seems to be in reach, beyond the round trip.
@@ -55,7 +55,13 @@ impl<O: Object> Visit<'_, O> {
     fn try_read(&mut self, Reader { caller, wants }: &Reader) -> bool {
         let answer = match wants {
             _ if self.replica.tenancy.seat.is_none() => Some(Answer::Refused(Refusal::NotHere)),
-            Wants::View => self.try_view(caller),
+            Wants::View => match self.try_view(caller) {
+                Some(Answer::Refused(Refusal::Behind)) if self.may_be_given_up(caller.session.turn) => {
+                    self.ask_barrier(caller.clone(), Barrier::for_token(Refusal::Behind));
+                    return true;
+                }
+                answer => answer,
+            },
             Wants::Outcome(id, barrier) => match self.look_up(caller, *id, *barrier) {
                 true => return true,
                 false => None,
