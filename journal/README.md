@@ -151,6 +151,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A node on an empty folder exited if its disk filled while it waited](bug-new-node-exited-on-a-full-disk.md)
 - [A full node handed over on a map that it could not save](bug-handed-over-on-an-unsaved-map.md)
 - [A heal filled a disk that had room for all it fetched](bug-heal-filled-the-disk.md)
+- [A loss that was accepted over HTTP voided no folder](bug-loss-accepted-over-http.md)
+- [A session whose claim was given up got `behind` for good](bug-token-of-a-given-up-claim.md)
 - [Merging a backlog held up other lists, and got the busy lists' own edits refused](bug-heal-held-up-other-lists.md)
 - [A new tenant forgot the lives that the last one knew](bug-heir-forgot-lives.md)
 - [A shard waited for an operator after its logs rotted soon after a move](bug-heir-of-a-rotten-log-counts-as-empty.md)

@@ -91,6 +91,7 @@ pub fn run(args: LossArgs) -> Result<()> {
     };
     let is_given_up = |(id, shard): &(ShardId, &Shard)| {
         2 * shard.replicas.iter().filter(|at| has_forgotten(**at, id)).count() > shard.replicas.len()
+            || statuses.iter().flatten().any(|it| it.shards_to_give_up.contains(id))
     };
     let shards = (0..).map(ShardId).zip(&admin.map.shards).filter(is_given_up);
     let shards = Vec::from_iter(shards.map(|(id, _)| id));

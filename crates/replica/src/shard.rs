@@ -361,6 +361,7 @@ impl<O: Object> Shard<O> {
             has_forgotten: replica.standing.disk.forgot.is_some()
                 || replica.is_outrun()
                 || replica.awaits_acceptance(cx),
+            awaits_acceptance: replica.awaits_acceptance(cx),
             is_in_doubt: replica.standing.disk.provenance.is_in_doubt(cx.settings.files),
             awaits_word: replica.awaits_word() && !(replica.is_rejoined() && replica.can_order(cx))
                 || replica.awaits_word_for_its_heir(cx),

@@ -1,5 +1,6 @@
 //! The routes for operators, load balancers and monitoring.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,10 +13,11 @@ use bytes::Bytes;
 use trellis_api::{Error, ErrorCode, Overload};
 
 use super::Failure;
+use crate::backup::on_host;
 use crate::errors;
 use crate::node::Node;
 use crate::observe::{self, ListStatus, NodeStatus, Summary};
-use crate::worker::Event;
+use crate::worker::{Event, Host};
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PEERS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -108,14 +110,15 @@ async fn vouch(State(node): Shared) -> Result<Json<NodeStatus>, Failure> {
 
 /// An operator's word that what is damaged here, and has no copy left, is to be given up.
 ///
-/// The body is empty or `null`, or a [`trellis_map::Loss`] if most replicas of some shards have forgotten what they had decided.
+/// Only the command, which has heard every node, can tell which body is safe. So a request without one is refused.
+/// The body is `null`, or a [`trellis_map::Loss`] if most replicas of some shards have forgotten what they had decided.
 /// One with no shards gives up nothing. Sent twice, it notes that this folder is in view, and so must not be void.
 async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus>, Failure> {
-    let loss: Result<Option<trellis_map::Loss>, _> =
-        if body.is_empty() { Ok(None) } else { serde_json::from_slice(&body) };
-    if let Some(loss) =
-        loss.map_err(|error| errors::invalid(format!("{error}; use `trellis accept-loss`")))?
-    {
+    let loss: Option<trellis_map::Loss> = serde_json::from_slice(&body).map_err(|error| {
+        errors::invalid(format!("the body is missing or wrong ({error}); use `trellis accept-loss`"))
+    })?;
+    let voided = Arc::new(BTreeSet::from_iter(loss.iter().flat_map(|it| it.shards.iter().copied())));
+    if let Some(loss) = loss {
         let (is_notice, shared) = (loss.shards.is_empty(), node.clone());
         let noted = tokio::task::spawn_blocking(move || crate::membership::note_loss(&shared, loss));
         noted.await.expect("a panic ends the process").map_err(|error| {
@@ -130,6 +133,18 @@ async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus
     }
     let before = summary(&node).await?.status.clone();
     tracing::warn!(shards = before.damaged, lists = ?before.damaged_names, "an operator accepts what is lost");
-    node.inboxes.tell_all(|| Event::Visit(Box::new(|host| host.accept_loss())));
+    for worker in 0..node.inboxes.all().len() {
+        let voided = voided.clone();
+        // If such a shard went on and its older copies were not void, one of those could bring back a second history.
+        // The command may have looked before this node had found out.
+        let accept = move |host: &mut Host| {
+            let is_safe =
+                host.status().shards.iter().all(|it| !it.awaits_acceptance || voided.contains(&it.shard));
+            is_safe.then(|| host.accept_loss())
+        };
+        on_host(&node, worker, accept).await.ok_or_else(|| {
+            errors::invalid("most replicas of a shard have lost what they decided, and this request does not name it; use `trellis accept-loss`")
+        })?;
+    }
     Ok(Json(before))
 }

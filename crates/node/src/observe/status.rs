@@ -49,6 +49,9 @@ pub struct NodeStatus {
     /// While any are forgetful or refilling: the settled ones that are neither. An accepted loss must spare those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sound_shards: Vec<ShardId>,
+    /// Those that go on only once `trellis accept-loss` has made their older copies void.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shards_to_give_up: Vec<ShardId>,
     /// Shards, with a seat or without, of which the disk has lost something that is not yet repaired.
     pub damaged: usize,
     /// Those in which some of that has no copy left anywhere.
@@ -158,6 +161,7 @@ impl NodeStatus {
             } else {
                 Vec::new()
             },
+            shards_to_give_up: held().filter(|it| it.awaits_acceptance).map(|it| it.shard).collect(),
             damaged: held()
                 .filter(|shard| shard.damage.holes + shard.damage.objects > 0 || shard.damage.is_lost)
                 .count(),
