@@ -103,6 +103,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
+- [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
 - [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
 

@@ -13,16 +13,17 @@
 //! The log continues the store, so neither can be trusted without the other. If one of them is lost, the
 //! whole log is marked for salvage *before* the replacement is created, and no crash can hide the loss.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata, TryLockError};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
-use crate::disk::FileDisk;
+use crate::disk::{FileDisk, is_unreadable};
 use crate::log::{Log, LogError, LogOptions, Reading, Recovery, TAIL};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions, shard_of_file};
@@ -95,6 +96,9 @@ pub struct DataFolder {
     path: PathBuf,
     salt: u64,
     replacing: Mutex<()>,
+    /// Each small file as it was found at the start, or last written. Callers take a file that they cannot read for
+    /// one that says nothing, so a disk that fails for a while must not make them forget it.
+    remembered: Mutex<HashMap<PathBuf, Found>>,
     /// The room that rewrites of the store have borrowed.
     borrowed_bytes: Arc<AtomicU64>,
     /// The folder itself, since a lock file could be deleted as stale.
@@ -128,12 +132,18 @@ impl DataFolder {
             path: path.to_owned(),
             salt: 0,
             replacing: Mutex::new(()),
+            remembered: Mutex::default(),
             borrowed_bytes: Arc::default(),
             lock,
         };
         folder.salt = folder.establish(identity)?;
         if folder.store_owners().iter().any(|owner| *owner != folder.owner_name()) {
             return Err(FolderError::OtherStore(path.join(STORE)));
+        }
+        for name in files_in(path).map_err(failed)?.iter().filter(|name| name.ends_with(".state")) {
+            let file = path.join(name);
+            let found = small_file::read(&file).map_err(failed)?;
+            folder.remembered().insert(file, found);
         }
         Ok(folder)
     }
@@ -158,7 +168,8 @@ impl DataFolder {
     /// Reads what [`Self::replace_file`] last wrote under this name.
     pub fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, FolderError> {
         let path = self.state_path(name);
-        match small_file::read(&path).map_err(|cause| self.failed(cause))? {
+        let remembered = || self.remembered().get(&path).cloned().unwrap_or(Found::Missing);
+        match small_file::read(&path).unwrap_or_else(|_| remembered()) {
             Found::Missing => Ok(None),
             Found::Damaged => Err(FolderError::Damaged(path)),
             Found::Intact(contents) => Ok(Some(contents)),
@@ -169,7 +180,14 @@ impl DataFolder {
     pub fn replace_file(&self, name: &str, contents: &[u8]) -> Result<(), FolderError> {
         let _one_at_a_time = self.replacing.lock();
         small_file::ensure_unmoved(&self.lock, &self.path).map_err(|cause| self.failed(cause))?;
-        small_file::replace(&self.state_path(name), contents).map_err(|cause| self.failed(cause))
+        let path = self.state_path(name);
+        small_file::replace(&path, contents).map_err(|cause| self.failed(cause))?;
+        self.remembered().insert(path, Found::Intact(contents.to_vec()));
+        Ok(())
+    }
+
+    fn remembered(&self) -> MutexGuard<'_, HashMap<PathBuf, Found>> {
+        self.remembered.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Reads what [`Self::replace_mirrored`] last wrote under this name, or after a crash perhaps the time before.
@@ -197,8 +215,9 @@ impl DataFolder {
         Self::has_data_at(&self.path)
     }
 
+    /// A disk that fails to say counts as having some, since a folder without any may be given a new identity.
     pub fn has_data_at(path: &Path) -> bool {
-        path.join(LOG).exists() || path.join(STORE).exists()
+        [LOG, STORE].iter().any(|part| path.join(part).try_exists().unwrap_or_else(|it| is_unreadable(&it)))
     }
 
     /// Opens the object store, or an empty one if there is none. Call this before [`Self::open_log`].
@@ -377,12 +396,19 @@ impl DataFolder {
 
 /// A missing folder has none.
 fn files_in(path: &Path) -> io::Result<Vec<String>> {
-    if !path.exists() {
+    if !path.try_exists()? {
         return Ok(Vec::new());
     }
-    let entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
-    let files = entries.into_iter().filter(|entry| entry.path().is_file());
-    Ok(files.filter_map(|entry| entry.file_name().into_string().ok()).collect())
+    let mut files = Vec::new();
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        match fs::metadata(entry.path()) {
+            Ok(about) if about.is_file() => files.extend(entry.file_name().into_string()),
+            Err(error) if is_unreadable(&error) => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(files)
 }
 
 /// The small files go first, so that no crash leaves them to a new owner.

@@ -17,6 +17,7 @@ fn trailer(contents: &[u8]) -> String {
     format!("\n{:016x}\n", xxh3_64(contents))
 }
 
+#[derive(Clone)]
 pub(crate) enum Found {
     Missing,
     Damaged,
@@ -24,7 +25,7 @@ pub(crate) enum Found {
 }
 
 pub(crate) fn read(path: &Path) -> io::Result<Found> {
-    let bytes = match fs::read(path) {
+    let bytes = match crate::disk::doubt::of_small_file(path, || fs::read(path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Found::Missing),
         Err(error) if crate::disk::is_unreadable(&error) => return Ok(Found::Damaged),
         other => other?,

@@ -45,6 +45,22 @@ fn start(folder: &DataFolder) -> (bool, Vec<(Reading, String)>) {
 }
 
 #[test]
+fn a_small_file_is_not_forgotten_while_it_cannot_be_read() {
+    let temporary = tempfile::tempdir().unwrap();
+    let open =
+        || DataFolder::open(temporary.path(), &Identity { cluster: "a".into(), node: "b".into() }).unwrap();
+    open().replace_file("earlier", b"1").unwrap();
+    let folder = open();
+    folder.replace_file("later", b"2").unwrap();
+    for (name, contents) in [("earlier", b"1"), ("later", b"2")] {
+        // A link to itself fails every read, even for root.
+        let path = temporary.path().join(format!("{name}.state"));
+        std::fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
+        assert_eq!(folder.read_file(name).unwrap().unwrap(), contents);
+    }
+}
+
+#[test]
 fn a_folder_serves_one_process_of_one_node_of_one_cluster() {
     let temporary = tempfile::tempdir().unwrap();
     let path = temporary.path().join("deep/west-1");

@@ -487,6 +487,30 @@ fn a_last_frame_that_is_wiped_out_just_after_its_sync_does_not_pass_for_a_torn_w
 }
 
 #[test]
+fn a_last_frame_that_cannot_be_read_does_not_pass_for_a_torn_write_if_the_tail_cannot_be_read_either() {
+    for last in 1..30 {
+        let (mut log, _) = recover_with_parity(SimulatedDisk::new(last));
+        commit(&mut log, 0, 1..last);
+        log.append(0, last, &batch(last));
+        assert!(log.write().unwrap());
+        log.sync().unwrap();
+        let all = pages(log.disk_mut());
+        let (name, at) = place_of_bytes(log.disk_mut(), &last.to_le_bytes());
+        for (tail, offset) in all.iter().filter(|(name, _)| name == "tail") {
+            let mut disk = log.disk_mut().clone();
+            disk.spoil_sectors(tail, *offset..offset + 1);
+            disk.spoil_sectors(&name, at..at + 1);
+            if let Ok((_, readings)) = try_recover(disk, options(1, true)) {
+                assert!(
+                    readings.contains(&(Reading::Replay, last)) || readings.contains(&DAMAGE),
+                    "{last} {offset}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn the_scrub_mends_any_page_and_reports_a_hole_once() {
     let (mut log, _) = recover_with_parity(SimulatedDisk::new(1));
     commit(&mut log, 0, 1..=20);

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use super::{Disk, OpenFile, Space};
+use super::{Disk, OpenFile, Space, doubt};
 use crate::reclaim;
 use crate::small_file::ensure_unmoved;
 
@@ -67,7 +67,8 @@ impl Disk for FileDisk {
     }
 
     fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file(name, false)?.read_exact_at(buffer, offset)
+        let path = self.path.join(name);
+        doubt::read_at(self.file(name, false).map_err(doubt::of_no_sector)?, &path, offset, buffer)
     }
 
     fn uncache(&mut self, name: &str, bytes: std::ops::Range<u64>) {
@@ -121,14 +122,14 @@ impl super::SharedDisk for FileDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
-        let mut options = File::options();
-        let file =
-            options.read(true).write(true).create(true).truncate(true).open(self.place()?.join(name))?;
-        Ok(Box::new(RealFile(file)))
+        let path = self.place()?.join(name);
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
+        Ok(Box::new(RealFile(file, path)))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
-        Ok(Box::new(RealFile(File::options().read(true).write(true).open(self.place()?.join(name))?)))
+        let path = self.place()?.join(name);
+        Ok(Box::new(RealFile(File::options().read(true).write(true).open(&path)?, path)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -153,15 +154,15 @@ impl super::SharedDisk for FileDisk {
 }
 
 #[cfg(target_os = "linux")]
-fn uncache(file: &File, bytes: std::ops::Range<u64>) {
+pub(super) fn uncache(file: &File, bytes: std::ops::Range<u64>) {
     let length = std::num::NonZero::new(bytes.end - bytes.start);
     let _ = rustix::fs::fadvise(file, bytes.start, length, rustix::fs::Advice::DontNeed);
 }
 
 #[cfg(not(target_os = "linux"))]
-fn uncache(_: &File, _: std::ops::Range<u64>) {}
+pub(super) fn uncache(_: &File, _: std::ops::Range<u64>) {}
 
-struct RealFile(File);
+struct RealFile(File, PathBuf);
 
 /// If the file has been removed, this is its last reader letting go.
 impl Drop for RealFile {
@@ -180,7 +181,7 @@ impl OpenFile for RealFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        doubt::read_at(&self.0, &self.1, offset, buffer)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -3,6 +3,7 @@
 //! Both are written against traits, so that their real code also runs on a disk that loses power or rots on
 //! demand. The log has one user, and takes a [`Disk`]. The store has many, and takes a [`SharedDisk`].
 
+pub(crate) mod doubt;
 mod file;
 mod simulated;
 
@@ -95,6 +96,8 @@ pub(crate) fn is_out_of_room(error: &io::Error) -> bool {
 }
 
 /// Whether a read failed because those bytes are gone. File systems with checksums say so in several ways.
+///
+/// A disk that fails for a while says the same, so every read of a real file must go through [`doubt`].
 pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     use rustix::io::Errno;
     error.kind() == io::ErrorKind::UnexpectedEof
@@ -119,6 +122,16 @@ pub(crate) fn write_again<D: Disk>(disk: &mut D, name: &str, bytes: Range<u64>) 
         }
     }
     Ok(())
+}
+
+pub(crate) fn has_bad_sector(disk: &mut impl Disk, name: &str, bytes: Range<u64>) -> io::Result<bool> {
+    for piece in pieces(bytes, COPIED_AT_ONCE) {
+        match disk.read(name, piece.start, &mut vec![0; (piece.end - piece.start) as usize]) {
+            Err(error) if is_unreadable(&error) => return Ok(true),
+            read => read?,
+        }
+    }
+    Ok(false)
 }
 
 /// Cuts a range at the multiples of `size`.

@@ -42,6 +42,11 @@ pub enum LogError {
     Disk(io::Error),
     #[error("the log has format {0}, which is newer than this build; upgrade trellis")]
     NewerFormat(u64),
+    #[error(
+        "neither the end of the log nor the file that says where it ends can be read. That may pass, so nothing has been \
+         given up as lost; start the node again when its disk works"
+    )]
+    EndUnknown,
 }
 
 impl From<io::Error> for LogError {

@@ -18,7 +18,7 @@ use super::last_batches::LastBatches;
 use super::segments::{Segment, Segments};
 use super::stripe::{Finding, OpenStripe, Stripes, TAIL, Trailer};
 use super::{LAST_POSITION, Log, LogError, LogOptions, unless_out_of_room};
-use crate::disk::{Disk, read_or_zeros, write_again};
+use crate::disk::{Disk, has_bad_sector, is_unreadable, read_or_zeros, write_again};
 
 /// How a recovered batch may be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,11 +52,15 @@ impl<D: Disk> Log<D> {
         let files = disk.list()?;
         let mut segments = Segments::from_files(&files);
         let mut head = load_head(&mut disk, &files, &mut segments)?;
-        let tail = Trailer::load_tail(&mut disk, &files, options.stripes, options.salt)?;
+        let (tail, is_tail_unreadable) =
+            Trailer::load_tail(&mut disk, &files, options.stripes, options.salt)?;
         head.reached = head.reached.max(tail.as_ref().map_or(0, Trailer::end));
         let last_batches = LastBatches::load(&mut disk, options.salt)?;
         head.reached = head.reached.max(last_batches.as_ref().map_or(0, |(saved_at, _)| *saved_at));
         if let Some(last) = segments.written.back() {
+            if is_tail_unreadable && may_hide_a_frame(&mut disk, last, options.stripes, head.reached)? {
+                return Err(LogError::EndUnknown);
+            }
             // The last run may have ended on a failed sync, and what is replayed now may be acknowledged to a repeat.
             // This comes before the reading, since memory may drop such bytes at any moment.
             let unsynced = options.stripes.offset_of(head.reached.saturating_sub(last.start));
@@ -138,6 +142,26 @@ impl<D: Disk> Log<D> {
         change(load_head(disk, &files, &mut Segments::from_files(&files))?).save(disk)?;
         Ok(disk.sync_names()?)
     }
+}
+
+/// Whether read errors may cover a frame from `position` on. If only the tail knew that it was synced, and the tail cannot be
+/// read either, it would pass for a torn write and be overwritten without a word.
+fn may_hide_a_frame(
+    disk: &mut impl Disk,
+    last: &Segment,
+    stripes: Stripes,
+    position: u64,
+) -> io::Result<bool> {
+    let (position, mut first) = (position.max(last.start), [0; ALIGNMENT]);
+    let offset = stripes.offset_of(position - last.start);
+    if offset + first.len() as u64 > last.length {
+        return Ok(false);
+    }
+    match disk.read(&last.name, offset, &mut first) {
+        Err(error) if is_unreadable(&error) => return Ok(true),
+        read => read?,
+    }
+    Ok(Frame::is_begun(&first, position) && has_bad_sector(disk, &last.name, offset..last.length)?)
 }
 
 /// Copies unreadable stretches to files of their own, since their segments will be used again.

@@ -16,7 +16,7 @@ use std::io;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::LAST_POSITION;
-use crate::disk::{Disk, read_or_zeros};
+use crate::disk::{Disk, is_unreadable};
 
 /// Without it, damage to the last frame would pass for a torn write. It is written and synced after each sync of the log,
 /// and before the frame counts as synced. So it covers all that was acknowledged, and never a torn write.
@@ -125,20 +125,23 @@ impl Trailer {
         })
     }
 
+    /// The newest slot that is intact, and whether any could not be read.
     pub(super) fn load_tail(
         disk: &mut impl Disk,
         files: &[(String, u64)],
         stripes: Stripes,
         salt: u64,
-    ) -> io::Result<Option<Self>> {
-        let (mut bytes, mut intact) = (vec![0; stripes.trailer_bytes()], Vec::new());
+    ) -> io::Result<(Option<Self>, bool)> {
+        let (mut bytes, mut intact, mut has_failed) = (vec![0; stripes.trailer_bytes()], Vec::new(), false);
         for offset in [0, 1].map(|slot| stripes.tail_offset(slot)) {
             if files.iter().any(|(name, length)| name == TAIL && *length >= offset + bytes.len() as u64) {
-                read_or_zeros(disk, TAIL, offset, &mut bytes)?;
-                intact.extend(Self::decode(&bytes, stripes, salt));
+                match disk.read(TAIL, offset, &mut bytes) {
+                    Err(error) if is_unreadable(&error) => has_failed = true,
+                    read => intact.extend(read.map(|()| Self::decode(&bytes, stripes, salt))?),
+                }
             }
         }
-        Ok(intact.into_iter().max_by_key(Self::end))
+        Ok((intact.into_iter().max_by_key(Self::end), has_failed))
     }
 
     /// Holds the stripe's data against the checksums, and rebuilds a page if it alone is wrong.

@@ -1,0 +1,48 @@
+# Read errors that passed made a node destroy intact data
+
+Status: fixed, except for errors that are confined to a few pages of a file. Found by a tester of ordered operations.
+
+## How it showed
+
+Every read of one node's folder failed with `EIO` for a second. No byte was harmed.
+
+- At the start of a node that had taken adds behind a cut: the adds were gone for good, and a backup exited with 0.
+- While such a node served: its lists answered `behind` for good.
+- At the start of a lone node, once it had read the head of its log: every claim was won a second time, with no error in its log.
+
+## Cause
+
+The first `EIO` counted as a bad sector, and was read as zeros. The verdict then went to the disk: the log stepped over the "damage", or
+overwrote it as a torn write, and the store rewrote its files with holes.
+
+## Fix
+
+Waiting cannot tell a bad sector from an outage, which may last any time. A control can (`storage/src/disk/doubt.rs`). A page counts as bad only
+if it fails three more times, and before each of them the disk itself, not the kernel's cache, delivers a page nearby sixteen times. An outage
+that spans two attempts also spans the controls between them. Without a control the error is one that stops the node.
+
+Three siblings:
+
+- One unreadable page in `tail` and one in the last frame still passed for a torn write. The node now refuses to start.
+- A small file that could not be read counted as one that says nothing, so a node could forget a loss that it had accepted. All are now read
+  when the folder is opened, and a later read that fails is answered from memory.
+- A failure to look up a file counted as its absence, when asking whether a folder has data and when copying shards that are to be given up.
+
+## Test
+
+`disks-08-passing-read-errors`, and `a_last_frame_that_cannot_be_read_does_not_pass_for_a_torn_write_if_the_tail_cannot_be_read_either`.
+The last two siblings were found by reading, and the last has no test. The errors are injected above the kernel, so no test shows that a control bypasses its cache.
+The simulated disk has only lasting read errors, and takes no controls.
+
+## Cost
+
+A hiccup of the disk stops the node. So does lasting damage that leaves a file of several pages, or more than 64 KiB in a row, unreadable; near
+the ends of a file, more than 32 KiB. The node used to repair that from its peers, and now needs [an operator](../docs/operating.md#damage).
+A bad sector is tried five times as often, which is slow on a disk that takes seconds to give up. Reads that succeed cost no more calls than before.
+
+## What is open
+
+Errors in a few pages, with the pages beside them readable, are just what bad sectors give, and nothing says whether they will pass. One such page is
+mended from parity. More are reported as damage and repaired from peers, so what only this disk had is lost (`disks-08-passing-read-errors:stretch`).
+The store keeps the old file as `*.damaged`, but does not read it again. To stop here too would make two bad sectors side by side a case for an operator.
+A small file with no copy that alone cannot be read still counts as damaged.
