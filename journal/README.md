@@ -96,6 +96,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)
 - [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
 - [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
+- [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
 - [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
@@ -124,7 +125,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [In a browser, a claim that had won was called refused](bug-browser-resent-a-refused-claim.md)
 - [Two libraries sent a credential without TLS](bug-credential-sent-in-clear.md)
 - [A `set` left an add that its own session had settled](bug-set-missed-a-settled-add.md)
-- [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
 - [A starting node let requests hang until it had recovered](bug-starting-node-let-requests-hang.md)
 - [A majority of emptied disks passed for a restore](bug-lost-majority-passed-for-a-restore.md)
 - [A restart made a node forget an edit that its log had lost](bug-gap-in-a-log-was-forgotten.md)

@@ -17,12 +17,14 @@ Both machines had the one name, and the command preferred the awaited one. The o
 `--destroyed` refuses a name that the last machine to have it shares with an awaited one. The refusal lists each as `NAME@NUMBER`, with its address,
 and the command takes that form. `status` shows it too, where it is needed (`crates/node/src/membership/namesakes.rs`).
 
+A second tester found that it still guessed if the first machine had been replaced, and so renamed. That one now counts as a bearer of its old name too.
+
 To prefer the present member would be a guess as well: the operator may be following advice from before it joined, while it is only restarting.
 And to prefer the awaited one while the present one answers would give up the first disk when the second has just been started empty.
 
 ## Test
 
-`tests/cases/operators-16-destroyed-names-the-wrong-disk`, also with `FIRST=1`.
+`tests/cases/operators-16-destroyed-names-the-wrong-disk`, also with `FIRST=1`, and `operators-20-destroyed-after-a-replacement`.
 
 ## Cost
 

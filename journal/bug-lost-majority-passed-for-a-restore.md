@@ -14,12 +14,17 @@ Nothing asked whether the empty disks were those that the restored cluster had b
 
 ## Fix
 
-The cluster's charter names those disks. Each replica now says whether it is on one, and the rule holds only while the others are a minority (`is_a_restore` in `life/rejoin.rs`).
-It only takes an exception away, so such a shard waits for `accept-loss` as any other would. The models have no restores, and did not check it.
+The cluster's charter names those disks. Like the founders of `init`, they keep a mark until their shards are founded. The rule now holds only while
+most seats are on such a disk, with no hole and not outrun (`is_a_restore` in `life/rejoin.rs`). That only takes an exception away, so such a shard waits for `accept-loss` as any other would.
+The models have no restores, and did not check it.
+
+A first fix went by the disk's id alone. A second tester got the same second winner from folders that had kept their id and lost their logs.
+That tester also found a sibling that needs no narrow moment: snapshots of restored folders from before their first start were never found to be old,
+though a peer knew that their nodes had counted since. They are now held against the peers' records like any disk with a past.
 
 ## Test
 
-`tests/cases/members-19-lost-majority-passes-for-a-restore`.
+In `tests/cases`: `members-19-lost-majority-passes-for-a-restore`, `members-20-lost-logs-pass-for-a-restore` and `members-21-snapshots-of-restored-folders`.
 
 ## Cost
 

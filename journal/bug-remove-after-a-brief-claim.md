@@ -1,6 +1,6 @@
 # A `remove` after a brief claim took nothing
 
-Status: fixed
+Status: fixed for a session that has done nothing else. It is open for the others.
 
 ## How it showed
 
@@ -19,9 +19,15 @@ Before, any token let it through. With a list or an edit it takes those, as the 
 A first fix counted every outcome as a list that was shown. A second tester found that a repeated `remove` then took a later add for good, since the token of a lookup
 covers all that is agreed by now. That fix was undone.
 
+## What is open
+
+A third tester showed that an edit of another item, or any older token, lets the call through, and it then misses the item as before.
+To refuse it after every brief answer would also refuse the repeats of a process that settles a claim first, which must not read the list. That was not built.
+
 ## Test
 
 `tests/cases/libraries-11-remove-after-a-brief-claim`, and `libraries-12-lookup-widens-a-repeated-remove` for the first fix.
+`libraries-16-remove-after-an-edit-and-a-brief-claim` is expected to fail.
 
 ## Cost
 

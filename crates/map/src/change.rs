@@ -212,7 +212,7 @@ impl ClusterMap {
 
     fn pass_name_on(&mut self, old: NodeId, seat: Seat, node: NodeId, member: Member) {
         self.note_move(&self.members[&old].clone(), &member.peer);
-        self.members.entry(old).and_modify(|it| it.name = it.name_with(&format!("old-{}", old.0)));
+        self.members.entry(old).and_modify(|it| it.name = it.name_once_replaced(old));
         self.members.insert(node, member);
         self.superseded.push(old);
         self.set_standing(old, seat, Standing::Dismissed);

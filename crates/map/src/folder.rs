@@ -50,10 +50,21 @@ pub enum History {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Place {
     pub node: NodeId,
-    /// `init` found this very folder empty, and its shards have yet to be founded. Only such disks may begin a shard
-    /// with nothing in it.
+    /// The cluster began with this very folder, and its shards have yet to be founded.
     pub is_founding: bool,
     pub map: ClusterMap,
+}
+
+impl Place {
+    /// Only such disks may begin a shard with nothing in it.
+    pub fn may_found(&self) -> bool {
+        self.is_founding && self.map.charter.backup.is_none()
+    }
+
+    /// Only such disks may begin a shard from a single restored copy.
+    pub fn may_restore(&self) -> bool {
+        self.is_founding && self.map.charter.backup.is_some()
+    }
 }
 
 /// A folder's bytes. The map is encoded on its own, so that a node can save one as it received it.
@@ -197,10 +208,10 @@ impl Folder {
             .map(|number| NodeId(number as u16));
         match (&self.history, founder) {
             (History::Restored { backup, .. }, Some(node)) if charter.backup == Some(*backup) => {
-                return take(node, false);
+                return take(node, true);
             }
             (History::Restored { .. }, _) => return Err(Unfit::RestoredTooLate(charter.id)),
-            (_, Some(node)) if !map.destroyed.contains(&node) => return take(node, charter.backup.is_none()),
+            (_, Some(node)) if !map.destroyed.contains(&node) => return take(node, true),
             _ => {}
         }
         let me = &intent.me;

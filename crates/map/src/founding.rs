@@ -69,12 +69,6 @@ pub struct Charter {
     pub backup: Option<BackupId>,
 }
 
-impl Charter {
-    pub fn was_restored_with(&self, disk: DiskId) -> bool {
-        self.backup.is_some() && self.disks.contains(&disk)
-    }
-}
-
 /// Why a cluster cannot be founded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {

@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use trellis_mesh::NodeId;
 
 const LONGEST_NAME: usize = 64;
 const LONGEST_HOST: usize = 255;
@@ -76,6 +77,11 @@ impl Member {
     pub fn name_with(&self, suffix: &str) -> String {
         let kept: String = self.name.chars().take(LONGEST_NAME - 1 - suffix.len()).collect();
         format!("{kept}.{suffix}")
+    }
+
+    /// What the node of this number is called, once a new machine has taken this member's name from it.
+    pub fn name_once_replaced(&self, node: NodeId) -> String {
+        self.name_with(&format!("old-{}", node.0))
     }
 }
 

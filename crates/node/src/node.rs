@@ -8,7 +8,7 @@ use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
-use trellis_map::{DiskId, Place};
+use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
 use trellis_replica::{FilesId, Limits, Settings, ThreadTime};
 use trellis_security::Signer;
@@ -97,10 +97,9 @@ impl Node {
         let began = crate::worker::uptime();
         let memory = memory(config);
         let files = FilesId(folder.files_id()?);
-        let disk = (reception.introduction().disk, files);
         let (membership, mailbox) = Membership::new(reception, folder.clone(), files, &place);
         let mut hosts: Vec<_> =
-            (0..config.threads).map(|index| new_host(config, &place, disk, index)).collect();
+            (0..config.threads).map(|index| new_host(config, &place, files, index)).collect();
         let copied = trellis_replica::CopiedBytes::default();
         hosts.iter_mut().for_each(|host| host.share_copied_bytes(copied.clone()));
         let Place { node: id, map, .. } = place;
@@ -195,17 +194,12 @@ fn thread_time() -> ThreadTime {
     ThreadTime { running, passed: crate::worker::uptime() }
 }
 
-fn new_host(
-    config: &Config,
-    Place { node, is_founding, map }: &Place,
-    (disk, files): (DiskId, FilesId),
-    index: usize,
-) -> Host {
+fn new_host(config: &Config, place @ Place { node, map, .. }: &Place, files: FilesId, index: usize) -> Host {
     let memory = memory(config);
     let settings = Settings {
         node: *node,
-        founder: *is_founding,
-        began_a_restore: map.charter.was_restored_with(disk),
+        founder: place.may_found(),
+        began_a_restore: place.may_restore(),
         files,
         index,
         hosts: config.threads,

@@ -56,7 +56,7 @@ fn found_restoring(backups: &[(usize, u128)]) -> Result<ClusterMap, Obstacle> {
 #[track_caller]
 fn number_taken(folder: &Folder, intent: &Intent, map: &ClusterMap) -> (u16, bool) {
     match folder.enter(intent, map) {
-        Ok(Entry::Take(place)) => (place.node.0, place.is_founding),
+        Ok(Entry::Take(place)) => (place.node.0, place.may_found()),
         other => panic!("{other:?}"),
     }
 }

@@ -157,7 +157,8 @@ impl MemberCommand {
 /// `trellis init`, at a node that has its cluster. That is no mistake while the founding is unfinished.
 pub async fn init_again(node: &Node) -> Result<Founded, Error> {
     let membership = &node.membership;
-    if membership.reception.is_founding() && !super::has_founded(node).await {
+    let is_by_init = current(node).charter.backup.is_none();
+    if is_by_init && membership.reception.is_founding() && !super::has_founded(node).await {
         return Ok(crate::map::founded(&current(node)));
     }
     Err(already_founded(&membership.reception.config().name, &current(node)))

@@ -1,7 +1,7 @@
 //! Telling apart machines that have had one name.
 //!
 //! A node that was removed in its absence keeps its name while it is awaited, and a new machine may be added under the
-//! same. To declare the wrong one's disk destroyed would give up edits, so nothing is guessed: they go by `NAME@NUMBER`.
+//! same. One that was replaced is renamed, but advice from before may have the old name. To declare the wrong one's disk destroyed would give up edits, so nothing is guessed: they go by `NAME@NUMBER`.
 
 use std::collections::BTreeSet;
 
@@ -54,6 +54,9 @@ fn bearers(map: &ClusterMap, awaited: &[NodeId], name: &str) -> BTreeSet<NodeId>
         .collect()
 }
 
+/// Also if a new machine has since taken the name from it.
 fn is_named(map: &ClusterMap, node: NodeId, name: &str) -> bool {
-    map.member(node).is_some_and(|member| member.name == name)
+    let present = map.node_once_named(name).and_then(|it| map.member(it));
+    let renamed = present.map(|it| it.name_once_replaced(node));
+    map.member(node).is_some_and(|member| member.name == name || Some(&member.name) == renamed.as_ref())
 }

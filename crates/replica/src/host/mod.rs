@@ -269,7 +269,7 @@ impl<O: Object> Host<O> {
     }
 
     /// Whether the disk has it that all the shards in which this host sits are founded, or is damaged. From then on, the node must
-    /// start without [`Settings::founder`].
+    /// start without [`Settings::founder`] and [`Settings::began_a_restore`].
     pub fn has_founded(&mut self) -> bool {
         let mut replicas = self.shards.iter().flatten().map(|shard| &shard.replica);
         if self.cx.log_had_a_hole

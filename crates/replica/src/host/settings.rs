@@ -15,7 +15,7 @@ pub struct Settings {
     pub regions: usize,
     /// The cluster was founded on this very disk, and [`Host::has_founded`](crate::Host::has_founded) is yet to hold.
     pub founder: bool,
-    /// The cluster was restored from a backup, and this very disk was among those that it began with, filled or empty.
+    /// The same, if the cluster began by a restore, whether or not that filled this disk.
     pub began_a_restore: bool,
     /// Must be the same at every start, unless the data folder has been copied.
     pub files: FilesId,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use trellis_lattice::{AnyObject, Malformed};
-use trellis_map::{ClusterMap, DiskId};
+use trellis_map::ClusterMap;
 use trellis_mesh::{Condition, Mesh, NodeId, Now, Region};
 use trellis_replica::{BatchId, Done, FilesId, Host, Job, Output, Request, Settings, ShardStatus};
 use trellis_storage::{
@@ -62,7 +62,7 @@ pub struct Process {
 
 impl Process {
     pub fn start(
-        (id, founder, disk_id, files): (NodeId, bool, DiskId, FilesId),
+        (id, is_founding, files): (NodeId, bool, FilesId),
         shape: &Shape,
         (disk, store, map): (SimulatedDisk, &SharedSimulatedDisk, &Rc<ClusterMap>),
         (started, now): (Duration, Now),
@@ -75,8 +75,8 @@ impl Process {
             index,
             hosts: shape.hosts,
             regions,
-            founder,
-            began_a_restore: map.charter.was_restored_with(disk_id),
+            founder: is_founding && map.charter.backup.is_none(),
+            began_a_restore: is_founding && map.charter.backup.is_some(),
             files,
             seed: dice.number(),
             cache_bytes: shape.cache_bytes,
