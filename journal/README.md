@@ -97,6 +97,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
 - [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
 - [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
+- [A remove in a hole makes its list as large as its shard is old](bug-remove-in-a-hole-names-every-origin.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
 - [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
@@ -165,6 +166,10 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
 - [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)
+- [A region with an empty or old disk counted as heard, though its edit was only at an unheard peer](bug-emptied-region-counted-as-heard.md)
+- [A writer that counted from 1 again beside new ids lost an add](bug-numbers-outlived-their-ids.md)
+- [A replica waited out an old round trip before it asked again to rejoin](bug-rejoin-waited-out-an-old-round-trip.md)
+- [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
 - [A late scrub closed a hole that was not repaired](bug-late-scrub-closes-a-hole.md)
 - [Libraries sent removes that could take later adds, or nothing](bug-library-remove-without-only-seen.md)
 - [A data folder was still in use just after it was closed](bug-lock-outlived-its-folder.md)

@@ -243,7 +243,7 @@ fn a_restart_among_three_regions_needs_an_operator() {
         ann@east claim milk  -> no_majority
         vouch west
         wait 3000
-        ann@east claim milk  -> absent, unheard central south
+        ann@east claim milk  -> absent, unheard west central south
     ",
     );
 }
@@ -504,7 +504,7 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
         sleep 3
         {stay}
         ann@south add milk 2 numbered 1  -> ok
-        ann@south read                   -> milk 2, tea 5
+        ann@south read                   -> tea 5  # an idle writer is remembered while there is room
     "
     ));
 }

@@ -13,6 +13,7 @@ use trellis_mesh::{Health, Lane};
 use super::entry::Operation;
 use super::lookup::{Barrier, Judgement, Repeat};
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
+use crate::life::earlier_edits::UncheckedPeers;
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
 use crate::object::history::fingerprint;
@@ -60,7 +61,9 @@ struct Offered {
     holding: Seats,
     /// Witnesses that had no edit outside it.
     heard: Seats,
+    /// No report takes these out of `unheard`.
     undrained: Seats,
+    unchecked: UncheckedPeers,
     heard_after: u64,
 }
 
@@ -287,6 +290,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn offer(&mut self, ask: &mut Ask, contended: bool) -> Offer {
+        let unchecked = self.replica.unchecked_for_gather();
         let replica = &*self.replica;
         let me = replica.tenancy.seat.expect("checked with the obstacles");
         let leader = replica.group.leader().expect("checked with the obstacles");
@@ -298,6 +302,11 @@ impl<O: Object> Visit<'_, O> {
             Some((_, inherited)) => self.nearest(well, needed.or(*inherited)),
             None => needed,
         };
+        let unspoken = self.unspoken_for();
+        let left_out = self.replica.tenancy.seats().minus(witnesses).or(unspoken);
+        let undrained = if gather { unspoken.or(unchecked.relying_on(left_out)) } else { Seats::NONE };
+        // A new leader that recovers the offer takes only its asker for heard, and cannot tell whom that relied on.
+        let own = if gather && unchecked.has_any(me) { Seats::NONE.with(me) } else { Seats::NONE };
         let offer = Offer {
             key: self.slot.key.clone(),
             operation: Operation {
@@ -306,7 +315,7 @@ impl<O: Object> Visit<'_, O> {
                 asker: me,
                 time: self.cx.clock.wall_micros,
                 brief: ask.brief,
-                unheard: if gather { self.unspoken_for() } else { Seats::NONE },
+                unheard: undrained.or(own),
                 step: ask.step.clone(),
                 expires: ask.barrier.map(Barrier::expired_times).unwrap_or_default(),
             },
@@ -328,7 +337,8 @@ impl<O: Object> Visit<'_, O> {
             turn: offer.bid.as_ref().map(|bid| bid.turn),
             holding: Seats::NONE,
             heard: Seats::NONE,
-            undrained: offer.operation.unheard,
+            undrained,
+            unchecked,
             heard_after: 0,
         });
         self.replica.tell(self.cx, witnesses, &Message::Offer(Box::new(offer.clone())));
@@ -443,6 +453,7 @@ impl<O: Object> Visit<'_, O> {
         view: Option<View>,
         agreed: Frontier,
     ) {
+        let unheard = ask.offered.as_ref().map_or(unheard, |offered| offered.unchecked.widen(unheard));
         match ask.barrier {
             Some(barrier) => self.on_barrier_passed(ask.caller, barrier, &agreed),
             None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, agreed)),

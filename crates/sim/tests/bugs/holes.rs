@@ -1144,3 +1144,44 @@ fn a_session_is_not_called_lost_while_its_edit_waits_for_another_at_a_peer() {
     ",
     );
 }
+
+/// The hole hides what north had seen of the list, so its remove names all that the shard has: an origin for each restart.
+/// The list has too little garbage to be collected.
+#[test]
+#[should_panic(expected = ") bytes")]
+fn known_issue_a_remove_in_a_hole_makes_its_list_as_large_as_its_shard_is_old() {
+    a_remove_in_an_old_shard("rot-rows milk north");
+}
+
+#[test]
+fn a_remove_beside_no_hole_leaves_its_list_small_in_an_old_shard() {
+    a_remove_in_an_old_shard("");
+}
+
+fn a_remove_in_an_old_shard(mishap: &str) {
+    let restart = |n| format!("crash east\n mend east\n wait 500\n s{n}@east:1 add tea 1 -> ok\n wait 500\n");
+    let restarts = (0..40).map(restart).collect::<String>();
+    trellis_sim::tell_times(
+        2,
+        &format!(
+            "
+            with 2 lists
+            with no cache
+            with checkpoints every 150
+            ann@west add milk 1    -> ok
+            {restarts}
+            wait 2000
+            cut north
+            crash north
+            {mishap}
+            mend north
+            wait 3000
+            bob@north remove eggs  -> ok
+            heal
+            settle
+            wait 90000
+            weigh west under 250
+        "
+        ),
+    );
+}

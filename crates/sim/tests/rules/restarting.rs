@@ -120,7 +120,7 @@ fn a_bar_and_an_empty_disk(south: &str) -> String {
         crash west
         mend south
         wait 30000
-        bob@central claim milk  -> won 1, unheard west
+        bob@central claim milk  -> won 1, unheard west south
     "
     )
 }
@@ -223,7 +223,7 @@ fn a_bar_outlives_the_only_log_that_met_it(word: &str) {
         wait 5000
         {word}
         wait 3000
-        bob@south claim milk    -> won 1, unheard west central
+        bob@south claim milk    -> won 1, unheard west central north
     "
     ));
 }
@@ -443,4 +443,26 @@ fn all_five_rejoin_though_two_seats_are_changing_hands() {
         expect west rejoined
     ",
     );
+}
+
+/// North asks while a round trip takes six seconds, and the answers are lost. The links then mend.
+#[test]
+fn a_replica_soon_asks_again_to_rejoin_though_its_round_trips_were_seconds_long() {
+    for lagging in [9000, 11000, 13000] {
+        tell(&format!(
+            "
+            with 3 regions
+            crash north
+            lag 2900 north
+            drop Rejoined to north
+            mend north
+            wait {lagging}
+            reconnect
+            wait 3500
+            pass Rejoined
+            wait 2000
+            expect north rejoined
+        "
+        ));
+    }
 }

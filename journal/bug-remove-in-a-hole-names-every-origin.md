@@ -1,0 +1,24 @@
+# A remove in a hole makes its list as large as its shard is old
+
+Status: open. No fix has been tried. Nothing is lost, and no answer is wrong.
+
+## How it showed
+
+Found by the simulator, in seed 4008282 on `5b39d95`: "a list grew with the age of its shard". A list of one item took 3,279 bytes after some hundreds of restarts.
+
+## Cause
+
+The list was in a hole at the replica that took a `remove`. The hole hides what that replica had seen of it, so the removal names the whole shard's version vector, which has an origin for every start (`take_edit` in `spread/edit.rs`).
+The row stays until the list is collected, and one row is too little garbage for that.
+
+## Fix
+
+None. A shorter vector could leave an add that the replica had shown. The list could instead count such a row as much garbage, which changes when lists are collected.
+
+## Test
+
+`known_issue_a_remove_in_a_hole_makes_its_list_as_large_as_its_shard_is_old` in `crates/sim/tests/bugs/holes.rs`, beside the same story without the hole.
+
+## Cost
+
+About 10 bytes for each start of the shard's replicas, for each such edit, until its list is next collected.
