@@ -332,3 +332,26 @@ fn a_new_leader_agrees_on_the_churn_that_the_last_one_left() {
         ));
     }
 }
+
+/// East's link to its leader works, but has lately come and gone. So their frames take a steady way round, which carries only heartbeats.
+#[test]
+#[should_panic(expected = "bob@east claim milk session")]
+fn known_issue_a_link_that_has_flapped_is_used_if_the_way_round_carries_only_heartbeats() {
+    with_no_way_round(&"cut east from west\n wait 1500\n reconnect\n wait 500\n".repeat(4));
+}
+
+#[test]
+fn a_link_that_has_not_flapped_is_used_if_the_way_round_carries_only_heartbeats() {
+    with_no_way_round("");
+}
+
+fn with_no_way_round(flaps: &str) {
+    tell(&format!(
+        "
+        {flaps}
+        drop order central north south from east
+        wait 1000
+        bob@east claim milk session  -> absent
+    "
+    ));
+}
