@@ -1,6 +1,6 @@
 # A link that had flapped gave way to a route that carried only heartbeats
 
-Status: open. No fix has been tried. Claims wait, and nothing is lost.
+Status: open. A fix was tried, and does not cure the story. Claims wait, and nothing is lost.
 
 ## How it showed
 
@@ -8,11 +8,12 @@ Found by the simulator, on a build between commits: "a node did not rejoin three
 
 ## Cause
 
-A steady route is preferred to an unsteady one, even if it is blocked (`choose` in `mesh/src/route.rs`). The frames took the time of a way round, and arrived just as a third node's queues had drained.
+A steady route was preferred to an unsteady one, even if it was blocked (`choose` in `mesh/src/route.rs`). The frames took the time of a way round, and arrived just as a third node's queues had drained.
 
 ## Fix
 
-None. Preferring the route that is not blocked is the obvious try, and would have to be held against links that still flap.
+A route that is not blocked now comes first. The seed, 1278, then runs as before up to that node's start, where one of the two peers' answers arrives in half a second, and it ends clean.
+But its later faults are drawn anew from there, so that is no proof. The story still fails, for a reason that is not traced.
 
 ## Test
 
@@ -20,4 +21,4 @@ None. Preferring the route that is not blocked is the obvious try, and would hav
 
 ## Cost
 
-None.
+Frames may take a link that still flaps, if every steady route seems blocked.
