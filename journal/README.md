@@ -102,7 +102,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
 - [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
-- [A `set` under a stored id leaves an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
+- [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)

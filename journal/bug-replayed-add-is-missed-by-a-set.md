@@ -1,6 +1,6 @@
-# A `set` under a stored id leaves an add that was replayed under one
+# A `set` under a stored id left an add that was replayed under one
 
-Status: open.
+Status: fixed, but for the cases under [What is open](#what-is-open).
 
 ## How it showed
 
@@ -9,17 +9,35 @@ Another opened the token, repeated the add, and set the milk to 3 under the seco
 
 ## Cause
 
-The node knew the add, and kept it under the first process's writer. The `set` may be a repeat, so it takes only the stored token and its own writer's edits. Neither has the add.
+The node knew the add, and kept it under the first process's writer. The `set` may be a repeat, so it takes only the stored token and its own writer's edits. Neither had the add.
 
 ## Fix
 
-None. The `set` could go by the token of the add's answer. But that covers all that the replica has by then, so a `set` that really is a repeat would take
-other people's later adds, [as another such fix did](bug-remove-after-a-brief-claim.md). That is the worse mistake.
+A replica that has an edit, and gets it again under another writer, stores one more copy under the new writer and number (`lattice/src/bag/replay.rs`).
+A replica that lacked the edit always did. So the new writer's later edits follow it by their numbers, and no token is widened.
+The new copy is void: it never counts, even if the first has lost its id meanwhile. Rows keep their form, and the libraries are unchanged.
+
+| Weighed | Set aside because |
+|---|---|
+| Send the `set` with the token of the add's answer | That covers all that the replica has by then, so a real repeat would take other people's later adds, [as another such fix did](bug-remove-after-a-brief-claim.md). |
+| Store the copy in every case | It was built. A lower number of the first writer that arrives later sees the new copy as a stranger's, and so as older than itself. A random history then forgave a decrease, and a remove would take its own writer's next add. |
+| Let the `set` take the edits that the session's token names | A token names only 8, and every library would have to send a second token. Not built. |
+
+## What is open
+
+No copy is stored, and the edit is missed as before:
+
+- if the replica lacks a lower number of a writer that sent the edit earlier. That number may be on its way, or have been refused, or removed and forgotten;
+- for a `set`, if its new writer has an earlier edit of the item that stands, or lacks a lower number. The copy would take those, though the first `set` may be much older;
+- if the edit has 8 copies, or has lost its id, which takes over a minute.
+
+On an item with over 256 edits that are not summed, a decrease with `only_seen` does not take from an add that it knows only by the new copy.
 
 ## Test
 
-`tests/cases/libraries-14-replayed-add-is-missed-by-a-set`, which is expected to fail.
+`tests/cases/libraries-14-replayed-add-is-missed-by-a-set`. In `crates/lattice/tests/lattice`: `replays.rs`, the stories with `replayed`, and `so_do_those_with_edits_that_two_writers_send`.
+For the open part, `known_issue_a_remove_misses_a_replayed_add_that_follows_a_gap_in_its_first_writers_numbers` and `known_issue_a_late_decrease_misses_a_replayed_add_of_a_long_item`.
 
 ## Cost
 
-None yet.
+Such a repeat takes a row, and counts as an edit in the metrics. Every replica counts the item anew for it, as for any second copy. A repeat with a `writer` beside its id looks up the item's copies. Not measured.

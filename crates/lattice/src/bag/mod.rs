@@ -5,6 +5,7 @@
 //! rows away, and a dot that is seen is never taken again, so no stale delta brings one back.
 //!
 //! - [`row`] is one edit, [`prepare`] makes it, and [`names`] tells whether it is a repeat;
+//! - [`replay`] gives a repeat a place among the edits of its new writer;
 //! - [`newest`] finds the edits that a token names;
 //! - [`tally`] says which edits stand, [`blind`] what a decrease that named nothing takes, and [`sum`] adds those up;
 //! - [`late`] keeps a removal's first copy from taking what was added after its repeat;
@@ -38,6 +39,7 @@ mod pages;
 mod past;
 mod pile;
 mod prepare;
+mod replay;
 mod retired;
 mod row;
 mod shadow;

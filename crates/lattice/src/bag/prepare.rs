@@ -49,8 +49,12 @@ impl Bag {
         };
         if found.rows > 0 {
             // Two replicas may each have taken another edit under one name, before either heard of the other's.
-            let is_repeat = pile.count_twins(cx, &row) == found.rows as usize;
-            return Err(if is_repeat { Rejected::Repeated } else { Rejected::NameReused });
+            if pile.count_twins(cx, &row) != found.rows as usize {
+                return Err(Rejected::NameReused);
+            }
+            let row = self.row_for_repeat(item, row, found).ok_or(Rejected::Repeated)?;
+            self.put_change(&row, item, change);
+            return Ok(());
         }
         if self.collected().has_forgotten(name) {
             return Err(Rejected::Repeated);
@@ -110,12 +114,17 @@ impl Bag {
             let blind = || Blind { had, turn: submission.turn, shrunk: 0, found: found() };
             row.detail = named.unwrap_or_else(|| Detail::Blind(Box::new(blind())));
         }
-        Coder::new(self.seen(Point::Merged)).put_content(change, &row);
-        change.put(item);
+        self.put_change(&row, item, change);
         Ok(())
     }
 
-    fn find(&mut self, name: EditName, wants_numbers: bool) -> Found {
+    #[inline]
+    fn put_change(&self, row: &Row, item: &[u8], change: &mut Vec<u8>) {
+        Coder::new(self.seen(Point::Merged)).put_content(change, row);
+        change.put(item);
+    }
+
+    pub(super) fn find(&mut self, name: EditName, wants_numbers: bool) -> Found {
         let forgotten = || name.numbered.map_or(0, |it| self.collected().forgotten_through(it.writer));
         if self.names.is_none() && self.shelf.is_small() {
             let needs_only_id = !name.by_number && (!wants_numbers || name.numbered.is_none());

@@ -31,6 +31,7 @@ pub(super) struct Row {
     pub only_seen: bool,
     /// Its amount never counts. It is an [echo](Self::is_echo), or a later removal of its writer had taken it before
     /// it arrived. Such a removal is kept only as long as its id, and may be forgotten while this row is on its way.
+    /// Or it is a [repeat by another writer](super::replay).
     pub is_void: bool,
     /// A later increase of its origin was removed and forgotten before it. So a sum with it has a broken [`Run`].
     pub outlives_an_increase: bool,

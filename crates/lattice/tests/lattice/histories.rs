@@ -80,6 +80,7 @@ struct World {
     /// The receipts, and then the quantity in the end.
     results: Vec<i64>,
     origins: u64,
+    strangers: u64,
     counts: Counts,
 }
 
@@ -137,6 +138,7 @@ impl World {
             shown: HashMap::new(),
             results: Vec::new(),
             origins: 0,
+            strangers: 0,
             counts: Counts::default(),
         };
         moves.iter().for_each(|next| world.make(&next.split(' ').collect::<Vec<_>>()));
@@ -167,6 +169,7 @@ impl World {
             }
             ["again", index, at, ref flags @ ..] => self.again(index.parse().unwrap(), place(at), flags),
             ["first", index, at] => self.first(index.parse().unwrap(), place(at)),
+            ["replay", index, at] => self.replay(index.parse().unwrap(), place(at)),
             ["read", who, at] => self.read(session(who).unwrap(), place(at)),
             ["hand", from, to] => {
                 self.tokens[session(to).unwrap()] = self.tokens[session(from).unwrap()].clone()
@@ -287,9 +290,12 @@ impl World {
             return;
         }
         let before = self.state(place(at)).clone();
-        self.send(&request, place(at), flags);
         let has_own_past = (1..name.1).all(|number| self.copies(Name(name.0, number)) & before.mask != 0);
-        if flags.is_empty() && request.token.mask & !before.mask == 0 && has_own_past {
+        let has_past = request.token.mask & !before.mask == 0 && has_own_past;
+        // Without its past, an edit would mean something else under another writer.
+        let flags = if flags == ["replayed"] && !has_past { &[] } else { flags };
+        self.send(&request, place(at), flags);
+        if flags.is_empty() && has_past {
             let base = if kind == Kind::Change { milk(&before.it) } else { 0 };
             assert_eq!(
                 milk(&self.state(place(at)).it),
@@ -345,6 +351,30 @@ impl World {
         }
     }
 
+    /// A writer that makes no other edit repeats one, at a replica that has it. That must never show.
+    fn replay(&mut self, index: usize, at: usize) {
+        let Some(request) = self.requests.get(index % self.requests.len().max(1)).cloned() else { return };
+        let (copies, mut state) = (self.copies(request.name), self.states[at].clone());
+        if request.session != PHONE && copies & state.mask != 0 && copies & self.collected == 0 {
+            let manner = self.as_a_stranger(&request, &Manner::default());
+            let sent = state.it.try_edit(&request.edit().encode(), &manner);
+            assert!(matches!(sent, Ok(_) | Err(Rejected::Repeated)), "{sent:?}");
+            self.hear(at, &state);
+        }
+    }
+
+    fn as_a_stranger(&mut self, request: &Request, manner: &Manner) -> Manner {
+        self.strangers += 1;
+        let numbered = Numbered { writer: 1000 + self.strangers, number: 1 };
+        Manner { name: EditName::new(Some(&id_of(request.name)), Some(numbered)), ..manner.clone() }
+    }
+
+    /// A remove gets no row under its new writer, nor does a set whose writer has old edits.
+    fn takes_a_replay(&self, request: &Request, state: &State) -> bool {
+        let is_new = self.collected & state.mask == 0;
+        request.amount != 0 && (request.kind == Kind::Change || is_new)
+    }
+
     fn send(&mut self, request: &Request, at: usize, flags: &[&str]) {
         let Request { session, name, kind, amount, .. } = *request;
         let (only_seen, lacks_object) = (flags.contains(&"only_seen"), flags.contains(&"empty"));
@@ -366,8 +396,15 @@ impl World {
         );
         let named = named.iter().map(|it| it.bit()).sum();
         let manner = Manner { name: request.edit_name(), token: token.it, only_seen, lacks_object };
-        match state.it.try_edit(&edit.encode(), &manner) {
+        // Another process makes the edit first, and its session then repeats that at the same replica.
+        let is_replayed =
+            flags.contains(&"replayed") && session == LIBRARY && self.takes_a_replay(request, &state);
+        let first = if is_replayed { self.as_a_stranger(request, &manner) } else { manner.clone() };
+        match state.it.try_edit(&edit.encode(), &first) {
             Ok(_) => {
+                if is_replayed {
+                    _ = state.it.try_edit(&edit.encode(), &manner);
+                }
                 assert_eq!(self.copies(name) & state.mask, 0, "a replica took an edit that it had");
                 self.counts.twins += usize::from(self.copies(name) != 0);
                 let (dot, had) = (1 << self.history.len(), state.mask | token.mask);
@@ -632,6 +669,11 @@ const STORIES: &[(&str, &[i64])] = &[
         "library remove b; backlog b; library +2 b; backlog a; backlog a; ann +5 a; sync a b; library -1 b; first 0 a",
         &[1],
     ),
+    // A session repeats another process's edit, and then takes it by its own writer alone. Others' adds stay.
+    ("library +5 a replayed; forget library; bob +1 a; library =3 a only_seen", &[4]),
+    ("library +5 a replayed; forget library; bob +1 a; library remove b only_seen; heal; tidy", &[1]),
+    ("library =5 a replayed; forget library; library =3 a only_seen", &[3]),
+    ("library -1 a replayed; forget library; library =3 b only_seen; bob +1 c", &[4]),
     // What the repeat's replica had is older than its answer, and stays removed.
     ("bob +5 a; heal; ann remove a; again 1 c", &[0]),
     // The token names a retirement that the replica has yet to take.
@@ -660,6 +702,28 @@ fn every_story_ends_as_promised() {
 fn known_issue_a_late_first_copy_hides_an_add_until_it_meets_its_repeat() {
     let results = tell("ann +5 a; heal; ann remove c only_seen; bob +2 a; first 1 a; checkout a");
     assert_eq!(results, [2, 0], "the receipt lacks the later add");
+}
+
+/// See journal/bug-late-first-copy-of-a-decrease.md.
+#[test]
+#[should_panic(expected = "the later add is lost")]
+fn known_issue_a_late_first_copy_of_a_decrease_counts_in_place_of_a_deeper_repeat() {
+    let repeat = "ann +5 a; heal; ann +0 c; ann +0 c; ann +0 c; ann -1 c";
+    assert_eq!(tell(&format!("{repeat}; bob remove a; bob +1 a; first 4 a")), [1], "the later add is lost");
+}
+
+const A_DECREASE_OF_A_REPLAYED_ADD: &str = "library +5 a replayed; forget library; library -2 a only_seen";
+
+#[test]
+fn a_decrease_takes_from_an_add_that_its_writer_only_repeated() {
+    assert_eq!(tell(A_DECREASE_OF_A_REPLAYED_ADD), [3]);
+}
+
+/// See journal/bug-replayed-add-is-missed-by-a-set.md.
+#[test]
+#[should_panic(expected = "it shows 5, which is not allowed")]
+fn known_issue_a_late_decrease_misses_a_replayed_add_of_a_long_item() {
+    tell(&format!("padding a; heal; {A_DECREASE_OF_A_REPLAYED_ADD}"));
 }
 
 #[test]
@@ -699,6 +763,17 @@ fn with_backlogs(moves: impl IntoIterator<Item = String>, mut is_due: impl FnMut
         [next].into_iter().chain(backlog)
     };
     moves.into_iter().flat_map(with_backlog).collect()
+}
+
+fn with_replays(moves: Vec<String>, random: &mut SmallRng) -> Vec<String> {
+    let with_replay = |next: String| {
+        let is_plain = next.starts_with("library") && next.split(' ').count() == 3;
+        let next = if is_plain && random.random_bool(0.5) { format!("{next} replayed") } else { next };
+        let replay =
+            format!("replay {} {}", random.random_range(0..8), ["a", "b", "c"].choose(random).unwrap());
+        [next].into_iter().chain(random.random_bool(0.2).then_some(replay))
+    };
+    moves.into_iter().flat_map(with_replay).collect()
 }
 
 /// Each word is one of its alternatives, and `_` is none.
@@ -758,6 +833,8 @@ enum Plot {
     OldDisk,
     /// One of the others, with its spent rows archived now and then.
     Backlogs,
+    /// One of the others, with edits that two writers send.
+    Replays,
 }
 
 fn random_history(seed: u64, plot: Plot) -> Vec<String> {
@@ -765,6 +842,11 @@ fn random_history(seed: u64, plot: Plot) -> Vec<String> {
     if plot == Plot::Backlogs {
         let plot = [Plot::None, Plot::PartialRemoval, Plot::LateFirstCopy].choose(random).unwrap();
         return with_backlogs(random_history(random.random(), *plot), || random.random_bool(0.3));
+    }
+    if plot == Plot::Replays {
+        let plots = [Plot::None, Plot::PartialRemoval, Plot::LateFirstCopy, Plot::OldDisk];
+        let plot = if random.random_bool(0.01) { Plot::Backlogs } else { *plots.choose(random).unwrap() };
+        return with_replays(random_history(random.random(), plot), random);
     }
     let who = ["ann|bob", "ann|bob|phone", "ann|library|phone", "ann|library"].choose(random).unwrap();
     let changes = ["-3|-2|-1|+1|+2|+5", "-1|-1|+1|+1|+2|+0"].choose(random).unwrap();
@@ -840,6 +922,11 @@ fn so_do_those_with_edits_at_an_old_disk() {
 #[test]
 fn so_do_those_whose_spent_rows_are_archived() {
     try_histories(200, Plot::Backlogs);
+}
+
+#[test]
+fn so_do_those_with_edits_that_two_writers_send() {
+    try_histories(5000, Plot::Replays);
 }
 
 /// `HISTORIES=1000000` tries more.

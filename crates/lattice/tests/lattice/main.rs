@@ -13,6 +13,7 @@ mod long_pasts;
 mod long_promises;
 mod names;
 mod oracle;
+mod replays;
 mod replica;
 mod specification;
 mod stale;
