@@ -79,6 +79,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [`sync: all` missed the edits of a second copy of a node](bug-copied-folder-took-unseen-edits.md)
 - [Decreases that roamed between removes took the square of their number](bug-decreases-among-removes-froze-nodes.md)
 - [Edits from a restored or returning disk were undone, or swallowed later adds](bug-edits-from-a-returning-disk.md)
+- [A region with an empty or old disk counted as heard, though its edit was only at an unheard peer](bug-emptied-region-counted-as-heard.md)
+- [A node that waits to enter its cluster relays nothing](bug-waiting-node-relays-nothing.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
 - [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
 - [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
@@ -167,7 +169,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
 - [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)
-- [A region with an empty or old disk counted as heard, though its edit was only at an unheard peer](bug-emptied-region-counted-as-heard.md)
 - [A writer that counted from 1 again beside new ids lost an add](bug-numbers-outlived-their-ids.md)
 - [A replica waited out an old round trip before it asked again to rejoin](bug-rejoin-waited-out-an-old-round-trip.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)

@@ -1,6 +1,6 @@
 # A region with an empty or old disk counted as heard, though its edit was only at an unheard peer
 
-Status: fixed.
+Status: open. A fix was built, and undone.
 
 ## How it showed
 
@@ -13,23 +13,17 @@ A witness was taken to speak for all that its region had ever acknowledged. Afte
 
 ## Fix
 
-A claim that does not hear a region also names each region that has not yet checked its past with that one (`life/earlier_edits.rs`). A seat has checked with a peer once that peer
-has reported its progress since the seat's latest start, and the seat, or the replica that asks, has all the edits of ended lives in that report. The asker applies the rule to the regions that
-it leaves out of the offer, and the leader to the witnesses that turn out late.
+None. `587f6b8` had a claim also name each region that had not caught up, since its start, from a region that went unheard. It cured the case, and was undone.
+A snapshot from just before the add looks exactly like a plain restart. So every region that restarted or moved while another was away was named until that one returned,
+and after a rolling restart all five were. But `unheard` is promised to name the regions that did not answer, and eight stories demand that.
+That is a wrong answer after an ordinary fault, where this bug takes a lost disk and two cuts, and leaves `unheard` short but never empty.
 
-| Tried or weighed | |
-|---|---|
-| Name a region until it has checked with all, whoever is heard | Tried. Claims that heard all five regions named some after a restart, and all five after holes in logs. |
-| Name it only if its disk is empty or shows a sign of being old | That leaves the bug for a snapshot from just before the add. The node and the three in reach are then in exactly the state of a plain restart. |
+To name only disks that are known to be empty would leave the bug for snapshots. It would also name a region that did answer, so it was not built.
 
 ## Test
 
-`a_region_is_unheard_while_the_edit_that_its_disk_has_lost_…` and `so_it_is_if_that_peer_is_a_witness_that_fails_to_report` in `crates/sim/tests/bugs/disks.rs`.
-`order-11-emptied-region-counts-as-heard` in `tests/cases`, also with `OLD=1`. The audit still does not demand a harmed region's edits of a claim that names any region.
+`tests/cases/order-11-emptied-region-counts-as-heard`, also with `OLD=1`. Both are expected to fail.
 
 ## Cost
 
-A region that restarts, or whose shard moves, **while another region is away** is named beside that one until it returns, though its disk may be sound. After a restart of all four, all five are named.
-The claim still waits for those regions and sees their edits. A region that restarted before the other went away is not named, and an `unheard` that was empty stays so,
-except that a repeat of a claim from its node's first moments may name that node's region.
-Eight stories had such a restart or move, and now expect the longer list. One more byte in a report of progress, in wire version 7. No stored format changed.
+None.

@@ -8,12 +8,11 @@ Found by the simulator, on a build between commits: "a node did not rejoin three
 
 ## Cause
 
-A steady route was preferred to an unsteady one, even if it was blocked (`choose` in `mesh/src/route.rs`). The frames took the time of a way round, and arrived just as a third node's queues had drained.
+A steady route is preferred to an unsteady one, even if it is blocked (`choose` in `mesh/src/route.rs`). The frames took the time of a way round, and arrived just as a third node's queues had drained.
 
 ## Fix
 
-A route that is not blocked now comes first. The seed, 1278, then runs as before up to that node's start, where one of the two peers' answers arrives in half a second, and it ends clean.
-But its later faults are drawn anew from there, so that is no proof. The story still fails, for a reason that is not traced.
+None. `5469f3f` preferred the route that is not blocked. The seed then passed, but only by drawing its later faults anew, and the story still failed for a reason that is not traced. So it was undone.
 
 ## Test
 
@@ -21,4 +20,4 @@ But its later faults are drawn anew from there, so that is no proof. The story s
 
 ## Cost
 
-Frames may take a link that still flaps, if every steady route seems blocked.
+None.

@@ -49,6 +49,7 @@ impl Cluster {
                 hosts: 1,
                 regions,
                 founder: true,
+                began_a_restore: false,
                 files: trellis_replica::FilesId(0),
                 seed: node as u64,
                 cache_bytes: 1 << 20,

@@ -83,8 +83,7 @@ pub(crate) fn choose(
         let in_use = target.route.as_ref().is_some_and(|used| used.relays == route.relays);
         let change = if in_use { Duration::ZERO } else { COST_OF_CHANGE };
         let cost = route.round_trip + route.relays.iter().map(relay_cost).sum() + change;
-        // A link that has come and gone may well carry frames now, and a blocked route does not.
-        (route.is_blocked, !route.steady, cost)
+        (!route.steady, route.is_blocked, cost)
     })
 }
 

@@ -4,12 +4,10 @@
 //! each other's [`lives`], and a new one must [`rejoin`] before it counts towards anything. A node that
 //! takes a seat over from another is only one more new life; [`tenancy`] has the rest of a move, and
 //! [`succession`] keeps one from costing the shard its majority. Where too few peers can answer, an operator may
-//! [`vouch`] for a disk, unless it is [known](doubt) to be an old one. Whether a new life has its region's
-//! [`earlier_edits`] decides what a claim may say in `unheard`.
+//! [`vouch`] for a disk, unless it is [known](doubt) to be an old one.
 
 pub mod adoption;
 pub mod doubt;
-pub mod earlier_edits;
 pub mod lives;
 pub mod rejoin;
 pub mod succession;

@@ -13,7 +13,6 @@ use trellis_mesh::{Health, Lane};
 use super::entry::Operation;
 use super::lookup::{Barrier, Judgement, Repeat};
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
-use crate::life::earlier_edits::UncheckedPeers;
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
 use crate::object::history::fingerprint;
@@ -61,9 +60,7 @@ struct Offered {
     holding: Seats,
     /// Witnesses that had no edit outside it.
     heard: Seats,
-    /// No report takes these out of `unheard`.
     undrained: Seats,
-    unchecked: UncheckedPeers,
     heard_after: u64,
 }
 
@@ -290,7 +287,6 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn offer(&mut self, ask: &mut Ask, contended: bool) -> Offer {
-        let unchecked = self.replica.unchecked_for_gather();
         let replica = &*self.replica;
         let me = replica.tenancy.seat.expect("checked with the obstacles");
         let leader = replica.group.leader().expect("checked with the obstacles");
@@ -302,11 +298,6 @@ impl<O: Object> Visit<'_, O> {
             Some((_, inherited)) => self.nearest(well, needed.or(*inherited)),
             None => needed,
         };
-        let unspoken = self.unspoken_for();
-        let left_out = self.replica.tenancy.seats().minus(witnesses).or(unspoken);
-        let undrained = if gather { unspoken.or(unchecked.relying_on(left_out)) } else { Seats::NONE };
-        // A new leader that recovers the offer takes only its asker for heard, and cannot tell whom that relied on.
-        let own = if gather && unchecked.has_any(me) { Seats::NONE.with(me) } else { Seats::NONE };
         let offer = Offer {
             key: self.slot.key.clone(),
             operation: Operation {
@@ -315,7 +306,7 @@ impl<O: Object> Visit<'_, O> {
                 asker: me,
                 time: self.cx.clock.wall_micros,
                 brief: ask.brief,
-                unheard: undrained.or(own),
+                unheard: if gather { self.unspoken_for() } else { Seats::NONE },
                 step: ask.step.clone(),
                 expires: ask.barrier.map(Barrier::expired_times).unwrap_or_default(),
             },
@@ -337,8 +328,7 @@ impl<O: Object> Visit<'_, O> {
             turn: offer.bid.as_ref().map(|bid| bid.turn),
             holding: Seats::NONE,
             heard: Seats::NONE,
-            undrained,
-            unchecked,
+            undrained: offer.operation.unheard,
             heard_after: 0,
         });
         self.replica.tell(self.cx, witnesses, &Message::Offer(Box::new(offer.clone())));
@@ -453,7 +443,6 @@ impl<O: Object> Visit<'_, O> {
         view: Option<View>,
         agreed: Frontier,
     ) {
-        let unheard = ask.offered.as_ref().map_or(unheard, |offered| offered.unchecked.widen(unheard));
         match ask.barrier {
             Some(barrier) => self.on_barrier_passed(ask.caller, barrier, &agreed),
             None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, agreed)),

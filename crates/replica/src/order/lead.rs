@@ -15,7 +15,6 @@ use super::entry::{Entry, Operation};
 use super::group::Urgency;
 use super::offer::{Attempt, Offer, Report};
 use super::retiring::Retiring;
-use crate::life::earlier_edits::UncheckedPeers;
 use crate::message::Message;
 use crate::object::history::Recorded;
 use crate::object::visit::Visit;
@@ -59,7 +58,6 @@ struct Tally {
     since: Duration,
     reported: Seats,
     refused: bool,
-    unchecked: UncheckedPeers,
     /// What each witness had that the asker lacked, and when it said so.
     unseen: SmallVec<[(Seat, Seen, Duration); 1]>,
 }
@@ -83,13 +81,6 @@ impl Desk {
 }
 
 impl Tally {
-    /// The asker has named those who rely on a seat that is no witness. These rely on a witness that was not heard.
-    fn name_dependants(&self, offer: &Offer, heard: Seats, operation: &mut Operation) {
-        if offer.gather {
-            operation.unheard = operation.unheard.or(self.unchecked.relying_on(offer.witnesses.minus(heard)));
-        }
-    }
-
     /// Whether some witness has yet to report, and is worth waiting for.
     fn awaits(&self, offer: &Offer, patience: Patience) -> bool {
         let missing = offer.witnesses.minus(self.reported).and(patience.well);
@@ -131,7 +122,6 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn open_tally(&mut self, me: Seat, offer: Offer, report: &Report) {
         let (now, most) = (self.cx.now(), self.cx.settings.limits.waiters * self.cx.settings.regions);
-        let unchecked = self.replica.unchecked_for_gather();
         let Some(desk) = self.desk().filter(|desk| desk.term == offer.term) else { return };
         // No asker uses an attempt twice, and a second offer must not take the place of one that is held.
         if desk.tallies.get(&offer.attempt()).is_some_and(|tally| tally.offer.is_some()) {
@@ -144,7 +134,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let tally = desk.tallies.entry(offer.attempt()).or_default();
         tally.reported = tally.reported.with(me).with(offer.operation.asker);
-        (tally.offer, tally.since, tally.unchecked) = (Some(offer), now, unchecked);
+        (tally.offer, tally.since) = (Some(offer), now);
         if !report.unseen.is_empty() {
             tally.unseen.push((me, report.unseen.clone(), now));
         }
@@ -238,9 +228,8 @@ impl<O: Object> Visit<'_, O> {
                 break;
             }
             self.cx.counters.gathers_cut_short += u64::from(!decided);
-            let heard = if decided { offer.witnesses } else { tally.reported };
-            let mut entry = offer.entry(self.replica.tenancy.seats(), heard);
-            tally.name_dependants(offer, heard, &mut entry.operations[0]);
+            let entry = offer
+                .entry(self.replica.tenancy.seats(), if decided { offer.witnesses } else { tally.reported });
             let urgency = match () {
                 _ if !decided => Urgency::Awaited,
                 _ if offer.witnesses == self.replica.tenancy.seats() => Urgency::Deferred,
@@ -264,8 +253,7 @@ impl<O: Object> Visit<'_, O> {
             }
             let Some(offer) = &tally.offer else { return true };
             let Some(heard) = self.gather(tally, offer, patience).filter(|_| free) else { return true };
-            let mut operation = offer.operation(self.replica.tenancy.seats(), heard);
-            tally.name_dependants(offer, heard, &mut operation);
+            let operation = offer.operation(self.replica.tenancy.seats(), heard);
             let id = operation.id;
             if operation.step.is_some() {
                 let proposed = desk.in_flight.iter().any(|(_, other)| *other == id);

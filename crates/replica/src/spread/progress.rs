@@ -40,8 +40,6 @@ pub struct Progress {
     pub damaged: bool,
     /// `have` names every edit that it holds or has acknowledged.
     pub accounted_for: bool,
-    /// The peers that have no [edit of its seat's earlier lives](crate::life::earlier_edits) which it lacks.
-    pub past_checked_with: Seats,
     /// How many edits it knows every replica to have passed.
     pub passed_edits: u64,
     /// Its log was damaged, and had the entries up to here as committed.
@@ -124,10 +122,6 @@ impl Replica {
             refilling: self.is_refilling(),
             damaged: self.damage.withholds_progress(self.id),
             accounted_for: self.is_accounted_for(),
-            past_checked_with: self
-                .tenancy
-                .seat
-                .map_or(Seats::NONE, |me| self.standing.earlier_edits.checked_with(me)),
             passed_edits: self.stability.passed_edits(),
             forgot_through: self.forgot_through(),
             has_fragments: !self.fragments.is_empty(),
@@ -179,7 +173,6 @@ impl Replica {
         self.sources
             .known
             .retain(|source| tenancy.names(source.node) || cx.since(source.heard) < FORGET_AFTER);
-        self.check_earlier_edits();
         let mine = self.progress();
         for node in self.correspondents(cx) {
             let wants_reply = !self.agrees_with(node, &mine);
@@ -240,14 +233,12 @@ impl Replica {
         let Some(source) = self.sources.known.iter_mut().find(|source| source.node == node) else {
             let (asked_from, drained) = (None, None);
             let source = Source { node, progress, heard, made, owed_reply, ahead, asked_from, drained };
-            self.sources.known.push(source);
-            return self.check_earlier_edits();
+            return self.sources.known.push(source);
         };
         source.owed_reply |= owed_reply;
         source.drained.take_if(|_| !progress.damaged);
         source.ahead = source.ahead.take().filter(|(had, _)| progress.have.covers(had)).or(ahead);
         (source.progress, source.heard, source.made) = (progress, heard, made);
-        self.check_earlier_edits();
     }
 
     /// How many edits the furthest peer in reach has that are lacking here.

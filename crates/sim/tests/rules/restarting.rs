@@ -120,7 +120,7 @@ fn a_bar_and_an_empty_disk(south: &str) -> String {
         crash west
         mend south
         wait 30000
-        bob@central claim milk  -> won 1, unheard west south
+        bob@central claim milk  -> won 1, unheard west
     "
     )
 }
@@ -223,7 +223,7 @@ fn a_bar_outlives_the_only_log_that_met_it(word: &str) {
         wait 5000
         {word}
         wait 3000
-        bob@south claim milk    -> won 1, unheard west central north
+        bob@south claim milk    -> won 1, unheard west central
     "
     ));
 }
