@@ -55,6 +55,7 @@ Start with the first two.
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
 | [pinning-rules](pinning-rules.md) | A story, told by message, for each rule that safety rests on; invariants in production; mutation testing |
+| [leads](leads.md) | What testers suspect from reading, or saw once, and had no time to show |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and what excuses a bare majority |
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
@@ -115,8 +116,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 ### Not tried yet
 
 - Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and [two tries](bug-hot-lists-on-starved-nodes.md) did not reproduce them.
-- A node on an empty folder that exits when its disk is full, which [the audit](../docs/audit.md#where-it-stands) saw once.
-- Why a backup took over a minute in a cut beside two old disks.
+- One `behind` where `session_lost` was due, which [the audit](../docs/audit.md#where-it-stands) saw once.
+- [The testers' leads](leads.md), which nobody has had time to run.
 - [The seeds that have failed and are not yet stories](../docs/testing.md#the-simulators-last-long-run).
 - The limits that the guarantees and the older files here admit, but that no test shows yet.
 

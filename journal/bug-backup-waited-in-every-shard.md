@@ -13,7 +13,7 @@ Each of five replicas waited 10 s for them before it declined, and that began an
 
 ## Fix
 
-Once one shard has had no whole copy, the backup exits with 3 whatever follows. From then on a replica waits only until 10 s after the survey, or for half a second (`patience` in `backup/src/take.rs`).
+Once one shard has had no whole copy, the backup will all but surely exit with 3. From then on a replica waits only until 10 s after the survey, or for half a second (`patience` in `backup/src/take.rs`).
 
 The first shards still wait 10 s for each replica. To cut that short would make a backup fall short that only had to wait for a heal.
 

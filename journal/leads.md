@@ -1,0 +1,42 @@
+# Leads
+
+What testers suspected and had no time to show. None is a known bug yet: each comes from reading, unless it says that it was seen. Try the first of each list first.
+
+## Ordered operations and losses
+
+- **Seen once:** a second winner and a backup that passed for whole, when east was killed in a restore's first second, west was then emptied, and central started on a snapshot from before its first start.
+  East probably has no trace of the later run. That would be a majority of old disks without a sign, which is outside the guarantees, but it was not confirmed.
+- In an accepted loss, two replicas with different copies of the logs could begin one lineage at different turns. 58 runs showed no sign of it. No model has that rule.
+- A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.
+- After an accepted loss, a repeated claim can answer `lost` though that shopper's claim survived.
+- Each repeated request for a log in an accepted loss encodes the whole log again. That was not tried with many shards, large logs or thin links.
+- `session_lost` may be false when an add survives only in a held offer.
+- A list's stamps stay in the future after wrong clocks are put right.
+- `id_reused` for an ordered operation rests on a fingerprint of 32 bits.
+
+## Edits
+
+- **Seen once:** an upgrade from `57ba3db` changed two long items in spite of the documented rest. Both had gaps in a writer's numbers, which probably kept them [unsummed](bug-upgrade-changes-an-outcome.md).
+- A removal that waits for a destroyed node's edit is forgotten, so the item may return if that disk turns up.
+- A collection keeps adds for standing decreases that are not settled, but not for [hidden ones](bug-hidden-decrease-outlived-its-add.md).
+- A fresh token from an edit at an empty disk could get `token_too_old` elsewhere.
+
+## Clients
+
+- A `remove` that was answered gets a new number if it is made again under its id, so at a lagging node it could take the session's later add.
+- A late decrease under a given id lacks `only_seen` if there is no token, as with `trellis change --id`.
+- Rust stamps a copy when it leaves, but judges its age when it is queued. A client that is paused in between could send it late.
+- A node that is paused while a decrease waits for its list may take it [after the library's 3 s](bug-late-first-copy-of-a-decrease.md).
+- The console's claims and checkouts have no id, so a browser's second copy can misreport them.
+- Over HTTP, an `unknown` for an answer that there was no room to send names no id.
+- A `trellis checkout` that ends in doubt does not name the round that its repeat needs.
+- After a session has settled another's edit, many concurrent reads could make a repeat's token too long for a request.
+
+## Disks and operating
+
+- On ZFS or compressed btrfs, one rotten bit fails a whole record of 128 KiB, which would stop the node.
+- A page that is still in memory can pass for a sound neighbour of one that cannot be read.
+- `accepted.state` has no copy.
+- A new node that starts on a full disk may not save its first small files again once there is room.
+- A token from two restores back gets `invalid` rather than `session_lost`, if the secret has changed too.
+- Not tried at all: an interrupted `init`, expired certificates, a slow start under TLS, and removing a node that has a gap in its log.
