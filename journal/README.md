@@ -95,6 +95,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [The first copy of a decrease came last, and took a later add](bug-late-first-copy-of-a-decrease.md)
 - [A leader kept its shard while only its heartbeats got through](bug-leader-behind-blocked-lanes.md)
 - [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md)
+- [A writer that counted from 1 again beside new ids lost an add](bug-numbers-outlived-their-ids.md)
 - [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)
 - [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
 - [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)
@@ -170,7 +171,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
 - [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)
-- [A writer that counted from 1 again beside new ids lost an add](bug-numbers-outlived-their-ids.md)
 - [A replica waited out an old round trip before it asked again to rejoin](bug-rejoin-waited-out-an-old-round-trip.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
 - [A late scrub closed a hole that was not repaired](bug-late-scrub-closes-a-hole.md)

@@ -1,6 +1,6 @@
 # A writer that counted from 1 again beside new ids lost an add
 
-Status: fixed wherever the replica can tell. Elsewhere no fix exists, and a client must draw a new `writer` whenever it counts from 1.
+Status: open. A fix was built, and undone. A client must draw a new `writer` whenever it counts from 1, as the libraries do.
 
 ## How it showed
 
@@ -14,17 +14,18 @@ Between two edits of one writer the numbers alone decide which saw which.
 
 ## Fix
 
-The replica takes such an edit without its number, so that it comes after what it saw, like any other (`has_outlived_its_number` in `bag/prepare.rs`). It does so if the number would put it before a row
-of its item, and either another id has had that number or the id of a higher one is forgotten. A lower number that is merely late keeps its place.
+None. `587f6b8` took such an edit without its number, if another id had had that number or the id of a higher one was forgotten. A tester then showed two worse bugs.
 
-Refusing with `id_reused` was weighed. But a first copy that is over a minute late looks the same, and its id belongs to no other request.
+- A `remove` that was merely two minutes late looked the same, and took its own writer's later add for good. That client had broken no rule.
+- A plain retry of an edit that had lost its number passed for [a replay by another writer](bug-replayed-add-is-missed-by-a-set.md), and undid the edit.
 
-A replica that lacks the earlier session's edit of that number, and has forgotten no id of a higher one, sees just what it would if the number were late. The edit then keeps its number, and may still be undone.
+Refusing with `id_reused` was weighed too. But the late edit's id belongs to no other request. The time in the id could tell the two apart where clocks are right, which has not been tried.
 
 ## Test
 
-`a_writer_that_counts_from_one_again_…` and `a_lower_number_that_is_only_late_keeps_its_place` in `crates/lattice/tests/lattice/names.rs`. `edits-31-numbers-outlive-their-ids` in `tests/cases`.
+`edits-31-numbers-outlive-their-ids` in `tests/cases`, which is expected to fail.
+`a_number_that_comes_after_a_higher_one_has_lost_its_id_takes_nothing_from_it` in `crates/lattice/tests/lattice/names.rs` guards against that fix.
 
 ## Cost
 
-An edit with an id and a number reads its item's names once more, if the list is small. An edit that arrives after its writer's later one has lost its id is no longer ordered before that one; the libraries send none so late.
+None.

@@ -17,8 +17,6 @@ pub(super) struct Found {
     /// Its writer's numbers up to here have all arrived, or no longer matter.
     pub through: u64,
     pub highest: u64,
-    /// Its number has arrived, under whatever name, or no longer matters.
-    pub has_number: bool,
     /// Some of its writer's edits are over a minute old. A number beside an id leaves no trace of a gap below it then.
     pub has_lapsed: bool,
 }
@@ -63,12 +61,9 @@ impl Numbers {
         }
     }
 
-    fn found(&self, wanted: EditName, rows: u32) -> Found {
-        let has_number = wanted
-            .numbered
-            .is_some_and(|it| it.number <= self.through || self.beyond.contains_key(&it.number));
+    fn found(&self, rows: u32) -> Found {
         let highest = self.beyond.keys().next_back().copied().unwrap_or(self.through);
-        Found { rows, through: self.through, highest, has_number, has_lapsed: self.has_lapsed }
+        Found { rows, through: self.through, highest, has_lapsed: self.has_lapsed }
     }
 }
 
@@ -111,7 +106,7 @@ pub(super) fn search(shelf: &Shelf, origins: &Seen, wanted: EditName, forgotten:
     });
     own.sort_unstable();
     own.into_iter().for_each(|(number, naming)| numbers.note(number, naming));
-    numbers.found(wanted, rows)
+    numbers.found(rows)
 }
 
 /// The same for a large shelf, in constant time. It is no part of the state, and is made again after a collection.
@@ -162,8 +157,8 @@ impl NameIndex {
         let key = wanted.key().filter(|key| self.keys.contains(key));
         let rows = key.map_or(0, |key| 1 + self.repeats.get(&key).unwrap_or(&0));
         match wanted.numbered.and_then(|it| self.writers.get(&it.writer)) {
-            None => Numbers::through(forgotten).found(wanted, rows),
-            Some(numbers) => numbers.found(wanted, rows),
+            None => Numbers::through(forgotten).found(rows),
+            Some(numbers) => numbers.found(rows),
         }
     }
 }

@@ -22,14 +22,7 @@ impl Bag {
         change: &mut Vec<u8>,
     ) -> Result<(), Rejected> {
         let (name, is_decrease) = (submission.name, kind == Kind::Change && amount < 0);
-        let mut found = self.find(name, is_decrease);
-        let is_increase = !matches!(kind, Kind::Set | Kind::Remove) && amount >= 0;
-        let name = if found.rows == 0 && self.has_outlived_its_number(item, name, found, is_increase) {
-            found = Found::default();
-            EditName { numbered: None, ..name }
-        } else {
-            name
-        };
+        let found = self.find(name, is_decrease);
         let cx = self.context();
         let (summary, pile) = self.shelf.get(item, cx.merged);
         let (Extent { dots, depth }, is_removed) = pile.extent(name);
@@ -137,29 +130,6 @@ impl Bag {
         let collected = Collected::or_nothing(&self.collected);
         let index = || Box::new(NameIndex::of(&self.shelf, &self.seen.merged, collected));
         self.names.get_or_insert_with(index).find(name, forgotten)
-    }
-
-    /// Numbers beside ids order edits only for as long as the ids last, but old rows keep theirs. So the edit of a writer
-    /// that counts from 1 again would go before edits that it has seen: an old `set` would swallow a new add. Such an
-    /// edit is taken without its number, if another id has had that, or the id of a higher one is forgotten.
-    ///
-    /// A number that is only late keeps its place, and so does an increase among increases, where order makes no difference.
-    fn has_outlived_its_number(&self, item: &[u8], name: EditName, found: Found, is_increase: bool) -> bool {
-        let Some(it) = name.numbered.filter(|_| !name.by_number) else { return false };
-        // Without an index, the numbers cost a search of the whole bag.
-        let is_indexed = self.names.is_some();
-        let search = || {
-            let forgotten = self.collected().forgotten_through(it.writer);
-            names::search(&self.shelf, &self.seen.merged, name, Some(forgotten))
-        };
-        let would_go_before_a_row = || {
-            let is_not_lower = |other: EditName| name.follows(other) == Some(false);
-            let (pile, mut has_any) = (self.shelf.get(item, &self.seen.merged).1, false);
-            pile.for_each_label(|label| has_any |= is_not_lower(label.name));
-            let minds = |row: &Row| !is_increase || row.is_removal() || row.amount < 0;
-            has_any && pile.rows().iter().any(|row| is_not_lower(row.name) && minds(row))
-        };
-        (found.has_number || !is_indexed) && would_go_before_a_row() && (is_indexed || search().has_number)
     }
 
     /// A writer's number is kept for 30 days, and so is a row behind a gap, even one that does nothing. An edit that
