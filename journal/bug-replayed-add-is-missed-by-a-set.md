@@ -17,6 +17,8 @@ A replica that has an edit, and gets it again under another writer, stores one m
 A replica that lacked the edit always did. So the new writer's later edits follow it by their numbers, and no token is widened.
 The new copy is void: it never counts, even if the first has lost its id meanwhile. Rows keep their form, and the libraries are unchanged.
 
+At first the copy of a counter's negative `add` was written as a list's decrease is, and read back under another name. A tester found that later repeats then got `id_reused`. That is mended.
+
 | Weighed | Set aside because |
 |---|---|
 | Send the `set` with the token of the add's answer | That covers all that the replica has by then, so a real repeat would take other people's later adds, [as another such fix did](bug-remove-after-a-brief-claim.md). |
@@ -35,7 +37,7 @@ On an item with over 256 edits that are not summed, a decrease with `only_seen` 
 
 ## Test
 
-`tests/cases/libraries-14-replayed-add-is-missed-by-a-set`. In `crates/lattice/tests/lattice`: `replays.rs`, the stories with `replayed`, and `so_do_those_with_edits_that_two_writers_send`.
+`tests/cases/libraries-14-replayed-add-is-missed-by-a-set`, and `edits-33-replayed-counter-decrease`. In `crates/lattice/tests/lattice`: `replays.rs`, the stories with `replayed`, and `so_do_those_with_edits_that_two_writers_send`.
 For the open part, `known_issue_a_remove_misses_a_replayed_add_that_follows_a_gap_in_its_first_writers_numbers` and `known_issue_a_late_decrease_misses_a_replayed_add_of_a_long_item`.
 
 ## Cost

@@ -6,7 +6,7 @@
 
 use super::Bag;
 use super::names::Found;
-use super::row::{Detail, Parts, Row};
+use super::row::{Detail, Kind, Parts, Row};
 use crate::{EditName, Point};
 
 /// An item is counted anew for each copy of an edit, so a client must not be able to pile them up.
@@ -49,7 +49,8 @@ impl Bag {
         copies.iter().for_each(|it| _ = repeat.saw.join(&it.saw));
         self.retired.abbreviate(&mut repeat.saw, self.seen.agreed.retirements());
         let takes_nothing = Detail::Named { parts: Parts::new(), overdraft: 0 };
-        let detail = if repeat.amount < 0 { takes_nothing } else { Detail::None };
+        let detail =
+            if repeat.kind == Kind::Change && repeat.amount < 0 { takes_nothing } else { Detail::None };
         Some(Row { is_void: true, detail, ..repeat })
     }
 
