@@ -21,4 +21,8 @@ The shard's base keeps the gaps that have yet to be weighed (`disk/checkpoint.rs
 
 ## Cost
 
-The base has a new last field. Older bases are read as before.
+The base has a new last field. An older base is read as having no gaps, so an upgrade forgets one that the older build had yet to weigh and had made a checkpoint over.
+[The steps of an upgrade](../docs/operating.md#upgrade) leave none, since every node is up beforehand.
+
+A tester who attacked the fix showed this for a store that was put back while a region was away. `861fd06` and `57ba3db` forget that gap at their own next restart too.
+`5b39d953` found it again from the names in its log, and an upgrade from it does lose that report, but it was never released.

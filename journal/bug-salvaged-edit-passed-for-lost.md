@@ -1,6 +1,6 @@
 # An edit that had been salvaged passed for lost after a second hole
 
-Status: fixed once a checkpoint has the edit. Open before that.
+Status: fixed while the store has the edit. Open before its checkpoint, and if that store is then removed or put back.
 
 ## How it showed
 
@@ -30,10 +30,18 @@ The names of an edit that is truly lost are passed on from one checkpoint to the
 If the second hole comes before that checkpoint, takes the salvaged edit and spares a later one, the log shows a gap. It does not tell the edit's list, and no progress counts the edit.
 A fix would let a node's progress count its salvaged edits. Collection and catching up rely on that progress, so this was not tried.
 
+A tester who attacked the fix found a second way. The edit is salvaged, spreads and is stored. While the log still names it, the node's `store/` is removed or put back from an older copy.
+The name then counts as a gap again, and all nodes report lost edits until `accept-loss`, though each has them all.
+
+**Tried, and taken back:** asking the named lists, as they are filled again, whether they have their edits. That ends the false alarm, but hides a true loss.
+If the hole took an edit that no peer had, and a region is away, that gap waits in the base, and goes with the store. The name of the salvaged edit behind it is then its only trace.
+The log is alike in both cases, since it names only each list's last edit. To tell them apart it would have to keep the gaps too, in a new kind of record.
+
 ## Test
 
 In `crates/sim/tests/bugs/logs.rs`: `a_backup_is_whole_if_a_second_hole_follows_the_checkpoint_of_a_salvaged_edit`, and for what is open,
-`known_issue_a_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a_checkpoint`.
+`known_issue_a_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a_checkpoint` and `known_issue_a_salvaged_edit_is_called_lost_if_its_store_is_then_removed`.
+`a_backup_is_not_whole_if_the_store_is_removed_that_knew_of_a_gap_before_a_salvaged_edit` is the story that failed with the attempt.
 
 After the fix, three runs of seed 105 were clean. The false alarms that are still open can fail it again.
 

@@ -299,6 +299,52 @@ fn known_issue_a_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a
     with_a_salvaged_edit_and_a_second_hole("crash west\nerase eggs west");
 }
 
+/// West salvages the eggs from behind a hole, and its peers get them. It then loses the store that has them, whose log still
+/// names them.
+fn with_a_salvaged_edit_and_no_store(apples: &str, backup: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        {apples}
+        bob@west:1 add eggs 6     -> ok
+        crash west
+        erase apples west
+        heal
+        cut north
+        wait 8000
+        dan@east:1 read           -> eggs 6
+        checkpoint west
+        wait 2000
+        crash west
+        unstore west
+        heal
+        settle
+        rest
+        bob@north:1 read          -> eggs 6
+        {backup}
+    "
+    ));
+}
+
+#[test]
+#[should_panic(expected = "the backup is not whole")]
+fn known_issue_a_salvaged_edit_is_called_lost_if_its_store_is_then_removed() {
+    with_a_salvaged_edit_and_no_store(
+        "ann@west add apples 1 -> ok\nwait 2000\ncut west",
+        "ann@north read -> apples 1\nbackup",
+    );
+}
+
+/// Here no peer had the apples. Their gap went with the store, so only the name of the eggs is left to show it.
+#[test]
+fn a_backup_is_not_whole_if_the_store_is_removed_that_knew_of_a_gap_before_a_salvaged_edit() {
+    with_a_salvaged_edit_and_no_store(
+        "cut west\nann@west add apples 1 -> ok\nwait 200",
+        "backup falls short\naccept-loss west central north south east\nwait 100\nbackup",
+    );
+}
+
 #[test]
 fn a_removal_that_saw_an_edit_takes_it_though_its_predecessor_is_lost() {
     let removal = "bob@east remove eggs seen -> ok";
