@@ -111,6 +111,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
+- [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
 
@@ -134,6 +135,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A starting node let requests hang until it had recovered](bug-starting-node-let-requests-hang.md)
 - [A majority of emptied disks passed for a restore](bug-lost-majority-passed-for-a-restore.md)
 - [A restart made a node forget an edit that its log had lost](bug-gap-in-a-log-was-forgotten.md)
+- [A restart undid `accept-loss`](bug-accepted-loss-came-back.md)
+- [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
 - [A backup waited for undecided claims in every shard, at every replica](bug-backup-waited-in-every-shard.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)
@@ -169,7 +172,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Closing an idle connection lost the frame that was on its way](bug-idle-connection-lost-a-frame.md)
 - [Ids from ahead: edits were refused for them, and outcomes kept for a day](bug-ids-from-ahead.md)
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
-- [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)
 - [A replica waited out an old round trip before it asked again to rejoin](bug-rejoin-waited-out-an-old-round-trip.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)

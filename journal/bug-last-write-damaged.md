@@ -1,5 +1,7 @@
 # Damage to the log's last write passed for a torn write
 
+Status: fixed, except for three faults at once.
+
 ## How it showed
 
 A node that was cut off acknowledged an edit and lost power. One bit of that edit then flipped on its disk. The node
@@ -20,6 +22,10 @@ damage beyond that parity would still have passed for a torn write.
 
 What is left takes three faults at once: the power goes within 100 ms of the last write, that frame rots, and so does the
 newer slot of the tail.
+
+A tester who attacked [the fix for passing read errors](bug-passing-read-errors.md) reached that state with a kill and two bad sectors. The node refuses to start, but a copy of its folder with zeros
+for those sectors does start. A confirmed add that only it had was gone, and a backup exited with 0. No fix was tried. The bytes are gone, so it could only be reported, and where the last frame began
+a page, zeros there look just like a frame that was never written. `known_issue_zeros_in_the_last_frame_and_the_newer_slot_of_the_tail_are_reported` shows it.
 
 ## Test
 

@@ -46,3 +46,12 @@ Errors in a few pages, with the pages beside them readable, are just what bad se
 mended from parity. More are reported as damage and repaired from peers, so what only this disk had is lost (`disks-08-passing-read-errors:stretch`).
 The store keeps the old file as `*.damaged`, but does not read it again. To stop here too would make two bad sectors side by side a case for an operator.
 A small file with no copy that alone cannot be read still counts as damaged.
+
+A tester who attacked the fix showed, on ext4, that two bad sectors can be enough to stop a node which used to repair them. Both stops are kept, since going on would destroy data if the errors pass.
+
+- One is in the last frame, and one in the older slot of `tail`. A slot that cannot be read may as well be the newer one, and know of a later frame in that page
+  (`known_issue_bad_sectors_in_the_last_frame_and_the_older_slot_of_the_tail_are_mended`).
+- They take both pages of a small shard's file (`disks-09-bad-sector-fails-a-write:small-file`). Other files could serve as its control, but then errors that hit
+  only the shards' files would cost all of a small shard, as `disks-08-passing-read-errors` forbids.
+
+The way out of the first stop, a copy with zeros, [can lose the last write without a word](bug-last-write-damaged.md).

@@ -101,10 +101,15 @@ pub fn run(args: LossArgs) -> Result<()> {
         false => Some(Loss { epoch: announce(&admin, &Vec::from_iter(members.clone()))?, shards }),
     };
     // A sound node too may be waiting for entries that only a damaged one has told it of.
-    for member in members {
+    // All are told at once: each answers only when it has stored the word, and one that is told waits only so long for the others.
+    let tell = |member: &Member| {
         let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &loss);
-        accepted.with_context(|| format!("{} was not told; run this again", member.name))?;
-    }
+        accepted.map(drop).with_context(|| format!("{} was not told; run this again", member.name))
+    };
+    std::thread::scope(|scope| {
+        let calls = Vec::from_iter(members.map(|member| scope.spawn(|| tell(member))));
+        calls.into_iter().try_for_each(|call| call.join().expect("a request does not panic"))
+    })?;
     println!("Accepted. `trellis status` shows when the damage is gone.");
     Ok(())
 }

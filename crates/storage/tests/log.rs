@@ -510,6 +510,51 @@ fn a_last_frame_that_cannot_be_read_does_not_pass_for_a_torn_write_if_the_tail_c
     }
 }
 
+/// A log that has just synced batch 9, the place of that, and where the tail's older and newer slots begin.
+fn just_synced() -> (SimulatedDisk, (String, u64), [u64; 2]) {
+    let tail = |disk: &mut SimulatedDisk| {
+        let (_, length) = disk.list().unwrap().into_iter().find(|(name, _)| name == "tail").unwrap();
+        let mut bytes = vec![0; length as usize];
+        disk.read("tail", 0, &mut bytes).unwrap();
+        bytes
+    };
+    let (mut log, _) = recover_with_parity(SimulatedDisk::new(1));
+    commit(&mut log, 0, 1..9);
+    let before = tail(log.disk_mut());
+    log.append(0, 9, &batch(9));
+    assert!(log.write().unwrap());
+    log.sync().unwrap();
+    let mut disk = log.into_disk();
+    let (after, place) = (tail(&mut disk), place_of_bytes(&mut disk, &9u64.to_le_bytes()));
+    let second = (after.len() as u64).div_ceil(PAGE) / 2 * PAGE;
+    let is_first_older = before[..second as usize] == after[..second as usize];
+    (disk, place, if is_first_older { [0, second] } else { [second, 0] })
+}
+
+#[test]
+#[should_panic(expected = "EndUnknown")]
+fn known_issue_bad_sectors_in_the_last_frame_and_the_older_slot_of_the_tail_are_mended() {
+    let (mut disk, (name, at), [older, _]) = just_synced();
+    disk.spoil_sectors("tail", older..older + 1);
+    let end = at + batch(9).len() as u64;
+    disk.spoil_sectors(&name, end..end + 1);
+    assert_eq!(recover_with_parity(disk).1, replayed(1..=9));
+}
+
+/// As in a copy of the folder that has zeros for what could not be read.
+#[test]
+#[should_panic(expected = "passes for a torn write")]
+fn known_issue_zeros_in_the_last_frame_and_the_newer_slot_of_the_tail_are_reported() {
+    let (mut disk, (name, at), [_, newer]) = just_synced();
+    disk.garble("tail", newer..newer + PAGE, |_, _| 0);
+    disk.garble(&name, at / PAGE * PAGE..(at / PAGE + 1) * PAGE, |_, _| 0);
+    let readings = recover_with_parity(disk).1;
+    assert!(
+        readings.contains(&(Reading::Replay, 9)) || readings.contains(&DAMAGE),
+        "it passes for a torn write"
+    );
+}
+
 #[test]
 fn the_scrub_mends_any_page_and_reports_a_hole_once() {
     let (mut log, _) = recover_with_parity(SimulatedDisk::new(1));

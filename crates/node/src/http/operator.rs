@@ -21,6 +21,7 @@ use crate::worker::{Event, Host};
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PEERS_TIMEOUT: Duration = Duration::from_secs(2);
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Shared = State<Arc<Node>>;
 
@@ -133,6 +134,7 @@ async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus
     }
     let before = summary(&node).await?.status.clone();
     tracing::warn!(shards = before.damaged, lists = ?before.damaged_names, "an operator accepts what is lost");
+    let mut unstored = Vec::new();
     for worker in 0..node.inboxes.all().len() {
         let voided = voided.clone();
         // If such a shard went on and its older copies were not void, one of those could bring back a second history.
@@ -142,9 +144,23 @@ async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus
                 host.status().shards.iter().all(|it| !it.awaits_acceptance || voided.contains(&it.shard));
             is_safe.then(|| host.accept_loss())
         };
-        on_host(&node, worker, accept).await.ok_or_else(|| {
+        let wanted = on_host(&node, worker, accept).await.ok_or_else(|| {
             errors::invalid("most replicas of a shard have lost what they decided, and this request does not name it; use `trellis accept-loss`")
         })?;
+        unstored.extend(wanted.into_iter().map(|(shard, generation)| (worker, shard, generation)));
+    }
+    // A restart before the next checkpoint would bring the losses back. A full disk makes none, but the word holds there too.
+    let deadline = Instant::now() + STORE_TIMEOUT;
+    while !unstored.is_empty() && Instant::now() < deadline {
+        for (worker, shard, generation) in std::mem::take(&mut unstored) {
+            if !on_host(&node, worker, move |host| host.has_stored(shard, generation)).await {
+                unstored.push((worker, shard, generation));
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    if !unstored.is_empty() {
+        tracing::warn!("the accepted loss is not yet stored, and may be reported again after a restart");
     }
     Ok(Json(before))
 }

@@ -298,10 +298,17 @@ impl<O: Object> Host<O> {
     }
 
     /// An operator gives up what is damaged here and has no copy left anywhere.
-    pub fn accept_loss(&mut self) {
-        for at in 0..self.shards.len() {
-            self.with_index(at, |shard, cx| shard.replica.accept_loss(cx));
-        }
+    ///
+    /// Returns the checkpoints that a restart needs in order to know of that: see [`Self::has_stored`].
+    pub fn accept_loss(&mut self) -> Vec<(ShardId, u64)> {
+        let accept =
+            |shard: &mut Shard<O>, cx: &mut Context| Some((shard.replica.id, shard.replica.accept_loss(cx)?));
+        (0..self.shards.len()).filter_map(|at| self.with_index(at, accept).flatten()).collect()
+    }
+
+    /// Whether the store has that generation of the shard, however damaged it is. If not, a checkpoint begins as soon as one can.
+    pub fn has_stored(&mut self, id: ShardId, generation: u64) -> bool {
+        self.with(id, |shard, cx| shard.store_through(cx, generation)).unwrap_or(true)
     }
 
     /// Stands for election in every shard at once, as if it had lost sight of their leaders and won the pre-vote.

@@ -370,12 +370,14 @@ impl Damage {
 impl Replica {
     /// An operator's word that what no replica has any more is to be given up. It holds for the present damage
     /// only, and takes effect for each part of it once every other seat has answered.
-    pub fn accept_loss(&mut self, cx: &mut Context) {
+    ///
+    /// If it accepts losses that are already noted, it returns the generation of the checkpoint that will keep that.
+    pub fn accept_loss(&mut self, cx: &mut Context) -> Option<u64> {
         self.give_up_lost_entries(cx);
-        if self.losses.is_unaccepted() {
+        let generation = self.losses.is_unaccepted().then(|| {
             self.losses.accept();
-            self.want_checkpoint(cx);
-        }
+            self.want_checkpoint(cx)
+        });
         if self.damage.exists() {
             if !self.damage.is_accepted {
                 self.damage.accepted_at = cx.now();
@@ -383,6 +385,7 @@ impl Replica {
             (self.damage.is_accepted, self.damage.case) = (true, None);
             self.damage.orphaned_holes.clear();
         }
+        generation
     }
 
     /// The word that accepts damage may also end the shard's wait for its logs. Peers then apply turns that they could

@@ -165,7 +165,7 @@ impl Process {
             Input::Synced { host, batch } => self.stir(host).synced(batch),
             Input::Finished { host, done } => self.stir(host).finished(done),
             Input::Map(map) => self.place(&map),
-            Input::AcceptLoss => self.tell_all(Host::accept_loss),
+            Input::AcceptLoss => self.tell_all(|host| drop(host.accept_loss())),
             Input::Vouch => self.tell_all(Host::vouch),
             Input::Campaign => self.tell_all(Host::campaign),
         }

@@ -41,6 +41,32 @@ pub(super) fn read_at(file: &File, path: &Path, offset: u64, buffer: &mut [u8]) 
     Ok(())
 }
 
+/// For a write that has failed with `error`. To change part of a page, the kernel first reads it. So a bad sector there fails
+/// every such write, and is never written, which alone would heal it. That page is then replaced by zeros, as it is read anyway.
+pub(super) fn write_over_bad_sectors(
+    file: &File,
+    path: &Path,
+    offset: u64,
+    bytes: &[u8],
+    error: io::Error,
+) -> io::Result<()> {
+    if !is_doubtful(&error) {
+        return Err(error);
+    }
+    let (length, mut has_healed) = (file.metadata()?.len(), false);
+    for part in pieces(offset..offset + bytes.len() as u64, PAGE).filter(|it| it.end - it.start < PAGE) {
+        let page = part.start / PAGE * PAGE;
+        if read_at(file, path, page, &mut [0]).is_err_and(|it| is_doubtful(&it)) {
+            file.write_all_at(&[0; PAGE as usize], page)?;
+            if page + PAGE > length {
+                file.set_len(length)?;
+            }
+            has_healed = true;
+        }
+    }
+    if has_healed { file.write_all_at(bytes, offset) } else { Err(error) }
+}
+
 /// One bad sector takes all of such a file, so its control is another file of the folder.
 pub(crate) fn of_small_file<T>(path: &Path, attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let entries = std::iter::once_with(|| fs::read_dir(path.with_file_name(".")));

@@ -76,7 +76,10 @@ impl Disk for FileDisk {
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file(name, true)?.write_all_at(bytes, offset)
+        let file = self.file(name, true)?;
+        let Err(error) = file.write_all_at(bytes, offset) else { return Ok(()) };
+        let path = self.path.join(name);
+        doubt::write_over_bad_sectors(self.file(name, false)?, &path, offset, bytes, error)
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
