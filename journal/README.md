@@ -107,6 +107,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
+- [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
@@ -174,7 +175,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
 - [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)
 - [A replica waited out an old round trip before it asked again to rejoin](bug-rejoin-waited-out-an-old-round-trip.md)
-- [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
 - [A late scrub closed a hole that was not repaired](bug-late-scrub-closes-a-hole.md)
 - [Libraries sent removes that could take later adds, or nothing](bug-library-remove-without-only-seen.md)
 - [A data folder was still in use just after it was closed](bug-lock-outlived-its-folder.md)

@@ -29,7 +29,8 @@ At first the copy of a counter's negative `add` was written as a list's decrease
 
 No copy is stored, and the edit is missed as before:
 
-- if the replica lacks a lower number of a writer that sent the edit earlier. That number may be on its way, or have been refused, or removed and forgotten;
+- if the replica lacks a lower number of a writer that sent the edit earlier. That number may be on its way, or have been refused, or removed and forgotten.
+  A tester met this seven times in 170,000 edits, merely by changing nodes quickly;
 - for a `set`, if its new writer has an earlier edit of the item that stands, or lacks a lower number. The copy would take those, though the first `set` may be much older;
 - if the edit has 8 copies, or has lost its id, which takes over a minute.
 

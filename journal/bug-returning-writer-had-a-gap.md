@@ -1,6 +1,6 @@
 # A writer that returned after a month was taken to have a gap
 
-Status: fixed for the 1,024 idle writers of a list that had counted furthest. A list of bounded size cannot remember all.
+Status: open. A fix was built, and undone. Edits are refused, and none is lost.
 
 ## How it showed
 
@@ -12,14 +12,13 @@ A list forgot a writer after 31 days. Its next number then looked like that of a
 
 ## Fix
 
-A list keeps the numbers of 1,024 idle writers, or fewer if they would keep a new writer out (`bag/writers.rs`). It prefers the highest numbers, since only a busy writer fills the room behind gaps.
+None. `587f6b8` kept the numbers of a list's 1,024 busiest idle writers. A tester then showed that a writer which counts from 1 again after 35 days had its adds acknowledged and dropped.
+That silent loss is worse than this refusal. To refuse an expired writer's old numbers might mend both, and has not been tried.
 
 ## Test
 
-`a_writer_that_returns_after_months_has_no_gap` in `crates/lattice/tests/lattice/names.rs`, and `edits-32-returning-writer-has-a-gap` in `tests/cases`.
-Two tests demanded that a writer leave nothing after 31 days. One now demands the bound, and the other that a repeat still counts once.
+`known_issue_a_writer_that_returns_after_months_has_no_gap` in `crates/lattice/tests/lattice/names.rs`.
 
 ## Cost
 
-About 12 bytes for each idle writer, and at most about 16 KiB for a list. A number can now count once for longer than 30 days, so a device must never count from 1 again under the same `writer`.
-No format changed, but builds differ in whether a collection drops an idle writer. So let the cluster rest before an upgrade, [as already advised](../docs/operating.md#upgrade).
+None.

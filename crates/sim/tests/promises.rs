@@ -504,7 +504,7 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
         sleep 3
         {stay}
         ann@south add milk 2 numbered 1  -> ok
-        ann@south read                   -> tea 5  # an idle writer is remembered while there is room
+        ann@south read                   -> milk 2, tea 5
     "
     ));
 }

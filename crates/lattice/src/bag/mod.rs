@@ -82,8 +82,6 @@ pub const ITEM_OVERHEAD: usize = 64;
 pub const MAX_BEHIND_GAPS: usize = 16_384;
 /// Nor does one that remembers this many writers take another. They take about 1 MiB.
 pub const MAX_WRITERS: usize = 65_536;
-/// Of the writers that have been silent for over 30 days, it remembers this many. They take about 16 KiB.
-pub const MAX_IDLE_WRITERS: usize = 1024;
 /// Removes may go this far beyond both, so that a bag which is full can still be emptied.
 pub const ROOM_FOR_REMOVES: usize = 1024;
 

@@ -1,8 +1,5 @@
 //! One number for each writer, which stands for all its rows up to there once they may be forgotten.
 
-use std::cmp::Reverse;
-
-use super::{MAX_IDLE_WRITERS, MAX_WRITERS};
 use crate::wire::{Put, Reader};
 use crate::{EditName, Malformed};
 
@@ -111,14 +108,8 @@ impl Writers {
         }
         let is_sighted =
             |writer: &Writer| sighted.binary_search_by_key(&writer.writer, |it| it.writer).is_ok();
-        self.0.retain(|writer| writer.day.is_some() && !is_sighted(writer));
-        let mut idle = Vec::from_iter(self.0.extract_if(.., |writer| is_expired(writer)));
+        self.0.retain(|writer| writer.day.is_some() && !is_expired(writer) && !is_sighted(writer));
         self.0.extend(sighted);
-        // A forgotten writer that returns seems to have a gap, and all its edits are stored behind that. The busiest
-        // would run out of room there, so they stay, as long as they keep no new writer out.
-        idle.sort_unstable_by_key(|it| Reverse((it.through, it.day, it.writer)));
-        idle.truncate(MAX_IDLE_WRITERS.min((MAX_WRITERS - 1).saturating_sub(self.0.len())));
-        self.0.extend(idle);
         self.0.sort_unstable_by_key(|it| it.writer);
         self.0.shrink_to_fit();
     }

@@ -14,8 +14,7 @@ pub use view::{Claims, Items, View};
 
 use crate::bag::{Bag, is_name};
 pub use crate::bag::{
-    ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_IDLE_WRITERS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS,
-    ROOM_FOR_REMOVES,
+    ITEM_OVERHEAD, MAX_BEHIND_GAPS, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS, ROOM_FOR_REMOVES,
 };
 use crate::table::{self, Rows, Stamp, Table};
 use crate::wire::{Put, Reader, clamp, is_text};
