@@ -126,6 +126,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
 - [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
 - [A backup passed for whole though a majority had lost its disks](bug-backup-hides-a-lost-majority.md)

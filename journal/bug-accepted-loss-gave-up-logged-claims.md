@@ -1,6 +1,6 @@
 # An accepted loss gave up claims that the logs still had
 
-Status: fixed. The simulator found it, and stories that were written against the first fix found the rest.
+Status: fixed. The simulator found it, and stories that were written against the first fix found the rest. It did nothing for [a list's second loss](bug-second-loss-of-a-list.md), which has its own fix.
 
 ## How it showed
 

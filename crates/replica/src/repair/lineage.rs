@@ -8,6 +8,8 @@
 //! turns is then simply old, and any other copy gives way to this one as to any that is turns ahead. An empty edit
 //! makes every replica fetch it.
 
+use std::time::Duration;
+
 use trellis_lattice::{Dot, Malformed, Object, Point, Seen, changes_of_delta};
 
 use super::losses::Span;
@@ -25,10 +27,23 @@ pub fn lineage_of(turn: u64) -> u64 {
 
 impl<O: Object> Visit<'_, O> {
     /// Replicas that do this at once have heard each other, so they start from the same turn and come to the same.
-    pub(super) fn begin_lineage(&mut self) {
+    ///
+    /// The best row may be from before an earlier loss. If that loss's lineage were begun again, its entries and changes
+    /// would wait for ever for turns that are lost. So the new one is also beyond the `furthest` turn that those name.
+    pub(super) fn begin_lineage(&mut self, furthest: u64) {
         let head = &mut self.slot.head;
-        (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);
+        let lineage = lineage_of(head.turn.max(furthest)) + 1;
+        let turn = lineage * TURNS_PER_LINEAGE + head.turn % TURNS_PER_LINEAGE;
+        (head.turn, head.tip, head.lineage_position) = (turn, None, head.position);
         (self.slot.heard_after, self.slot.changed) = (head.turn, true);
+        let begun = (lineage_of(head.turn), self.cx.now());
+        self.replica.damage.lineages_begun.insert(self.slot.key.clone(), begun);
+    }
+
+    /// How long ago this replica began the object's present lineage, if it did so since it started.
+    pub(super) fn lineage_age(&self) -> Option<Duration> {
+        let (lineage, at) = *self.replica.damage.lineages_begun.get(&self.slot.key)?;
+        (lineage == lineage_of(self.slot.head.turn)).then(|| self.cx.since(at))
     }
 
     /// A replica on an empty disk may have taken old turns while the others gave them up. What it agreed in them
@@ -57,8 +72,6 @@ impl<O: Object> Visit<'_, O> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use trellis_lattice::list::{Edit, List};
     use trellis_mesh::NodeId;
 

@@ -242,6 +242,10 @@ impl StoredDamage {
 /// All that one replica knows to be wrong with its copy of the shard.
 #[derive(Default)]
 pub struct Damage {
+    /// Since when this replica has known of damage without a break.
+    since: Option<Duration>,
+    /// The last lineage that it began for each object, and when. It outlasts the damage, for peers whose repairs end later.
+    lineages_begun: BTreeMap<Key, (u64, Duration)>,
     /// By id. A hole that is partly repaired may be in several parts.
     holes: BTreeMap<u64, Vec<Hole>>,
     /// When a hole was last found, narrowed or closed.
@@ -523,6 +527,7 @@ impl Replica {
 
     /// A mark that is taken later than the loss covers more, so it is safe to wait for one that is complete.
     fn open_case(&mut self, cx: &mut Context) {
+        self.damage.since.get_or_insert(cx.now());
         // Peers that are refilling speak for no mark without entries.
         let has_more = self.copied() > 0 && !self.damage.is_accepted;
         self.damage.case.take_if(|(_, mark)| mark.index == 0 && has_more);
@@ -613,8 +618,10 @@ impl<O: Object> Shard<O> {
 
     pub fn tick_repair(&mut self, cx: &mut Context) {
         if !self.replica.damage.exists() {
-            let Damage { comparison, holes_changed, lag, .. } = std::mem::take(&mut self.replica.damage);
-            self.replica.damage = Damage { comparison, holes_changed, lag, ..Damage::default() };
+            let Damage { comparison, holes_changed, lag, lineages_begun, .. } =
+                std::mem::take(&mut self.replica.damage);
+            self.replica.damage =
+                Damage { comparison, holes_changed, lag, lineages_begun, ..Damage::default() };
             return;
         }
         // Until then a crash would lose the copies in memory, and the edits in the log that build on them.

@@ -47,6 +47,10 @@ pub struct Testimony {
     short: Option<Vec<Dot>>,
     /// See [`Provisional::older_row`].
     older_row: Seen,
+    /// How long ago it began the lineage of its copy. None if another replica did, or it has restarted since.
+    lineage_age: Option<Duration>,
+    /// The latest turn on which one of its unmerged changes builds.
+    awaited_turn: u64,
 }
 
 impl Testimony {
@@ -298,8 +302,9 @@ impl<O: Object> Visit<'_, O> {
         let short = (!self.replica.damage.is_provisional(&self.slot.key)).then_some(short);
         let index = self.slot.head.index;
         let older_row = self.replica.damage.objects.get(&self.slot.key).map(|it| it.older_row.clone());
-        let testimony =
-            Testimony { digest, index, coverage, short, older_row: older_row.unwrap_or_default() };
+        let (older_row, lineage_age) = (older_row.unwrap_or_default(), self.lineage_age());
+        let awaited_turn = self.awaited_turn();
+        let testimony = Testimony { digest, index, coverage, short, older_row, lineage_age, awaited_turn };
         let lane = if case.is_some() { Lane::Order } else { Lane::Bulk };
         self.replica.send_repair(
             self.cx,
@@ -539,13 +544,28 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Goes on from the best that any replica has left.
+    ///
+    /// A peer may have done so already, and a second lineage would drop the turns that its own is taking. But a lineage
+    /// from before this damage may be the very one whose turns are lost.
     fn give_up_lost_turns(&mut self) {
         let lineage = lineage_of(self.slot.head.turn);
-        let has_begun_it = |it: &Testimony| it.is_sound() && lineage_of(it.digest.frontier.turn) == lineage;
-        if lineage == 0 || !self.provisional().testimonies.iter().flatten().any(|it| has_begun_it(it)) {
+        let damage_age = self.replica.damage.since.map(|since| self.cx.since(since));
+        let has_begun_it = |it: &Testimony| {
+            let is_for_this_damage = it.lineage_age.is_some_and(|age| Some(age) <= damage_age);
+            it.is_sound() && lineage_of(it.digest.frontier.turn) == lineage && is_for_this_damage
+        };
+        if !self.provisional().testimonies.iter().flatten().any(|it| has_begun_it(it)) {
+            let awaited = self.provisional().testimonies.iter().flatten().map(|it| it.awaited_turn).max();
+            let furthest = awaited.unwrap_or(0).max(self.awaited_turn()).max(self.last_logged_turn());
             self.take_logged_turns();
-            self.begin_lineage();
+            self.begin_lineage(furthest);
         }
+    }
+
+    fn awaited_turn(&self) -> u64 {
+        let waiting = self.replica.damage.objects.get(&self.slot.key).into_iter().flat_map(|it| &it.changes);
+        let waiting = waiting.map(|encoded| Change::from_bytes(encoded));
+        waiting.chain(self.unmerged()).map(|change| change.author.turn).max().unwrap_or(0)
     }
 
     /// A retired edit that is merged again brings back what was removed. Only the shard's `have` knew which edits those
@@ -665,4 +685,17 @@ fn an_entry_that_has_waited_for_a_repair_gets_no_job() {
     assert_eq!(rig.slot.head.turn, 0);
     rig.visit().finish_repair();
     assert_eq!(rig.slot.head.turn, 1, "a checkpoint would have it neither in the row nor in the log");
+}
+
+#[test]
+fn a_row_from_before_an_earlier_loss_does_not_begin_that_lineage_again() {
+    use crate::rig::{ME, Rig, edits, key};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    let author = Frontier { turn: (1 << 40) + 3, ..Frontier::default() };
+    let dot = edits(NodeId(1), 1).iter().next().unwrap();
+    let change = Change { key: key(), dot, author, payload: &[] }.to_bytes();
+    rig.visit().doubt(false);
+    rig.visit().provisional().changes.push(change);
+    rig.visit().give_up_lost_turns();
+    assert_eq!(lineage_of(rig.slot.head.turn), 2, "the change would wait for turns that are lost");
 }
