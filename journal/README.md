@@ -73,7 +73,6 @@ above says otherwise, these are the later word. [The README](../README.md#known-
 
 Each says what is left, and whether a fix for that was tried and failed, cannot exist, or has not been tried.
 
-- [An accepted loss gave up claims that the logs still had](bug-accepted-loss-gave-up-logged-claims.md)
 - [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
 - [A collection moved the quantity of a long item](bug-collection-moved-a-long-item.md)
@@ -126,6 +125,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [An accepted loss gave up claims that the logs still had](bug-accepted-loss-gave-up-logged-claims.md)
 - [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
 - [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
