@@ -73,6 +73,8 @@ above says otherwise, these are the later word. [The README](../README.md#known-
 
 Each says what is left, and whether a fix for that was tried and failed, cannot exist, or has not been tried.
 
+- [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
+- [A restart undid `accept-loss`](bug-accepted-loss-came-back.md)
 - [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
 - [A collection moved the quantity of a long item](bug-collection-moved-a-long-item.md)
@@ -137,8 +139,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A starting node let requests hang until it had recovered](bug-starting-node-let-requests-hang.md)
 - [A majority of emptied disks passed for a restore](bug-lost-majority-passed-for-a-restore.md)
 - [A restart made a node forget an edit that its log had lost](bug-gap-in-a-log-was-forgotten.md)
-- [A restart undid `accept-loss`](bug-accepted-loss-came-back.md)
-- [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
 - [A backup waited for undecided claims in every shard, at every replica](bug-backup-waited-in-every-shard.md)
 - [A checkout after many repeated removes held its thread for minutes](bug-checkout-after-repeated-removes.md)
 - [A claim ran again after a repair and a crash](bug-claim-ran-again-after-a-repair.md)

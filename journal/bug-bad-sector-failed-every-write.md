@@ -1,6 +1,6 @@
 # One bad sector in the log stopped a node at every start
 
-Status: fixed.
+Status: fixed for a node that starts. A running node can still stop once, and is mended by its restart.
 
 ## How it showed
 
@@ -14,13 +14,21 @@ The simulated disk lets every write succeed, and the case for read errors failed
 
 ## Fix
 
-When a write of the log fails, each page that it covers in part is put to the same test as for a read. One that is bad is written whole, with zeros, and the write is made again
-(`write_over_bad_sectors` in `storage/src/disk/doubt.rs`). Such a page was read as zeros anyway, and parity mends what it held.
+When a write of the log fails, each page that it begins but does not fill is put to the same test as for a read. One that is bad is filled up with zeros, and the write is made again
+(`write_over_bad_sectors` in `storage/src/disk/doubt.rs`).
+
+At first a page was zeroed also if the write began in its middle. A second tester showed that this destroyed the confirmed edits before it, if the error would have passed.
+Twice in one stripe, and before a kill, that lost 16 of 34 adds. Now the node stops there as it used to, and its next start mends that page from parity.
+
+## What is open
+
+That tester also found that a bad sector in the store's catalog stops a running node at its next checkpoint. No fix has been tried. A restart mends it, and nothing is lost.
 
 ## Test
 
-`disks-09-bad-sector-fails-a-write`, which imitates the kernel. The tester's four runs on ext4 pass too.
+`disks-09-bad-sector-fails-a-write`, which imitates the kernel. The tester's four runs on ext4 passed with the first form of the fix, and were not repeated.
+Its variant `passing` fails with that form, and `catalog` is expected to fail.
 
 ## Cost
 
-None for a write that succeeds. If the errors in that one page would have passed, its bytes are now left to parity, where the node used to stop.
+None for a write that succeeds.

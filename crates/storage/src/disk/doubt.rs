@@ -42,7 +42,9 @@ pub(super) fn read_at(file: &File, path: &Path, offset: u64, buffer: &mut [u8]) 
 }
 
 /// For a write that has failed with `error`. To change part of a page, the kernel first reads it. So a bad sector there fails
-/// every such write, and is never written, which alone would heal it. That page is then replaced by zeros, as it is read anyway.
+/// every such write, and is never written, which alone would heal it. The rest of that page is then replaced by zeros.
+///
+/// A page that the write enters in its middle is left alone. What comes before is confirmed data, and the error may pass.
 pub(super) fn write_over_bad_sectors(
     file: &File,
     path: &Path,
@@ -54,8 +56,8 @@ pub(super) fn write_over_bad_sectors(
         return Err(error);
     }
     let (length, mut has_healed) = (file.metadata()?.len(), false);
-    for part in pieces(offset..offset + bytes.len() as u64, PAGE).filter(|it| it.end - it.start < PAGE) {
-        let page = part.start / PAGE * PAGE;
+    let parts = pieces(offset..offset + bytes.len() as u64, PAGE);
+    for page in parts.filter(|it| it.start % PAGE == 0 && it.end - it.start < PAGE).map(|it| it.start) {
         if read_at(file, path, page, &mut [0]).is_err_and(|it| is_doubtful(&it)) {
             file.write_all_at(&[0; PAGE as usize], page)?;
             if page + PAGE > length {
