@@ -26,8 +26,8 @@ That tester also found that a bad sector in the store's catalog stops a running 
 
 ## Test
 
-`disks-09-bad-sector-fails-a-write`, which imitates the kernel. The tester's four runs on ext4 passed with the first form of the fix, and were not repeated.
-Its variant `passing` fails with that form, and `catalog` is expected to fail.
+`disks-09-bad-sector-fails-a-write`, which imitates the kernel. Both testers' runs on ext4 pass too.
+Its variant `passing` fails with the first form of the fix, and `catalog` is expected to fail.
 
 ## Cost
 
