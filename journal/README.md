@@ -109,6 +109,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
+- [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
@@ -128,7 +129,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 ### Fixed
 
 - [An accepted loss gave up claims that the logs still had](bug-accepted-loss-gave-up-logged-claims.md)
-- [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
 - [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
 - [A backup passed for whole though a majority had lost its disks](bug-backup-hides-a-lost-majority.md)

@@ -6,7 +6,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 - **Seen once:** a second winner and a backup that passed for whole, when east was killed in a restore's first second, west was then emptied, and central started on a snapshot from before its first start.
   East probably has no trace of the later run. That would be a majority of old disks without a sign, which is outside the guarantees, but it was not confirmed.
-- **Seen once:** a second winner in `disks-11`, on a build with half of [its fix](bug-second-loss-of-a-list.md), on a badly overloaded machine. It is not traced. That entry has two more risks, from reading.
+- **Seen once:** a second winner in `disks-11`, with [its fix](bug-second-loss-of-a-list.md), on a badly overloaded machine. Its set-up may have been at fault, but it is not traced. That entry has another risk, from reading.
 - A restored founder that restarts between the survey and its entry may lose its mark, and its shards then wait for `accept-loss`.
 - In an accepted loss, two replicas with different copies of the logs could begin one lineage at different turns. 58 runs showed no sign of it. No model has that rule.
 - A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.

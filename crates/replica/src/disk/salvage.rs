@@ -446,7 +446,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// The changes that this disk has, and that the object has yet to get back.
-    pub fn unmerged(&self) -> impl Iterator<Item = Change<'_>> {
+    fn unmerged(&self) -> impl Iterator<Item = Change<'_>> {
         let behind_hole = self.replica.checkpoints.salvage.objects.get(&self.slot.key);
         let behind_rot = self.replica.own_unmerged_changes(self.cx, &self.slot.key);
         let changes = behind_hole.into_iter().flat_map(Remains::changes);

@@ -28,13 +28,10 @@ pub fn lineage_of(turn: u64) -> u64 {
 impl<O: Object> Visit<'_, O> {
     /// Replicas that do this at once have heard each other, so they start from the same turn and come to the same.
     ///
-    /// The best row may be from before an earlier loss. If that loss's lineage were begun again, its entries and changes
-    /// would wait for ever for turns that are lost. So the new one is also beyond the `furthest` turn that those name.
-    pub(super) fn begin_lineage(&mut self, furthest: u64) {
+    /// So does one that begins it again after a crash. It must, or it would skip the turns that the logs have of it.
+    pub(super) fn begin_lineage(&mut self) {
         let head = &mut self.slot.head;
-        let lineage = lineage_of(head.turn.max(furthest)) + 1;
-        let turn = lineage * TURNS_PER_LINEAGE + head.turn % TURNS_PER_LINEAGE;
-        (head.turn, head.tip, head.lineage_position) = (turn, None, head.position);
+        (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);
         (self.slot.heard_after, self.slot.changed) = (head.turn, true);
         let begun = (lineage_of(head.turn), self.cx.now());
         self.replica.damage.lineages_begun.insert(self.slot.key.clone(), begun);

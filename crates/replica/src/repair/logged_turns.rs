@@ -132,12 +132,6 @@ impl Replica {
 }
 
 impl<O: Object> Visit<'_, O> {
-    pub(super) fn last_logged_turn(&self) -> u64 {
-        let objects = self.replica.damage.logged_turns.objects.as_ref();
-        let Some((entries, offers)) = objects.and_then(|all| all.get(&self.slot.key)) else { return 0 };
-        entries.iter().map(|it| it.turn).chain(offers.iter().map(Offer::turn)).max().unwrap_or(0)
-    }
-
     /// Only just before a new lineage. Some of them may never be committed, so no copy that follows Raft may have them.
     pub(super) fn take_logged_turns(&mut self) {
         let objects = self.replica.damage.logged_turns.objects.as_ref();
