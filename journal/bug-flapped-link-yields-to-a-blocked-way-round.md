@@ -5,6 +5,7 @@ Status: open. A fix was tried, and does not cure the story. Claims wait, and not
 ## How it showed
 
 Found by the simulator, on a build between commits: "a node did not rejoin three that count". A node had just crashed several times. For four seconds its frames for ordering to and from two peers did not arrive, though the direct links were sound.
+Seed 5042728 of `c538134` is another case. A node that had just restarted sent to two peers through other nodes, over links that were still draining, and took over 5 s to rejoin.
 
 ## Cause
 

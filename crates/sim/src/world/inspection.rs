@@ -19,6 +19,8 @@ pub struct AgreedStates {
     compared: Vec<(u64, u64)>,
     /// By object and count of retirements: all that any replica was seen to have agreed on.
     retirable: BTreeMap<(usize, u64), Seen>,
+    /// By object, for a node alone: the life and turn at the last look, and all that it had merged.
+    last_merged: BTreeMap<usize, (u64, u64, Seen)>,
 }
 
 /// The seat that was first seen to lead each shard in each term.
@@ -50,7 +52,16 @@ impl World {
             let Some((turn, object)) = process.hosts[host].peek(self.clients.shards[number], key) else {
                 continue;
             };
-            let AgreedStates { first, compared, retirable } = &mut self.agreed_states;
+            let AgreedStates { first, compared, retirable, last_merged } = &mut self.agreed_states;
+            // A node alone agrees on all that it has at each turn, and may take two before it is next looked at.
+            if self.shape.regions == 1
+                && let Some((life, earlier, merged)) =
+                    last_merged.insert(number, (machine.life, turn, object.seen(Point::Merged).clone()))
+                && life == machine.life
+                && turn > earlier + 1
+            {
+                retirable.entry((number, merged.retirements())).or_default().join(&merged);
+            }
             let at = number * MAX_NODES + usize::from(node.0);
             compared.resize(compared.len().max(at + 1), (0, 0));
             if std::mem::replace(&mut compared[at], (machine.life, turn)) == (machine.life, turn) {
