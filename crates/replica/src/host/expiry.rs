@@ -25,6 +25,8 @@ const MAX_STEP: Duration = Duration::from_secs(2);
 const TOLERANCE_DIVISOR: u32 = 60;
 /// A time that came by a leap, or that some region disputes, is believed after this many lives: a day.
 const LIVES_TO_OVERRULE: u32 = 24;
+/// As long as a list remembers a writer: 31 days.
+const LIVES_TO_LAST: u32 = 31 * 24;
 /// A timeline follows clocks that gain or lose at most this fraction of the time that passes. Many small leaps would
 /// otherwise carry it anywhere.
 const MAX_DRIFT_DIVISOR: u32 = 1000;
@@ -150,6 +152,15 @@ impl Expiry {
     /// A Unix millisecond that is at least a life ago, as far as running time shows. It may go back.
     pub fn horizon(&self) -> u64 {
         self.horizon.as_millis() as u64
+    }
+
+    /// The horizon, without any leap ahead since which the cluster has run for less than a month. The leap may be time spent
+    /// down, or the correction of clocks that were slow. So only running time shows that a date from before it is a month old.
+    pub fn lasting_horizon(&self) -> u64 {
+        let span = self.life * LIVES_TO_LAST;
+        let lasting =
+            self.forgotten.intervals().filter(|it| Duration::from_millis(it.end - it.start) >= span);
+        lasting.last().map_or(0, |it| it.end.min(self.horizon()))
     }
 
     /// A Unix millisecond that the present may have reached. Unlike the horizon, it does not fall back with slow clocks.
@@ -360,16 +371,38 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "a writer of yesterday looks a month old")]
-    fn known_issue_a_writer_is_forgotten_early_if_all_clocks_were_slow_at_the_founding() {
+    /// A day after its clocks were put right, and the date that it gave to a writer before.
+    fn founded_under_slow_clocks(slow_for: u64) -> (Node, u64) {
         let mut node = Node::found();
         node.now -= 2 * MONTH;
-        node.run(600, 0, 0);
+        node.run(slow_for, 0, 0);
         let dated = node.expiry.latest();
         node.now += 2 * MONTH;
         node.run(26 * HOUR, 0, 0);
-        assert!(node.expiry.horizon() < dated + MONTH * 1000, "a writer of yesterday looks a month old");
+        (node, dated)
+    }
+
+    fn looks_a_month_old(node: &Node, dated: u64) -> bool {
+        node.expiry.lasting_horizon() >= dated + MONTH * 1000
+    }
+
+    #[test]
+    fn a_date_from_slow_clocks_at_the_founding_is_a_month_old_only_after_a_month() {
+        for slow_for in [600, 3 * HOUR] {
+            let (mut node, dated) = founded_under_slow_clocks(slow_for);
+            node.run(MONTH - 27 * HOUR, 0, 0);
+            assert!(!looks_a_month_old(&node, dated));
+            node.run(27 * HOUR, 0, 0);
+            assert!(looks_a_month_old(&node, dated));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a writer of yesterday looks a month old")]
+    fn known_issue_a_writer_dated_by_slow_clocks_is_forgotten_early_if_outcomes_are_then_lost() {
+        let (mut node, dated) = founded_under_slow_clocks(600);
+        node.expiry.close_gaps();
+        assert!(!looks_a_month_old(&node, dated), "a writer of yesterday looks a month old");
     }
 
     #[test]

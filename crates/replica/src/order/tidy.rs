@@ -210,7 +210,7 @@ impl<O: Object> Visit<'_, O> {
             seen.join(slot.object.seen(Point::Agreed));
         }
         // A writer is dated by the latest and forgotten by the earliest, so that wrong clocks can only keep it for longer.
-        let (earliest, wall) = (self.cx.expiry.horizon(), self.cx.clock.wall_micros / 1000);
+        let (earliest, wall) = (self.cx.expiry.lasting_horizon(), self.cx.clock.wall_micros / 1000);
         let day = |millis: u64| u32::try_from(millis / MILLIS_A_DAY).unwrap_or(u32::MAX);
         let stable = Cut {
             seen,
@@ -556,6 +556,18 @@ mod tests {
         rig.cx.expiry.restore(&crate::IdTimes::of(0..20_000 * 86_400_000 - 1));
         rig.cx.clock.wall_micros = 20_003 * 86_400_000_000;
         assert_eq!(cut_in_time(&mut rig).unwrap().days, (19_999, 20_003));
+    }
+
+    #[test]
+    fn a_cut_leaves_out_a_leap_of_the_clocks_until_the_cluster_has_run_for_a_month_since() {
+        for (days_since, earliest) in [(30, 20_000), (31, 20_131)] {
+            let mut rig = member();
+            let days = [0..20_000, 20_100..20_100 + days_since];
+            rig.cx.expiry.restore(
+                &days.into_iter().map(|it| it.start * MILLIS_A_DAY..it.end * MILLIS_A_DAY).collect(),
+            );
+            assert_eq!(cut_in_time(&mut rig).unwrap().days.0, earliest);
+        }
     }
 
     #[test]
