@@ -128,6 +128,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [A session was called lost while its edit waited inside a claim](bug-session-lost-while-its-edit-was-in-a-claim.md)
+- [The simulator missed a turn, and blamed a sound token](bug-simulator-missed-a-turn.md)
 - [An accepted loss gave up claims that the logs still had](bug-accepted-loss-gave-up-logged-claims.md)
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
 - [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)

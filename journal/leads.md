@@ -12,7 +12,6 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 - A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.
 - After an accepted loss, a repeated claim can answer `lost` though that shopper's claim survived.
 - Each repeated request for a log in an accepted loss encodes the whole log again. That was not tried with many shards, large logs or thin links.
-- `session_lost` may be false when an add survives only in a held offer.
 - A list's stamps stay in the future after wrong clocks are put right.
 - `id_reused` for an ordered operation rests on a fingerprint of 32 bits.
 

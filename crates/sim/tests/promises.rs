@@ -326,6 +326,52 @@ fn a_session_is_not_lost_by_answers_from_before_its_node_lost_its_disk() {
     );
 }
 
+/// The edit leaves east only inside a claim's offer, which the next leader recovers.
+#[test]
+fn a_session_is_not_lost_while_its_edit_waits_in_a_held_offer() {
+    tell(
+        "
+        drop Change Resend Fetched Progress from east
+        hold Raft
+        ann@east add milk 2  -> ok
+        ann@east claim milk
+        await Report from central north south
+        crash east
+        wipe east
+        mend east
+        pass Fetched Progress from east
+        wait 400
+        ann@north read       -> behind | milk 2, ann has milk
+        heal
+        settle
+        ann@north read       -> milk 2, ann has milk
+    ",
+    );
+}
+
+/// The edit leaves the leader only inside an entry, which the next leader commits.
+#[test]
+fn a_session_is_not_lost_while_its_edit_waits_in_an_uncommitted_entry() {
+    tell(
+        "
+        drop Change Resend Fetched Progress Offer from west
+        drop Raft.AppendResponse Raft.RequestPreVote Raft.RequestVote
+        ann@west add milk 2  -> ok
+        ann@west claim milk session
+        wait 1000
+        crash west
+        wipe west
+        mend west
+        pass Fetched Progress from west
+        wait 1500
+        ann@north read       -> behind
+        heal
+        settle
+        ann@north read       -> milk 2, ann has milk
+    ",
+    );
+}
+
 #[test]
 #[should_panic(expected = "but it was: session_lost")]
 fn known_issue_a_session_is_called_lost_if_its_edit_outlasts_its_disk_on_the_wire() {
@@ -484,7 +530,8 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
         cat@west remove figs   -> ok
         wait 1000
     ";
-    let stay = visit.repeat(3);
+    // Days spent down count only once the cluster has run for 744 lives of an outcome since.
+    let (stay, month) = (visit.repeat(3), "wait 3000000");
     tell(&format!(
         "
         with tiny limits
@@ -495,6 +542,7 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
         ann@east remove milk             -> ok
         {stay}
         sleep 30
+        {month}
         {stay}
         ann@south add milk 2 numbered 1  -> ok
         bob@south add tea 1 numbered 2   -> ok
@@ -502,6 +550,7 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
         wait 1000
         ann@north read                   -> tea 5
         sleep 3
+        {month}
         {stay}
         ann@south add milk 2 numbered 1  -> ok
         ann@south read                   -> milk 2, tea 5

@@ -78,10 +78,10 @@ pub struct Caveats {
     pub is_set_back: bool,
     /// It has restarted and not yet caught up, so its disk may be an old one.
     pub is_unverified: bool,
-    /// Changes from these origins have reached it, and wait for earlier ones. They may be of any object.
+    /// Edits from these origins [wait there](Visit::waiting_origins). They may be of any object.
     pub waiting_origins: Vec<Origin>,
-    /// It [may have edits in a job](Visit::may_have_edits_in_a_job), of any origin.
-    pub has_job: bool,
+    /// It [may have edits in a job or in its log](Visit::has_pending_edits), of any origin.
+    pub has_pending: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -150,8 +150,8 @@ pub struct Fetching {
     pub unverified: Seats,
     /// The [waiting origins](Caveats::waiting_origins) of the seats' last answers.
     pub waiting_origins: Vec<(Seat, Origin)>,
-    /// Those whose last answers spoke of [a job](Caveats::has_job).
-    pub with_jobs: Seats,
+    /// Those whose last answers spoke of [pending edits](Caveats::has_pending).
+    pub with_pending: Seats,
     wanted: Seats,
     /// An ordered operation or a session waits for one of those.
     is_urgent: bool,
@@ -302,10 +302,9 @@ impl<O: Object> Visit<'_, O> {
         });
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
         let is_unverified = !self.replica.standing.verified || self.replica.is_refilling();
-        let (is_set_back, waiting_origins) =
-            (self.replica.may_be_set_back(), self.replica.streams.waiting_origins());
-        let has_job = self.may_have_edits_in_a_job();
-        let caveats = Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_job };
+        let (is_set_back, waiting_origins) = (self.replica.may_be_set_back(), self.waiting_origins());
+        let has_pending = self.has_pending_edits();
+        let caveats = Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending };
         if is_backlog && fetched.body.object_bytes().is_some() {
             return self.answer_apart(Answer { peer: to, fetched, caveats }, fetch.lane);
         }
@@ -344,7 +343,7 @@ impl<O: Object> Visit<'_, O> {
         caveats: Caveats,
         copy: Option<MergedCopy>,
     ) {
-        let Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_job } = caveats;
+        let Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending } = caveats;
         self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
         if let (true, Body::Whole { object, .. }) = (std::mem::take(&mut fetched.is_abridged), &fetched.body)
         {
@@ -392,8 +391,8 @@ impl<O: Object> Visit<'_, O> {
                 fetching.set_back = if is_set_back { set_back.with(seat) } else { set_back };
                 let unverified = fetching.unverified.without(seat);
                 fetching.unverified = if is_unverified { unverified.with(seat) } else { unverified };
-                let with_jobs = fetching.with_jobs.without(seat);
-                fetching.with_jobs = if has_job { with_jobs.with(seat) } else { with_jobs };
+                let with_pending = fetching.with_pending.without(seat);
+                fetching.with_pending = if has_pending { with_pending.with(seat) } else { with_pending };
                 fetching.waiting_origins.retain(|(other, _)| *other != seat);
                 fetching.waiting_origins.extend(waiting_origins.into_iter().map(|origin| (seat, origin)));
             }

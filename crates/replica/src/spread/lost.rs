@@ -13,11 +13,12 @@ use std::time::Duration;
 use trellis_lattice::{Dot, Object, Origin};
 use trellis_mesh::{Lane, NodeId};
 
-use crate::Refusal;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
+use crate::order::entry::Command;
 use crate::replica::node_of;
+use crate::{Refusal, wire};
 
 /// One that is forgotten is found out again.
 const MOST_ENDED: usize = 16;
@@ -60,10 +61,9 @@ impl<O: Object> Visit<'_, O> {
         // The edit's last copy may wait behind a hole in any seat's log, not only in that of the node which took it.
         let may_be_salvaged =
             self.awaits_salvage() || self.slot.busy().fetching.has_heard_of_salvage(caller.arrived);
-        let may_be_in_a_job =
-            self.may_have_edits_in_a_job() || !self.slot.busy().fetching.with_jobs.is_empty();
+        let may_be_pending = self.has_pending_edits() || !self.slot.busy().fetching.with_pending.is_empty();
         if may_be_salvaged
-            || may_be_in_a_job
+            || may_be_pending
             || self.may_yet_take(caller.session.turn)
             || self.replica.have_all_forgotten(self.cx)
         {
@@ -79,7 +79,7 @@ impl<O: Object> Visit<'_, O> {
                     self.replica.ended.note(origin, self.cx.now());
                     return self.seek_session(caller, out_of_reach);
                 }
-                return Some(if self.may_wait_in_a_stream(origin) {
+                return Some(if self.may_wait_somewhere(origin) {
                     out_of_reach
                 } else {
                     Refusal::SessionLost
@@ -94,10 +94,39 @@ impl<O: Object> Visit<'_, O> {
         Some(out_of_reach)
     }
 
-    /// A change that waits for earlier ones is merged when they come, and given up after some seconds if they do not.
-    fn may_wait_in_a_stream(&mut self, origin: Origin) -> bool {
+    fn may_wait_somewhere(&mut self, origin: Origin) -> bool {
         self.slot.busy().fetching.waiting_origins.iter().any(|(_, waiting)| *waiting == origin)
-            || self.replica.streams.waiting_origins().contains(&origin)
+            || self.waiting_origins().contains(&origin)
+    }
+
+    /// The origins of edits that have reached this replica, and may yet be merged. A change that waits for earlier ones is
+    /// given up after some seconds. A held offer has the edits of its asker, and waits until a leader decides on it.
+    pub fn waiting_origins(&self) -> Vec<Origin> {
+        let offered = self.replica.holds.on(&self.slot.key).iter().flat_map(|hold| hold.offer.seen.iter());
+        let mut origins = self.replica.streams.waiting_origins();
+        origins.extend(offered.filter(|dot| dot.is_edit() && !self.has(*dot)).map(|dot| dot.origin));
+        origins.sort_unstable();
+        origins.dedup();
+        origins
+    }
+
+    /// Whether edits of any origin may yet come from a job, or from an entry that an earlier leader left in the log.
+    /// The entries of a leader that has recovered are made from its own object, for which it answers itself.
+    pub fn has_pending_edits(&self) -> bool {
+        let group = &self.replica.group;
+        let is_left_over = |index| {
+            let command = group.log().get(index).map(|(_, command)| wire::decode(command));
+            matches!(command, Some(Ok(Command::Take(it))) if it.key == self.slot.key && it.turn > self.slot.head.turn)
+        };
+        self.may_have_edits_in_a_job()
+            || !(self.has_recovered() && self.replica.can_order(self.cx))
+                && (group.applied() + 1..=group.log().end().index).any(is_left_over)
+    }
+
+    /// Whether the objects have all that earlier terms decided.
+    fn has_recovered(&self) -> bool {
+        let group = &self.replica.group;
+        group.log().era == group.term() && group.has_applied_in_term()
     }
 
     /// A node that has been taken back may be known here as a tenant before the map says so.
@@ -120,9 +149,8 @@ impl<O: Object> Visit<'_, O> {
     /// Whether this turn may be in no replica's object yet, only among their holds or in their logs. It would bring
     /// the edits that its session had seen.
     fn may_yet_take(&self, turn: u64) -> bool {
-        let group = &self.replica.group;
-        let has_recovered = group.log().era == group.term() && group.has_applied_in_term();
-        turn > self.slot.head.turn && (!has_recovered || !self.replica.holds.on(&self.slot.key).is_empty())
+        turn > self.slot.head.turn
+            && (!self.has_recovered() || !self.replica.holds.on(&self.slot.key).is_empty())
     }
 
     /// Going by the operator, and by the lives in which the seats have answered since the request arrived.
