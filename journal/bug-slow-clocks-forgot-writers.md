@@ -29,7 +29,7 @@ Keeping running time apart would need a new field in the store and in messages, 
 ## Test
 
 `tests/cases/clocks-10-slow-clocks-forget-writers`, and `the_latest_time_does_not_fall_back_with_slow_clocks`.
-For the founding: `a_date_from_slow_clocks_at_the_founding_is_a_month_old_only_after_a_month`, and `a_cut_leaves_out_a_leap_of_the_clocks_until_the_cluster_has_run_for_a_month_since`.
+For the founding: `tests/cases/clocks-11-slow-founding-forgets-writers`, `a_date_from_slow_clocks_at_the_founding_is_a_month_old_only_after_a_month`, and `a_cut_leaves_out_a_leap_of_the_clocks_until_the_cluster_has_run_for_a_month_since`.
 `known_issue_a_writer_dated_by_slow_clocks_is_forgotten_early_if_outcomes_are_then_lost` shows what is open, by the nodes' dates alone.
 The story `a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long` now lets its cluster run for a scaled month after each long stop, so that the days still count. It demands the same answers.
 
